@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// What validators sign for a version. It depends only on the genesis and the blocks.
+struct Header {
+  Hash ledger;      // SHA-256 of the ledger id.
+  Hash validators;  // Names the validator set.
+  Version version{};
+  Hash parent;  // The hash of the previous version's header. Zero at genesis.
+  Hash block;   // The hash of the ordered block. Zero at genesis.
+  Hash state_root;
+  Hash accumulator_root;
+  std::uint64_t accumulator_size = 0;
+
+  friend bool operator==(const Header&, const Header&) = default;
+};
+
+// The canonical bytes: the fields in order, with numbers as 8 bytes big-endian.
+inline constexpr std::size_t kHeaderBytes = 208;
+std::string EncodeHeader(const Header& header);
+Result<Header> DecodeHeader(std::string_view bytes);
+
+// One key's new value, or its deletion.
+struct Update {
+  Hash key_hash;
+  std::string_view key;
+  std::optional<std::string_view> value;
+};
+
+// A transaction's write set is its writes end to end, each appended by this function.
+void AppendWrite(std::string& write_set, std::string_view key,
+                 std::optional<std::string_view> value);
+
+struct Write {
+  std::string_view key;
+  std::optional<std::string_view> value;
+};
+// The result points into `write_set`.
+Result<std::vector<Write>> DecodeWriteSet(std::string_view write_set);
+
+// What the four ledger lists hold for one version, with one item for each transaction. Only
+// write sets mean anything to the engine.
+struct BlockRecords {
+  ByteList transactions;
+  ByteList outcomes;
+  ByteList events;
+  ByteList write_sets;
+
+  friend bool operator==(const BlockRecords&, const BlockRecords&) = default;
+};
+
+// The engine's input. It views memory that need only outlive the call that takes it.
+struct ExecutedBlock {
+  Hash block_hash;
+  const ByteList* transactions = nullptr;
+  const ByteList* outcomes = nullptr;
+  const ByteList* events = nullptr;
+  const ByteList* write_sets = nullptr;
+  // The last write to each key in `write_sets`, in ascending order of key hash. It may delete a
+  // key that is absent.
+  std::vector<Update> updates;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,99 @@
+#pragma once
+
+// The only way to stored data. All I/O is direct: buffers, offsets and lengths are multiples of
+// the file's sector size. Any thread may call any method, and every call may block.
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+// A multiple of every supported sector size, so I/O aligned to it is always legal.
+inline constexpr std::size_t kPageBytes = 4096;
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual const std::string& path() const = 0;
+  // The unit that the device writes without touching its neighbours: 512 to 4096.
+  virtual std::size_t sector_bytes() const = 0;
+
+  // Returns the bytes read, which fall short only at the end of the file.
+  virtual Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) = 0;
+  // After an error, any part of the bytes may have been written.
+  virtual Status Write(std::uint64_t offset, std::span<const char> bytes) = 0;
+  // Makes data and size durable. After an error the unsynced bytes may be gone for good, even
+  // though they still read back and a later sync succeeds.
+  virtual Status Sync() = 0;
+  virtual Status Truncate(std::uint64_t size_bytes) = 0;
+  virtual Result<std::uint64_t> Size() = 0;
+};
+
+struct ReadRequest {
+  File* file = nullptr;
+  std::uint64_t offset = 0;
+  std::span<char> buffer;
+  Status status;  // Set by the disk. A read that meets the end of the file is kCorrupt.
+};
+
+struct WriteRequest {
+  File* file = nullptr;
+  std::uint64_t offset = 0;
+  std::span<const char> bytes;
+};
+
+enum class OpenMode : std::uint8_t {
+  kRead,
+  kWrite,   // The file must exist.
+  kCreate,  // Made if it is missing, and never truncated.
+};
+
+// Held until destroyed, or until the process dies.
+class DirectoryLock {
+ public:
+  virtual ~DirectoryLock() = default;
+};
+
+// A missing path is kNotFound, and a lack of bytes or inodes is kDiskFull. A create, rename or
+// remove is durable only after SyncDirectory of its parent.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) = 0;
+  virtual Status Remove(const std::string& path) = 0;  // A file or an empty directory.
+  virtual Status Rename(const std::string& from, const std::string& to) = 0;
+  virtual Status CreateDirectory(const std::string& path) = 0;  // Succeeds if it exists.
+  virtual Status SyncDirectory(const std::string& path) = 0;
+  virtual Result<std::vector<std::string>> List(const std::string& path) = 0;  // Sorted names.
+  // Writes nothing. Fails with kLocked if the directory is held.
+  virtual Result<std::unique_ptr<DirectoryLock>> Lock(const std::string& path) = 0;
+  virtual Result<std::uint64_t> FreeBytes(const std::string& path) = 0;
+
+  // These run their requests in parallel, within one bound for the whole disk. They return
+  // when every request has ended, with the first error.
+  virtual Status ReadMany(std::span<ReadRequest> requests) = 0;
+  virtual Status WriteMany(std::span<const WriteRequest> requests) = 0;
+
+  struct Counters {
+    std::uint64_t reads = 0;
+    std::uint64_t read_bytes = 0;
+    std::uint64_t writes = 0;
+    std::uint64_t written_bytes = 0;
+    std::uint64_t syncs = 0;
+  };
+  virtual Counters counters() const = 0;
+};
+
+// The machine's file system.
+std::unique_ptr<Disk> NewRealDisk();
+
+}  // namespace tallyfold

@@ -1,0 +1,160 @@
+#pragma once
+
+// The storage and commit engine: seven stores behind one commit point. It knows nothing of
+// accounts or consensus. The caller executes a block, prepares it, has the header certified,
+// and commits.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/block.h"
+#include "tallyfold/disk.h"
+#include "tallyfold/proof.h"
+#include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+class State;
+struct StateOptions;
+class WorkerPool;
+using StateOpener = std::function<Result<std::unique_ptr<State>>(const StateOptions&)>;
+
+struct EngineOptions {
+  std::string directory;
+  // Stores that live outside `directory`, by name.
+  std::map<std::string, std::string> store_directories;
+  Hash ledger;
+  Hash validators;
+  std::uint64_t memory_bytes = std::uint64_t{256} << 20;
+  std::size_t threads = 4;
+  // How many of the newest versions to keep. Empty keeps them all.
+  std::optional<std::uint64_t> retained_versions;
+  // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
+  StateOpener open_state;
+};
+
+enum class Phase : std::uint8_t { kEmpty, kRestoring, kLive };
+
+// A committed version, with the caller's evidence that it may be committed.
+struct Committed {
+  Header header;
+  std::string certificate;
+};
+
+// The opening state, read by key-hash prefix so that it need not fit in memory.
+struct GenesisState {
+  std::size_t prefix_length = kShardBits;
+  // Called once for each prefix of that length, from several threads.
+  std::function<Result<EntryList>(const Prefix&)> read;
+};
+
+// Keeps something in memory or on disk until it is destroyed.
+class Pin {
+ public:
+  virtual ~Pin() = default;
+};
+
+// One committed version of all the stores. Any thread may call it. A call during or after a
+// rollback or a prune gives this version's answer or an error, never another version's.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual const Header& header() const = 0;
+
+  virtual Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const = 0;
+  virtual Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const = 0;
+
+  struct Change {
+    Version version{};
+    Value value;
+    friend bool operator==(const Change&, const Change&) = default;
+  };
+  // The newest changes to `key` at or below this version, newest first.
+  virtual Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const = 0;
+
+  // This version's transactions, outcomes, events and write sets.
+  virtual Result<BlockRecords> Records() const = 0;
+  virtual Result<ByteList> Transactions() const = 0;
+
+  // RFC 6962 proofs against this version's accumulator root.
+  virtual Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const = 0;
+  virtual Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const = 0;
+  // The roots of the accumulator's complete subtrees, largest first.
+  virtual Result<std::vector<Hash>> Frontier() const = 0;
+
+  // Keeps this version retained and cheap to export.
+  virtual Result<std::unique_ptr<Pin>> Lease() const = 0;
+  // Gives nothing if two or more entries together pass `limit_bytes`: ask for the two halves.
+  virtual Result<std::optional<Chunk>> Export(const Prefix& prefix,
+                                              std::size_t limit_bytes) const = 0;
+};
+
+class Engine {
+ public:
+  // Always recovers. The disk and the runtime must outlive the engine.
+  static Result<std::unique_ptr<Engine>> Open(EngineOptions options, Disk& disk, Runtime& runtime);
+  virtual ~Engine() = default;
+
+  // Any thread may call these.
+
+  virtual Phase phase() const = 0;
+  virtual std::optional<Committed> committed() const = 0;
+  virtual CommitPoint floor() const = 0;
+  virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
+  // Loads what a later block will touch. The hashes are ascending and distinct.
+  virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
+  // The engine's threads, which the caller may share for execution.
+  virtual WorkerPool& workers() = 0;
+
+  // One thread at a time may call these.
+
+  // Commits version 0 of an empty engine. Its certificate is empty.
+  virtual Result<Header> Initialize(const GenesisState& genesis) = 0;
+  // Reads at the newest prepared version. The hashes are ascending and distinct.
+  virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
+  // Computes the next version's roots and starts its 22 writes. It never waits for a commit, so
+  // the caller bounds how far it prepares ahead.
+  virtual Result<Header> Prepare(const ExecutedBlock& block) = 0;
+
+  // These two may run on other threads, beside the three above.
+
+  // Waits until all 22 stores have synced `version`, and returns the highest that they have.
+  virtual Result<Version> WaitSynced(Version version) = 0;
+  // Waits for the stores, then makes the overall marker durable, which commits every prepared
+  // version up to the header's. Fails with kMismatch if the header is not the one prepared.
+  virtual Status Commit(const Header& header, std::string_view certificate) = 0;
+
+  // Drains every writer and recovers as at a restart, which drops all uncommitted versions. The
+  // first I/O error latches, and this is the only way out of it. It may be repeated after a
+  // failure. No other writing call may run beside it, and prefetch pins must be released first.
+  virtual Status Abort() = 0;
+
+  // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.
+
+  struct RestoreTarget {
+    Committed committed;
+    std::vector<Hash> frontier;
+  };
+  // Discards what the stores hold, unless a restore of the same target is under way.
+  virtual Status BeginRestore(const RestoreTarget& target) = 0;
+  virtual std::optional<RestoreTarget> restore_target() const = 0;
+  virtual Result<std::vector<Prefix>> RestoredChunks() = 0;
+  // The caller has proved the chunk, whose prefix is kShardBits or longer. It is durable, and
+  // recorded as done, on return. A chunk that is already recorded changes nothing.
+  virtual Status WriteChunk(const Prefix& prefix, const EntryList& entries) = 0;
+  // Reads everything back, checks it against the target's root, and turns the engine live.
+  virtual Status FinishRestore() = 0;
+};
+
+}  // namespace tallyfold

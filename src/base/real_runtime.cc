@@ -1,0 +1,74 @@
+#include <pthread.h>
+
+#include <condition_variable>
+#include <random>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "tallyfold/runtime.h"
+
+namespace tallyfold {
+namespace {
+
+class RealThread final : public Thread {
+ public:
+  RealThread(std::string_view name, std::function<void()> body)
+      // The kernel keeps 15 characters of a thread's name.
+      : thread_([name = std::string(name.substr(0, 15)), body = std::move(body)] {
+          pthread_setname_np(pthread_self(), name.c_str());
+          body();
+        }) {}
+
+ private:
+  std::jthread thread_;
+};
+
+class RealCondition final : public Condition {
+ public:
+  void Block(std::unique_lock<std::mutex>& lock) override { condition_.wait(lock); }
+  bool BlockUntil(std::unique_lock<std::mutex>& lock, Time deadline) override {
+    return condition_.wait_until(lock, deadline) == std::cv_status::no_timeout;
+  }
+  void NotifyOne() override { condition_.notify_one(); }
+  void NotifyAll() override { condition_.notify_all(); }
+
+ private:
+  std::condition_variable condition_;
+};
+
+class RealRuntime final : public Runtime {
+ public:
+  explicit RealRuntime(LogSink sink) : sink_(std::move(sink)) {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    random_.seed(seed);
+  }
+
+  Time Now() override { return std::chrono::steady_clock::now(); }
+  void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
+  std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
+    return std::make_unique<RealThread>(name, std::move(body));
+  }
+  std::unique_ptr<Condition> NewCondition() override { return std::make_unique<RealCondition>(); }
+  std::uint64_t Random() override {
+    const std::lock_guard lock(mutex_);
+    return random_();
+  }
+  void Log(Severity severity, std::string_view message) override {
+    if (sink_) sink_(severity, message);
+  }
+
+ private:
+  const LogSink sink_;
+  std::mutex mutex_;
+  std::mt19937_64 random_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+std::unique_ptr<Runtime> NewRealRuntime(LogSink sink) {
+  return std::make_unique<RealRuntime>(std::move(sink));
+}
+
+}  // namespace tallyfold

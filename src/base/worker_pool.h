@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+// Runs loops in parallel. Any thread may call it, and loops may nest: the caller always works on
+// its own loop, so a loop never waits for a free worker.
+class WorkerPool {
+ public:
+  // `width` counts the caller, so a width of one starts no thread.
+  WorkerPool(Runtime& runtime, std::string_view name, std::size_t width);
+  ~WorkerPool();
+
+  std::size_t width() const { return threads_.size() + 1; }
+
+  // Calls body(0) to body(count - 1), and returns when all have ended.
+  void ForEach(std::size_t count, const std::function<void(std::size_t)>& body);
+
+  // Runs every index even after one fails, and returns the error of the lowest.
+  Status TryEach(std::size_t count, const std::function<Status(std::size_t)>& body);
+
+  // Covers [0, count) with calls of body(begin, end) on up to `grain` items each.
+  void ForRanges(std::size_t count, std::size_t grain,
+                 const std::function<void(std::size_t, std::size_t)>& body);
+
+ private:
+  struct Loop;
+
+  void Work();
+
+  Runtime& runtime_;
+  std::mutex mutex_;
+  const std::unique_ptr<Condition> work_offered_;
+  std::vector<Loop*> open_loops_;  // Guarded by mutex_. Oldest first.
+  bool stopping_ = false;          // Guarded by mutex_.
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tallyfold

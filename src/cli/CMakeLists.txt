@@ -1,0 +1,1 @@
+tallyfold_module(cli tallyfold_rpc)

@@ -1,0 +1,1 @@
+tallyfold_module(disk tallyfold_base)

@@ -1,0 +1,1 @@
+tallyfold_module(engine tallyfold_stores)

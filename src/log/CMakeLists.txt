@@ -1,0 +1,1 @@
+tallyfold_module(log tallyfold_disk)

@@ -1,0 +1,1 @@
+tallyfold_module(merkle tallyfold_base)

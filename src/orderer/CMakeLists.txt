@@ -1,0 +1,1 @@
+tallyfold_module(orderer tallyfold_replica)

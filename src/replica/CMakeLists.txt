@@ -1,0 +1,1 @@
+tallyfold_module(replica tallyfold_engine tallyfold_settlement tallyfold_sync)

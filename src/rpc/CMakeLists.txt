@@ -1,0 +1,1 @@
+tallyfold_module(rpc tallyfold_replica tallyfold_orderer)

@@ -1,0 +1,1 @@
+tallyfold_module(settlement tallyfold_merkle)

@@ -1,0 +1,1 @@
+tallyfold_module(stores tallyfold_log tallyfold_merkle)

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/worker_pool.h"
+#include "stores/store.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+struct StateOptions {
+  Disk* disk = nullptr;
+  Runtime* runtime = nullptr;
+  WorkerPool* workers = nullptr;
+  // The directory of the store with this name. It may not exist yet.
+  std::function<std::string(std::string_view store_name)> directory_of;
+  Hash ledger;
+  std::uint64_t memory_bytes = 0;
+  bool read_only = false;
+};
+
+// The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.
+//
+// Opening writes nothing. The engine then examines and cuts the stores, and either resumes the
+// state or loads it. There is no rollback: the engine destroys the state, which stops and drains
+// its background work, and opens it again. An error in background work latches, and the next
+// Apply returns it.
+class State {
+ public:
+  virtual ~State() = default;
+
+  // "merkle", then the shards in order. Cutting one to nothing also drops its other files.
+  virtual std::vector<Store*> stores() = 0;
+
+  // Rebuilds what is in memory at `version`, where all 17 stores end, and returns its root.
+  // When read-only, the stores may run past `version`.
+  virtual Result<Hash> Resume(Version floor, Version version) = 0;
+
+  // Loading a genesis or a snapshot, into stores that were cut to nothing before the first try.
+
+  // Starts, or takes up a load of this version. Returns the chunks that are already durable.
+  virtual Result<std::vector<Prefix>> BeginLoad(Version version) = 0;
+  // May run on several threads. The prefix is kShardBits or longer. Durable on return.
+  virtual Status LoadChunk(const Prefix& prefix, const EntryList& entries) = 0;
+  // Computes the root from what is on disk, and stages the loaded version in all 17 stores. The
+  // state is then as after Resume, once the engine has flushed them. A crash before the overall
+  // marker leads to BeginLoad again, with no cut.
+  virtual Result<Hash> FinishLoad() = 0;
+
+  // Committing. One thread at a time calls ReadTip and Apply. Hashes are ascending and distinct.
+
+  virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
+  virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
+  // Stages the next version in all 17 stores and returns its root. It must not wait for a
+  // version to be committed.
+  virtual Result<Hash> Apply(Version version, std::span<const Update> updates) = 0;
+  // The overall marker for `version` is durable, so a checkpoint may now hold it.
+  virtual void OnCommitted(Version version) = 0;
+
+  // Reading committed versions at or above the floor, from any thread. Hashes are in any order.
+
+  virtual Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) = 0;
+  virtual Result<std::vector<StateProof>> Prove(Version version,
+                                                std::span<const Hash> key_hashes) = 0;
+  // A key that is present at the floor ends with a change at the floor.
+  virtual Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
+                                                        std::size_t limit) = 0;
+  virtual Result<std::unique_ptr<Pin>> Lease(Version version) = 0;
+  virtual Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
+                                              std::size_t limit_bytes) = 0;
+  // An estimate of the keys at the tip.
+  virtual std::uint64_t key_count() const = 0;
+
+  // Pruning, on one background thread, with the overall marker's new floor written in between.
+
+  // Makes durable whatever lets the history below `wanted` go. Returns the floor that it
+  // reached, which may be lower.
+  virtual Result<Version> PrepareFloor(Version wanted) = 0;
+  // Frees what only versions below `floor` need. May be repeated.
+  virtual Status DropBelow(Version floor) = 0;
+
+  // Checks every committed byte, and recomputes the root at `version` from the stored values.
+  virtual Result<Hash> Verify(Version version) = 0;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,1 @@
+tallyfold_module(sync tallyfold_engine)

@@ -1,0 +1,5 @@
+tallyfold_module(test_support tallyfold_engine GTest::gmock)
+target_include_directories(tallyfold_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+find_package(Boost REQUIRED COMPONENTS context)
+find_package(OpenSSL REQUIRED)
+target_link_libraries(tallyfold_test_support PUBLIC Boost::context OpenSSL::Crypto)
