@@ -1,1 +1,8 @@
-tallyfold_module(cli tallyfold_rpc)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json)
+set_source_files_properties(command.cc PROPERTIES
+                            COMPILE_DEFINITIONS TALLYFOLD_VERSION="${PROJECT_VERSION}")
+
+add_executable(tallyfold tallyfold_main.cc)
+target_link_libraries(tallyfold PRIVATE tallyfold_cli)

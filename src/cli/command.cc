@@ -1,0 +1,127 @@
+#include "cli/command.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <cstdio>
+#include <utility>
+
+#include "base/check.h"
+#include "base/text.h"
+
+namespace tallyfold {
+namespace {
+
+// Stricter than the library's conversion, which takes "-1" and reads "010" as octal.
+Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc{} || end != text.end()) {
+    return Error(Code::kInvalid, "{} is not a whole number from 0 to 2^64 - 1", Quote(text));
+  }
+  return number;
+}
+
+template <typename Target, typename Parser>
+CLI::Option* AddParsed(CLI::App& app, const std::string& name, Target& target, Parser parse,
+                       const std::string& help) {
+  const auto store = [name, &target, parse](const std::string& text) {
+    auto parsed = parse(text);
+    if (!parsed.ok()) throw CLI::ValidationError(name, parsed.status().message());
+    target = *parsed;
+  };
+  return app.add_option_function<std::string>(name, store, help);
+}
+
+}  // namespace
+
+Option Option::Required() { return Option(option_->required()->default_str("")); }
+
+Option Option::OneOf(const std::vector<std::string>& choices) {
+  return Option(option_->check(CLI::IsMember(choices))->type_name(""));
+}
+
+Option Option::Between(double least, double most) {
+  return Option(option_->check(CLI::Range(least, most).description("")));
+}
+
+Option Option::Named(const std::string& placeholder) {
+  return Option(option_->type_name(placeholder));
+}
+
+Command Command::Subcommand(const std::string& name, const std::string& description) {
+  return {*app_->add_subcommand(name, description)->require_subcommand(0, 0), *chosen_};
+}
+
+Command Command::Group(const std::string& name, const std::string& description) {
+  return {*app_->add_subcommand(name, description)->require_subcommand(1), *chosen_};
+}
+
+void Command::Run(Action action) {
+  app_->callback([chosen = chosen_, action = std::move(action)] { *chosen = action; });
+}
+
+Option Command::Add(const std::string& name, std::string& value, const std::string& help) {
+  return Option(app_->add_option(name, value, help)->default_str(value));
+}
+
+Option Command::Add(const std::string& name, std::vector<std::string>& values,
+                    const std::string& help) {
+  return Option(app_->add_option(name, values, help));
+}
+
+Option Command::Add(const std::string& name, std::uint64_t& value, const std::string& help) {
+  CLI::Option* option = AddParsed(*app_, name, value, ParseWholeNumber, help);
+  return Option(option->type_name("N")->default_str(std::to_string(value)));
+}
+
+Option Command::Add(const std::string& name, std::optional<std::uint64_t>& value,
+                    const std::string& help) {
+  return Option(AddParsed(*app_, name, value, ParseWholeNumber, help)->type_name("N"));
+}
+
+Option Command::Add(const std::string& name, double& value, const std::string& help) {
+  return Option(app_->add_option(name, value, help)->type_name("X")->capture_default_str());
+}
+
+Option Command::Add(const std::string& name, Duration& value, const std::string& help) {
+  CLI::Option* option = AddParsed(*app_, name, value, ParseDuration, help);
+  return Option(
+      option->type_name("TIME")->default_str(absl::FormatDuration(absl::FromChrono(value))));
+}
+
+Option Command::AddSize(const std::string& name, std::uint64_t& bytes, const std::string& help) {
+  CLI::Option* option = AddParsed(*app_, name, bytes, ParseSize, help);
+  return Option(option->type_name("SIZE")->default_str(bytes == 0 ? "" : FormatSize(bytes)));
+}
+
+Option Command::AddFlag(const std::string& name, bool& value, const std::string& help) {
+  return Option(app_->add_flag(name, value, help));
+}
+
+int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& declare) {
+  CLI::App app("Tallyfold: a replicated settlement ledger that proves every answer.", "tallyfold");
+  app.require_subcommand(1);
+  app.set_version_flag("--version", "tallyfold " TALLYFOLD_VERSION);
+  Command::Action chosen;
+  declare(Command(app, chosen));
+  if (argc < 2) {
+    fmt::print(stderr, "{}", app.help());
+    return static_cast<int>(Code::kInvalid);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : static_cast<int>(Code::kInvalid);
+  }
+  Status status = chosen();
+  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
+    status = Error(Code::kIo, "cannot write to standard output");
+  }
+  if (!status.ok()) fmt::print(stderr, "tallyfold: {}\n", status.ToString());
+  return static_cast<int>(status.code());
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,70 @@
+#include "cli/console.h"
+
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <iostream>
+#include <string>
+
+#include "base/check.h"
+
+namespace tallyfold {
+namespace {
+
+std::string Serialize(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// A failure stays in the stream's error flag, which the program checks before it exits.
+void Write(std::FILE* stream, std::string_view text) {
+  std::fwrite(text.data(), 1, text.size(), stream);
+  std::fflush(stream);
+}
+
+}  // namespace
+
+void PrintLine(std::string_view line) { Write(stdout, fmt::format("{}\n", line)); }
+
+void PrintJson(const Json& value) { PrintLine(Serialize(value)); }
+
+void ShowProgress(std::string_view line) {
+  const bool terminal = isatty(STDERR_FILENO) != 0;
+  Write(stderr, terminal ? fmt::format("\r{}\x1b[K", line) : fmt::format("{}\n", line));
+}
+
+void EndProgress() {
+  if (isatty(STDERR_FILENO) != 0) Write(stderr, "\n");
+}
+
+Status Confirm(std::string_view consequence, bool already_agreed) {
+  Write(stderr, fmt::format("{}\n", consequence));
+  if (already_agreed) return {};
+  if (isatty(STDIN_FILENO) == 0) {
+    return Error(Code::kCancelled, "nothing was changed: add --yes to go ahead");
+  }
+  Write(stderr, "Type yes to go ahead: ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == "yes" ? Status() : Error(Code::kCancelled, "nothing was changed");
+}
+
+LogSink NewLogSink(Severity least, LogFormat format) {
+  return [least, format](Severity severity, std::string_view message) {
+    if (severity < least) return;
+    constexpr std::array kLevels = {"debug", "info", "warning", "error"};
+    const char* level = kLevels[static_cast<std::size_t>(severity)];
+    const std::string time =
+        absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
+    const std::string line =
+        format == LogFormat::kJson
+            ? Serialize({{"time", time}, {"level", level}, {"message", message}})
+            : fmt::format("{} {:7} {}", time, level, message);
+    Write(stderr, line + '\n');
+  };
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,34 @@
+#pragma once
+
+// Data goes to standard output. Progress, questions and log lines go to standard error.
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+// Keeps its keys in the order in which they were added.
+using Json = nlohmann::ordered_json;
+
+// Writes one line to standard output, and flushes it.
+void PrintLine(std::string_view line);
+void PrintJson(const Json& value);
+
+// A line on standard error that a terminal redraws in place. Elsewhere each is a line of its own.
+void ShowProgress(std::string_view line);
+void EndProgress();
+
+// Says what is about to be destroyed and asks, unless the user has already agreed with --yes.
+// A refusal, or nobody to ask, is kCancelled.
+Status Confirm(std::string_view consequence, bool already_agreed);
+
+enum class LogFormat : std::uint8_t { kText, kJson };
+
+// Writes timestamped lines of `least` severity or more to standard error.
+LogSink NewLogSink(Severity least, LogFormat format = LogFormat::kText);
+
+}  // namespace tallyfold

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cli/command.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// What differs between the programs that are built from these commands.
+struct ProgramContext {
+  // Goes into EngineOptions. Empty is the built-in layout.
+  StateOpener open_state;
+};
+
+// The whole `tallyfold` program. Returns its exit code.
+int RunProgram(int argc, char** argv, const ProgramContext& context);
+
+// Each of these adds one group of commands. The context outlives their actions.
+
+}  // namespace tallyfold
