@@ -1,0 +1,20 @@
+#pragma once
+
+// State proofs as serialized cosmos.ics23.v1.CommitmentProof messages, for the stock SmtSpec.
+
+#include <string>
+#include <string_view>
+
+#include "tallyfold/proof.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+// `key` is the state key that was asked for, which a proof of absence must name.
+std::string EncodeIcs23(std::string_view key, const StateProof& proof);
+
+// Takes only what EncodeIcs23 makes for `key`, and anything else is kCorrupt. The result still
+// needs VerifyStateProof.
+Result<StateProof> DecodeIcs23(std::string_view key, std::string_view bytes);
+
+}  // namespace tallyfold
