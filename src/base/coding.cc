@@ -4,9 +4,13 @@
 
 namespace tallyfold {
 
-void PutByteList(std::string& out, const ByteList& list) {
+void PutLengths(std::string& out, const ByteList& list) {
   PutVarint(out, list.size());
   for (std::size_t i = 0; i < list.size(); ++i) PutVarint(out, list[i].size());
+}
+
+void PutByteList(std::string& out, const ByteList& list) {
+  PutLengths(out, list);
   out.append(list.bytes());
 }
 

@@ -41,7 +41,9 @@ inline void PutBytes(std::string& out, std::string_view bytes) {
 
 inline void PutHash(std::string& out, const Hash& hash) { out.append(hash.view()); }
 
-// The count, then each item's length, then the items end to end.
+// The count, then each item's length.
+void PutLengths(std::string& out, const ByteList& list);
+// The lengths, then the items end to end.
 void PutByteList(std::string& out, const ByteList& list);
 
 // Reads untrusted bytes. The first malformed or short field latches a failure, after which every

@@ -1,1 +1,2 @@
-tallyfold_module(settlement tallyfold_merkle)
+find_package(simdjson REQUIRED)
+tallyfold_module(settlement tallyfold_merkle simdjson::simdjson)

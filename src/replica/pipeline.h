@@ -1,0 +1,87 @@
+#pragma once
+
+// Carries ordered blocks to durable versions. The stages overlap, each on its own threads:
+//
+//   Push -> plan and prefetch -> execute and prepare -> 22 syncs -> on_synced
+//   Commit (once the caller has a certificate) -> overall marker -> on_committed
+//
+// The first error stops every stage. The way out is to destroy the pipeline, call Engine::Abort,
+// and start another.
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "settlement/execution.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// Any thread may call it, and no call blocks.
+class Pipeline {
+ public:
+  // Called on the pipeline's threads with no lock held. They may call the pipeline, but must not
+  // destroy it.
+  struct Listener {
+    // All 22 stores have synced this version. Called for every version, in order.
+    std::function<void(AppliedBlock)> on_synced;
+    // The marker is durable, after on_synced for its version. It may cover several versions.
+    std::function<void(const Committed&)> on_committed;
+    // Called once at most. kMismatch means that a committed header was not the one computed.
+    std::function<void(const Status&)> on_failed;
+  };
+
+  // The engine must be live, with nothing prepared beyond its commit point.
+  Pipeline(Engine& engine, Runtime& runtime, Listener listener);
+  // Waits for the calls that are under way, and drops the rest.
+  ~Pipeline();
+
+  // Takes the block after the last one pushed. The caller bounds how far it runs ahead of the
+  // commit point.
+  void Push(BlockPointer block);
+
+  // Commits up to this header as soon as its version has synced. It may come before the block is
+  // pushed. Of several that are ready, only the highest gets a marker.
+  void Commit(Committed certified);
+
+ private:
+  struct Prefetched {
+    BlockPlan plan;
+    std::unique_ptr<Pin> pin;
+  };
+
+  Status PrefetchLoop();
+  Status ExecuteLoop();
+  Status SyncLoop();
+  Status CommitLoop();
+  void Start(std::string_view name, Status (Pipeline::*loop)());
+  // Returns false if the pipeline had already stopped.
+  bool Stop();
+
+  Engine& engine_;
+  Runtime& runtime_;
+  const Listener listener_;
+
+  std::mutex mutex_;  // Guards everything below but the threads.
+  const std::unique_ptr<Condition> can_prefetch_;
+  const std::unique_ptr<Condition> can_execute_;
+  const std::unique_ptr<Condition> can_sync_;
+  const std::unique_ptr<Condition> can_commit_;
+  bool stopped_ = false;
+  Version pushed_;
+  Version executed_;
+  Version synced_;
+  std::deque<BlockPointer> ordered_;
+  std::map<Version, Prefetched> prefetched_;
+  std::deque<AppliedBlock> prepared_;
+  std::map<Version, Committed> certified_;
+
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <istream>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// Reads blocks from JSON Lines, one block a line. Blank lines, carriage returns and a UTF-8
+// byte-order mark change nothing. One thread at a time may call it.
+class BlockFileReader {
+ public:
+  explicit BlockFileReader(std::istream& input);
+  ~BlockFileReader();
+
+  // The next block's canonical transactions, checked against every limit, or nothing at the end of
+  // the input. An error names the line and the cause.
+  Result<std::optional<ByteList>> Next();
+
+  // The line, from 1, of the block that Next returned last.
+  std::size_t line_number() const { return line_number_; }
+
+ private:
+  class Parser;
+
+  // Returns false at the end of the input.
+  Result<bool> ReadLine();
+
+  std::istream& input_;
+  const std::unique_ptr<Parser> parser_;
+  std::string line_;
+  std::size_t line_number_ = 0;
+};
+
+}  // namespace tallyfold

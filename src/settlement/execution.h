@@ -1,0 +1,70 @@
+#pragma once
+
+// Executes a block in three steps, so that only the second must wait for the block before it:
+//
+//   PlanBlock     decodes it and finds every key that it may touch, which can then be prefetched
+//   ExecuteBlock  runs its transactions in order over the values that were read for the plan
+//   the engine    prepares the result
+//
+// The first two are pure, and their results do not depend on the number of workers.
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/worker_pool.h"
+#include "settlement/block.h"
+#include "settlement/transaction.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// A slot is the index of a key among the distinct keys of a block.
+using Slot = std::uint32_t;
+
+struct BlockPlan {
+  // A run of consecutive transactions: the unit of parallel work.
+  struct Part {
+    std::vector<Transaction> transactions;
+    // Each transaction's keys in turn: its client's, if any, then its operation's in order.
+    ByteList keys;
+    std::vector<Slot> slots;  // For each of `keys`.
+  };
+
+  BlockPointer block;
+  std::vector<Part> parts;
+  std::vector<Hash> key_hashes;        // By slot, ascending.
+  std::vector<std::string_view> keys;  // By slot.
+  // The accounts and clients among `key_hashes`. Records are written without being read.
+  std::vector<Hash> read_hashes;
+};
+
+Result<BlockPlan> PlanBlock(BlockPointer block, WorkerPool& workers);
+
+// It points into its plan, which must outlive it.
+struct Execution {
+  ByteList outcomes;
+  ByteList events;
+  ByteList write_sets;
+  std::vector<Update> updates;
+  // What the updates' values point into.
+  std::vector<std::uint64_t> big_endian_numbers;
+  std::vector<std::string> record_values;
+};
+
+// `values` are those of the plan's read_hashes before the block.
+Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> values,
+                               WorkerPool& workers);
+
+struct AppliedBlock {
+  BlockPointer block;
+  Header header;
+  ByteList outcomes;
+};
+
+// Reads, executes and prepares the block as the engine's next version.
+Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan);
+
+}  // namespace tallyfold

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// What a genesis puts in the state beside the ledger id.
+struct OpeningState {
+  std::map<std::string, std::uint64_t> accounts;
+  std::map<std::string, std::string> records;
+
+  // Numbered accounts and records for load tests, named by GeneratedName(0) and up.
+  std::uint64_t generated_accounts = 0;
+  std::uint64_t generated_balance = 1'000'000'000'000;
+  std::uint64_t generated_records = 0;
+  std::size_t generated_record_bytes = 512;
+
+  friend bool operator==(const OpeningState&, const OpeningState&) = default;
+};
+
+inline constexpr std::uint64_t kMaxGenerated = 10'000'000'000;
+
+// "n" and ten digits.
+std::string GeneratedName(std::uint64_t index);
+// Bytes that depend only on the seed, and do not compress.
+std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes);
+
+// Checks the limits, and that no listed name is also a generated one. It does little work until
+// the state is first read, and then takes one byte of memory for each generated key.
+Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening);
+
+}  // namespace tallyfold
