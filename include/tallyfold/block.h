@@ -59,6 +59,31 @@ struct BlockRecords {
   friend bool operator==(const BlockRecords&, const BlockRecords&) = default;
 };
 
+// One item of each of those lists.
+struct TransactionRecords {
+  std::string transaction;
+  std::string outcome;
+  std::string events;
+  std::string write_set;
+
+  friend bool operator==(const TransactionRecords&, const TransactionRecords&) = default;
+};
+
+// A version's records, with all that it takes to check them against its header. At version 0
+// only the header is set.
+struct VersionRecords {
+  Header header;
+  Header parent;
+  std::vector<Hash> parent_frontier;  // Of the accumulator.
+  BlockRecords records;
+
+  friend bool operator==(const VersionRecords&, const VersionRecords&) = default;
+};
+std::string EncodeVersionRecords(const VersionRecords& version);
+Result<VersionRecords> DecodeVersionRecords(std::string_view bytes);
+// kCorrupt unless the header commits to all the rest.
+Status CheckVersionRecords(const VersionRecords& version);
+
 // The engine's input. It views memory that need only outlive the call that takes it.
 struct ExecutedBlock {
   Hash block_hash;
@@ -69,6 +94,28 @@ struct ExecutedBlock {
   // The last write to each key in `write_sets`, in ascending order of key hash. It may delete a
   // key that is absent.
   std::vector<Update> updates;
+};
+
+// The `updates` of a block with these write sets. The result points into them.
+Result<std::vector<Update>> UpdatesOf(const ByteList& write_sets);
+
+// Builds the engine's input one transaction at a time. One thread at a time may call it.
+class BlockBuilder {
+ public:
+  // These join the write set of the next transaction that is added.
+  void Put(std::string_view key, std::string_view value);
+  void Delete(std::string_view key);
+
+  void AddTransaction(std::string_view transaction, std::string_view outcome = {},
+                      std::string_view events = {});
+
+  const BlockRecords& records() const { return records_; }
+  // The result points into the builder, and lasts until the builder changes.
+  ExecutedBlock Build(const Hash& block_hash) const;
+
+ private:
+  BlockRecords records_;
+  std::string write_set_;
 };
 
 }  // namespace tallyfold

@@ -18,6 +18,7 @@
 #include "tallyfold/block.h"
 #include "tallyfold/disk.h"
 #include "tallyfold/proof.h"
+#include "tallyfold/report.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
@@ -31,7 +32,9 @@ using StateOpener = std::function<Result<std::unique_ptr<State>>(const StateOpti
 
 struct EngineOptions {
   std::string directory;
-  // Stores that live outside `directory`, by name.
+  // When false, a missing `directory` is kNotFound, as befits a volume that may be unmounted.
+  bool create_directory = true;
+  // Stores that live outside `directory`, by name. These directories are never created.
   std::map<std::string, std::string> store_directories;
   Hash ledger;
   Hash validators;
@@ -39,11 +42,19 @@ struct EngineOptions {
   std::size_t threads = 4;
   // How many of the newest versions to keep. Empty keeps them all.
   std::optional<std::uint64_t> retained_versions;
+  // How fast the background scrub reads. Zero turns it off.
+  std::uint64_t scrub_bytes_per_second = std::uint64_t{4} << 20;
+  // What happens when a store has lost data that the others cannot rebuild. When false, Open
+  // fails with kCorrupt. When true, it gives an engine in Phase::kDamaged that awaits Repair.
+  bool await_repair = false;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;
 };
 
-enum class Phase : std::uint8_t { kEmpty, kRestoring, kLive };
+// The options of the second engine that holds the history below a restored engine's floor.
+EngineOptions ArchiveOptions(const EngineOptions& options);
+
+inline constexpr std::size_t kMaxCertificateBytes = std::size_t{256} << 10;
 
 // A committed version, with the caller's evidence that it may be committed.
 struct Committed {
@@ -86,6 +97,11 @@ class Snapshot {
   // This version's transactions, outcomes, events and write sets.
   virtual Result<BlockRecords> Records() const = 0;
   virtual Result<ByteList> Transactions() const = 0;
+  virtual std::size_t transaction_count() const = 0;
+  // Reads only a small part of a large version. An index past the last is kNotFound.
+  virtual Result<TransactionRecords> RecordsOf(std::size_t index) const = 0;
+  // What another engine needs to repair this version, or to finish a restore of it.
+  virtual Result<VersionRecords> ExportRecords() const = 0;
 
   // RFC 6962 proofs against this version's accumulator root.
   virtual Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const = 0;
@@ -100,10 +116,27 @@ class Snapshot {
                                               std::size_t limit_bytes) const = 0;
 };
 
+// Where a repair gets what the engine's own stores cannot give. The engine checks each answer
+// against its own headers wherever it still has them. Calls may come from several threads.
+class RepairSource {
+ public:
+  virtual ~RepairSource() = default;
+
+  // The source has proved the header against a certificate, and has run CheckVersionRecords.
+  virtual Result<VersionRecords> FetchRecords(Version version) = 0;
+  // Every entry under the prefix, which the source has proved against the header's state root.
+  virtual Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) = 0;
+};
+
 class Engine {
  public:
   // Always recovers. The disk and the runtime must outlive the engine.
   static Result<std::unique_ptr<Engine>> Open(EngineOptions options, Disk& disk, Runtime& runtime);
+  // Shows the commit point at the time of the call, and writes nothing. It takes no lock, and
+  // needs only `directory` in the options. Every writing call fails with kDenied.
+  static Result<std::unique_ptr<Engine>> OpenReadOnly(EngineOptions options, Disk& disk,
+                                                      Runtime& runtime);
+  // Snapshots may outlive the engine, and then fail. Pins may not.
   virtual ~Engine() = default;
 
   // Any thread may call these.
@@ -112,6 +145,11 @@ class Engine {
   virtual std::optional<Committed> committed() const = 0;
   virtual CommitPoint floor() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
+  virtual Result<Header> HeaderAt(Version version) const = 0;
+  // Of the latest recovery, which is also logged.
+  virtual RecoveryReport recovery_report() const = 0;
+  // Does no I/O.
+  virtual EngineStatistics statistics() const = 0;
   // Loads what a later block will touch. The hashes are ascending and distinct.
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
   // The engine's threads, which the caller may share for execution.
@@ -139,6 +177,16 @@ class Engine {
   // first I/O error latches, and this is the only way out of it. It may be repeated after a
   // failure. No other writing call may run beside it, and prefetch pins must be released first.
   virtual Status Abort() = 0;
+  // As Abort, and also rebuilds all that statistics() lists as damaged: from the other stores
+  // where it can, and otherwise from `peers`, which may be null. It passes on the source's
+  // errors, and may then be tried again. kCorrupt means that only a fresh restore will do.
+  virtual Status Repair(RepairSource* peers) = 0;
+  // As Abort, but drops every version and the archive, and leaves the engine empty.
+  virtual Status Discard() = 0;
+
+  // Serves the history below the floor from the engine that ArchiveOptions describes, which must
+  // be closed, and must have committed exactly this engine's floor. Any thread may call it.
+  virtual Status AttachArchive() = 0;
 
   // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.
 
@@ -153,8 +201,11 @@ class Engine {
   // The caller has proved the chunk, whose prefix is kShardBits or longer. It is durable, and
   // recorded as done, on return. A chunk that is already recorded changes nothing.
   virtual Status WriteChunk(const Prefix& prefix, const EntryList& entries) = 0;
-  // Reads everything back, checks it against the target's root, and turns the engine live.
-  virtual Status FinishRestore() = 0;
+  // Reads everything back, checks it against the target's root, and turns the engine live. If
+  // the root differs it fails with kCorrupt and leaves the engine empty. Without the target's
+  // own `records`, reads of them are refused as pruned.
+  virtual Status FinishRestore(const VersionRecords* records) = 0;
+  Status FinishRestore() { return FinishRestore(nullptr); }
 };
 
 }  // namespace tallyfold

@@ -1,0 +1,52 @@
+#pragma once
+
+// Tools that work on an engine's directory from outside. Unless one says otherwise it writes
+// nothing, takes no lock, and reads the ledger's identity and the stores' directories from the
+// overall marker, so the options need only `directory`.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+struct Identity {
+  Hash ledger;
+  Hash validators;
+  friend bool operator==(const Identity&, const Identity&) = default;
+};
+
+// Gives nothing if no engine has written to the directory, and kNotFound if it is missing.
+Result<std::optional<Identity>> ReadIdentity(const std::string& directory, Disk& disk);
+
+struct Inspection {
+  std::optional<Identity> identity;
+  std::optional<Committed> committed;
+  CommitPoint floor;
+  // What recovery would do. A store that it could not bring to the commit point without peers
+  // shows its last whole version, and the phase is then kDamaged.
+  RecoveryReport recovery;
+};
+
+// Also works while a node is running on the directory.
+Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
+
+struct Verification {
+  std::optional<Committed> committed;
+  CommitPoint floor;
+  std::uint64_t versions = 0;
+  std::uint64_t transactions = 0;
+};
+
+// Checks every committed byte and recomputes the roots. Fails, naming the store, unless all is
+// whole. An uncommitted tail is no damage.
+Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
+
+// Leaves the directory of an empty engine with the options' identity, even if no engine can open
+// it. It takes the lock, and keeps every file that is not the engine's.
+Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
+
+}  // namespace tallyfold

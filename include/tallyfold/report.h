@@ -1,0 +1,80 @@
+#pragma once
+
+// What an engine says about itself: what recovery did, how it stands, and what is damaged.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+enum class Phase : std::uint8_t {
+  kEmpty,
+  kRestoring,
+  kLive,
+  kDamaged,  // Has a commit point, but reads and writes nothing until it is repaired.
+};
+std::string_view PhaseName(Phase phase);
+
+// The 22 writers of a commit, in the order of every list of stores.
+inline constexpr std::size_t kStoreCount = 22;
+const std::vector<std::string>& StoreNames();
+
+// Committed bytes that are missing or fail their checks.
+struct Damage {
+  std::string store;  // "state" if the fault is somewhere in the shards or the Merkle store.
+  std::string cause;
+};
+
+struct StoreRecovery {
+  std::string name;
+  CommitPoint version;                  // Where recovery leaves the store.
+  std::uint64_t cut_bytes = 0;          // Dropped from beyond the commit point.
+  std::uint64_t replayed_versions = 0;  // Applied again on top of a checkpoint.
+  std::uint64_t repaired_versions = 0;  // Rebuilt from other stores or from peers.
+  std::string damage;                   // Empty unless the store was behind or corrupt.
+};
+
+struct RecoveryReport {
+  Phase phase = Phase::kEmpty;
+  CommitPoint commit_point;
+  std::vector<StoreRecovery> stores;
+  bool marker_copy_lost = false;  // One copy of the overall marker was torn or damaged.
+  std::uint64_t elapsed_ms = 0;
+
+  // One line for the commit point, then one for each store that needed anything.
+  std::string ToString() const;
+};
+
+struct StoreStatistics {
+  std::string name;
+  CommitPoint synced;  // The store's progress marker, which may be above the commit point.
+  std::uint64_t disk_bytes = 0;
+};
+
+struct ScrubProgress {
+  std::uint64_t passes = 0;  // Whole passes over every store since the engine opened.
+  std::uint64_t checked_bytes = 0;
+};
+
+struct EngineStatistics {
+  Phase phase = Phase::kEmpty;
+  CommitPoint committed;
+  CommitPoint prepared;
+  CommitPoint floor;
+  std::vector<StoreStatistics> stores;
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t key_count = 0;  // An estimate.
+  std::uint64_t sync_rounds = 0;
+  std::uint64_t marker_writes = 0;
+  std::uint64_t recoveries = 0;
+  Status error;  // The latched error, which only Abort clears.
+  ScrubProgress scrub;
+  std::vector<Damage> damage;  // Found by recovery, reads or the scrub, and not yet repaired.
+};
+
+}  // namespace tallyfold
