@@ -60,13 +60,13 @@ struct BlockRecords {
 };
 
 // One item of each of those lists.
-struct TransactionRecords {
+struct StoredTransaction {
   std::string transaction;
   std::string outcome;
   std::string events;
   std::string write_set;
 
-  friend bool operator==(const TransactionRecords&, const TransactionRecords&) = default;
+  friend bool operator==(const StoredTransaction&, const StoredTransaction&) = default;
 };
 
 // A version's records, with all that it takes to check them against its header. At version 0

@@ -99,7 +99,7 @@ class Snapshot {
   virtual Result<ByteList> Transactions() const = 0;
   virtual std::size_t transaction_count() const = 0;
   // Reads only a small part of a large version. An index past the last is kNotFound.
-  virtual Result<TransactionRecords> RecordsOf(std::size_t index) const = 0;
+  virtual Result<StoredTransaction> RecordsOf(std::size_t index) const = 0;
   // What another engine needs to repair this version, or to finish a restore of it.
   virtual Result<VersionRecords> ExportRecords() const = 0;
 
@@ -109,7 +109,7 @@ class Snapshot {
   // The roots of the accumulator's complete subtrees, largest first.
   virtual Result<std::vector<Hash>> Frontier() const = 0;
 
-  // Keeps this version retained and cheap to export.
+  // Keeps this version retained and cheap to export, across rollbacks too.
   virtual Result<std::unique_ptr<Pin>> Lease() const = 0;
   // Gives nothing if two or more entries together pass `limit_bytes`: ask for the two halves.
   virtual Result<std::optional<Chunk>> Export(const Prefix& prefix,
@@ -136,7 +136,7 @@ class Engine {
   // needs only `directory` in the options. Every writing call fails with kDenied.
   static Result<std::unique_ptr<Engine>> OpenReadOnly(EngineOptions options, Disk& disk,
                                                       Runtime& runtime);
-  // Snapshots may outlive the engine, and then fail. Pins may not.
+  // Snapshots and leases may outlive the engine, and reads then fail. Prefetch pins may not.
   virtual ~Engine() = default;
 
   // Any thread may call these.

@@ -47,6 +47,9 @@ class Store {
   virtual Progress ProgressAt(Version version) const = 0;
   // Says that the overall marker for `version` is durable, so earlier progress can be forgotten.
   virtual void Release(Version version) = 0;
+
+  // The size of all the store's files. Any thread may call it, and it does no I/O.
+  virtual std::uint64_t disk_bytes() const { return 0; }
 };
 
 }  // namespace tallyfold
