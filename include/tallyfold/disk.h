@@ -73,10 +73,13 @@ class Disk {
   virtual Status Rename(const std::string& from, const std::string& to) = 0;
   virtual Status CreateDirectory(const std::string& path) = 0;  // Succeeds if it exists.
   virtual Status SyncDirectory(const std::string& path) = 0;
-  virtual Result<std::vector<std::string>> List(const std::string& path) = 0;  // Sorted names.
+  // Sorted names. Listing a file is kInvalid.
+  virtual Result<std::vector<std::string>> List(const std::string& path) = 0;
   // Writes nothing. Fails with kLocked if the directory is held.
   virtual Result<std::unique_ptr<DirectoryLock>> Lock(const std::string& path) = 0;
   virtual Result<std::uint64_t> FreeBytes(const std::string& path) = 0;
+  // The sector size of the files in this directory, which need not exist yet.
+  virtual std::size_t SectorBytes(const std::string& path) = 0;
 
   // These run their requests in parallel, within one bound for the whole disk. They return
   // when every request has ended, with the first error.

@@ -1,0 +1,42 @@
+#pragma once
+
+// Small jobs on files and directories, written once over any Disk.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/disk.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+std::string JoinPath(std::string_view directory, std::string_view name);
+std::string ParentOf(std::string_view path);
+
+// Makes the directory and any missing parents. On return its name is durable, even if an earlier
+// run made it and crashed before the sync.
+Status CreateDirectories(Disk& disk, const std::string& path);
+// Durably removes a file, or a directory with all that it holds. A missing path is success.
+Status RemoveAll(Disk& disk, const std::string& path);
+// The paths of all files at or under `path`, sorted. A missing path has none.
+Result<std::vector<std::string>> ListFiles(Disk& disk, const std::string& path);
+// Copies a file or a directory tree, durably. The disks may be the same.
+Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const std::string& to);
+
+// A file's bytes as they are, with no checksum. Writing is neither atomic nor durable.
+Result<std::string> ReadRawFile(Disk& disk, const std::string& path);
+Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes);
+
+// Durably replaces a small file with `contents` and a checksum, by way of "<path>.new". A crash or
+// an error leaves the old contents or the new. It needs free space.
+Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents);
+// kNotFound if it is missing and kCorrupt if it is damaged. After a kill or an error the name may
+// be only in cache: sync the parent directory before relying on what was read.
+Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path);
+
+// The checksum of everything stored: XXH3, 64 bits.
+std::uint64_t Checksum(std::string_view bytes, std::uint64_t seed = 0);
+
+}  // namespace tallyfold
