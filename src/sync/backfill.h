@@ -1,0 +1,28 @@
+#pragma once
+
+// Builds the history below a synced node's floor, while the node serves.
+//
+// The history goes into a second engine, the archive: a snapshot at the lowest floor that a peer
+// offers, then every block up to the main engine's floor, through the code of a live commit. All
+// of it is proved against the header at that floor, which the node already trusts. The archive
+// recovers like any engine, so a backfill resumes wherever it stopped, and readers see none of it
+// until the main engine attaches it with one marker write.
+
+#include "sync/history_replay.h"
+#include "sync/session.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+struct BackfillOptions {
+  // The main engine's options, with the memory and threads that the archive may use.
+  EngineOptions engine;
+  BlockPreparer prepare;
+};
+
+// Returns success when no source that answered holds anything below the engine's floor, and at
+// once if the engine has a retention window. After an error, call it again later. It must have
+// returned before the main engine begins another restore.
+Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const BackfillOptions& options);
+
+}  // namespace tallyfold

@@ -1,0 +1,71 @@
+#pragma once
+
+// Serves snapshots and history straight from the live engine: no copy is prepared, and commits do
+// not pause. Rule S5: a snapshot is read under a lease, which each request renews.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/transport.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// Call requests that start with this byte or a higher one are for the sync server.
+inline constexpr std::uint8_t kFirstSyncRequest = 0x40;
+inline bool IsSyncRequest(std::string_view request) {
+  return !request.empty() && static_cast<std::uint8_t>(request.front()) >= kFirstSyncRequest;
+}
+
+struct LeaseOptions {
+  // Long enough for the holder to restart.
+  Duration term = std::chrono::minutes(5);
+  // No renewal keeps a version for longer.
+  Duration longest = std::chrono::hours(24);
+  std::size_t versions = 8;
+  // A holder that takes one more loses its least recently used.
+  std::size_t versions_per_holder = 2;
+};
+
+struct ThrottleOptions {
+  // Reads that run at once. Four times as many may wait, and the rest are refused.
+  std::size_t readers = 4;
+  std::uint64_t bytes_per_second = std::uint64_t{1} << 30;
+  // True while the node's own commits are falling behind. The server then halves its readers,
+  // down to one that rests as long as it works. Called from any thread, and must not block.
+  std::function<bool()> commits_are_late;
+};
+
+struct SyncServerOptions {
+  LeaseOptions leases;
+  ThrottleOptions throttle;
+  // Replies are cut to this size, unless one entry or block is larger.
+  std::size_t reply_bytes = std::size_t{8} << 20;
+};
+
+// Any thread may call it. The engine must outlive it, and calls must have returned before it is
+// destroyed. It has a thread only while a lease is held.
+class SyncServer {
+ public:
+  SyncServer(Engine& engine, Runtime& runtime, SyncServerOptions options);
+  ~SyncServer();
+
+  // kNotReady unless the engine is live. A halted node must not pass requests on.
+  Result<std::string> OnCall(NodeId from, std::string_view request);
+
+  struct Counters {
+    std::uint64_t served_bytes = 0;
+    std::size_t leases = 0;
+  };
+  Counters counters() const;
+
+ private:
+  class Parts;
+  const std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tallyfold

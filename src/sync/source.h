@@ -1,0 +1,100 @@
+#pragma once
+
+// Where snapshots and history come from: a peer, an engine in this process, or a backup. Nothing
+// that a source says is believed until sync/checks.h has proved it.
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "settlement/block.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// The versions that a source can read.
+struct Offer {
+  Version floor{};
+  Committed newest;
+};
+
+// An anchor is a version whose header the asker already trusts. Every earlier header is a leaf of
+// its accumulator, so a path to that leaf confirms the earlier version. The anchor's own path is
+// empty.
+using AnchorPath = std::vector<Hash>;
+
+struct LeaseRequest {
+  Version version{};
+  Version anchor{};
+};
+
+// What a snapshot holds beside its chunks.
+struct SnapshotHead {
+  Header header;
+  AnchorPath path;
+  std::vector<Hash> frontier;
+};
+
+struct ChunkRequest {
+  Version version{};
+  Prefix prefix;
+  std::size_t limit_bytes = 0;
+};
+
+struct HistoryRequest {
+  Version after{};
+  Version last{};
+  Version anchor{};
+  std::size_t limit_bytes = 0;
+  bool prove_each = false;    // A path for every version, and not only for the batch's last.
+  bool with_records = false;  // What execution produced, for a repair that cannot execute.
+};
+
+struct HistoryVersion {
+  Header header;
+  BlockPointer block;
+  AnchorPath path;
+  BlockRecords records;  // Only if asked for.
+};
+
+// One or more consecutive versions.
+struct HistoryBatch {
+  Header parent;
+  std::vector<Hash> parent_frontier;  // Only with records.
+  std::vector<HistoryVersion> versions;
+
+  const HistoryVersion& last() const { return versions.back(); }
+  // Roughly the memory that the batch takes.
+  std::size_t bytes() const;
+};
+
+// Any thread may call a source. A version that it no longer holds is kPruned, and no answer
+// within the timeout is kUnavailable.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  virtual std::string name() const = 0;
+
+  virtual Result<Offer> Describe(Duration timeout) = 0;
+
+  // Takes or renews a lease on a version and the history after it.
+  virtual Result<SnapshotHead> Lease(const LeaseRequest& request, Duration timeout) = 0;
+  virtual Status Release(Version version, Duration timeout) = 0;
+
+  // The source picks the size: it gives the leftmost subtree under the prefix that fits the
+  // limit. A backup, whose chunks are already cut, may instead give one that holds the prefix.
+  virtual Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) = 0;
+
+  // The first of the versions asked for, and as many more as fit the limit.
+  virtual Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) = 0;
+};
+
+using Sources = std::vector<std::unique_ptr<Source>>;
+
+// The bytes of the keys and values.
+std::size_t EntryBytes(const EntryList& entries);
+
+}  // namespace tallyfold

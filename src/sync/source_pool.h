@@ -1,0 +1,92 @@
+#pragma once
+
+// Spreads requests over sources, and learns which to avoid.
+//
+//   a source that                  is
+//   sends what fails its proof     dropped
+//   no longer holds the version    dropped
+//   fails or does not answer       rested, for twice as long each time
+//   is far slower than another     used only when no other can be
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "sync/source.h"
+
+namespace tallyfold {
+
+struct PoolOptions {
+  // How many sources are in use at once. The rest stand by, in the order given.
+  std::size_t active_sources = 8;
+  Duration first_timeout = std::chrono::seconds(4);
+  // How long to go on when no source answers.
+  Duration patience = std::chrono::seconds(30);
+  // Give up with the source's own error code. A node leaves this off, since it would take a
+  // peer's failing disk for its own.
+  bool pass_errors = false;
+};
+
+// Any thread may call it.
+class SourcePool {
+ public:
+  SourcePool(Runtime& runtime, Sources sources, PoolOptions options);
+
+  // Asks one source and proves its answer. Returns the bytes that it received.
+  using Attempt = std::function<Result<std::size_t>(Source&, Duration timeout)>;
+
+  // Tries sources until an attempt succeeds. When all are dropped or patience ends, it fails with
+  // kPruned if some no longer hold the version, and otherwise with kUnavailable.
+  Status Ask(const Attempt& attempt);
+
+  // Calls `visit` on the active sources, or on the next ones for each later `round`, in parallel.
+  void Survey(std::size_t round, const std::function<void(Source&, Duration timeout)>& visit);
+
+  // The sources whose last answer was good.
+  std::vector<Source*> InUse() const;
+
+  // Gives dropped sources another chance, before work on other versions.
+  void Reconsider();
+
+  // Makes every wait and Ask, now and later, end with kCancelled.
+  void Cancel();
+  bool cancelled() const;
+  Status Sleep(Duration duration);
+
+ private:
+  enum class Standing : std::uint8_t { kUntried, kGood, kFailing, kPruned, kLiar };
+  struct Member {
+    std::unique_ptr<Source> source;
+    Standing standing = Standing::kUntried;
+    std::size_t in_flight = 0;
+    std::size_t window = 1;
+    std::size_t failures = 0;  // In a row.
+    double seconds_per_byte = 0;
+    Time rests_until;
+    Time slow_until;
+
+    bool dropped() const { return standing == Standing::kPruned || standing == Standing::kLiar; }
+  };
+
+  // These need mutex_.
+  Member* Pick(Time now);
+  Duration TimeoutOf(const Member& member) const;
+  void NoteSuccess(Member& member, std::size_t bytes, Time started);
+  void NoteFailure(Member& member, const Status& error);
+  Status GiveUp() const;
+
+  Runtime& runtime_;
+  const PoolOptions options_;
+  mutable std::mutex mutex_;
+  const std::unique_ptr<Condition> changed_;
+  const std::unique_ptr<Condition> cancellation_;
+  std::vector<Member> members_;  // Guarded by mutex_, but for each one's source.
+  Time last_success_;            // Guarded by mutex_.
+  Status last_error_;            // Guarded by mutex_.
+  bool cancelled_ = false;       // Guarded by mutex_.
+};
+
+}  // namespace tallyfold
