@@ -76,6 +76,7 @@ class Pipeline {
   Version pushed_;
   Version executed_;
   Version synced_;
+  Version marked_;  // The highest version whose marker has been started.
   std::deque<BlockPointer> ordered_;
   std::map<Version, Prefetched> prefetched_;
   std::deque<AppliedBlock> prepared_;

@@ -39,6 +39,7 @@ struct BlockPlan {
   std::vector<std::string_view> keys;  // By slot.
   // The accounts and clients among `key_hashes`. Records are written without being read.
   std::vector<Hash> read_hashes;
+  std::vector<Slot> read_slots;  // For each of read_hashes.
 };
 
 Result<BlockPlan> PlanBlock(BlockPointer block, WorkerPool& workers);

@@ -85,6 +85,10 @@ enum class Outcome : std::uint8_t {
   kDuplicate = 6,
   kOutOfOrder = 7,
 };
+// Whether a numbered transaction with this outcome used up its sequence number.
+constexpr bool UsesSequence(Outcome outcome) {
+  return outcome != Outcome::kDuplicate && outcome != Outcome::kOutOfOrder;
+}
 std::string_view OutcomeName(Outcome outcome);
 Result<Outcome> DecodeOutcome(std::string_view bytes);
 

@@ -1,0 +1,156 @@
+#include "replica/pipeline.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold {
+namespace {
+
+// One block can be planned while the reads of another are under way.
+constexpr int kPrefetchThreads = 2;
+// Prefetched keys are pinned in memory, so the prefetch stays only this far ahead of execution.
+constexpr std::uint64_t kPrefetchDepth = 3;
+
+Version CommittedVersion(const Engine& engine) {
+  const std::optional<Committed> committed = engine.committed();
+  TF_CHECK(committed.has_value());
+  return committed->header.version;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
+    : engine_(engine),
+      runtime_(runtime),
+      listener_(std::move(listener)),
+      can_prefetch_(runtime.NewCondition()),
+      can_execute_(runtime.NewCondition()),
+      can_sync_(runtime.NewCondition()),
+      can_commit_(runtime.NewCondition()),
+      pushed_(CommittedVersion(engine)),
+      executed_(pushed_),
+      synced_(pushed_),
+      marked_(pushed_) {
+  for (int i = 0; i < kPrefetchThreads; ++i) Start("prefetch", &Pipeline::PrefetchLoop);
+  Start("execute", &Pipeline::ExecuteLoop);
+  Start("await-sync", &Pipeline::SyncLoop);
+  Start("marker", &Pipeline::CommitLoop);
+}
+
+Pipeline::~Pipeline() {
+  Stop();
+  threads_.clear();
+}
+
+void Pipeline::Push(BlockPointer block) {
+  const std::lock_guard lock(mutex_);
+  TF_CHECK(block->version == Next(pushed_));
+  pushed_ = block->version;
+  ordered_.push_back(std::move(block));
+  can_prefetch_->NotifyOne();
+}
+
+void Pipeline::Commit(Committed certified) {
+  const std::lock_guard lock(mutex_);
+  const Version version = certified.header.version;
+  if (version <= marked_) return;
+  certified_.insert_or_assign(version, std::move(certified));
+  can_commit_->NotifyOne();
+}
+
+Status Pipeline::PrefetchLoop() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    can_prefetch_->Wait(lock, [this] {
+      return stopped_ || (!ordered_.empty() &&
+                          Number(ordered_.front()->version) <= Number(executed_) + kPrefetchDepth);
+    });
+    if (stopped_) return {};
+    const BlockPointer block = std::move(ordered_.front());
+    ordered_.pop_front();
+    lock.unlock();
+
+    Prefetched prefetched;
+    TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_.workers()));
+    TF_ASSIGN(prefetched.pin, engine_.Prefetch(prefetched.plan.key_hashes));
+
+    lock.lock();
+    prefetched_.emplace(block->version, std::move(prefetched));
+    can_execute_->NotifyOne();
+  }
+}
+
+Status Pipeline::ExecuteLoop() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    can_execute_->Wait(lock, [this] { return stopped_ || prefetched_.contains(Next(executed_)); });
+    if (stopped_) return {};
+    const Prefetched next = std::move(prefetched_.extract(Next(executed_)).mapped());
+    lock.unlock();
+
+    TF_ASSIGN(AppliedBlock applied, ApplyBlock(engine_, next.plan));
+
+    lock.lock();
+    executed_ = applied.header.version;
+    prepared_.push_back(std::move(applied));
+    can_sync_->NotifyOne();
+    can_prefetch_->NotifyOne();
+    lock.unlock();  // Releasing the pin may block.
+  }
+}
+
+Status Pipeline::SyncLoop() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    can_sync_->Wait(lock, [this] { return stopped_ || !prepared_.empty(); });
+    if (stopped_) return {};
+    AppliedBlock applied = std::move(prepared_.front());
+    prepared_.pop_front();
+    lock.unlock();
+
+    const Version version = applied.header.version;
+    TF_TRY(engine_.WaitSynced(version).status());
+    listener_.on_synced(std::move(applied));
+
+    lock.lock();
+    synced_ = version;
+    if (!certified_.empty()) can_commit_->NotifyOne();
+  }
+}
+
+Status Pipeline::CommitLoop() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    can_commit_->Wait(lock, [this] {
+      return stopped_ || (!certified_.empty() && certified_.begin()->first <= synced_);
+    });
+    if (stopped_) return {};
+    // Each header binds its parent, so confirming the highest confirms those below it.
+    const auto ready_end = certified_.upper_bound(synced_);
+    const Committed highest = std::move(std::prev(ready_end)->second);
+    certified_.erase(certified_.begin(), ready_end);
+    marked_ = highest.header.version;
+    lock.unlock();
+
+    TF_TRY(engine_.Commit(highest.header, highest.certificate));
+    listener_.on_committed(highest);
+  }
+}
+
+void Pipeline::Start(std::string_view name, Status (Pipeline::*loop)()) {
+  threads_.push_back(runtime_.Spawn(name, [this, loop] {
+    const Status status = (this->*loop)();
+    if (!status.ok() && Stop()) listener_.on_failed(status);
+  }));
+}
+
+bool Pipeline::Stop() {
+  const std::lock_guard lock(mutex_);
+  for (const auto* condition : {&can_prefetch_, &can_execute_, &can_sync_, &can_commit_}) {
+    (*condition)->NotifyAll();
+  }
+  return !std::exchange(stopped_, true);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,213 @@
+#include "settlement/opening_state.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <memory>
+#include <mutex>
+#include <numeric>
+#include <vector>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "merkle/sha256.h"
+#include "merkle/sha256_lanes.h"
+#include "settlement/state_keys.h"
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kNameDigits = 10;
+constexpr std::size_t kHashBatch = 1024;
+// The engine reads several prefixes at once, so each is kept small.
+constexpr std::uint64_t kPrefixBytes = 4 << 20;
+constexpr std::uint64_t kBytesPerEntry = 160;
+
+std::array<char, kNameDigits + 1> NameOf(std::uint64_t index) {
+  std::array<char, kNameDigits + 1> name{'n'};
+  for (std::size_t place = kNameDigits; place > 0; --place, index /= 10) {
+    name[place] = static_cast<char>('0' + index % 10);
+  }
+  return name;
+}
+
+bool IsGenerated(std::string_view name, std::uint64_t count) {
+  return name.size() == kNameDigits + 1 && name >= GeneratedName(0) &&
+         name.find_first_not_of("0123456789", 1) == std::string_view::npos && count > 0 &&
+         name <= GeneratedName(count - 1);
+}
+
+// Serves the opening state by prefix. Generated keys are numbered with the accounts first. Only
+// the first byte of each one's hash is kept, and the few that match a prefix are hashed again.
+class OpeningReader {
+ public:
+  OpeningReader(std::string_view ledger_id, const OpeningState& opening) : opening_(opening) {
+    List(std::string(kLedgerKey), std::string(ledger_id));
+    for (const auto& [name, balance] : opening.accounts)
+      List(AccountKey(name), EncodeNumber(balance));
+    for (const auto& [key, value] : opening.records) List(RecordKey(key), EncodeRecord(value));
+  }
+
+  EntryList Read(const Prefix& prefix) {
+    std::call_once(indexed_, [this] { IndexGenerated(); });
+    std::vector<Generated> generated = FindGenerated(prefix);
+    std::ranges::sort(generated, {}, &Generated::key_hash);
+
+    EntryList entries;
+    auto listed = listed_.lower_bound(prefix.bits);
+    const auto add_listed_while = [&](const auto& wanted) {
+      for (; listed != listed_.end() && wanted(listed->first); ++listed) {
+        entries.Add(listed->first, listed->second.key, listed->second.value);
+      }
+    };
+    for (const Generated& entry : generated) {
+      add_listed_while([&](const Hash& hash) { return hash < entry.key_hash; });
+      entries.key_hashes.push_back(entry.key_hash);
+      AddKey(entries.keys, entry.number);
+      entries.values.Add(ValueOf(entry.number));
+    }
+    add_listed_while([&](const Hash& hash) { return prefix.Contains(hash); });
+    return entries;
+  }
+
+ private:
+  struct Listed {
+    std::string key;
+    std::string value;
+  };
+  struct Generated {
+    Hash key_hash;
+    std::uint64_t number = 0;
+  };
+
+  void List(std::string key, std::string value) {
+    const Hash key_hash = Sha256(key);
+    listed_[key_hash] = {std::move(key), std::move(value)};
+  }
+
+  void AddKey(ByteList& keys, std::uint64_t number) const {
+    const bool is_account = number < opening_.generated_accounts;
+    const auto name = NameOf(is_account ? number : number - opening_.generated_accounts);
+    keys.buffer()
+        .append(is_account ? kAccountPrefix : kRecordPrefix)
+        .append(name.data(), name.size());
+    keys.EndItem();
+  }
+
+  std::string ValueOf(std::uint64_t number) const {
+    if (number < opening_.generated_accounts) return EncodeNumber(opening_.generated_balance);
+    return EncodeRecord(
+        GeneratedValue(number - opening_.generated_accounts, opening_.generated_record_bytes));
+  }
+
+  std::vector<Hash> HashKeys(const std::vector<std::uint64_t>& numbers) const {
+    ByteList keys;
+    keys.Reserve(numbers.size(), 16 * numbers.size());
+    for (const std::uint64_t number : numbers) AddKey(keys, number);
+    std::vector<Hash> hashes(numbers.size());
+    Sha256Many(keys, hashes);
+    return hashes;
+  }
+
+  void IndexGenerated() {
+    const std::uint64_t count = opening_.generated_accounts + opening_.generated_records;
+    first_bytes_.reserve(count);
+    std::vector<std::uint64_t> numbers;
+    for (std::uint64_t start = 0; start < count; start += kHashBatch) {
+      numbers.resize(std::min<std::uint64_t>(kHashBatch, count - start));
+      std::iota(numbers.begin(), numbers.end(), start);
+      for (const Hash& hash : HashKeys(numbers)) first_bytes_.push_back(hash.view()[0]);
+    }
+  }
+
+  std::vector<Generated> FindGenerated(const Prefix& prefix) const {
+    std::vector<Generated> found;
+    std::vector<std::uint64_t> numbers;
+    const auto keep_matches = [&] {
+      const std::vector<Hash> hashes = HashKeys(numbers);
+      for (std::size_t i = 0; i < hashes.size(); ++i) {
+        if (prefix.Contains(hashes[i])) found.push_back({hashes[i], numbers[i]});
+      }
+      numbers.clear();
+    };
+    const int byte_count = 1 << (8 - std::min<int>(prefix.length, 8));
+    for (int step = 0; step < byte_count; ++step) {
+      const auto byte = static_cast<char>(prefix.bits.bytes[0] + step);
+      for (std::size_t at = first_bytes_.find(byte); at != std::string::npos;
+           at = first_bytes_.find(byte, at + 1)) {
+        numbers.push_back(at);
+        if (numbers.size() == kHashBatch) keep_matches();
+      }
+    }
+    keep_matches();
+    return found;
+  }
+
+  const OpeningState opening_;
+  std::map<Hash, Listed> listed_;
+  std::once_flag indexed_;
+  std::string first_bytes_;  // Written once, under indexed_.
+};
+
+Status CheckListed(std::string_view what, std::string_view name, std::uint64_t generated) {
+  TF_TRY(CheckName(what, name));
+  if (!IsGenerated(name, generated)) return {};
+  return Error(Code::kInvalid, "the {} {} is both listed and generated", what, Quote(name));
+}
+
+Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
+  TF_TRY(CheckName("ledger id", ledger_id));
+  if (std::max(opening.generated_accounts, opening.generated_records) > kMaxGenerated) {
+    return Error(Code::kInvalid, "at most {} accounts or records can be generated", kMaxGenerated);
+  }
+  std::size_t largest_value = opening.generated_record_bytes;
+  for (const auto& [name, balance] : opening.accounts) {
+    TF_TRY(CheckListed("account", name, opening.generated_accounts));
+  }
+  for (const auto& [key, value] : opening.records) {
+    TF_TRY(CheckListed("record", key, opening.generated_records));
+    largest_value = std::max(largest_value, value.size());
+  }
+  if (largest_value > kMaxValueBytes) {
+    return Error(Code::kInvalid, "a record has {} bytes, over the limit of 4 MiB", largest_value);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string GeneratedName(std::uint64_t index) {
+  const auto name = NameOf(index);
+  return {name.data(), name.size()};
+}
+
+std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
+  // SplitMix64, in little-endian words. A genesis root depends on these exact bytes.
+  static_assert(std::endian::native == std::endian::little);
+  std::string value(size_bytes, '\0');
+  std::uint64_t state = seed * 0xd1342543de82ef95;
+  for (std::size_t at = 0; at < size_bytes; at += sizeof(state)) {
+    std::uint64_t word = state += 0x9e3779b97f4a7c15;
+    word = (word ^ (word >> 30)) * 0xbf58476d1ce4e5b9;
+    word = (word ^ (word >> 27)) * 0x94d049bb133111eb;
+    word ^= word >> 31;
+    std::memcpy(&value[at], &word, std::min(sizeof(word), size_bytes - at));
+  }
+  return value;
+}
+
+Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening) {
+  TF_TRY(CheckOpening(ledger_id, opening).During("the opening state"));
+  const std::uint64_t total_bytes =
+      (opening.generated_accounts + opening.accounts.size()) * kBytesPerEntry +
+      opening.generated_records * (kBytesPerEntry + opening.generated_record_bytes);
+  auto reader = std::make_shared<OpeningReader>(ledger_id, opening);
+  return GenesisState{
+      .prefix_length =
+          std::max<std::size_t>(kShardBits, std::bit_width(total_bytes / kPrefixBytes)),
+      .read = [reader](const Prefix& prefix) -> Result<EntryList> { return reader->Read(prefix); }};
+}
+
+}  // namespace tallyfold
