@@ -13,6 +13,7 @@
 #include "base/worker_pool.h"
 #include "stores/store.h"
 #include "tallyfold/engine.h"
+#include "tallyfold/tuning.h"
 
 namespace tallyfold {
 
@@ -25,6 +26,19 @@ struct StateOptions {
   Hash ledger;
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
+  Tuning tuning;
+};
+
+// What a repair of the state may draw on.
+struct StateRepair {
+  Version floor{};
+  Version version{};
+  std::span<const Progress> marked;  // The overall marker's, in the order of State::stores.
+  // The write sets of a version above the floor.
+  std::function<Result<ByteList>(Version)> write_sets;
+  std::function<Result<Hash>(Version)> root;
+  // Proved entries from peers, or kUnavailable.
+  std::function<Result<EntryList>(Version, const Prefix&)> fetch;
 };
 
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.
@@ -32,7 +46,7 @@ struct StateOptions {
 // Opening writes nothing. The engine then examines and cuts the stores, and either resumes the
 // state or loads it. There is no rollback: the engine destroys the state, which stops and drains
 // its background work, and opens it again. An error in background work latches, and the next
-// Apply returns it.
+// Apply returns it. Every key hash given to it is the SHA-256 of its key.
 class State {
  public:
   virtual ~State() = default;
@@ -70,7 +84,8 @@ class State {
   virtual Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) = 0;
   virtual Result<std::vector<StateProof>> Prove(Version version,
                                                 std::span<const Hash> key_hashes) = 0;
-  // A key that is present at the floor ends with a change at the floor.
+  // Every put is a change, and so is the deletion of a key that was present. A key that is present
+  // at the floor ends with a change at the floor.
   virtual Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                         std::size_t limit) = 0;
   virtual Result<std::unique_ptr<Pin>> Lease(Version version) = 0;
@@ -89,6 +104,23 @@ class State {
 
   // Checks every committed byte, and recomputes the root at `version` from the stored values.
   virtual Result<Hash> Verify(Version version) = 0;
+
+  struct ScrubStep {
+    std::uint64_t checked_bytes = 0;
+    bool pass_ended = true;
+  };
+  // Checks about this much more of what is on disk, on one background thread. Damage that the
+  // state cannot mend while it runs is kCorrupt.
+  virtual Result<ScrubStep> Scrub(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
+
+  // Mends the files of a state that has just been opened, and returns where the 17 stores now
+  // end, which the overall marker must be given. The state must then be opened again.
+  virtual Result<std::vector<Progress>> Repair(const StateRepair& /*repair*/) {
+    return Status(Code::kCorrupt, "this state layout cannot be repaired");
+  }
+
+  // How many versions Resume replayed from this store's log.
+  virtual std::uint64_t replayed_versions(std::string_view /*store_name*/) const { return 0; }
 };
 
 }  // namespace tallyfold

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tallyfold {
+
+// The sizes of things on disk. They change no root and no answer, and may differ from one opening
+// of a directory to the next.
+struct Tuning {
+  // The size of a log's files, and the least size of a file of pages. A multiple of 4,096.
+  std::uint64_t segment_bytes = std::uint64_t{256} << 20;
+  // A bucket of the state splits once it holds more keys than this.
+  std::size_t bucket_keys = 64;
+  // About how much change log, over all the shards, recovery may have to replay.
+  std::uint64_t replay_bytes = std::uint64_t{256} << 20;
+  // About how many scattered pages, over all the shards, recovery may have to read.
+  std::uint64_t replay_reads = 100'000;
+
+  // So small that a few dozen keys and versions roll segments, split buckets and take checkpoints.
+  static constexpr Tuning Tiny() {
+    return {.segment_bytes = 8192, .bucket_keys = 3, .replay_bytes = 48 << 10};
+  }
+};
+
+}  // namespace tallyfold
