@@ -1,0 +1,24 @@
+#pragma once
+
+// Reads that walk down from a version's root. A leaf names the version of its entry, so values
+// are point lookups and an absent key costs no read of a shard.
+
+#include <span>
+#include <vector>
+
+#include "stores/rocksdb/records.h"
+#include "tallyfold/proof.h"
+
+namespace tallyfold::rocks {
+
+// Walks a level at a time, so that each level's misses are one read. Fastest on ascending hashes.
+// With Match::kOrNewer it may run beside an update, and the values are only good as a prefetch.
+Status ReadValues(Records& records, Version version, std::span<const Hash> key_hashes,
+                  RecordCache::Match match, std::span<Value> values);
+
+Result<StateProof> ProveKey(Records& records, Version version, const Hash& key_hash);
+
+// A chunk with everything but its entries.
+Result<Chunk> ProvePrefix(Records& records, Version version, const Prefix& prefix);
+
+}  // namespace tallyfold::rocks
