@@ -17,6 +17,7 @@
 
 namespace tallyfold {
 
+inline constexpr char kAccumulatorLeafTag = 0x00;
 Hash AccumulatorLeafHash(std::string_view leaf);
 
 // The complete subtree over the leaves [index << level, (index + 1) << level). Once it exists it

@@ -26,4 +26,13 @@ void Sha256Nodes(std::uint8_t tag, std::span<const Hash> children, std::span<Has
 void Sha256Nodes(std::uint8_t tag, std::span<const Hash> left, std::span<const Hash> right,
                  std::span<Hash> out);
 
+// A node whose children and result lie anywhere.
+struct NodeJob {
+  const Hash* left = nullptr;
+  const Hash* right = nullptr;
+  Hash* out = nullptr;
+};
+// No job may read another's result. A job may overwrite its own children or an earlier job's.
+void Sha256Nodes(std::uint8_t tag, std::span<const NodeJob> jobs);
+
 }  // namespace tallyfold
