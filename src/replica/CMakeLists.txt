@@ -1,1 +1,2 @@
-tallyfold_module(replica tallyfold_engine tallyfold_settlement tallyfold_sync)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+tallyfold_module(replica tallyfold_engine tallyfold_settlement tallyfold_sync PkgConfig::sodium)

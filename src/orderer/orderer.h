@@ -1,0 +1,69 @@
+#pragma once
+
+// The ordering stub, which stands where a consensus engine would. It cuts blocks, collects the
+// votes on them, and hands out certificates. It is trusted not to lie, but not to survive: it has
+// no disk, and any number may run, of which one at a time holds a term (A3).
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/transport.h"
+#include "replica/certificate.h"
+#include "replica/genesis.h"
+#include "replica/status.h"
+#include "replica/timing.h"
+
+namespace tallyfold {
+
+struct OrdererOptions {
+  Genesis genesis;  // Its state is not read.
+  NodeId self{};
+  std::optional<SigningKey> key;
+  Timing timing;
+  // The least time between blocks that are not full. By default it is 0.2 ms for each validator,
+  // and 4 ms or more. The stub stretches it by itself when commits are slow.
+  std::optional<Duration> block_interval;
+  // A block is full at this many transactions. One submission is never split.
+  std::size_t block_transactions = 10'000;
+  // How many members the stub, or a validator, sends each block to.
+  std::size_t fan_out = 11;
+  // Transactions that wait for a block. Beyond this, replicas keep theirs and push back.
+  std::size_t queue_bytes = std::size_t{64} << 20;
+  // For checking votes.
+  std::size_t threads = 4;
+};
+
+struct OrdererStatus {
+  bool ordering = false;  // Otherwise it stands by, or is taking a term.
+  Term term{};
+  Version ordered{};
+  Version certified{};
+  Version acknowledged{};
+  std::size_t queued_transactions = 0;
+  std::size_t validators_heard = 0;  // Lately.
+
+  // These count from the start of the process.
+  std::uint64_t terms_taken = 0;
+  std::uint64_t blocks_ordered = 0;
+  std::uint64_t transactions_ordered = 0;
+  std::uint64_t reminders_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  // For each block, from its cutting until a quorum holds its marker.
+  LatencyHistogram ordered_to_acknowledged;
+};
+
+// Any thread may call it.
+class Orderer : public Receiver {
+ public:
+  // The runtime and the transport must outlive the stub, and the transport must stop delivering
+  // before it goes.
+  static Result<std::unique_ptr<Orderer>> Start(OrdererOptions options, Runtime& runtime,
+                                                Transport& transport);
+
+  virtual OrdererStatus status() const = 0;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,53 @@
+#pragma once
+
+// Why a node halted, kept in its data directory so that it is still halted after a restart (A4).
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replica/certificate.h"
+#include "tallyfold/disk.h"
+
+namespace tallyfold {
+
+enum class HaltReason : std::uint8_t {
+  kRootMismatch = 1,    // A certificate has other roots for a block that this node executed.
+  kOutvoted = 2,        // More than a third voted for other roots.
+  kContradicted = 3,    // A certificate contradicts a version that this node committed.
+  kRecurringFault = 4,  // A fault came back after every rollback.
+  kDamaged = 5,         // Stored data is unreadable or foreign, and was left untouched.
+};
+// A stable lower-case name, such as "root_mismatch".
+std::string_view HaltReasonName(HaltReason reason);
+
+struct HaltRecord {
+  HaltReason reason = HaltReason::kRootMismatch;
+  std::string message;
+  std::optional<Header> own;          // What this node computed.
+  std::optional<Certificate> others;  // What the others signed.
+
+  friend bool operator==(const HaltRecord&, const HaltRecord&) = default;
+};
+
+std::string EncodeHaltRecord(const HaltRecord& record);
+Result<HaltRecord> DecodeHaltRecord(std::string_view bytes);
+
+// These take the node's data directory. Reading is safe at any time. The others need a node that is
+// not running, and a running one has Replica::ClearHalt and Replica::Resync.
+
+// Nothing if the node is not halted. A record that cannot be read still halts it.
+Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& directory);
+Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record);
+// At its next start the node checks itself against the validators' certificates, as always, and
+// halts again if the cause remains.
+Status ClearHaltRecord(Disk& disk, const std::string& directory);
+
+// At its next start the node discards its stores and any halt record, keeps its vote log, and syncs
+// from its peers.
+Status RequestResync(Disk& disk, const std::string& directory);
+Result<bool> IsResyncRequested(Disk& disk, const std::string& directory);
+Status ClearResyncRequest(Disk& disk, const std::string& directory);
+
+}  // namespace tallyfold

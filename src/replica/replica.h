@@ -1,0 +1,114 @@
+#pragma once
+
+// A validator or a follower: it takes ordered blocks, executes and stores them, confirms the roots
+// with the validators, and answers clients. docs/agreement.md has the rules that it keeps.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/transport.h"
+#include "replica/certificate.h"
+#include "replica/genesis.h"
+#include "replica/status.h"
+#include "replica/timing.h"
+#include "settlement/ledger_view.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+struct ReplicaOptions {
+  Genesis genesis;
+  NodeId self{};
+  std::optional<SigningKey> key;  // A validator's.
+  // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
+  // record in `directory` too, and its own queues within a share of `memory_bytes`.
+  EngineOptions engine;
+  Timing timing;
+  // A node that is further behind than this fetches a snapshot instead of replaying.
+  std::uint64_t replay_limit_versions = 1'000'000;
+  // Submissions that are not yet acknowledged. One is always let in, whatever its size.
+  std::size_t pending_submission_bytes = std::size_t{32} << 20;
+  // The node halts once this many rollbacks in a row have not led to a commit.
+  std::size_t rollback_limit = 10;
+};
+
+struct Submission {
+  // Canonical bytes, within the limits of one block. They are ordered together, and after those of
+  // every earlier submission to this node.
+  ByteList transactions;
+  // When set, the transactions become exactly one version, which may be empty. If a version after
+  // this one already holds exactly these transactions, that is the answer and nothing is ordered.
+  // So a retry with the same value is safe at any node. Give a fresh read's version for a first
+  // block, and the previous block's version after that.
+  std::optional<Version> whole_block_after;
+};
+
+// A quorum holds the marker of `version` durably (A6).
+struct Acknowledgement {
+  Version version{};
+  // One for each transaction. Outside a whole block, a retry gets its original receipt.
+  std::vector<Receipt> receipts;
+};
+
+// A version with its own certificate, against which every earlier version can be proved.
+struct CertifiedSnapshot {
+  std::shared_ptr<const Snapshot> snapshot;
+  std::optional<Certificate> certificate;  // Empty at version 0.
+};
+
+// Any thread may call it. Calls from clients fail with kHalted on a halted node, and with kNotReady
+// in every other state but serving. A callback runs exactly once, on the caller's thread or one of
+// the replica's, and must not block.
+class Replica : public Receiver {
+ public:
+  // Checks the options and returns at once, in the state kStarting. The disk, the runtime and the
+  // transport must outlive the replica, and the transport must stop delivering before it goes.
+  static Result<std::unique_ptr<Replica>> Start(ReplicaOptions options, Disk& disk,
+                                                Runtime& runtime, Transport& transport);
+
+  // Waits for local recovery. An error means that the process should exit: the directory is locked,
+  // missing, of a newer format or of another ledger. Damage halts the node instead.
+  virtual Status WaitUntilOpen() = 0;
+  // Fails every waiting call with kCancelled and ends the threads. The destructor calls it.
+  virtual void Stop() = 0;
+
+  virtual ReplicaStatus status() const = 0;
+  // For statistics and reports, not for answering clients. Null until it is open.
+  virtual const Engine* engine() const = 0;
+
+  // Fails with kInvalid or kOverloaded having ordered nothing. After any other error the
+  // transactions may yet commit, and only numbered ones and whole blocks are safe to send again.
+  using SubmitCallback = std::function<void(Result<Acknowledgement>)>;
+  virtual void Submit(Submission submission, Duration timeout, SubmitCallback done) = 0;
+  virtual Result<Acknowledgement> Submit(Submission submission, Duration timeout) = 0;
+
+  // A committed version that is no older than any acknowledged before the call (A7). Fails with
+  // kUnavailable if no quorum answers, or the node has not caught up, in time.
+  using VersionCallback = std::function<void(Result<Version>)>;
+  virtual void FreshVersion(Duration timeout, VersionCallback done) = 0;
+  virtual Result<std::shared_ptr<const Snapshot>> ReadFresh(Duration timeout) = 0;
+
+  // These ask nobody else.
+  virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
+  virtual Result<CertifiedSnapshot> ReadCertified() const = 0;
+
+  // Gives the commit point once it has reached `version`, or kNotYetCommitted after the timeout.
+  virtual void WaitForVersion(Version version, Duration timeout, VersionCallback done) = 0;
+  virtual Result<Version> WaitForVersion(Version version, Duration timeout) = 0;
+
+  // The outcome of a numbered transaction, as of a fresh read. Nothing if the number is unused.
+  virtual Result<std::optional<Receipt>> FindReceipt(const Sender& sender, Duration timeout) = 0;
+
+  // These start the node afresh, as ClearHaltRecord and RequestResync do for a stopped one. They
+  // return once the request is durable.
+  virtual Status ClearHalt() = 0;
+  virtual Status Resync() = 0;
+};
+
+}  // namespace tallyfold

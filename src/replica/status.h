@@ -1,0 +1,96 @@
+#pragma once
+
+// What a replica says about itself.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replica/certificate.h"
+#include "replica/halt_record.h"
+#include "tallyfold/runtime.h"
+
+namespace tallyfold {
+
+enum class ReplicaState : std::uint8_t {
+  kStarting,    // Recovering its disk, or waiting to hear a quorum.
+  kSyncing,     // Building version 0, or fetching a snapshot.
+  kCatchingUp,  // Replaying blocks that the others have committed.
+  kServing,     // The only state that answers clients.
+  kRecovering,  // Rolling back after a failed write, or repairing a store.
+  kDiskFull,
+  kHalted,
+};
+// A stable lower-case name, such as "catching_up".
+std::string_view StateName(ReplicaState state);
+
+// Counts durations in buckets that are each a quarter of an octave wide, from 0.1 ms to a minute.
+struct LatencyHistogram {
+  static constexpr std::size_t kBuckets = 78;
+  // The last bucket has no bound, and takes everything longer.
+  static Duration UpperBound(std::size_t bucket);
+
+  std::array<std::uint64_t, kBuckets> counts{};
+  std::uint64_t count = 0;
+  Duration sum{};
+
+  void Add(Duration latency);
+  // What was added after `earlier`, which is an older copy of this.
+  LatencyHistogram Since(const LatencyHistogram& earlier) const;
+  // Interpolated within a bucket. Zero if nothing was counted.
+  Duration Quantile(double fraction) const;
+};
+
+// Each counts from the start of the process.
+struct ReplicaCounters {
+  std::uint64_t versions_committed = 0;
+  std::uint64_t transactions_committed = 0;
+  std::uint64_t votes_cast = 0;
+  std::uint64_t certificates_checked = 0;
+  std::uint64_t terms_granted = 0;
+  std::uint64_t rollbacks = 0;        // After a failure.
+  std::uint64_t blocks_replaced = 0;  // Uncommitted, and dropped for a later term's.
+  std::uint64_t repairs = 0;
+  std::uint64_t snapshot_syncs = 0;
+  std::uint64_t versions_fetched = 0;  // From peers' history, to catch up.
+  std::uint64_t submissions_acknowledged = 0;
+  std::uint64_t submissions_overloaded = 0;
+  std::uint64_t fresh_read_questions = 0;
+  std::uint64_t messages_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t messages_received = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t messages_dropped = 0;  // Malformed, forged, or more than the inbox holds.
+};
+
+// Only members that this node has heard from. Most talk to few others.
+struct PeerStatus {
+  NodeId node{};
+  Duration silent_for{};
+  CommitPoint committed;  // As it last said, if it has.
+};
+
+struct ReplicaStatus {
+  ReplicaState state = ReplicaState::kStarting;
+  std::string reason;  // Why it is not serving.
+  std::optional<HaltRecord> halt;
+
+  std::optional<Header> committed;
+  Version ordered{};       // The newest block that it has heard of.
+  Version certified{};     // The newest certificate that it has.
+  Version acknowledged{};  // The newest marker that it knows a quorum to hold.
+  Term term{};
+  std::optional<NodeId> stub;  // The one that it has heard from lately.
+
+  std::size_t pending_submissions = 0;
+  std::vector<PeerStatus> peers;
+  ReplicaCounters counters;
+  // For each block, from its arrival at this node until the node's marker is durable.
+  LatencyHistogram ordered_to_committed;
+};
+
+}  // namespace tallyfold

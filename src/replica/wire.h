@@ -1,0 +1,167 @@
+#pragma once
+
+// What members say to each other through Transport::Send. Any message may be lost, repeated or
+// overtaken, so each is safe to act on twice, and whoever needs an answer asks again.
+//
+//   stub -> all, by relays   Bulletin    a block, a certificate, or only a sign of life
+//   validator -> stub        Ballot      votes, and how far it has got
+//   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7)
+//   stub -> validator        Claim       answered by Grant: a new term (A3)
+//   anyone -> anyone         Want        answered by Supply: recent blocks that went astray
+//   follower -> replica      Subscribe   for the bulletins that the replica gets
+//   replica -> stub          Offer       answered by Placements: transactions to order
+//   replica -> stub          Recall      answered by Placements, again
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "replica/certificate.h"
+#include "settlement/block.h"
+
+namespace tallyfold::wire {
+
+// A transport must carry messages of this size, which the largest legal block stays under.
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
+
+// Names a block, and through its parents every block before it. Version 0 has the zero hash.
+struct BlockId {
+  Version version{};
+  Hash hash;
+
+  friend auto operator<=>(const BlockId&, const BlockId&) = default;
+};
+inline BlockId IdOf(const Block& block) { return {block.version, block.hash}; }
+inline BlockId IdOf(const Header& header) { return {header.version, header.block}; }
+inline BlockId ParentOf(const Block& block) { return {Previous(block.version), block.parent}; }
+
+// Signed by the stub, so anyone can pass it on.
+struct Bulletin {
+  NodeId stub{};
+  Term term{};
+  std::uint64_t serial = 0;  // Rises with each bulletin of a term, from 1.
+  BlockId head;              // The term orders this block and all its ancestors.
+  Version certified{};       // The stub has a certificate for this version.
+  Version acknowledged{};    // A quorum holds this version's marker durably (A6).
+  // The stub sends to the first `fan_out` validators of the route, and the one at position P
+  // passes it to the `fan_out` that start at (P + 1) * fan_out. With no route it is a reminder,
+  // sent straight to a validator that seems to have missed something.
+  std::uint32_t fan_out = 1;
+  std::vector<NodeId> route;
+  std::optional<Certificate> certificate;
+  // Where votes disagree, each header that more than a third have signed (A4).
+  std::vector<Certificate> dissent;
+  BlockPointer block;  // The head block, or null.
+};
+
+struct Ballot {
+  struct Signed {
+    Header header;
+    Signature signature;  // Over VoteMessage(header, term).
+  };
+  Term term{};            // The validator refuses anything older.
+  CommitPoint committed;  // Its durable marker.
+  std::vector<Signed> votes;
+  std::optional<Certificate> certificate;  // One that the stub seems to lack.
+};
+
+struct Ask {
+  std::uint64_t nonce = 0;
+  // A node that is starting asks for the evidence of any commit point that is above its own header
+  // or contradicts it.
+  bool wants_evidence = false;
+  std::optional<Header> own;
+};
+
+struct Answer {
+  std::uint64_t nonce = 0;
+  Term term{};
+  std::optional<NodeId> live_stub;  // One that it has heard from lately.
+  CommitPoint committed;
+  std::optional<Committed> evidence;
+};
+
+struct Claim {
+  Term term{};
+  std::uint64_t nonce = 0;
+};
+
+struct Grant {
+  struct Voted {
+    Term term{};
+    BlockId block;
+    Hash parent;
+  };
+  std::uint64_t nonce = 0;
+  bool granted = false;
+  Term term{};                             // The validator's, after the claim.
+  std::optional<Certificate> certificate;  // Of its commit point, or of a later version.
+  std::vector<Voted> voted;                // Its vote log above that, ascending.
+};
+
+struct Want {
+  // This block and its ancestors above `above`, if the version is above that.
+  BlockId block;
+  Version above{};
+  // And the newest certificate, if it is for a version above this.
+  std::optional<Version> certificate_above;
+};
+
+struct Supply {
+  std::vector<BlockPointer> blocks;  // The wanted one first, then each one's parent.
+  std::optional<Certificate> certificate;
+};
+
+struct Subscribe {};
+
+// A replica numbers its offers from 0 in each term, and the stub orders each once, in that order.
+struct Stream {
+  Term term{};
+  std::uint64_t id = 0;
+  std::uint64_t first_unplaced = 0;  // The replica knows where all earlier offers went.
+};
+
+struct Offer {
+  Stream stream;
+  std::uint64_t number = 0;
+  // Asks for a block of its own, unless one with the same transactions follows this version.
+  std::optional<Version> whole_block_after;
+  ByteList transactions;
+};
+
+struct Recall {
+  Stream stream;
+};
+
+struct Placements {
+  struct Placement {
+    std::uint64_t number = 0;
+    // Version 0 refuses a whole block, because the stub cannot see as far back as was asked.
+    BlockId block;
+    std::uint32_t first_index = 0;
+  };
+  Term term{};
+  std::uint64_t stream_id = 0;
+  Version acknowledged{};
+  // In answer to a recall: the first offer that the stub does not have.
+  std::optional<std::uint64_t> resend_from;
+  std::vector<Placement> placements;
+};
+
+using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
+                             Offer, Recall, Placements>;
+using Bytes = std::shared_ptr<const std::string>;
+
+// For every message but a bulletin.
+Bytes Encode(const Message& message);
+Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
+
+// Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
+// Certificates and votes inside are not checked.
+Result<Message> Decode(const Genesis& genesis, std::string_view bytes);
+
+}  // namespace tallyfold::wire
