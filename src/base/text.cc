@@ -81,9 +81,11 @@ Result<Duration> ParseDuration(std::string_view text) {
 }
 
 std::string Quote(std::string_view text) {
-  constexpr std::size_t kShownBytes = 80;
-  return fmt::format("\"{}\"{}", absl::Utf8SafeCHexEscape(AbslView(text.substr(0, kShownBytes))),
-                     text.size() > kShownBytes ? "..." : "");
+  std::size_t shown = std::min<std::size_t>(text.size(), 80);
+  // The bytes that continue a UTF-8 character start with the bits 10.
+  while (shown > 0 && shown < text.size() && (text[shown] & 0xc0) == 0x80) --shown;
+  return fmt::format("\"{}\"{}", absl::Utf8SafeCHexEscape(AbslView(text.substr(0, shown))),
+                     shown < text.size() ? "..." : "");
 }
 
 }  // namespace tallyfold

@@ -1,0 +1,37 @@
+#include "base/worker_pool.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/check.h"
+#include "support/expect.h"
+
+namespace tallyfold {
+namespace {
+
+TEST(WorkerPool, NestedLoopsRunEveryIndexOnce) {
+  const auto runtime = NewRealRuntime();
+  WorkerPool pool(*runtime, "test", 4);
+  std::vector<int> visits(50 * 70);
+  pool.ForEach(50, [&](std::size_t outer) {
+    pool.ForRanges(70, 8, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t inner = begin; inner < end; ++inner) ++visits[outer * 70 + inner];
+    });
+  });
+  EXPECT_EQ(std::ranges::count(visits, 1), 50 * 70);
+}
+
+TEST(WorkerPool, AFailureStopsNothingAndTheLowestIsReported) {
+  const auto runtime = NewRealRuntime();
+  WorkerPool pool(*runtime, "test", 4);
+  std::atomic<int> ran = 0;
+  const Status status = pool.TryEach(20, [&](std::size_t index) {
+    ++ran;
+    return index % 7 == 6 ? Error(Code::kIo, "{}", index) : Status();
+  });
+  EXPECT_EQ(ran, 20);
+  EXPECT_EQ(status.message(), "6");
+}
+
+}  // namespace
+}  // namespace tallyfold

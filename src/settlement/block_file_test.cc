@@ -1,0 +1,108 @@
+#include "settlement/block_file.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "base/check.h"
+#include "settlement/transaction.h"
+#include "support/expect.h"
+
+namespace tallyfold {
+namespace {
+
+Result<std::vector<ByteList>> ReadAll(const std::string& text) {
+  std::istringstream input(text);
+  BlockFileReader reader(input);
+  std::vector<ByteList> blocks;
+  while (true) {
+    TF_ASSIGN(std::optional<ByteList> block, reader.Next());
+    if (!block) return blocks;
+    blocks.push_back(*std::move(block));
+  }
+}
+
+std::string BlockOf(const std::string& transactions) {
+  return R"({"txns":[)" + transactions + "]}";
+}
+
+std::string Repeat(const std::string& item, std::size_t count) {
+  std::string list = item;
+  for (std::size_t i = 1; i < count; ++i) list.append(",").append(item);
+  return list;
+}
+
+std::string PutOf(std::size_t value_bytes) {
+  return fmt::format(R"({{"key":"k","value":"{}"}})", ToBase64(std::string(value_bytes, 'v')));
+}
+
+std::string WriteOf(const std::string& puts) { return R"({"write":{"puts":[)" + puts + "]}}"; }
+
+void ExpectRefused(const std::string& line, const std::string& cause) {
+  const Status status = ReadAll(BlockOf("") + "\n\n" + line + "\n").status();
+  EXPECT_EQ(status.code(), Code::kInvalid) << cause;
+  EXPECT_THAT(status.message(), testing::StartsWith("line 3: "));
+  EXPECT_THAT(status.message(), testing::HasSubstr(cause));
+}
+
+TEST(BlockFile, IntegersAreExactAsNumbersAndAsStrings) {
+  const std::string expected = EncodeTransaction({.operation = OpenAccount{"zoë", ~0ULL - 1}});
+  for (const std::string balance : {"18446744073709551614", "\"18446744073709551614\""}) {
+    const auto blocks =
+        ReadAll(BlockOf(R"({"open":{"account":"zo\u00eb","balance":)" + balance + "}}"));
+    ASSERT_OK(blocks);
+    EXPECT_EQ((*blocks)[0][0], expected);
+  }
+}
+
+TEST(BlockFile, FilesAsPeopleSaveThemGiveTheSameBlocks) {
+  const std::string line = BlockOf(R"({"write":{"deletes":["k"]},"client":"c","sequence":1})");
+  const std::vector<ByteList> clean = *ReadAll(line + "\n" + BlockOf("") + "\n");
+  ASSERT_EQ(clean.size(), 2U);
+  EXPECT_EQ(*ReadAll("\xef\xbb\xbf" + line + "\r\n\r\n \t\n" + BlockOf("")), clean);
+}
+
+TEST(BlockFile, LinesOfEveryLengthAroundTheReadBufferAreWhole) {
+  for (std::size_t length = 16380; length < 16390; ++length) {
+    std::string line = BlockOf("");
+    line.insert(1, length - line.size(), ' ');
+    EXPECT_EQ(ReadAll(line + "\n" + line)->size(), 2U) << length;
+  }
+}
+
+TEST(BlockFile, MalformedLinesAreNamedWithTheCause) {
+  ExpectRefused(R"({"txns":[)", "JSON");
+  ExpectRefused("[]", "must be an object");
+  ExpectRefused("{}", "\"txns\" is missing");
+  ExpectRefused(R"({"txns":[],"note":1})", "unknown field \"note\"");
+  ExpectRefused(R"({"txns":[],"txns":[]})", "twice");
+  ExpectRefused(BlockOf("{}"), "exactly one");
+  ExpectRefused(BlockOf(R"({"write":{},"client":"c"})"), "\"sequence\" is missing");
+  ExpectRefused(BlockOf(R"({"write":{}},{"write":{"deletes":[""]}})"),
+                "transaction 2: \"key\" is empty");
+  ExpectRefused(BlockOf(R"({"write":{"puts":[{"key":"k","value":"?"}]}})"), "base64");
+  ExpectRefused(BlockOf("{\"open\":{\"account\":\"\xe9\",\"balance\":1}}"), "UTF-8");
+  for (const std::string number : {"-1", "1.0", "1e3", "\"\"", "\"+1\"", "\"1 \"", "null",
+                                   "18446744073709551616", "\"18446744073709551616\""}) {
+    ExpectRefused(BlockOf(R"({"open":{"account":"a","balance":)" + number + "}}"), "number");
+  }
+}
+
+TEST(BlockFile, EachLimitIsExact) {
+  const auto named = [](std::size_t bytes) {
+    return BlockOf(R"({"write":{"deletes":[")" + std::string(bytes, 'k') + "\"]}}");
+  };
+  EXPECT_OK(ReadAll(named(4096)));
+  ExpectRefused(named(4097), "4 KiB");
+  EXPECT_OK(ReadAll(BlockOf(WriteOf(PutOf(4 << 20)))));
+  ExpectRefused(BlockOf(WriteOf(PutOf((4 << 20) + 1))), "4 MiB");
+  const std::string largest = WriteOf(Repeat(PutOf((4 << 20) - 1), 4));
+  ExpectRefused(BlockOf(WriteOf(Repeat(PutOf((4 << 20) - 1), 4) + "," + PutOf(0))), "16 MiB");
+  EXPECT_OK(ReadAll(BlockOf(Repeat(largest, 4))));
+  ExpectRefused(BlockOf(Repeat(largest, 4) + "," + WriteOf(PutOf(0))), "64 MiB");
+  EXPECT_OK(ReadAll(BlockOf(Repeat(WriteOf(""), 100'000))));
+  ExpectRefused(BlockOf(Repeat(WriteOf(""), 100'001)), "100,000");
+}
+
+}  // namespace
+}  // namespace tallyfold

@@ -1,0 +1,176 @@
+#include "settlement/execution.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+#include "merkle/sha256.h"
+#include "settlement/state_keys.h"
+#include "support/expect.h"
+
+namespace tallyfold {
+namespace {
+
+using Writes = std::vector<std::pair<std::string, Value>>;
+
+// The rules written out plainly, one transaction at a time, over a map.
+struct PlainLedger {
+  std::map<std::string, std::string> state;
+  Writes writes;
+  std::vector<std::string> events;
+
+  std::uint64_t NumberAt(const std::string& key) {
+    return state.contains(key) ? **DecodeNumber(state[key]) : 0;
+  }
+  void Set(const std::string& key, const Value& value) {
+    writes.emplace_back(key, value);
+    state.erase(key);
+    if (value) state[key] = *value;
+  }
+
+  std::string Run(const Transaction& transaction) {
+    writes.clear();
+    events.clear();
+    if (const auto& sender = transaction.sender) {
+      const std::string key = "c/" + std::string(sender->client);
+      if (sender->sequence < NumberAt(key) + 1) return "duplicate";
+      if (sender->sequence > NumberAt(key) + 1) return "out_of_order";
+      Set(key, EncodeNumber(sender->sequence));
+    }
+    return std::visit([this](const auto& operation) { return Run(operation); },
+                      transaction.operation);
+  }
+  std::string Run(const OpenAccount& open) {
+    const std::string key = "a/" + std::string(open.account);
+    if (state.contains(key)) return "exists";
+    Set(key, EncodeNumber(open.balance));
+    events = {"opened " + std::string(open.account) + " " + std::to_string(open.balance)};
+    return "ok";
+  }
+  std::string Run(const Transfer& transfer) {
+    const std::string from = "a/" + std::string(transfer.from);
+    const std::string to = "a/" + std::string(transfer.to);
+    if (from == to || transfer.amount == 0) return "invalid";
+    if (!state.contains(from) || !state.contains(to)) return "missing";
+    if (NumberAt(from) < transfer.amount) return "short";
+    if (NumberAt(to) + transfer.amount < transfer.amount) return "overflow";
+    Set(from, EncodeNumber(NumberAt(from) - transfer.amount));
+    Set(to, EncodeNumber(NumberAt(to) + transfer.amount));
+    const std::string amount = " " + std::to_string(transfer.amount);
+    events = {"debited " + from.substr(2) + amount, "credited " + to.substr(2) + amount};
+    return "ok";
+  }
+  std::string Run(const WriteRecords& write) {
+    std::set<std::string_view> keys(write.deletes.begin(), write.deletes.end());
+    for (const auto& put : write.puts) keys.insert(put.key);
+    if (keys.size() != write.puts.size() + write.deletes.size()) return "invalid";
+    for (const auto& [key, value] : write.puts) {
+      Set("r/" + std::string(key), "\x01" + std::string(value));
+      events.push_back("put " + std::string(key) + " 0");
+    }
+    for (const std::string_view key : write.deletes) {
+      Set("r/" + std::string(key), std::nullopt);
+      events.push_back("deleted " + std::string(key) + " 0");
+    }
+    return "ok";
+  }
+};
+
+class ExecutionTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  ExecutionTest() {
+    for (int i = 0; i < 300; ++i) names_.push_back("name" + std::to_string(i));
+  }
+
+  std::string_view Name() { return names_[random_() % (random_() % 2 == 0 ? 6 : names_.size())]; }
+  std::uint64_t Amount() { return random_() % 4 == 0 ? ~0ULL - random_() % 50 : random_() % 50; }
+
+  Transaction RandomTransaction() {
+    Transaction transaction{.operation = Transfer{Name(), Name(), Amount()}};
+    if (random_() % 8 == 0) transaction.operation = OpenAccount{Name(), Amount()};
+    if (random_() % 4 == 0) {
+      WriteRecords write;
+      while (random_() % 2 == 0) write.puts.push_back({Name(), Name().substr(0, random_() % 8)});
+      while (random_() % 2 == 0) write.deletes.push_back(Name());
+      transaction.operation = write;
+    }
+    if (random_() % 2 == 0) {
+      const std::string_view client = Name();
+      transaction.sender = {client, plain_.NumberAt(ClientKey(client)) + random_() % 3};
+    }
+    return transaction;
+  }
+
+  void CheckRandomBlock(std::size_t size) {
+    ByteList transactions;
+    std::vector<std::tuple<std::string, std::vector<std::string>, Writes>> expected;
+    for (std::size_t i = 0; i < size; ++i) {
+      const Transaction transaction = RandomTransaction();
+      transactions.Add(EncodeTransaction(transaction));
+      const std::string outcome = plain_.Run(transaction);
+      expected.emplace_back(outcome, plain_.events, plain_.writes);
+      outcomes_seen_.insert(outcome);
+    }
+
+    const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), workers_);
+    std::vector<Value> values;
+    for (const Hash& hash : plan->read_hashes) {
+      values.push_back(state_.contains(hash) ? Value(state_[hash]) : std::nullopt);
+    }
+    const auto execution = ExecuteBlock(*plan, values, workers_);
+    for (std::size_t i = 0; i < size; ++i) {
+      const auto& [outcome, events, writes] = expected[i];
+      ASSERT_EQ(OutcomeName(*DecodeOutcome(execution->outcomes[i])), outcome);
+      ASSERT_EQ(EventTexts(execution->events[i]), events);
+      ASSERT_EQ(WritesOf(execution->write_sets[i]), writes);
+    }
+
+    ASSERT_TRUE(std::ranges::is_sorted(execution->updates, {}, &Update::key_hash));
+    for (const Update& update : execution->updates) {
+      ASSERT_EQ(update.key_hash, Sha256(update.key));
+      state_.erase(update.key_hash);
+      if (update.value) state_[update.key_hash] = *update.value;
+    }
+    ASSERT_EQ(state_.size(), plain_.state.size());
+    for (const auto& [key, value] : plain_.state) ASSERT_EQ(state_[Sha256(key)], value);
+  }
+
+  static std::vector<std::string> EventTexts(std::string_view bytes) {
+    const std::vector<Event> events = *DecodeEvents(bytes);
+    std::vector<std::string> texts;
+    texts.reserve(events.size());
+    for (const Event& event : events) {
+      texts.push_back(std::string(EventName(event.kind)) + " " + std::string(event.name) + " " +
+                      std::to_string(event.amount));
+    }
+    return texts;
+  }
+
+  static Writes WritesOf(std::string_view bytes) {
+    const std::vector<Write> decoded = *DecodeWriteSet(bytes);
+    Writes writes;
+    for (const Write& write : decoded) writes.emplace_back(write.key, write.value);
+    return writes;
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  std::vector<std::string> names_;
+  PlainLedger plain_;
+  std::map<Hash, std::string> state_;
+  std::set<std::string> outcomes_seen_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
+  WorkerPool workers_{*runtime_, "test", GetParam()};
+};
+
+TEST_P(ExecutionTest, MatchesThePlainRulesOnRandomHistories) {
+  for (const std::size_t size : {0, 1, 2, 30, 499, 500, 501, 0, 2000, 9000, 7}) {
+    ASSERT_NO_FATAL_FAILURE(CheckRandomBlock(size));
+  }
+  EXPECT_EQ(outcomes_seen_.size(), 8U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, ExecutionTest, testing::Values(1, 2, 5));
+
+}  // namespace
+}  // namespace tallyfold

@@ -1,0 +1,31 @@
+#include "base/check.h"
+#include "settlement/block.h"
+#include "settlement/execution.h"
+
+using namespace tallyfold;
+
+// Whatever decodes must encode to the same bytes, and must execute.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view bytes(reinterpret_cast<const char*>(data), size);
+  if (const auto transaction = DecodeTransaction(bytes); transaction.ok()) {
+    TF_CHECK(EncodeTransaction(*transaction) == bytes);
+  }
+  if (const auto header = DecodeHeader(bytes); header.ok())
+    TF_CHECK(EncodeHeader(*header) == bytes);
+  std::ignore = DecodeEvents(bytes);
+  std::ignore = DecodeWriteSet(bytes);
+
+  Reader reader(bytes);
+  const BlockPointer block = ReadBlock(reader);
+  if (!reader.Finish("a block").ok()) return 0;
+  std::string encoded;
+  PutBlock(encoded, *block);
+  TF_CHECK(encoded == bytes);
+
+  if (!CheckBlock(block->transactions).ok()) return 0;
+  static const auto runtime = NewRealRuntime();
+  WorkerPool workers(*runtime, "fuzz", 1);
+  const Result<BlockPlan> plan = PlanBlock(block, workers);
+  TF_CHECK(ExecuteBlock(*plan, std::vector<Value>(plan->read_hashes.size()), workers).ok());
+  return 0;
+}
