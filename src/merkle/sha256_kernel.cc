@@ -18,7 +18,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace tallyfold::sha256_kernel::HWY_NAMESPACE {
 
-#if HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE
+#if HWY_ARCH_X86 && HWY_MAX_BYTES >= 32
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -122,6 +122,13 @@ HWY_INLINE Words SmallSigma(Words x) {
 HWY_INLINE Words Choose(Words mask, Words one, Words zero) { return ((one ^ zero) & mask) ^ zero; }
 HWY_INLINE Words Majority(Words a, Words b, Words c) { return Choose(b ^ c, a, b); }
 
+// Stops the compiler from regrouping a sum. Each round waits for the one before, so the terms that
+// are ready first must be added first.
+HWY_INLINE Words Settled(Words sum) {
+  asm("" : "+v"(sum.raw));
+  return sum;
+}
+
 HWY_INLINE void Start(Words* state) {
 #pragma GCC unroll 8
   for (std::size_t i = 0; i < 8; ++i) state[i] = Splat(kInitialState[i]);
@@ -139,9 +146,9 @@ HWY_INLINE void Compress(Words* state, Words* block) {
       word += SmallSigma<7, 18, 3>(block[(round - 15) % 16]) + block[(round - 7) % 16] +
               SmallSigma<17, 19, 10>(block[(round - 2) % 16]);
     }
-    const Words first =
-        h + word + Splat(kRoundConstants[round]) + Choose(e, f, g) + BigSigma<6, 11, 25>(e);
-    const Words second = Majority(a, b, c) + BigSigma<2, 13, 22>(a);
+    const Words early = Settled(h + word + Splat(kRoundConstants[round]));
+    const Words first = Settled(Settled(early + Choose(e, f, g)) + BigSigma<6, 11, 25>(e));
+    const Words second = Settled(Majority(a, b, c) + BigSigma<2, 13, 22>(a));
     h = g, g = f, f = e, e = d + first;
     d = c, c = b, b = a, a = first + second;
   }

@@ -15,7 +15,7 @@ using sha256_kernel::MessageJob;
 
 // A pass of the kernel costs the same however few lanes are in use. Below this many, hashing one
 // by one is faster.
-constexpr std::size_t kMinBusyLanes = 5;
+constexpr std::size_t MinBusyLanes(std::size_t lanes) { return lanes == kMaxLanes ? 5 : lanes; }
 
 // Longer messages seldom find others of their length to share a pass with.
 constexpr std::size_t kMaxLaneBlocks = 32;
@@ -43,7 +43,7 @@ class MessageBatcher {
  private:
   void Run(std::size_t sort) {
     const std::span<const MessageJob> jobs(waiting_[sort].data(), counts_[sort]);
-    if (jobs.size() >= kMinBusyLanes) {
+    if (jobs.size() >= MinBusyLanes(lanes_)) {
       sha256_kernel::HashMessages(jobs);
     } else {
       for (const MessageJob& job : jobs) *job.out = Sha256({job.data, job.size});
@@ -70,7 +70,7 @@ void HashNodes(std::uint8_t tag, std::size_t count, const JobAt& job_at) {
   const std::size_t lanes = sha256_kernel::LaneCount();
   std::array<NodeJob, kMaxLanes> jobs;
   std::size_t done = 0;
-  while (lanes != 0 && count - done >= kMinBusyLanes) {
+  while (lanes != 0 && count - done >= MinBusyLanes(lanes)) {
     const std::size_t busy = std::min(lanes, count - done);
     for (std::size_t lane = 0; lane < busy; ++lane) jobs[lane] = job_at(done++);
     sha256_kernel::HashNodes(tag, {jobs.data(), busy});
