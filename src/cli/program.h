@@ -15,5 +15,8 @@ struct ProgramContext {
 int RunProgram(int argc, char** argv, const ProgramContext& context);
 
 // Each of these adds one group of commands. The context outlives their actions.
+void AddReplayCommand(Command program, const ProgramContext& context);
+void AddInspectCommands(Command program, const ProgramContext& context);
+void AddBenchCommand(Command program, const ProgramContext& context);
 
 }  // namespace tallyfold

@@ -1,0 +1,25 @@
+#pragma once
+
+// What every command takes from the process that it runs in.
+
+#include <cstddef>
+#include <cstdint>
+#include <istream>
+#include <memory>
+#include <string>
+
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+// The engine's share of a bound on the whole process. The rest is for code, stacks, blocks in
+// flight and the allocator's slack. A bound that leaves too little is kInvalid.
+Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes);
+
+// One for each core that the process may use, up to one for each shard.
+std::size_t DefaultThreads();
+
+// A file, or standard input for "-".
+Result<std::unique_ptr<std::istream>> OpenInput(const std::string& path);
+
+}  // namespace tallyfold
