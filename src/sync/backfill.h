@@ -8,21 +8,16 @@
 // recovers like any engine, so a backfill resumes wherever it stopped, and readers see none of it
 // until the main engine attaches it with one marker write.
 
-#include "sync/history_replay.h"
 #include "sync/session.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
 
-struct BackfillOptions {
-  // The main engine's options, with the memory and threads that the archive may use.
-  EngineOptions engine;
-  BlockPreparer prepare;
-};
-
-// Returns success when no source that answered holds anything below the engine's floor, and at
-// once if the engine has a retention window. After an error, call it again later. It must have
-// returned before the main engine begins another restore.
-Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const BackfillOptions& options);
+// `options` are the main engine's, with the memory and threads that the archive may use.
+//
+// Success means that there is nothing more to do: the history is attached, the engine has a
+// retention window, or no source holds anything below its floor. After an error, call it again
+// later. It must have returned before the main engine begins another restore.
+Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options);
 
 }  // namespace tallyfold

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <span>
 #include <string_view>
 
@@ -8,12 +7,10 @@
 
 namespace tallyfold {
 
-// Executes a block on the engine's tip and prepares it, as a live commit does.
-using BlockPreparer = std::function<Result<Header>(Engine&, const Block&)>;
-
-// Prepares proved versions in order on top of the engine's commit point, and commits them under
-// one marker with `certificate`. Fails with kMismatch if a header comes out differently.
-Status ReplayHistory(Engine& engine, const BlockPreparer& prepare,
-                     std::span<const HistoryVersion> versions, std::string_view certificate);
+// Rule S4: executes proved versions in order on top of the engine's commit point, with the code of
+// a live commit, and commits them under one marker with `certificate`. Fails with kMismatch if a
+// header comes out differently. After an error the engine needs an Abort.
+Status ReplayHistory(Engine& engine, std::span<const HistoryVersion> versions,
+                     std::string_view certificate);
 
 }  // namespace tallyfold

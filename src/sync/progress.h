@@ -35,7 +35,7 @@ struct SyncProgress {
   std::string_view unit() const { return phase == SyncPhase::kHistory ? "versions" : "bytes"; }
 };
 
-// Such as "snapshot of version 90: 1.2 GiB of 4.0 GiB, 510 MiB/s, 6 s left".
+// Such as "snapshot for version 90: 1.2 GiB of 4.0 GiB, 510 MiB/s, 6 s left".
 std::string FormatProgress(const SyncProgress& progress);
 
 // Turns counts into a rate over the last few seconds. Any thread may call it.

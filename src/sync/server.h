@@ -26,7 +26,7 @@ struct LeaseOptions {
   Duration term = std::chrono::minutes(5);
   // No renewal keeps a version for longer.
   Duration longest = std::chrono::hours(24);
-  std::size_t versions = 8;
+  std::size_t versions = 16;
   // A holder that takes one more loses its least recently used.
   std::size_t versions_per_holder = 2;
 };

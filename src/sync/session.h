@@ -49,7 +49,7 @@ class SyncSession {
   std::size_t piece_bytes() const;
 
  private:
-  void Renew(Version version);
+  void RenewUntilStopped(Version version);
   std::optional<Version> StopRenewing();
 
   Runtime& runtime_;

@@ -28,6 +28,9 @@ struct SnapshotSyncOptions {
   CertificateCheck check_certificate;
   // Rule A2: no lower target is taken, or resumed.
   Version minimum_version{};
+  // If set, called with each new target before the engine discards anything for it. An error
+  // ends the sync.
+  std::function<Status(const Committed&)> before_restore;
 };
 
 // Resumes the engine's restore, or else discards what it holds for the newest version that the
@@ -40,10 +43,13 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
 // The same for one given target, which the caller trusts. kPruned if the sources have lost it.
 Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target);
 
-// The proved offers of some of the sources, of which at least one reaches `minimum_version`.
-Result<std::vector<Offer>> GatherOffers(SyncSession& session, const SnapshotSyncOptions& options);
+// The newest version that some of the sources offer with a good certificate.
+Result<Committed> FindNewest(SyncSession& session, const SnapshotSyncOptions& options);
 
 // Leases `version`, and proves its header and frontier against the anchor.
 Result<SnapshotHead> LeaseSnapshot(SyncSession& session, Version version, const Header& anchor);
+
+// A version's records, proved against the anchor.
+Result<AnchoredRecords> FetchRecords(SyncSession& session, Version version, const Header& anchor);
 
 }  // namespace tallyfold

@@ -25,7 +25,7 @@ struct Offer {
 // empty.
 using AnchorPath = std::vector<Hash>;
 
-struct LeaseRequest {
+struct VersionRequest {
   Version version{};
   Version anchor{};
 };
@@ -35,6 +35,12 @@ struct SnapshotHead {
   Header header;
   AnchorPath path;
   std::vector<Hash> frontier;
+};
+
+// What executing a version produced, for an engine that cannot execute it.
+struct AnchoredRecords {
+  VersionRecords version;
+  AnchorPath path;
 };
 
 struct ChunkRequest {
@@ -48,21 +54,20 @@ struct HistoryRequest {
   Version last{};
   Version anchor{};
   std::size_t limit_bytes = 0;
-  bool prove_each = false;    // A path for every version, and not only for the batch's last.
-  bool with_records = false;  // What execution produced, for a repair that cannot execute.
+  bool prove_each = false;  // A path for every version, and not only for the batch's last.
 };
 
 struct HistoryVersion {
   Header header;
   BlockPointer block;
   AnchorPath path;
-  BlockRecords records;  // Only if asked for.
 };
+
+inline constexpr std::size_t kMaxBatchVersions = 256;
 
 // One or more consecutive versions.
 struct HistoryBatch {
   Header parent;
-  std::vector<Hash> parent_frontier;  // Only with records.
   std::vector<HistoryVersion> versions;
 
   const HistoryVersion& last() const { return versions.back(); }
@@ -81,7 +86,7 @@ class Source {
   virtual Result<Offer> Describe(Duration timeout) = 0;
 
   // Takes or renews a lease on a version and the history after it.
-  virtual Result<SnapshotHead> Lease(const LeaseRequest& request, Duration timeout) = 0;
+  virtual Result<SnapshotHead> Lease(const VersionRequest& request, Duration timeout) = 0;
   virtual Status Release(Version version, Duration timeout) = 0;
 
   // The source picks the size: it gives the leftmost subtree under the prefix that fits the
@@ -90,11 +95,13 @@ class Source {
 
   // The first of the versions asked for, and as many more as fit the limit.
   virtual Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) = 0;
+
+  virtual Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) = 0;
 };
 
 using Sources = std::vector<std::unique_ptr<Source>>;
 
-// The bytes of the keys and values.
+// The bytes of the keys, their hashes and the values.
 std::size_t EntryBytes(const EntryList& entries);
 
 }  // namespace tallyfold

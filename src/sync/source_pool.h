@@ -42,19 +42,25 @@ class SourcePool {
   // kPruned if some no longer hold the version, and otherwise with kUnavailable.
   Status Ask(const Attempt& attempt);
 
-  // Calls `visit` on the active sources, or on the next ones for each later `round`, in parallel.
-  void Survey(std::size_t round, const std::function<void(Source&, Duration timeout)>& visit);
+  // Asks the sources for their offers, a few at a time, until `enough` is true of all the offers
+  // so far or every source has been asked. It leaves out offers that `check` refuses.
+  struct Survey {
+    std::vector<Offer> offers;
+    std::size_t silent = 0;  // Sources that were asked and gave no good offer.
+    Status error;            // What to report if the offers will not do.
+  };
+  Survey AskForOffers(const std::function<Status(const Offer&)>& check,
+                      const std::function<bool(const std::vector<Offer>&)>& enough);
 
   // The sources whose last answer was good.
   std::vector<Source*> InUse() const;
 
-  // Gives dropped sources another chance, before work on other versions.
+  // Before work on other versions: takes back the sources that lacked one, or all if none is left.
   void Reconsider();
 
-  // Makes every wait and Ask, now and later, end with kCancelled.
+  // Makes every Ask, now and later, end with kCancelled.
   void Cancel();
   bool cancelled() const;
-  Status Sleep(Duration duration);
 
  private:
   enum class Standing : std::uint8_t { kUntried, kGood, kFailing, kPruned, kLiar };
@@ -64,8 +70,10 @@ class SourcePool {
     std::size_t in_flight = 0;
     std::size_t window = 1;
     std::size_t failures = 0;  // In a row.
-    double seconds_per_byte = 0;
+    std::size_t timeout_doublings = 0;
+    double seconds_per_byte = 0;  // Zero until it has been measured.
     Time rests_until;
+    Time suspect_until;
     Time slow_until;
 
     bool dropped() const { return standing == Standing::kPruned || standing == Standing::kLiar; }
@@ -75,14 +83,13 @@ class SourcePool {
   Member* Pick(Time now);
   Duration TimeoutOf(const Member& member) const;
   void NoteSuccess(Member& member, std::size_t bytes, Time started);
-  void NoteFailure(Member& member, const Status& error);
+  void NoteFailure(Member& member, const Status& error, Time started);
   Status GiveUp() const;
 
   Runtime& runtime_;
   const PoolOptions options_;
   mutable std::mutex mutex_;
   const std::unique_ptr<Condition> changed_;
-  const std::unique_ptr<Condition> cancellation_;
   std::vector<Member> members_;  // Guarded by mutex_, but for each one's source.
   Time last_success_;            // Guarded by mutex_.
   Status last_error_;            // Guarded by mutex_.

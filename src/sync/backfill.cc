@@ -1,0 +1,118 @@
+#include "sync/backfill.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/history_fetch.h"
+#include "sync/history_replay.h"
+#include "sync/snapshot_sync.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+// An archive that is still being built never passes the floor. Attaching it lowers the floor.
+Result<bool> IsAttached(const EngineOptions& archive, Version floor, Disk& disk, Runtime& runtime) {
+  const Result<Inspection> found = InspectDirectory(archive, disk, runtime);
+  if (found.ok()) return found->committed && found->committed->header.version > floor;
+  if (found.status().code() == Code::kIo) return found.status();
+  return false;
+}
+
+// The floors below `floor` that the sources claim. An archive cannot be extended downwards, so
+// the answer of a few sources is taken only if it reaches genesis.
+Result<std::set<Version>> LowerFloors(SyncSession& session, Version floor) {
+  session.pool().Reconsider();
+  session.meter().Begin(SyncPhase::kChoosing, std::nullopt);
+  const auto reaches_genesis = [](const std::vector<Offer>& offers) {
+    return std::ranges::any_of(offers,
+                               [](const Offer& offer) { return offer.floor == Version{0}; });
+  };
+  const SourcePool::Survey survey =
+      session.pool().AskForOffers([](const Offer&) { return Status(); }, reaches_genesis);
+
+  std::set<Version> floors;
+  for (const Offer& offer : survey.offers) {
+    if (offer.floor < floor) floors.insert(offer.floor);
+  }
+  const std::size_t silence_allowed = floors.empty() ? 0 : survey.offers.size() / 2;
+  if (session.pool().cancelled() ||
+      (!reaches_genesis(survey.offers) && survey.silent > silence_allowed)) {
+    return survey.error;
+  }
+  return floors;
+}
+
+// Nothing in an archive that is not attached is worth a repair.
+Result<std::unique_ptr<Engine>> OpenArchive(const EngineOptions& options, Disk& disk,
+                                            Runtime& runtime) {
+  Result<std::unique_ptr<Engine>> archive = Engine::Open(options, disk, runtime);
+  const bool damaged = archive.ok() ? (*archive)->phase() == Phase::kDamaged
+                                    : archive.status().code() == Code::kCorrupt;
+  if (!damaged) return archive;
+  archive = std::unique_ptr<Engine>();
+  TF_TRY(DiscardDirectory(options, disk, runtime));
+  return Engine::Open(options, disk, runtime);
+}
+
+// Takes the archive from wherever it is, unless it is empty, up to the anchor.
+Status Continue(SyncSession& session, Engine& archive, const Header& anchor) {
+  if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
+    TF_TRY(RestoreSnapshot(session, archive, *target));
+  }
+  const HistoryRange range{.after = archive.committed()->header.version, .anchor = anchor};
+  return FetchHistory(session, range, [&](const HistoryBatch& batch) {
+    return ReplayHistory(archive, batch.versions, /*certificate=*/{});
+  });
+}
+
+Status StartAt(SyncSession& session, Engine& archive, Version floor, const Header& anchor) {
+  session.pool().Reconsider();
+  TF_ASSIGN(SnapshotHead head, LeaseSnapshot(session, floor, anchor));
+  TF_TRY(archive.BeginRestore(
+      {.committed = {.header = head.header}, .frontier = std::move(head.frontier)}));
+  return Continue(session, archive, anchor);
+}
+
+Status Build(SyncSession& session, Engine& archive, const std::set<Version>& floors,
+             const Header& anchor) {
+  Status status(Code::kPruned, "no source holds the older history");
+  if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, anchor);
+  for (const Version floor : floors) {
+    if (status.code() == Code::kPruned) status = StartAt(session, archive, floor, anchor);
+  }
+  // What the archive holds was damaged on its disk, so the next attempt starts again.
+  if (status.code() == Code::kCorrupt) TF_TRY(archive.Discard());
+  return status;
+}
+
+}  // namespace
+
+Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options) {
+  const CommitPoint floor = engine.floor();
+  if (!floor) return Error(Code::kNotReady, "the engine has no version to fill in behind");
+  if (options.retained_versions || *floor == Version{0}) return {};
+
+  Runtime& runtime = session.runtime();
+  const EngineOptions archive_options = ArchiveOptions(options);
+  TF_ASSIGN(const bool attached, IsAttached(archive_options, *floor, disk, runtime));
+  if (attached) return {};
+  TF_ASSIGN(const std::set<Version> floors, LowerFloors(session, *floor));
+  if (floors.empty()) return {};
+
+  TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
+  {
+    TF_ASSIGN(const std::unique_ptr<Engine> archive, OpenArchive(archive_options, disk, runtime));
+    TF_TRY(Build(session, *archive, floors, anchor).During("filling in older history"));
+  }
+  session.ReleaseLease();
+  TF_TRY(engine.AttachArchive());
+  session.meter().Begin(SyncPhase::kIdle, std::nullopt);
+  runtime.Log(Severity::kInfo, fmt::format("sync: history now reaches back to version {}",
+                                           Number(engine.floor().value_or(*floor))));
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,121 @@
+#include "sync/engine_source.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.h"
+#include "merkle/sparse_tree.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr double kSmallEntryBytes = 64;
+// Chunks vary in size, and one that passes the limit has been read for nothing.
+constexpr double kChunkFill = 0.9;
+
+Result<AnchorPath> PathOf(const Header& header, const Snapshot& anchor) {
+  if (header.version > anchor.header().version) {
+    return Error(Code::kInvalid, "version {} is above its anchor", Number(header.version));
+  }
+  if (header.version == anchor.header().version) return AnchorPath{};
+  return anchor.ProveInclusion(header.accumulator_size);
+}
+
+}  // namespace
+
+Result<Offer> EngineSource::Describe(Duration) {
+  const std::optional<Committed> newest = engine_.committed();
+  const CommitPoint floor = engine_.floor();
+  if (!newest || !floor) return Error(Code::kNotReady, "no version is committed");
+  return Offer{.floor = *floor, .newest = *newest};
+}
+
+Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {
+  TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
+  TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
+  SnapshotHead head{.header = snapshot->header()};
+  TF_ASSIGN(head.path, PathOf(head.header, *anchor));
+  TF_ASSIGN(head.frontier, snapshot->Frontier());
+  return head;
+}
+
+Status EngineSource::Release(Version, Duration) { return {}; }
+
+std::size_t EngineSource::LikelyLength(std::size_t limit_bytes) {
+  if (state_bytes_ == 0) {
+    state_bytes_ = kSmallEntryBytes * static_cast<double>(engine_.statistics().key_count + 1);
+  }
+  const double chunks = state_bytes_ / (kChunkFill * static_cast<double>(limit_bytes + 1));
+  return static_cast<std::size_t>(std::clamp(std::ceil(std::log2(chunks)), 0.0, 48.0));
+}
+
+// One chunk moves the estimate only so far, since keys can be ground to crowd one prefix.
+void EngineSource::Learn(const Chunk& chunk) {
+  const double seen =
+      std::ldexp(static_cast<double>(EntryBytes(chunk.entries)), chunk.prefix.length);
+  const double before = state_bytes_;
+  state_bytes_ = std::max(kSmallEntryBytes, std::clamp(seen, before / 2, before * 2));
+}
+
+Result<Chunk> EngineSource::ReadChunk(const ChunkRequest& request, Duration) {
+  TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
+  const auto export_at = [&](std::size_t length) {
+    return snapshot->Export(Prefix::Of(request.prefix.bits, length), request.limit_bytes);
+  };
+
+  const std::size_t asked = request.prefix.length;
+  std::size_t length = std::max(asked, LikelyLength(request.limit_bytes));
+  std::optional<Chunk> chunk;
+  for (; !chunk; ++length) {
+    TF_CHECK(length <= kMaxTreeDepth);
+    TF_ASSIGN(chunk, export_at(length));
+  }
+  Learn(*chunk);
+
+  // Where the tree ends above the guess, the subtree there has one entry at most and always fits.
+  const std::size_t enough = std::max(asked, chunk->siblings.size());
+  if (enough < chunk->prefix.length) {
+    TF_ASSIGN(chunk, export_at(enough));
+    TF_CHECK(chunk.has_value());
+  }
+  return *std::move(chunk);
+}
+
+Result<HistoryBatch> EngineSource::ReadHistory(const HistoryRequest& request, Duration) {
+  if (request.after >= request.last || request.last > request.anchor) {
+    return Error(Code::kInvalid, "no versions lie after {} and up to {} under anchor {}",
+                 Number(request.after), Number(request.last), Number(request.anchor));
+  }
+  HistoryBatch batch;
+  TF_ASSIGN(batch.parent, engine_.HeaderAt(request.after));
+  TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
+
+  Header previous = batch.parent;
+  for (std::size_t bytes = 0;;) {
+    TF_ASSIGN(const auto snapshot, engine_.ReadAt(Next(previous.version)));
+    TF_ASSIGN(ByteList transactions, snapshot->Transactions());
+    bytes += kHeaderBytes + transactions.bytes().size();
+
+    HistoryVersion& version = batch.versions.emplace_back();
+    version.header = snapshot->header();
+    version.block = MakeBlock(version.header.version, previous.block, std::move(transactions));
+    const bool last = version.header.version == request.last || bytes >= request.limit_bytes ||
+                      batch.versions.size() == kMaxBatchVersions;
+    if (last || request.prove_each) {
+      TF_ASSIGN(version.path, PathOf(version.header, *anchor));
+    }
+    if (last) return batch;
+    previous = version.header;
+  }
+}
+
+Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
+  TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
+  TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
+  AnchoredRecords records;
+  TF_ASSIGN(records.path, PathOf(snapshot->header(), *anchor));
+  TF_ASSIGN(records.version, snapshot->ExportRecords());
+  return records;
+}
+
+}  // namespace tallyfold

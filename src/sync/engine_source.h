@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "sync/source.h"
+
+namespace tallyfold {
+
+// Reads from an engine in this process, which must outlive it. It holds no leases: the sync server
+// does that around it, and a stopped node's directory needs none.
+class EngineSource final : public Source {
+ public:
+  EngineSource(std::string name, const Engine& engine) : name_(std::move(name)), engine_(engine) {}
+
+  std::string name() const override { return name_; }
+  Result<Offer> Describe(Duration timeout) override;
+  Result<SnapshotHead> Lease(const VersionRequest& request, Duration timeout) override;
+  Status Release(Version version, Duration timeout) override;
+  Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) override;
+  Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override;
+  Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override;
+
+ private:
+  // The prefix length at which a chunk is likely to fit.
+  std::size_t LikelyLength(std::size_t limit_bytes);
+  void Learn(const Chunk& chunk);
+
+  const std::string name_;
+  const Engine& engine_;
+  // An estimate of the whole state's EntryBytes, from the chunks read so far.
+  std::atomic<double> state_bytes_ = 0;
+};
+
+}  // namespace tallyfold

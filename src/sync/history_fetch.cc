@@ -1,0 +1,146 @@
+#include "sync/history_fetch.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/checks.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::uint64_t kFirstSpan = 16;
+
+// Each fetcher claims the next span of versions and asks for it until it has all come. The
+// consumer takes the batches in order. A fetcher waits while too many batches are ready, unless
+// its own is the one that the consumer needs.
+class HistoryFetchers {
+ public:
+  HistoryFetchers(SyncSession& session, const HistoryRange& range)
+      : session_(session),
+        range_(range),
+        last_(range.last.value_or(range.anchor.version)),
+        changed_(session.runtime().NewCondition()),
+        claimed_(range.after),
+        consumed_(range.after) {}
+
+  Status Run(const HistoryConsumer& consume) {
+    if (range_.after >= last_) return {};
+    const std::uint64_t spans = (Number(last_) - Number(range_.after) - 1) / kFirstSpan + 1;
+    std::vector<std::unique_ptr<Thread>> fetchers;
+    while (fetchers.size() < std::min<std::uint64_t>(spans, session_.requests())) {
+      fetchers.push_back(session_.runtime().Spawn("history", [this] {
+        if (const Status status = Fetch(); !status.ok()) Stop(status);
+      }));
+    }
+    Status status = Consume(consume);
+    Stop(Error(Code::kCancelled, "the fetch has ended"));
+    return status;
+  }
+
+ private:
+  Status Consume(const HistoryConsumer& consume) {
+    const std::uint64_t total = Number(last_) - Number(range_.after);
+    session_.meter().Update(0, 0, total);
+    for (std::uint64_t done = 0; done < total;) {
+      TF_ASSIGN(HistoryBatch batch, TakeNext());
+      const std::size_t count = batch.versions.size();
+      TF_TRY(consume(std::move(batch)));
+      done += count;
+      session_.meter().Update(count, done, total);
+    }
+    return {};
+  }
+
+  Result<HistoryBatch> TakeNext() {
+    std::unique_lock lock(mutex_);
+    changed_->Wait(lock, [this] { return !stop_.ok() || ready_.contains(consumed_); });
+    if (!stop_.ok()) return stop_;
+    HistoryBatch batch = std::move(ready_.extract(consumed_).mapped());
+    consumed_ = batch.last().header.version;
+    changed_->NotifyAll();
+    return batch;
+  }
+
+  Status Fetch() {
+    while (std::optional<HistoryRequest> request = Claim()) {
+      while (request->after < request->last) {
+        TF_TRY(WaitForRoom(request->after));
+        TF_ASSIGN(HistoryBatch batch, FetchBatch(*request));
+        request->after = batch.last().header.version;
+        Deliver(std::move(batch));
+      }
+    }
+    return {};
+  }
+
+  std::optional<HistoryRequest> Claim() {
+    const std::lock_guard lock(mutex_);
+    if (claimed_ == last_) return std::nullopt;
+    const Version after = claimed_;
+    claimed_ = Version{Number(after) + std::min(span_, Number(last_) - Number(after))};
+    return HistoryRequest{.after = after,
+                          .last = claimed_,
+                          .anchor = range_.anchor.version,
+                          .limit_bytes = session_.piece_bytes(),
+                          .prove_each = range_.prove_each};
+  }
+
+  Status WaitForRoom(Version after) {
+    std::unique_lock lock(mutex_);
+    changed_->Wait(lock, [&] {
+      return !stop_.ok() || after == consumed_ || ready_.size() < session_.requests();
+    });
+    return stop_;
+  }
+
+  Result<HistoryBatch> FetchBatch(const HistoryRequest& request) {
+    HistoryBatch batch;
+    TF_TRY(session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+      TF_ASSIGN(batch, source.ReadHistory(request, timeout));
+      TF_TRY(CheckHistory(batch, request, range_.anchor));
+      return batch.bytes();
+    }));
+    return batch;
+  }
+
+  void Deliver(HistoryBatch batch) {
+    const std::uint64_t fitting = batch.versions.size() * session_.piece_bytes() / batch.bytes();
+    const std::lock_guard lock(mutex_);
+    span_ = std::clamp<std::uint64_t>(fitting, 1, kMaxBatchVersions);
+    const Version after = batch.parent.version;
+    ready_.emplace(after, std::move(batch));
+    changed_->NotifyAll();
+  }
+
+  void Stop(const Status& reason) {
+    const std::lock_guard lock(mutex_);
+    if (stop_.ok()) stop_ = reason;
+    changed_->NotifyAll();
+  }
+
+  SyncSession& session_;
+  const HistoryRange& range_;
+  const Version last_;
+
+  std::mutex mutex_;  // Guards everything below.
+  const std::unique_ptr<Condition> changed_;
+  Version claimed_;
+  Version consumed_;
+  std::uint64_t span_ = kFirstSpan;
+  std::map<Version, HistoryBatch> ready_;  // By the parent's version.
+  Status stop_;
+};
+
+}  // namespace
+
+Status FetchHistory(SyncSession& session, const HistoryRange& range,
+                    const HistoryConsumer& consume) {
+  TF_CHECK(range.last.value_or(range.anchor.version) <= range.anchor.version);
+  session.pool().Reconsider();
+  session.meter().Begin(SyncPhase::kHistory, range.last.value_or(range.anchor.version));
+  return HistoryFetchers(session, range).Run(consume);
+}
+
+}  // namespace tallyfold

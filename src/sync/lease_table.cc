@@ -1,0 +1,115 @@
+#include "sync/lease_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold {
+
+LeaseTable::LeaseTable(const Engine& engine, Runtime& runtime, LeaseOptions options)
+    : engine_(engine),
+      runtime_(runtime),
+      options_(options),
+      granting_(runtime),
+      emptied_(runtime.NewCondition()) {}
+
+LeaseTable::~LeaseTable() {
+  std::map<Version, Lease> dropped;
+  {
+    const std::lock_guard lock(mutex_);
+    dropped.swap(leases_);
+    emptied_->NotifyAll();
+  }
+  expirer_.reset();
+}
+
+Status LeaseTable::Renew(NodeId holder, Version version) {
+  if (RenewIfLeased(holder, version)) return {};
+  const std::lock_guard granting(granting_);
+  if (RenewIfLeased(holder, version)) return {};
+  return Grant(holder, version);
+}
+
+bool LeaseTable::RenewIfLeased(NodeId holder, Version version) {
+  Pins dropped;
+  const std::lock_guard lock(mutex_);
+  MakeRoomFor(holder, version);
+  Sweep(dropped);
+  const auto lease = leases_.find(version);
+  if (lease == leases_.end()) return false;
+  lease->second.renewed[holder] = runtime_.Now();
+  return true;
+}
+
+Status LeaseTable::Grant(NodeId holder, Version version) {
+  TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
+  if (size() >= options_.versions) {
+    return Error(Code::kOverloaded, "{} other versions are leased", options_.versions);
+  }
+  TF_ASSIGN(std::unique_ptr<Pin> pin, snapshot->Lease());
+  {
+    const std::lock_guard lock(mutex_);
+    const Time now = runtime_.Now();
+    leases_[version] = {.pin = std::move(pin), .granted = now, .renewed = {{holder, now}}};
+    if (std::exchange(expiring_, true)) return {};
+  }
+  expirer_ = runtime_.Spawn("leases", [this] { ExpireUntilEmpty(); });
+  return {};
+}
+
+void LeaseTable::Release(NodeId holder, Version version) {
+  Pins dropped;
+  const std::lock_guard lock(mutex_);
+  if (const auto lease = leases_.find(version); lease != leases_.end()) {
+    lease->second.renewed.erase(holder);
+  }
+  Sweep(dropped);
+}
+
+std::size_t LeaseTable::size() const {
+  const std::lock_guard lock(mutex_);
+  return leases_.size();
+}
+
+void LeaseTable::MakeRoomFor(NodeId holder, Version version) {
+  std::vector<std::pair<Time, Version>> others;
+  for (const auto& [leased, lease] : leases_) {
+    const auto renewed = lease.renewed.find(holder);
+    if (leased != version && renewed != lease.renewed.end()) {
+      others.emplace_back(renewed->second, leased);
+    }
+  }
+  if (!others.empty() && others.size() >= options_.versions_per_holder) {
+    leases_.at(std::ranges::min(others).second).renewed.erase(holder);
+  }
+}
+
+void LeaseTable::Sweep(Pins& dropped) {
+  const Time now = runtime_.Now();
+  for (auto next = leases_.begin(); next != leases_.end();) {
+    Lease& lease = next->second;
+    std::erase_if(lease.renewed,
+                  [&](const auto& renewal) { return now >= renewal.second + options_.term; });
+    if (lease.pin && (lease.renewed.empty() || now >= lease.granted + options_.longest)) {
+      dropped.push_back(std::move(lease.pin));
+    }
+    next = lease.renewed.empty() ? leases_.erase(next) : std::next(next);
+  }
+  if (leases_.empty()) emptied_->NotifyAll();
+}
+
+void LeaseTable::ExpireUntilEmpty() {
+  for (;;) {
+    Pins dropped;
+    std::unique_lock lock(mutex_);
+    if (emptied_->WaitUntil(lock, runtime_.Now() + options_.term / 10,
+                            [this] { return leases_.empty(); })) {
+      expiring_ = false;
+      return;
+    }
+    Sweep(dropped);
+  }
+}
+
+}  // namespace tallyfold

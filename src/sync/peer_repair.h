@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sync/session.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// Gives Engine::Repair the versions and key prefixes that it has lost, and nothing more. All of it
+// is proved against `anchor`, which is the damaged engine's own commit point. It fails with
+// kUnavailable while no source answers, and with kPruned if they no longer hold what was lost.
+class PeerRepair final : public RepairSource {
+ public:
+  PeerRepair(SyncSession& session, const Header& anchor);
+
+  Result<VersionRecords> FetchRecords(Version version) override;
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+
+ private:
+  SyncSession& session_;
+  const Header anchor_;
+};
+
+}  // namespace tallyfold

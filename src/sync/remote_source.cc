@@ -1,0 +1,84 @@
+#include "sync/remote_source.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "sync/wire.h"
+
+namespace tallyfold {
+namespace {
+
+// A chunk may pass its limit by its proof, and by holding one entry of the largest size.
+constexpr std::size_t kChunkSlackBytes = std::size_t{5} << 20;
+
+class RemoteSource final : public Source {
+ public:
+  RemoteSource(std::string name, RemoteCall call)
+      : name_(std::move(name)), call_(std::move(call)) {}
+
+  std::string name() const override { return name_; }
+
+  Result<Offer> Describe(Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(wire::DescribeRequest{}, timeout));
+    return wire::DecodeOffer(reply);
+  }
+
+  Result<SnapshotHead> Lease(const VersionRequest& request, Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(wire::LeaseRequest{request}, timeout));
+    return wire::DecodeSnapshotHead(reply);
+  }
+
+  Status Release(Version version, Duration timeout) override {
+    return Call(wire::ReleaseRequest{version}, timeout).status();
+  }
+
+  Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(request, timeout));
+    if (reply.size() > 2 * request.limit_bytes + kChunkSlackBytes) {
+      return Error(Code::kCorrupt, "got a chunk of {} bytes, past the limit", reply.size());
+    }
+    TF_ASSIGN(Chunk chunk, wire::DecodeChunk(reply));
+    if (chunk.prefix.length < request.prefix.length) {
+      return Error(Code::kCorrupt, "got a wider chunk than was asked for");
+    }
+    return chunk;
+  }
+
+  Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(request, timeout));
+    return wire::DecodeHistoryBatch(reply);
+  }
+
+  Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(wire::RecordsRequest{request}, timeout));
+    return wire::DecodeAnchoredRecords(reply);
+  }
+
+ private:
+  Result<std::string> Call(const wire::Request& request, Duration timeout) const {
+    return call_(wire::Encode(request), timeout);
+  }
+
+  const std::string name_;
+  const RemoteCall call_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> NewRemoteSource(std::string name, RemoteCall call) {
+  return std::make_unique<RemoteSource>(std::move(name), std::move(call));
+}
+
+Sources PeerSources(Transport& transport, std::span<const NodeId> peers) {
+  Sources sources;
+  for (const NodeId peer : peers) {
+    sources.push_back(
+        NewRemoteSource(fmt::format("peer {}", Number(peer)),
+                        [&transport, peer](std::string_view request, Duration timeout) {
+                          return transport.Call(peer, request, timeout);
+                        }));
+  }
+  return sources;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,99 @@
+#include "sync/server.h"
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/engine_source.h"
+#include "sync/lease_table.h"
+#include "sync/throttle.h"
+#include "sync/wire.h"
+
+namespace tallyfold {
+namespace {
+
+// An engine in this process never times out.
+constexpr Duration kNoTimeout{};
+
+template <typename Reply>
+Result<std::string> Encoded(const Result<Reply>& reply) {
+  if (!reply.ok()) return reply.status();
+  return wire::Encode(*reply);
+}
+
+}  // namespace
+
+class SyncServer::Parts {
+ public:
+  Parts(Engine& engine, Runtime& runtime, SyncServerOptions options)
+      : engine_(engine),
+        reply_bytes_(options.reply_bytes),
+        source_("this node", engine),
+        leases_(engine, runtime, options.leases),
+        throttle_(runtime, std::move(options.throttle)) {}
+
+  Result<std::string> OnCall(NodeId from, std::string_view bytes) {
+    const Result<wire::Request> request = wire::DecodeRequest(bytes);
+    if (!request.ok()) return Status(Code::kInvalid, request.status().message());
+    if (const Phase phase = engine_.phase(); phase != Phase::kLive) {
+      return Error(Code::kNotReady, "the node's stores are {}", PhaseName(phase));
+    }
+    TF_ASSIGN(std::string reply,
+              std::visit([&](const auto& fields) { return Answer(from, fields); }, *request));
+    served_bytes_ += reply.size();
+    return reply;
+  }
+
+  Counters counters() const { return {.served_bytes = served_bytes_, .leases = leases_.size()}; }
+
+ private:
+  Result<std::string> Answer(NodeId, const wire::DescribeRequest&) {
+    return Encoded(source_.Describe(kNoTimeout));
+  }
+
+  Result<std::string> Answer(NodeId from, const wire::LeaseRequest& request) {
+    TF_TRY(leases_.Renew(from, request.version));
+    return Encoded(source_.Lease(request, kNoTimeout));
+  }
+
+  Result<std::string> Answer(NodeId from, const wire::ReleaseRequest& request) {
+    leases_.Release(from, request.version);
+    return std::string();
+  }
+
+  Result<std::string> Answer(NodeId from, ChunkRequest request) {
+    TF_TRY(leases_.Renew(from, request.version));
+    request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
+    return throttle_.Run([&] { return Encoded(source_.ReadChunk(request, kNoTimeout)); });
+  }
+
+  Result<std::string> Answer(NodeId, HistoryRequest request) {
+    request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
+    return throttle_.Run([&] { return Encoded(source_.ReadHistory(request, kNoTimeout)); });
+  }
+
+  Result<std::string> Answer(NodeId, const wire::RecordsRequest& request) {
+    return throttle_.Run([&] { return Encoded(source_.ReadRecords(request, kNoTimeout)); });
+  }
+
+  const Engine& engine_;
+  const std::size_t reply_bytes_;
+  EngineSource source_;
+  LeaseTable leases_;
+  Throttle throttle_;
+  std::atomic<std::uint64_t> served_bytes_ = 0;
+};
+
+SyncServer::SyncServer(Engine& engine, Runtime& runtime, SyncServerOptions options)
+    : parts_(std::make_unique<Parts>(engine, runtime, std::move(options))) {}
+
+SyncServer::~SyncServer() = default;
+
+Result<std::string> SyncServer::OnCall(NodeId from, std::string_view request) {
+  return parts_->OnCall(from, request);
+}
+
+SyncServer::Counters SyncServer::counters() const { return parts_->counters(); }
+
+}  // namespace tallyfold

@@ -1,0 +1,75 @@
+#include "sync/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold {
+namespace {
+
+// A piece is held as a reply, decoded, with the hashes that prove it, and on its way to the disk.
+constexpr std::size_t kMemoryPerPieceByte = 6;
+constexpr std::size_t kSmallestPieceBytes = 64 << 10;
+constexpr Duration kLeaseTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+SyncSession::SyncSession(Runtime& runtime, Sources sources, SyncOptions options)
+    : runtime_(runtime),
+      options_(options),
+      pool_(runtime, std::move(sources), options.pool),
+      meter_(runtime),
+      lease_ended_(runtime.NewCondition()) {
+  TF_CHECK(options_.requests > 0 && options_.piece_bytes > 0);
+}
+
+SyncSession::~SyncSession() { StopRenewing(); }
+
+std::size_t SyncSession::piece_bytes() const {
+  const std::size_t share = options_.memory_bytes / (options_.requests * kMemoryPerPieceByte);
+  return std::min(options_.piece_bytes, std::max(share, kSmallestPieceBytes));
+}
+
+void SyncSession::HoldLease(Version version) {
+  StopRenewing();
+  {
+    const std::lock_guard lock(mutex_);
+    leased_ = version;
+  }
+  renewer_ = runtime_.Spawn("lease", [this, version] { RenewUntilStopped(version); });
+}
+
+// A failure here needs no handling: an unreleased lease expires, and the loss of one shows when
+// the version is next asked for.
+void SyncSession::ReleaseLease() {
+  const std::optional<Version> version = StopRenewing();
+  if (!version) return;
+  for (Source* source : pool_.InUse()) std::ignore = source->Release(*version, kLeaseTimeout);
+}
+
+void SyncSession::RenewUntilStopped(Version version) {
+  const auto stopped_by = [this](Time deadline) {
+    std::unique_lock lock(mutex_);
+    return lease_ended_->WaitUntil(lock, deadline, [this] { return !leased_; });
+  };
+  while (!stopped_by(runtime_.Now() + options_.renew_every)) {
+    for (Source* source : pool_.InUse()) {
+      std::ignore = source->Lease({.version = version, .anchor = version}, kLeaseTimeout);
+      if (stopped_by(runtime_.Now())) return;
+    }
+  }
+}
+
+std::optional<Version> SyncSession::StopRenewing() {
+  std::optional<Version> version;
+  {
+    const std::lock_guard lock(mutex_);
+    version = std::exchange(leased_, std::nullopt);
+    lease_ended_->NotifyAll();
+  }
+  renewer_.reset();
+  return version;
+}
+
+}  // namespace tallyfold

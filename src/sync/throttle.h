@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "sync/server.h"
+
+namespace tallyfold {
+
+// Keeps the work done for other nodes from slowing this node's commits. Any thread may call it.
+class Throttle {
+ public:
+  Throttle(Runtime& runtime, ThrottleOptions options);
+
+  // Waits for a turn and runs `read`. It keeps the turn until the reply fits the byte rate.
+  // kOverloaded if too many are waiting.
+  Result<std::string> Run(const std::function<Result<std::string>()>& read);
+
+ private:
+  Status Enter();
+  // Adapts to what a read cost, and returns how long its reader must rest.
+  Duration Charge(std::size_t bytes, Duration worked);
+  void Leave();
+
+  Runtime& runtime_;
+  const ThrottleOptions options_;
+
+  std::mutex mutex_;  // Guards everything below.
+  const std::unique_ptr<Condition> turn_freed_;
+  std::size_t allowed_;
+  std::size_t running_ = 0;
+  std::size_t waiting_ = 0;
+  Time paid_until_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,274 @@
+#include "sync/wire.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/check.h"
+#include "merkle/sha256_lanes.h"
+#include "merkle/sparse_tree.h"
+#include "sync/server.h"
+
+namespace tallyfold::wire {
+namespace {
+
+// No accumulator is deeper.
+constexpr std::size_t kMaxPathHashes = 64;
+
+void PutVersion(std::string& out, Version version) { PutVarint(out, Number(version)); }
+Version ReadVersion(Reader& reader) { return Version{reader.ReadVarint()}; }
+
+void PutHashes(std::string& out, std::span<const Hash> hashes) {
+  PutVarint(out, hashes.size());
+  for (const Hash& hash : hashes) PutHash(out, hash);
+}
+
+std::vector<Hash> ReadHashes(Reader& reader) {
+  std::vector<Hash> hashes(reader.ReadCount(sizeof(Hash)));
+  for (Hash& hash : hashes) hash = reader.ReadHash();
+  return hashes;
+}
+
+Header ReadHeader(Reader& reader) {
+  const Result<Header> header = DecodeHeader(reader.ReadRaw(kHeaderBytes));
+  if (header.ok()) return *header;
+  reader.Fail();
+  return {};
+}
+
+void PutPrefix(std::string& out, const Prefix& prefix) {
+  PutVarint(out, prefix.length);
+  PutHash(out, prefix.bits);
+}
+
+Prefix ReadPrefix(Reader& reader) {
+  const std::uint64_t length = reader.ReadVarint();
+  const Hash bits = reader.ReadHash();
+  if (length <= kMaxTreeDepth && Prefix::Of(bits, length).bits == bits) {
+    return Prefix::Of(bits, length);
+  }
+  reader.Fail();
+  return {};
+}
+
+// The paths of neighbouring versions end alike, so each is written as its difference from the last.
+void PutPath(std::string& out, const AnchorPath& path, const AnchorPath& previous) {
+  const auto shared = static_cast<std::size_t>(
+      std::mismatch(path.rbegin(), path.rend(), previous.rbegin(), previous.rend()).first -
+      path.rbegin());
+  PutHashes(out, std::span(path).first(path.size() - shared));
+  PutVarint(out, shared);
+}
+
+AnchorPath ReadPath(Reader& reader, const AnchorPath& previous) {
+  AnchorPath path = ReadHashes(reader);
+  const std::uint64_t shared = reader.ReadVarint();
+  if (shared > previous.size() || path.size() + shared > kMaxPathHashes) {
+    reader.Fail();
+    return {};
+  }
+  const std::span<const Hash> tail = std::span(previous).last(shared);
+  path.insert(path.end(), tail.begin(), tail.end());
+  return path;
+}
+
+void PutFields(std::string&, const DescribeRequest&) {}
+void ReadFields(Reader&, DescribeRequest&) {}
+
+void PutFields(std::string& out, const VersionRequest& request) {
+  PutVersion(out, request.version);
+  PutVersion(out, request.anchor);
+}
+void ReadFields(Reader& reader, VersionRequest& request) {
+  request.version = ReadVersion(reader);
+  request.anchor = ReadVersion(reader);
+}
+
+void PutFields(std::string& out, const ReleaseRequest& request) {
+  PutVersion(out, request.version);
+}
+void ReadFields(Reader& reader, ReleaseRequest& request) { request.version = ReadVersion(reader); }
+
+void PutFields(std::string& out, const ChunkRequest& request) {
+  PutVersion(out, request.version);
+  PutPrefix(out, request.prefix);
+  PutVarint(out, request.limit_bytes);
+}
+void ReadFields(Reader& reader, ChunkRequest& request) {
+  request.version = ReadVersion(reader);
+  request.prefix = ReadPrefix(reader);
+  request.limit_bytes = reader.ReadVarint();
+}
+
+void PutFields(std::string& out, const HistoryRequest& request) {
+  PutVersion(out, request.after);
+  PutVersion(out, request.last);
+  PutVersion(out, request.anchor);
+  PutVarint(out, request.limit_bytes);
+  PutByte(out, request.prove_each ? 1 : 0);
+}
+void ReadFields(Reader& reader, HistoryRequest& request) {
+  request.after = ReadVersion(reader);
+  request.last = ReadVersion(reader);
+  request.anchor = ReadVersion(reader);
+  request.limit_bytes = reader.ReadVarint();
+  request.prove_each = reader.ReadBool();
+}
+
+// An empty request of the kind with this index, if there is one.
+template <std::size_t kIndex = 0>
+std::optional<Request> RequestOfKind(std::size_t index) {
+  if constexpr (kIndex == std::variant_size_v<Request>) {
+    return std::nullopt;
+  } else {
+    if (index == kIndex) return Request(std::in_place_index<kIndex>);
+    return RequestOfKind<kIndex + 1>(index);
+  }
+}
+
+}  // namespace
+
+void PutCommitted(std::string& out, const Committed& committed) {
+  out += EncodeHeader(committed.header);
+  PutBytes(out, committed.certificate);
+}
+
+Committed ReadCommitted(Reader& reader) {
+  Committed committed;
+  committed.header = ReadHeader(reader);
+  const std::string_view certificate = reader.ReadBytes();
+  if (certificate.size() > kMaxCertificateBytes) reader.Fail();
+  if (reader.ok()) committed.certificate = certificate;
+  return committed;
+}
+
+std::string Encode(const Request& request) {
+  std::string out;
+  PutByte(out, static_cast<std::uint8_t>(kFirstSyncRequest + request.index()));
+  std::visit([&](const auto& fields) { PutFields(out, fields); }, request);
+  return out;
+}
+
+Result<Request> DecodeRequest(std::string_view bytes) {
+  Reader reader(bytes);
+  std::optional<Request> request =
+      RequestOfKind(std::size_t{reader.ReadByte()} - kFirstSyncRequest);
+  if (!request) return Error(Code::kCorrupt, "unknown kind of sync request");
+  std::visit([&](auto& fields) { ReadFields(reader, fields); }, *request);
+  TF_TRY(reader.Finish("sync request"));
+  return *request;
+}
+
+std::string Encode(const Offer& offer) {
+  std::string out;
+  PutVersion(out, offer.floor);
+  PutCommitted(out, offer.newest);
+  return out;
+}
+
+Result<Offer> DecodeOffer(std::string_view bytes) {
+  Reader reader(bytes);
+  Offer offer;
+  offer.floor = ReadVersion(reader);
+  offer.newest = ReadCommitted(reader);
+  TF_TRY(reader.Finish("offer"));
+  return offer;
+}
+
+std::string Encode(const SnapshotHead& head) {
+  std::string out = EncodeHeader(head.header);
+  PutHashes(out, head.path);
+  PutHashes(out, head.frontier);
+  return out;
+}
+
+Result<SnapshotHead> DecodeSnapshotHead(std::string_view bytes) {
+  Reader reader(bytes);
+  SnapshotHead head;
+  head.header = ReadHeader(reader);
+  head.path = ReadHashes(reader);
+  head.frontier = ReadHashes(reader);
+  TF_TRY(reader.Finish("snapshot head"));
+  return head;
+}
+
+std::string Encode(const Chunk& chunk) {
+  std::string out;
+  out.reserve(EntryBytes(chunk.entries));
+  PutPrefix(out, chunk.prefix);
+  PutHashes(out, chunk.siblings);
+  PutByte(out, chunk.outside_leaf ? 1 : 0);
+  if (chunk.outside_leaf) {
+    PutHash(out, chunk.outside_leaf->key_hash);
+    PutHash(out, chunk.outside_leaf->value_hash);
+  }
+  PutByteList(out, chunk.entries.keys);
+  PutByteList(out, chunk.entries.values);
+  return out;
+}
+
+Result<Chunk> DecodeChunk(std::string_view bytes) {
+  Reader reader(bytes);
+  Chunk chunk;
+  chunk.prefix = ReadPrefix(reader);
+  chunk.siblings = ReadHashes(reader);
+  if (reader.ReadBool()) chunk.outside_leaf = {reader.ReadHash(), reader.ReadHash()};
+  EntryList& entries = chunk.entries;
+  entries.keys = reader.ReadByteList();
+  entries.values = reader.ReadByteList();
+  if (entries.keys.size() != entries.values.size()) reader.Fail();
+  TF_TRY(reader.Finish("chunk"));
+  entries.key_hashes.resize(entries.keys.size());
+  Sha256Many(entries.keys, entries.key_hashes);
+  return chunk;
+}
+
+std::string Encode(const HistoryBatch& batch) {
+  std::string out = EncodeHeader(batch.parent);
+  PutVarint(out, batch.versions.size());
+  const AnchorPath no_path;
+  const AnchorPath* previous = &no_path;
+  for (const HistoryVersion& version : batch.versions) {
+    out += EncodeHeader(version.header);
+    PutByteList(out, version.block->transactions);
+    PutPath(out, version.path, *previous);
+    previous = &version.path;
+  }
+  return out;
+}
+
+Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes) {
+  Reader reader(bytes);
+  HistoryBatch batch;
+  batch.parent = ReadHeader(reader);
+  const std::size_t count = reader.ReadCount(kHeaderBytes);
+  if (count == 0 || count > kMaxBatchVersions) reader.Fail();
+  const HistoryVersion parent{.header = batch.parent};
+  while (reader.ok() && batch.versions.size() < count) {
+    const HistoryVersion& previous = batch.versions.empty() ? parent : batch.last();
+    HistoryVersion version;
+    version.header = ReadHeader(reader);
+    version.block = MakeBlock(version.header.version, previous.header.block, reader.ReadByteList());
+    version.path = ReadPath(reader, previous.path);
+    batch.versions.push_back(std::move(version));
+  }
+  TF_TRY(reader.Finish("history"));
+  return batch;
+}
+
+std::string Encode(const AnchoredRecords& records) {
+  std::string out;
+  PutHashes(out, records.path);
+  return out + EncodeVersionRecords(records.version);
+}
+
+Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes) {
+  Reader reader(bytes);
+  AnchoredRecords records;
+  records.path = ReadHashes(reader);
+  const std::string_view version = reader.ReadRaw(reader.rest().size());
+  TF_TRY(reader.Finish("records"));
+  TF_ASSIGN(records.version, DecodeVersionRecords(version));
+  return records;
+}
+
+}  // namespace tallyfold::wire

@@ -1,0 +1,44 @@
+#pragma once
+
+// The bytes of sync requests and replies. A backup's files hold the same replies. Decoding checks
+// only the form, and anything malformed is kCorrupt.
+
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/coding.h"
+#include "sync/source.h"
+
+namespace tallyfold::wire {
+
+struct DescribeRequest {};
+struct LeaseRequest : VersionRequest {};
+struct ReleaseRequest {
+  Version version{};
+};
+struct RecordsRequest : VersionRequest {};
+
+// The first byte is kFirstSyncRequest plus the index here, so new kinds go at the end.
+using Request = std::variant<DescribeRequest, LeaseRequest, ReleaseRequest, ChunkRequest,
+                             HistoryRequest, RecordsRequest>;
+
+std::string Encode(const Request& request);
+std::string Encode(const Offer& offer);
+std::string Encode(const SnapshotHead& head);
+std::string Encode(const Chunk& chunk);
+std::string Encode(const HistoryBatch& batch);
+std::string Encode(const AnchoredRecords& records);
+
+Result<Request> DecodeRequest(std::string_view bytes);
+Result<Offer> DecodeOffer(std::string_view bytes);
+Result<SnapshotHead> DecodeSnapshotHead(std::string_view bytes);
+// Key hashes and block hashes are not sent. These two compute them.
+Result<Chunk> DecodeChunk(std::string_view bytes);
+Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
+Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
+
+void PutCommitted(std::string& out, const Committed& committed);
+Committed ReadCommitted(Reader& reader);
+
+}  // namespace tallyfold::wire
