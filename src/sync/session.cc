@@ -15,6 +15,12 @@ constexpr Duration kLeaseTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+std::size_t RequestsThatFit(const SyncOptions& options, std::uint64_t piece_bytes) {
+  const std::uint64_t fitting =
+      options.memory_bytes / kMemoryPerPieceByte / std::max<std::uint64_t>(piece_bytes, 1);
+  return std::clamp<std::uint64_t>(fitting, 1, options.requests);
+}
+
 SyncSession::SyncSession(Runtime& runtime, Sources sources, SyncOptions options)
     : runtime_(runtime),
       options_(options),

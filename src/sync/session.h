@@ -23,6 +23,9 @@ struct SyncOptions {
   PoolOptions pool;
 };
 
+// How many requests for pieces of this size fit the options' memory: one at least.
+std::size_t RequestsThatFit(const SyncOptions& options, std::uint64_t piece_bytes);
+
 // What the steps of one sync share: its sources, its lease, its progress and its cancellation.
 // One step at a time may use it. It has no thread until it holds a lease.
 class SyncSession {
