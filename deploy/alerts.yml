@@ -1,0 +1,56 @@
+# Prometheus alert rules, for a scrape job named "tallyfold". docs/operations.md says what to do.
+groups:
+  - name: tallyfold
+    rules:
+      - alert: TallyfoldDown
+        expr: up{job="tallyfold"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: TallyfoldHalted
+        expr: tallyfold_halt_info == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has halted: {{ $labels.reason }}"
+
+      - alert: TallyfoldDiskFull
+        expr: tallyfold_state{state="disk_full"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} commits nothing until space is freed"
+
+      - alert: TallyfoldCommitsStalled
+        expr: tallyfold_ordered_version > tallyfold_committed_version and changes(tallyfold_committed_version[1m]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has ordered blocks and commits none"
+
+      - alert: TallyfoldNotServing
+        expr: tallyfold_state{state="serving"} == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not served for half an hour"
+
+      - alert: TallyfoldDiskFillsWithinADay
+        expr: predict_linear(tallyfold_disk_free_bytes[1h], 86400) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within a day"
+
+      - alert: TallyfoldSlowCommits
+        expr: histogram_quantile(0.99, rate(tallyfold_commit_latency_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a commit p99 above 100 ms"
+
+      - alert: TallyfoldDiskFaults
+        expr: increase(tallyfold_rollbacks_total[1h]) + increase(tallyfold_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} rolled back or repaired a store in the last hour"
