@@ -3,6 +3,7 @@
 // Small jobs on files and directories, written once over any Disk.
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,13 @@ Status RemoveAll(Disk& disk, const std::string& path);
 Result<std::vector<std::string>> ListFiles(Disk& disk, const std::string& path);
 // Copies a file or a directory tree, durably. The disks may be the same.
 Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const std::string& to);
+
+// A read that meets the end of the file is kCorrupt.
+Status ReadExactly(File& file, std::uint64_t offset, std::span<char> buffer);
+// What lies past the end of the file reads as zeros.
+Status ReadPadded(File& file, std::uint64_t offset, std::span<char> buffer);
+// Makes `to` hold the bytes of `from`, without syncing it.
+Status CopyContents(File& from, File& to);
 
 // A file's bytes as they are, with no checksum. Writing is neither atomic nor durable.
 Result<std::string> ReadRawFile(Disk& disk, const std::string& path);

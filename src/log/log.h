@@ -153,6 +153,8 @@ class Log {
   std::uint64_t begin_position() const;
   // The end of the flushed frames.
   std::uint64_t flushed_position() const;
+  // About how much the segments take, found with no I/O.
+  std::uint64_t disk_bytes() const;
   // Durably removes the segments that lie wholly below `position`, which is at or before the start
   // of a flushed frame. Needs no free space, and may be repeated.
   Status DropBelow(std::uint64_t position);

@@ -1,0 +1,160 @@
+#include "disk/files.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/aligned_buffer.h"
+#include "base/check.h"
+#include "base/coding.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kCopyBytes = 1 << 20;
+
+std::string_view WithoutTrailingSlashes(std::string_view path) {
+  while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
+  return path;
+}
+
+Status Replace(File& file, std::string_view bytes) {
+  const AlignedBuffer buffer(RoundUp(bytes.size(), file.sector_bytes()));
+  std::fill(std::ranges::copy(bytes, buffer.data()).out, buffer.data() + buffer.size(), 0);
+  TF_TRY(file.Write(0, buffer.span()));
+  return file.Truncate(bytes.size());
+}
+
+Status RemoveTree(Disk& disk, const std::string& path) {
+  if (const auto names = disk.List(path); names.ok()) {
+    for (const std::string& name : *names) TF_TRY(RemoveTree(disk, JoinPath(path, name)));
+  }
+  const Status removed = disk.Remove(path);
+  return removed.code() == Code::kNotFound ? Status() : removed;
+}
+
+}  // namespace
+
+std::string JoinPath(std::string_view directory, std::string_view name) {
+  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+}
+
+std::string ParentOf(std::string_view path) {
+  const std::size_t slash = WithoutTrailingSlashes(path).rfind('/');
+  if (slash == std::string_view::npos) return ".";
+  return std::string(WithoutTrailingSlashes(path.substr(0, slash + 1)));
+}
+
+Status CreateDirectories(Disk& disk, const std::string& path) {
+  const std::string parent = ParentOf(path);
+  Status created = disk.CreateDirectory(path);
+  if (created.code() == Code::kNotFound && parent != path) {
+    TF_TRY(CreateDirectories(disk, parent));
+    created = disk.CreateDirectory(path);
+  }
+  TF_TRY(created);
+  return disk.SyncDirectory(parent);
+}
+
+Status RemoveAll(Disk& disk, const std::string& path) {
+  TF_TRY(RemoveTree(disk, path));
+  const Status synced = disk.SyncDirectory(ParentOf(path));
+  return synced.code() == Code::kNotFound ? Status() : synced;
+}
+
+Result<std::vector<std::string>> ListFiles(Disk& disk, const std::string& path) {
+  std::vector<std::string> files;
+  const auto names = disk.List(path);
+  if (names.status().code() == Code::kNotFound) return files;
+  if (names.status().code() == Code::kInvalid) return std::vector{path};
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    TF_ASSIGN(const auto below, ListFiles(disk, JoinPath(path, name)));
+    files.insert(files.end(), below.begin(), below.end());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const std::string& to) {
+  const auto names = from_disk.List(from);
+  if (names.status().code() == Code::kInvalid) {
+    TF_ASSIGN(const auto source, from_disk.Open(from, OpenMode::kRead));
+    TF_ASSIGN(const auto copy, to_disk.Open(to, OpenMode::kCreate));
+    TF_TRY(CopyContents(*source, *copy));
+    TF_TRY(copy->Sync());
+    return to_disk.SyncDirectory(ParentOf(to));
+  }
+  TF_TRY(names.status());
+  TF_TRY(CreateDirectories(to_disk, to));
+  for (const std::string& name : *names) {
+    TF_TRY(CopyAll(from_disk, JoinPath(from, name), to_disk, JoinPath(to, name)));
+  }
+  return {};
+}
+
+Status ReadExactly(File& file, std::uint64_t offset, std::span<char> buffer) {
+  TF_ASSIGN(const std::size_t length, file.Read(offset, buffer));
+  if (length == buffer.size()) return {};
+  return Error(Code::kCorrupt, "{} ends before byte {}", file.path(), offset + buffer.size());
+}
+
+Status ReadPadded(File& file, std::uint64_t offset, std::span<char> buffer) {
+  TF_ASSIGN(const std::size_t length, file.Read(offset, buffer));
+  std::ranges::fill(buffer.subspan(length), 0);
+  return {};
+}
+
+Status CopyContents(File& from, File& to) {
+  TF_ASSIGN(const std::uint64_t size, from.Size());
+  const std::uint64_t padded = RoundUp(size, std::max(from.sector_bytes(), to.sector_bytes()));
+  const AlignedBuffer buffer(std::min<std::uint64_t>(padded, kCopyBytes));
+  for (std::uint64_t offset = 0; offset < padded; offset += buffer.size()) {
+    const auto piece = buffer.span().first(std::min<std::uint64_t>(buffer.size(), padded - offset));
+    TF_TRY(ReadPadded(from, offset, piece));
+    TF_TRY(to.Write(offset, piece));
+  }
+  return to.Truncate(size);
+}
+
+Result<std::string> ReadRawFile(Disk& disk, const std::string& path) {
+  TF_ASSIGN(const auto file, disk.Open(path, OpenMode::kRead));
+  TF_ASSIGN(const std::uint64_t size, file->Size());
+  const AlignedBuffer buffer(RoundUp(size, file->sector_bytes()));
+  TF_ASSIGN(const std::size_t length, file->Read(0, buffer.span()));
+  return std::string(buffer.data(), length);
+}
+
+Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes) {
+  TF_ASSIGN(const auto file, disk.Open(path, OpenMode::kCreate));
+  return Replace(*file, bytes);
+}
+
+Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
+  std::string bytes;
+  PutFixed64(bytes, Checksum(contents));
+  bytes.append(contents);
+
+  const std::string temporary = path + ".new";
+  TF_ASSIGN(const auto file, disk.Open(temporary, OpenMode::kCreate));
+  TF_TRY(Replace(*file, bytes));
+  TF_TRY(file->Sync());
+  TF_TRY(disk.Rename(temporary, path));
+  return disk.SyncDirectory(ParentOf(path));
+}
+
+Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path) {
+  TF_ASSIGN(const std::string bytes, ReadRawFile(disk, path));
+  Reader reader(bytes);
+  const std::uint64_t checksum = reader.ReadFixed64();
+  if (!reader.ok() || checksum != Checksum(reader.rest())) {
+    return Error(Code::kCorrupt, "{} fails its checksum", path);
+  }
+  return std::string(reader.rest());
+}
+
+std::uint64_t Checksum(std::string_view bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+}  // namespace tallyfold

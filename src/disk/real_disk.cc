@@ -1,0 +1,277 @@
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <system_error>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "disk/io_counters.h"
+#include "disk/ring_pool.h"
+#include "tallyfold/disk.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kSmallestSectorBytes = 512;
+
+Status SystemError(std::string_view action, std::string_view path, int number = errno) {
+  Code code = Code::kIo;
+  if (number == ENOENT) code = Code::kNotFound;
+  if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = Code::kDiskFull;
+  if (number == ENOTDIR || number == EISDIR) code = Code::kInvalid;
+  if (number == EACCES || number == EPERM) code = Code::kDenied;
+  return Error(code, "cannot {} {}: {}", action, path, std::generic_category().message(number));
+}
+
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (number_ >= 0) close(number_);
+  }
+
+  int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+Result<Descriptor> OpenDirectory(const std::string& path) {
+  const int number = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (number < 0) return SystemError("open", path);
+  return Descriptor(number);
+}
+
+// The physical size, since a drive that only emulates small sectors tears their neighbours too.
+// A device that does not say gets the size that is always safe.
+std::size_t SectorBytesOfDevice(dev_t device) {
+  const std::string folder = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  // A partition shares the queue of the drive above it.
+  for (const char* queue : {"/queue", "/../queue"}) {
+    std::size_t bytes = 0;
+    if (std::ifstream(folder + queue + "/physical_block_size") >> bytes) {
+      return std::clamp(bytes, kSmallestSectorBytes, kPageBytes);
+    }
+  }
+  return kPageBytes;
+}
+
+class RealFile final : public File {
+ public:
+  RealFile(Descriptor descriptor, std::string path, std::size_t sector_bytes, IoCounters& counters)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        sector_bytes_(sector_bytes),
+        counters_(counters) {}
+
+  int descriptor() const { return descriptor_.number(); }
+  const std::string& path() const override { return path_; }
+  std::size_t sector_bytes() const override { return sector_bytes_; }
+
+  Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
+    std::size_t done = 0;
+    // Part of a sector means the end of the file.
+    while (done < buffer.size() && done % sector_bytes_ == 0) {
+      const ssize_t moved = pread(descriptor(), &buffer[done], buffer.size() - done, offset + done);
+      if (moved < 0 && errno == EINTR) continue;
+      if (moved < 0) return SystemError("read", path_);
+      if (moved == 0) break;
+      done += moved;
+    }
+    counters_.CountRead(done);
+    return done;
+  }
+
+  Status Write(std::uint64_t offset, std::span<const char> bytes) override {
+    counters_.CountWrite(bytes.size());
+    for (std::size_t done = 0; done < bytes.size();) {
+      const ssize_t moved = pwrite(descriptor(), &bytes[done], bytes.size() - done, offset + done);
+      if (moved < 0 && errno == EINTR) continue;
+      if (moved <= 0) return SystemError("write", path_, moved < 0 ? errno : ENOSPC);
+      done += moved;
+    }
+    return {};
+  }
+
+  Status Sync() override {
+    counters_.CountSync();
+    return fdatasync(descriptor()) == 0 ? Status() : SystemError("sync", path_);
+  }
+
+  Status Truncate(std::uint64_t size_bytes) override {
+    return ftruncate(descriptor(), size_bytes) == 0 ? Status() : SystemError("truncate", path_);
+  }
+
+  Result<std::uint64_t> Size() override {
+    struct stat facts{};
+    if (fstat(descriptor(), &facts) != 0) return SystemError("measure", path_);
+    return static_cast<std::uint64_t>(facts.st_size);
+  }
+
+ private:
+  const Descriptor descriptor_;
+  const std::string path_;
+  const std::size_t sector_bytes_;
+  IoCounters& counters_;
+};
+
+struct RealLock final : DirectoryLock {
+  explicit RealLock(Descriptor locked) : descriptor(std::move(locked)) {}
+  const Descriptor descriptor;
+};
+
+class RealDisk final : public Disk {
+ public:
+  Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
+    const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
+                      (mode == OpenMode::kCreate ? O_CREAT : 0);
+    Descriptor descriptor(open(path.c_str(), flags, 0644));
+    struct stat facts{};
+    if (descriptor.number() < 0 || fstat(descriptor.number(), &facts) != 0) {
+      return SystemError("open", path);
+    }
+    if (S_ISDIR(facts.st_mode)) return SystemError("open", path, EISDIR);
+    // A file system with no direct I/O, such as an older tmpfs, works through its cache.
+    if (fcntl(descriptor.number(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
+      return SystemError("open", path);
+    }
+    return std::make_unique<RealFile>(std::move(descriptor), path, SectorBytesAt(path, facts),
+                                      counters_);
+  }
+
+  Status Remove(const std::string& path) override {
+    return std::remove(path.c_str()) == 0 ? Status() : SystemError("remove", path);
+  }
+
+  Status Rename(const std::string& from, const std::string& to) override {
+    return std::rename(from.c_str(), to.c_str()) == 0 ? Status() : SystemError("rename", from);
+  }
+
+  Status CreateDirectory(const std::string& path) override {
+    if (mkdir(path.c_str(), 0755) == 0) return {};
+    return errno == EEXIST ? OpenDirectory(path).status() : SystemError("create", path);
+  }
+
+  Status SyncDirectory(const std::string& path) override {
+    TF_ASSIGN(const Descriptor directory, OpenDirectory(path));
+    counters_.CountSync();
+    return fsync(directory.number()) == 0 ? Status() : SystemError("sync", path);
+  }
+
+  Result<std::vector<std::string>> List(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    std::filesystem::directory_iterator entry(path, error);
+    for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return SystemError("list", path, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::unique_ptr<DirectoryLock>> Lock(const std::string& path) override {
+    TF_ASSIGN(Descriptor directory, OpenDirectory(path));
+    if (flock(directory.number(), LOCK_EX | LOCK_NB) == 0) {
+      return std::make_unique<RealLock>(std::move(directory));
+    }
+    if (errno == EWOULDBLOCK) return Error(Code::kLocked, "{} is in use by another process", path);
+    return SystemError("lock", path);
+  }
+
+  Result<std::uint64_t> FreeBytes(const std::string& path) override {
+    struct statfs facts{};
+    if (statfs(path.c_str(), &facts) != 0) return SystemError("measure", path);
+    return std::uint64_t{facts.f_bavail} * static_cast<std::uint64_t>(facts.f_bsize);
+  }
+
+  std::size_t SectorBytes(const std::string& path) override {
+    struct stat facts{};
+    if (stat(path.c_str(), &facts) == 0) return SectorBytesAt(path, facts);
+    const std::string parent = ParentOf(path);
+    return parent == path ? kPageBytes : SectorBytes(parent);
+  }
+
+  Status ReadMany(std::span<ReadRequest> requests) override {
+    std::vector<RingPool::Transfer> transfers;
+    transfers.reserve(requests.size());
+    for (const ReadRequest& request : requests) {
+      transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
+                           request.buffer.data(), request.buffer.size()});
+    }
+    rings_.Run(RingPool::Direction::kRead, transfers);
+
+    Status first;
+    for (std::size_t i = 0; i < requests.size(); ++i) {
+      ReadRequest& request = requests[i];
+      if (std::cmp_equal(transfers[i].outcome, request.buffer.size())) {
+        counters_.CountRead(request.buffer.size());
+        request.status = {};
+      } else {
+        request.status = ReadExactly(*request.file, request.offset, request.buffer);
+        if (first.ok()) first = request.status;
+      }
+    }
+    return first;
+  }
+
+  Status WriteMany(std::span<const WriteRequest> requests) override {
+    std::vector<RingPool::Transfer> transfers;
+    transfers.reserve(requests.size());
+    for (const WriteRequest& request : requests) {
+      transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
+                           const_cast<char*>(request.bytes.data()), request.bytes.size()});
+    }
+    rings_.Run(RingPool::Direction::kWrite, transfers);
+
+    for (std::size_t i = 0; i < requests.size(); ++i) {
+      const WriteRequest& request = requests[i];
+      const std::int64_t outcome = transfers[i].outcome;
+      if (std::cmp_equal(outcome, request.bytes.size())) {
+        counters_.CountWrite(request.bytes.size());
+      } else if (outcome == -EIO) {
+        return SystemError("write", request.file->path(), EIO);
+      } else {
+        TF_TRY(request.file->Write(request.offset, request.bytes));
+      }
+    }
+    return {};
+  }
+
+  Counters counters() const override { return counters_.Get(); }
+
+ private:
+  std::size_t SectorBytesAt(const std::string& path, const struct stat& facts) {
+    const std::lock_guard lock(mutex_);
+    std::size_t& bytes = sector_bytes_[facts.st_dev];
+    if (bytes == 0) {
+      struct statfs system{};
+      const bool in_memory = statfs(path.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
+      bytes = in_memory ? kSmallestSectorBytes : SectorBytesOfDevice(facts.st_dev);
+    }
+    return bytes;
+  }
+
+  IoCounters counters_;
+  RingPool rings_;
+  std::mutex mutex_;
+  std::map<dev_t, std::size_t> sector_bytes_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> NewRealDisk() { return std::make_unique<RealDisk>(); }
+
+}  // namespace tallyfold

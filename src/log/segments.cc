@@ -1,0 +1,224 @@
+#include "log/segments.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "base/aligned_buffer.h"
+#include "base/check.h"
+#include "disk/files.h"
+
+namespace tallyfold::logs {
+namespace {
+
+constexpr std::size_t kNameDigits = 14;
+
+struct Range {
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+};
+
+std::string NameOf(Range range) {
+  return fmt::format("{0:0{2}x}-{1:0{2}x}.log", range.first, range.end, kNameDigits);
+}
+
+std::optional<Range> ParseName(std::string_view name) {
+  if (name.size() <= 2 * kNameDigits) return std::nullopt;
+  Range range;
+  const char* const second = name.data() + kNameDigits + 1;
+  std::from_chars(name.data(), name.data() + kNameDigits, range.first, 16);
+  std::from_chars(second, second + kNameDigits, range.end, 16);
+  if (range.end <= range.first || name != NameOf(range)) return std::nullopt;
+  return range;
+}
+
+}  // namespace
+
+Segments::Segments(Disk& disk, const LogOptions& options, const Format& format)
+    : disk_(disk),
+      options_(options),
+      format_(format),
+      segment_sectors_(options.segment_bytes / kSectorBytes) {
+  TF_CHECK(options.segment_bytes > 0 && options.segment_bytes % kPageBytes == 0);
+}
+
+std::string Segments::PathOf(std::uint64_t index) const {
+  return JoinPath(options_.directory, NameOf({StartOf(index), StartOf(index + 1)}));
+}
+
+Status Segments::Unreadable(std::uint64_t sector) const {
+  if (sector < begin_) {
+    return Error(Code::kPruned, "position {} of {} has been dropped", PositionOf(sector),
+                 options_.store);
+  }
+  return Error(Code::kCorrupt, "{} is damaged at position {} (byte {} of {})", options_.store,
+               PositionOf(sector), OffsetOf(sector), PathOf(IndexOf(sector)));
+}
+
+Result<std::vector<std::uint64_t>> Segments::Load() {
+  CloseAll();
+  unit_sectors_ = disk_.SectorBytes(options_.directory) / kSectorBytes;
+  begin_ = 0;
+  std::vector<std::uint64_t> indexes;
+  const auto names = disk_.List(options_.directory);
+  if (names.status().code() == Code::kNotFound) return indexes;
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    const std::optional<Range> range = ParseName(name);
+    if (!range) continue;
+    const std::uint64_t sectors = range->end - range->first;
+    if (sectors * kSectorBytes % kPageBytes != 0 || range->first % sectors != 0 ||
+        (!indexes.empty() && sectors != segment_sectors_)) {
+      return Error(Code::kMismatch, "{} in {} is not a segment of this log", name,
+                   options_.directory);
+    }
+    segment_sectors_ = sectors;
+    indexes.push_back(IndexOf(range->first));
+  }
+  if (!indexes.empty()) begin_ = StartOf(indexes.front());
+  return indexes;
+}
+
+// Both syncs are needed even when nothing is left to drop: an earlier run may have cut the log and
+// died before it synced.
+Status Segments::Cut(std::uint64_t end) {
+  TF_TRY(CreateDirectories(disk_, options_.directory));
+  TF_ASSIGN(const std::vector<std::uint64_t> indexes, Load());
+  if (end == 0) {
+    begin_ = 0;
+  } else {
+    const auto last = disk_.Open(PathOf(IndexOf(end - 1)), OpenMode::kWrite);
+    if (last.status().code() == Code::kNotFound) return Unreadable(end - 1);
+    TF_TRY(last.status());
+    File& file = **last;
+    const std::uint64_t kept_bytes = OffsetOf(end - 1) + kSectorBytes;
+    TF_ASSIGN(const std::uint64_t size, file.Size());
+    if (size < kept_bytes) return Unreadable(end - 1);
+    if (size > kept_bytes) TF_TRY(file.Truncate(kept_bytes));
+    TF_TRY(file.Sync());
+  }
+  for (auto index = indexes.rbegin(); index != indexes.rend() && StartOf(*index) >= end; ++index) {
+    TF_TRY(disk_.Remove(PathOf(*index)));
+  }
+  return disk_.SyncDirectory(options_.directory);
+}
+
+// Each removal is durable before the next, so that a gap between segments is always damage.
+Status Segments::DropBelow(std::uint64_t sector) {
+  const std::uint64_t kept = IndexOf(sector);
+  TF_ASSIGN(const std::vector<std::string> names, disk_.List(options_.directory));
+  begin_ = std::max(begin(), StartOf(kept));
+  CloseAll();
+  for (const std::string& name : names) {
+    const std::optional<Range> range = ParseName(name);
+    if (!range || IndexOf(range->first) >= kept) continue;
+    TF_TRY(disk_.Remove(JoinPath(options_.directory, name)));
+    TF_TRY(disk_.SyncDirectory(options_.directory));
+  }
+  return {};
+}
+
+Result<std::shared_ptr<File>> Segments::OpenForReading(std::uint64_t index) {
+  std::unique_lock lock(mutex_);
+  const auto found = std::ranges::find(open_, index, &decltype(open_)::value_type::first);
+  if (found != open_.end()) {
+    std::rotate(found, found + 1, open_.end());
+    return open_.back().second;
+  }
+  lock.unlock();
+  TF_ASSIGN(const std::shared_ptr<File> file, disk_.Open(PathOf(index), OpenMode::kRead));
+  lock.lock();
+  // A handle that outlived its dropped segment would keep the space in use.
+  if (StartOf(index) >= begin_) open_.emplace_back(index, file);
+  if (open_.size() > options_.open_files) open_.erase(open_.begin());
+  return file;
+}
+
+void Segments::CloseAll() {
+  const std::lock_guard lock(mutex_);
+  open_.clear();
+}
+
+Status Segments::Read(std::uint64_t first, std::span<char> buffer) {
+  while (!buffer.empty()) {
+    const std::uint64_t room = (StartOf(IndexOf(first) + 1) - first) * kSectorBytes;
+    const std::span<char> piece = buffer.first(std::min<std::uint64_t>(room, buffer.size()));
+    const auto file = OpenForReading(IndexOf(first));
+    if (file.status().code() == Code::kNotFound) {
+      std::ranges::fill(piece, 0);
+    } else {
+      TF_TRY(file.status());
+      TF_TRY(ReadPadded(**file, OffsetOf(first), piece));
+    }
+    first += piece.size() / kSectorBytes;
+    buffer = buffer.subspan(piece.size());
+  }
+  return {};
+}
+
+Result<std::string> Segments::ReadLabel(std::uint64_t index) {
+  const auto file = OpenForReading(index);
+  if (file.status().code() == Code::kNotFound) return std::string();
+  TF_TRY(file.status());
+  const AlignedBuffer label(kLabelBytes);
+  TF_TRY(ReadPadded(**file, 0, label.span()));
+  return std::string(label.view());
+}
+
+Status SegmentWriter::MoveTo(std::uint64_t index) {
+  if (file_ && index_ == index) return {};
+  if (unsynced_bytes_) TF_TRY(file_->Sync());
+  TF_ASSIGN(file_, segments_.disk().Open(segments_.PathOf(index), OpenMode::kCreate));
+  index_ = index;
+  unsynced_bytes_ = false;
+  // A file that exists may be one that an interrupted repair made and never synced.
+  unsynced_name_ = true;
+  TF_ASSIGN(const std::uint64_t size, file_->Size());
+  return size == 0 ? WriteLabel(index) : Status();
+}
+
+Status SegmentWriter::WriteLabel(std::uint64_t index) {
+  TF_TRY(MoveTo(index));
+  const AlignedBuffer label(kLabelBytes);
+  segments_.format().EncodeLabel(segments_.StartOf(index)).copy(label.data(), label.size());
+  unsynced_bytes_ = true;
+  return file_->Write(0, label.span());
+}
+
+Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
+  while (!bytes.empty()) {
+    const std::uint64_t index = segments_.IndexOf(first);
+    const std::uint64_t room = (segments_.StartOf(index + 1) - first) * kSectorBytes;
+    const auto piece = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
+    TF_TRY(MoveTo(index));
+    unsynced_bytes_ = true;
+    TF_TRY(WriteWithinSegment(first, piece));
+    first += piece.size() / kSectorBytes;
+    bytes = bytes.subspan(piece.size());
+  }
+  return {};
+}
+
+Status SegmentWriter::WriteWithinSegment(std::uint64_t first, std::span<const char> bytes) {
+  const std::uint64_t unit = file_->sector_bytes();
+  const std::uint64_t offset = segments_.OffsetOf(first);
+  const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
+  if ((offset | bytes.size() | address) % unit == 0) return file_->Write(offset, bytes);
+
+  // Only a log that has moved to a device with larger sectors has frames that share one.
+  const std::uint64_t start = RoundDown(offset, unit);
+  const AlignedBuffer merged(RoundUp(offset + bytes.size(), unit) - start);
+  TF_TRY(ReadPadded(*file_, start, merged.span()));
+  std::ranges::copy(bytes, merged.data() + (offset - start));
+  return file_->Write(start, merged.span());
+}
+
+Status SegmentWriter::Sync() {
+  if (unsynced_bytes_) TF_TRY(file_->Sync());
+  unsynced_bytes_ = false;
+  if (unsynced_name_) TF_TRY(segments_.disk().SyncDirectory(ParentOf(file_->path())));
+  unsynced_name_ = false;
+  return {};
+}
+
+}  // namespace tallyfold::logs

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "log/format.h"
+
+namespace tallyfold::logs {
+
+// A log's files, seen as one run of sectors. Segments are all one size, and each is named for the
+// sectors that it covers, so a listing shows any that is missing. Load and Cut run alone, and any
+// thread may call the rest.
+class Segments {
+ public:
+  Segments(Disk& disk, const LogOptions& options, const Format& format);
+
+  Disk& disk() const { return disk_; }
+  const Format& format() const { return format_; }
+  // The sectors of the log in one sector of the device.
+  std::uint64_t unit_sectors() const { return unit_sectors_; }
+  std::uint64_t IndexOf(std::uint64_t sector) const { return sector / segment_sectors_; }
+  std::uint64_t StartOf(std::uint64_t index) const { return index * segment_sectors_; }
+  std::uint64_t OffsetOf(std::uint64_t sector) const {
+    return kLabelBytes + sector % segment_sectors_ * kSectorBytes;
+  }
+  std::string PathOf(std::uint64_t index) const;
+
+  // The first sector that has not been dropped.
+  std::uint64_t begin() const { return begin_; }
+  void set_begin(std::uint64_t sector) { begin_ = sector; }
+  // Why a sector failed its checks: kPruned or kCorrupt.
+  Status Unreadable(std::uint64_t sector) const;
+
+  // Lists the directory, and returns the indexes of the segments in order.
+  Result<std::vector<std::uint64_t>> Load();
+  // Drops every sector from `end` on.
+  Status Cut(std::uint64_t end);
+  Status DropBelow(std::uint64_t sector);
+
+  Result<std::shared_ptr<File>> OpenForReading(std::uint64_t index);
+  // Makes the next reads look the files up by name again.
+  void CloseAll();
+  // Whole units. What is missing reads as zeros, which fail every check.
+  Status Read(std::uint64_t first, std::span<char> buffer);
+  Result<std::string> ReadLabel(std::uint64_t index);
+
+ private:
+  Disk& disk_;
+  const LogOptions& options_;
+  const Format& format_;
+  std::uint64_t segment_sectors_;
+  std::uint64_t unit_sectors_ = 1;
+  std::atomic<std::uint64_t> begin_ = 0;
+
+  std::mutex mutex_;
+  // Guarded by mutex_. The most recently used is last.
+  std::vector<std::pair<std::uint64_t, std::shared_ptr<File>>> open_;
+};
+
+// Writes sectors, making segments as it needs them. For one thread at a time.
+class SegmentWriter {
+ public:
+  explicit SegmentWriter(Segments& segments) : segments_(segments) {}
+
+  // `bytes` are whole sectors in an aligned buffer.
+  Status Write(std::uint64_t first, std::span<const char> bytes);
+  Status WriteLabel(std::uint64_t index);
+  // Makes everything written durable, with the names of new segments.
+  Status Sync();
+
+ private:
+  Status MoveTo(std::uint64_t index);
+  Status WriteWithinSegment(std::uint64_t first, std::span<const char> bytes);
+
+  Segments& segments_;
+  std::unique_ptr<File> file_;
+  std::uint64_t index_ = 0;
+  bool unsynced_bytes_ = false;
+  bool unsynced_name_ = false;
+};
+
+}  // namespace tallyfold::logs
