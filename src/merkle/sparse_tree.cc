@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 #include "base/check.h"
 #include "merkle/sha256_lanes.h"
@@ -13,78 +14,131 @@ namespace {
 
 constexpr Hash kEmptyHash{};
 
-// How many of these leaves go left at `depth`.
-std::size_t CountLeft(std::span<const Hash> key_hashes, std::size_t depth) {
-  TF_CHECK(depth < kMaxTreeDepth);  // Only equal key hashes get this far together.
-  // A binary search with no branch on the bits, which no processor could predict.
-  std::size_t first = 0;
-  for (std::size_t count = key_hashes.size(); count > 1; count -= count / 2) {
-    first += key_hashes[first + count / 2].Bit(depth) ? 0 : count / 2;
-  }
-  return first + (key_hashes[first].Bit(depth) ? 0 : 1);
-}
-
-// The leaves [begin, end) of a run, as one of its children.
-LeafRun ChildRun(const LeafRun& run, std::size_t begin, std::size_t end) {
-  return {run.key_hashes.subspan(begin, end - begin), run.leaf_hashes.subspan(begin, end - begin),
-          run.depth + 1};
-}
-
-// Walks runs to list their inner nodes, then hashes those by height. Nodes of one height never
-// depend on each other, so they can share the lanes whatever their depth or run.
-class NodePlanner {
+// Hashes several runs together from the bottom up, with all the nodes of one depth in the lanes.
+//
+// Two neighbouring leaves fork at the depth where their key hashes first differ. The node there
+// joins the subtree that ends at the one with the subtree that starts at the other, and then rises
+// past empty siblings until it reaches a fork of its own. So sorting the forks by depth lists every
+// node, with no search and next to no branch that depends on a hash.
+class Forest {
  public:
-  // Where a subtree's hash will be once Flush has returned.
-  struct Planned {
-    const Hash* hash;
-    std::uint16_t height;
-  };
+  // Enough to fill the lanes at nearly every depth, and few enough to stay in the cache.
+  static constexpr std::size_t kMaxLeaves = 4096;
 
-  explicit NodePlanner(std::size_t leaf_count) {
-    const std::size_t expected_jobs = std::min(2 * leaf_count, kMaxWaitingJobs);
-    jobs_.reserve(expected_jobs);
-    heights_.reserve(expected_jobs);
-  }
+  explicit Forest(std::size_t leaf_count) { slots_.reserve(std::min(leaf_count, kMaxLeaves) + 1); }
 
-  // `scratch` has room for one hash for each leaf. A node is written over its first leaf's slot.
-  Planned Plan(const LeafRun& run, Hash* scratch) {
-    const std::size_t size = run.key_hashes.size();
-    if (size < 2) return {size == 0 ? &kEmptyHash : run.leaf_hashes.data(), 0};
-    const std::size_t middle = CountLeft(run.key_hashes, run.depth);
-    const Planned left = Plan(ChildRun(run, 0, middle), scratch);
-    const Planned right = Plan(ChildRun(run, middle, size), scratch + middle);
-    const std::uint16_t height = std::max(left.height, right.height) + 1;
-    jobs_.push_back({left.hash, right.hash, scratch});
-    heights_.push_back(height);
-    if (jobs_.size() == kMaxWaitingJobs) Flush();
-    return {scratch, height};
+  // The run has from two leaves to kMaxLeaves. Its root is in `out` once Flush has returned.
+  void Add(const LeafRun& run, Hash& out) {
+    const std::span<const Hash> keys = run.key_hashes;
+    if (slots_.size() + keys.size() > kMaxLeaves) Flush();
+    roots_.emplace_back(slots_.size(), &out);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      const int fork = i == 0 ? kNoFork : static_cast<int>(SharedBits(keys[i - 1], keys[i]));
+      TF_CHECK(i == 0 || (std::cmp_less_equal(run.depth, fork) && keys[i - 1] < keys[i]));
+      slots_.push_back({.key_hash = &keys[i],
+                        .hash = &run.leaf_hashes[i],
+                        .other_end = static_cast<Index>(slots_.size()),
+                        .fork = static_cast<std::int16_t>(fork),
+                        .root_depth = static_cast<std::int16_t>(run.depth)});
+    }
   }
 
   void Flush() {
-    if (jobs_.empty()) return;
-    // A counting sort, after which ends[height] is where the jobs of that height end.
-    std::vector<std::uint32_t> ends(*std::ranges::max_element(heights_) + 2);
-    for (const std::uint16_t height : heights_) ++ends[height + 1];
-    std::partial_sum(ends.begin(), ends.end(), ends.begin());
-    sorted_.resize(jobs_.size());
-    for (std::size_t i = 0; i < jobs_.size(); ++i) sorted_[ends[heights_[i]]++] = jobs_[i];
-
-    for (std::size_t height = 1; height < ends.size(); ++height) {
-      const std::size_t begin = ends[height - 1];
-      Sha256Nodes(kInnerTag, std::span(sorted_).subspan(begin, ends[height] - begin));
+    if (slots_.empty()) return;
+    slots_.push_back({.fork = kNoFork});
+    nodes_.resize(slots_.size());
+    rising_.resize(slots_.size());
+    jobs_.resize(slots_.size());
+    const std::vector<Index> forks = ForksDeepestFirst();
+    auto next = forks.begin();
+    for (int depth = slots_[*next].fork; next != forks.end() || rising_count_ != 0; --depth) {
+      job_count_ = 0;
+      for (const Rising rising : std::span(rising_).first(std::exchange(rising_count_, 0))) {
+        PassEmptySibling(rising, depth);
+      }
+      for (; next != forks.end() && slots_[*next].fork == depth; ++next) JoinAt(*next, depth);
+      Sha256Nodes(kInnerTag, std::span(jobs_).first(job_count_));
     }
-    jobs_.clear();
-    heights_.clear();
+    for (const auto& [first, out] : roots_) *out = nodes_[first];
+    slots_.clear();
+    roots_.clear();
   }
 
  private:
-  // Enough to fill the lanes at nearly every height, and few enough to stay in the cache.
-  static constexpr std::size_t kMaxWaitingJobs = 4096;
+  using Index = std::uint16_t;
+  static constexpr int kNoFork = -1;
 
+  // One leaf. `hash` and `other_end` describe the largest subtree so far that starts or ends here.
+  struct Slot {
+    const Hash* key_hash;
+    const Hash* hash;
+    Index other_end;
+    std::int16_t fork;  // From the leaf before it.
+    std::int16_t root_depth;
+  };
+
+  // A subtree of two leaves or more, on its way up to the node at `parent_depth`.
+  struct Rising {
+    Index first;
+    std::int16_t parent_depth;
+  };
+
+  std::vector<Index> ForksDeepestFirst() const {
+    std::array<Index, kMaxTreeDepth + 2> starts{};
+    const auto rank = [](const Slot& slot) { return kMaxTreeDepth - 1 - slot.fork; };
+    for (const Slot& slot : slots_) ++starts[rank(slot) + 1];
+    std::partial_sum(starts.begin(), starts.end(), starts.begin());
+    std::vector<Index> forks(slots_.size());
+    for (std::size_t i = 0; i < slots_.size(); ++i) {
+      forks[starts[rank(slots_[i])]++] = static_cast<Index>(i);
+    }
+    forks.resize(starts[kMaxTreeDepth - 1]);  // The slots with no fork came last.
+    return forks;
+  }
+
+  void JoinAt(Index middle, int depth) {
+    const Index first = slots_[middle - 1].other_end;
+    const Index last = slots_[middle].other_end;
+    Slot& slot = slots_[first];
+    jobs_[job_count_++] = {slot.hash, slots_[middle].hash, &nodes_[first]};
+    slot.hash = &nodes_[first];
+    slot.other_end = last;
+    slots_[last].other_end = first;
+    const int parent_depth = std::max<int>({slot.fork, slots_[last + 1].fork, slot.root_depth - 1});
+    KeepIfRising({first, static_cast<std::int16_t>(parent_depth)}, depth);
+  }
+
+  void PassEmptySibling(Rising rising, int depth) {
+    Hash* node = &nodes_[rising.first];
+    std::array<const Hash*, 2> children = {&kEmptyHash, &kEmptyHash};
+    children[slots_[rising.first].key_hash->Bit(depth) ? 1 : 0] = node;
+    jobs_[job_count_++] = {children[0], children[1], node};
+    KeepIfRising(rising, depth);
+  }
+
+  void KeepIfRising(Rising rising, int depth) {
+    rising_[rising_count_] = rising;
+    rising_count_ += rising.parent_depth < depth - 1 ? 1 : 0;
+  }
+
+  std::vector<Slot> slots_;
+  std::vector<std::pair<std::size_t, Hash*>> roots_;  // Each run's first slot, and its result.
+  std::vector<Hash> nodes_;  // A subtree's hash lies at the index of its first leaf.
+  std::vector<Rising> rising_;
+  std::size_t rising_count_ = 0;
   std::vector<NodeJob> jobs_;
-  std::vector<std::uint16_t> heights_;
-  std::vector<NodeJob> sorted_;
+  std::size_t job_count_ = 0;
 };
+
+std::array<LeafRun, 2> Children(const LeafRun& run) {
+  TF_CHECK(run.depth < kMaxTreeDepth);  // Only equal key hashes get this far together.
+  const auto& [keys, leaves, depth] = run;
+  const std::size_t left_count =
+      std::ranges::partition_point(keys, [&](const Hash& key) { return !key.Bit(run.depth); }) -
+      keys.begin();
+  return {LeafRun{keys.first(left_count), leaves.first(left_count), depth + 1},
+          LeafRun{keys.subspan(left_count), leaves.subspan(left_count), depth + 1}};
+}
 
 Subtree JoinPlacedBelow(std::span<const PlacedSubtree> parts, std::size_t depth) {
   if (parts.empty()) return {};
@@ -159,25 +213,21 @@ void RootsOf(std::span<const LeafRun> runs, std::span<Subtree> out) {
     TF_CHECK(run.key_hashes.size() == run.leaf_hashes.size());
     leaf_count += run.key_hashes.size();
   }
-  std::vector<Hash> scratch(leaf_count);
-  NodePlanner planner(leaf_count);
-  std::size_t first = 0;
-  for (const LeafRun& run : runs) {
-    planner.Plan(run, scratch.data() + first);
-    first += run.key_hashes.size();
-  }
-  planner.Flush();
-
-  first = 0;
+  Forest forest(leaf_count);
   for (std::size_t i = 0; i < runs.size(); ++i) {
     const std::span<const Hash> leaves = runs[i].leaf_hashes;
-    if (leaves.size() > 1) {
-      out[i] = Subtree::Inner(scratch[first]);
-    } else {
+    if (leaves.size() < 2) {
       out[i] = leaves.empty() ? Subtree{} : Subtree::Leaf(leaves.front());
+    } else if (leaves.size() <= Forest::kMaxLeaves) {
+      out[i].shape = Subtree::Shape::kInner;
+      forest.Add(runs[i], out[i].hash);
+    } else {
+      std::array<Subtree, 2> halves;
+      RootsOf(Children(runs[i]), halves);
+      out[i] = Join(halves[0], halves[1]);
     }
-    first += leaves.size();
   }
+  forest.Flush();
 }
 
 Subtree RootOf(const LeafRun& run) {
@@ -194,13 +244,10 @@ void AppendSiblings(const LeafRun& run, std::size_t index, std::vector<Hash>& si
   TF_CHECK(index < run.key_hashes.size());
   std::vector<LeafRun> beside;
   for (LeafRun path = run; path.key_hashes.size() > 1;) {
-    const std::size_t middle = CountLeft(path.key_hashes, path.depth);
-    const LeafRun left = ChildRun(path, 0, middle);
-    const LeafRun right = ChildRun(path, middle, path.key_hashes.size());
-    const bool goes_right = index >= middle;
+    const auto [left, right] = Children(path);
+    const bool goes_right = run.key_hashes[index].Bit(path.depth);
     beside.push_back(goes_right ? left : right);
     path = goes_right ? right : left;
-    if (goes_right) index -= middle;
   }
   std::vector<Subtree> roots(beside.size());
   RootsOf(beside, roots);
@@ -220,7 +267,8 @@ Hash RootAbove(Hash node, const Hash& path, std::span<const Hash> siblings) {
 }
 
 std::size_t SharedBits(const Hash& a, const Hash& b) {
-  for (std::size_t i = 0; i < a.bytes.size(); ++i) {
+  if (a.top() != b.top()) return std::countl_zero(a.top() ^ b.top());
+  for (std::size_t i = sizeof(a.top()); i < a.bytes.size(); ++i) {
     const std::uint8_t difference = a.bytes[i] ^ b.bytes[i];
     if (difference != 0) return 8 * i + std::countl_zero(difference);
   }
