@@ -17,80 +17,111 @@ using logs::SectorOf;
 using logs::Segments;
 
 // Bounds the memory and the open files of a batch.
-constexpr std::size_t kBatchReads = 512;
+constexpr std::size_t kBatchRuns = 512;
 constexpr std::size_t kBatchBytes = 4 << 20;
+// Reading across a gap this small costs less than a second request.
+constexpr std::uint64_t kBridgedSectors = 8;
+constexpr std::uint64_t kLongestMergedSectors = 256;
 
-// A read that must go to the disk.
+// A read that must go to the disk, for the sectors [first, end).
 struct Fetch {
-  LogRead* read = nullptr;
+  std::size_t log_rank = 0;  // Groups by log without depending on addresses.
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
   Segments* segments = nullptr;
-  std::uint64_t end = 0;  // The sector after the last that it wants.
-
-  std::uint64_t aligned_first() const {
-    return RoundDown(SectorOf(read->position), segments->unit_sectors());
-  }
-  std::uint64_t aligned_end() const { return RoundUp(end, segments->unit_sectors()); }
-  std::size_t bytes() const { return (aligned_end() - aligned_first()) * kSectorBytes; }
+  LogRead* read = nullptr;
 };
 
+// One request to the disk, which serves fetches that lie close together.
+struct Run {
+  std::span<const Fetch> fetches;
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  std::size_t buffer_offset = 0;
+  std::shared_ptr<File> file;
+
+  Segments& segments() const { return *fetches.front().segments; }
+  std::size_t bytes() const { return (end - first) * kSectorBytes; }
+};
+
+// Takes a run from the front of fetches that are in order.
+Run TakeRun(std::span<const Fetch>& fetches) {
+  const Fetch& head = fetches.front();
+  std::uint64_t end = head.end;
+  std::size_t count = 1;
+  for (; count < fetches.size(); ++count) {
+    const Fetch& next = fetches[count];
+    if (next.log_rank != head.log_rank || next.first > end + kBridgedSectors ||
+        (next.end > end && next.end - head.first > kLongestMergedSectors)) {
+      break;
+    }
+    end = std::max(end, next.end);
+  }
+  const std::uint64_t unit = head.segments->unit_sectors();
+  Run run{fetches.first(count), RoundDown(head.first, unit), RoundUp(end, unit)};
+  fetches = fetches.subspan(count);
+  return run;
+}
+
+// `bytes` start at the fetch's first sector.
 Status Unpack(const Fetch& fetch, const char* bytes) {
   LogRead& read = *fetch.read;
-  const std::uint64_t first = SectorOf(read.position);
-  read.bytes.reserve(std::min<std::uint64_t>(read.length, (fetch.end - first) * kBodyBytes));
-  for (std::uint64_t number = first; number < fetch.end; ++number) {
-    const std::optional<Sector> sector = fetch.segments->format().DecodeSector(
-        number, bytes + (number - fetch.aligned_first()) * kSectorBytes);
+  read.bytes.reserve(std::min<std::uint64_t>(read.length, (fetch.end - fetch.first) * kBodyBytes));
+  for (std::uint64_t number = fetch.first; number < fetch.end; ++number, bytes += kSectorBytes) {
+    const std::optional<Sector> sector = fetch.segments->format().DecodeSector(number, bytes);
     if (!sector) return fetch.segments->Unreadable(number);
-    if (sector->frame_start > first) break;
-    read.bytes.append(sector->body.substr(number == first ? read.position % kBodyBytes : 0,
+    if (sector->frame_start > fetch.first) break;
+    read.bytes.append(sector->body.substr(number == fetch.first ? read.position % kBodyBytes : 0,
                                           read.length - read.bytes.size()));
   }
   return {};
 }
 
-void FetchAll(std::span<const Fetch> fetches) {
-  if (fetches.empty()) return;
-  std::vector<std::size_t> offsets;
+// Reads one batch from the front of fetches that are in order.
+void FetchBatch(std::span<const Fetch>& fetches) {
+  std::vector<Run> runs;
   std::size_t total = 0;
-  for (const Fetch& fetch : fetches) {
-    offsets.push_back(RoundUp(total, fetch.segments->unit_sectors() * kSectorBytes));
-    total = offsets.back() + fetch.bytes();
+  while (!fetches.empty() && runs.size() < kBatchRuns && total < kBatchBytes) {
+    Run& run = runs.emplace_back(TakeRun(fetches));
+    run.buffer_offset = RoundUp(total, run.segments().unit_sectors() * kSectorBytes);
+    total = run.buffer_offset + run.bytes();
   }
   const AlignedBuffer buffer(total);
-  const auto piece = [&](std::size_t i) {
-    return buffer.span().subspan(offsets[i], fetches[i].bytes());
+  const auto piece = [&](const Run& run) {
+    return buffer.span().subspan(run.buffer_offset, run.bytes());
   };
 
-  // A fetch that crosses segments, or whose file is missing or short, goes by itself afterwards.
-  std::vector<std::shared_ptr<File>> files(fetches.size());
+  // A run that crosses segments, or whose file is missing or short, goes by itself afterwards.
   std::vector<ReadRequest> requests;
-  for (std::size_t i = 0; i < fetches.size(); ++i) {
-    Segments& segments = *fetches[i].segments;
-    const std::uint64_t first = fetches[i].aligned_first();
-    if (segments.IndexOf(first) != segments.IndexOf(fetches[i].end - 1)) continue;
-    if (auto file = segments.OpenForReading(segments.IndexOf(first)); file.ok()) {
-      files[i] = *std::move(file);
-      requests.push_back({files[i].get(), segments.OffsetOf(first), piece(i)});
+  for (Run& run : runs) {
+    Segments& segments = run.segments();
+    if (segments.IndexOf(run.first) != segments.IndexOf(run.end - 1)) continue;
+    if (auto file = segments.OpenForReading(segments.IndexOf(run.first)); file.ok()) {
+      run.file = *std::move(file);
+      requests.push_back({run.file.get(), segments.OffsetOf(run.first), piece(run)});
     }
   }
   // Each request carries its own outcome.
-  static_cast<void>(fetches.front().segments->disk().ReadMany(requests));
+  static_cast<void>(runs.front().segments().disk().ReadMany(requests));
 
   auto request = requests.begin();
-  for (std::size_t i = 0; i < fetches.size(); ++i) {
-    Status status = files[i] ? (request++)->status : Status();
-    if (!files[i] || status.code() == Code::kCorrupt) {
-      status = fetches[i].segments->Read(fetches[i].aligned_first(), piece(i));
+  for (const Run& run : runs) {
+    Status status = run.file ? (request++)->status : Status();
+    if (!run.file || status.code() == Code::kCorrupt) {
+      status = run.segments().Read(run.first, piece(run));
     }
-    fetches[i].read->status = status.ok() ? Unpack(fetches[i], piece(i).data()) : status;
+    for (const Fetch& fetch : run.fetches) {
+      const char* const bytes = piece(run).data() + (fetch.first - run.first) * kSectorBytes;
+      fetch.read->status = status.ok() ? Unpack(fetch, bytes) : status;
+    }
   }
 }
 
 }  // namespace
 
 Status Log::ReadMany(std::span<LogRead> reads) {
-  std::vector<Fetch> batch;
-  std::size_t batch_bytes = 0;
+  std::vector<Fetch> fetches;
+  std::vector<const Log*> ranked;
   for (LogRead& read : reads) {
     Parts& log = *read.log->parts_;
     read.bytes.clear();
@@ -112,15 +143,13 @@ Status Log::ReadMany(std::span<LogRead> reads) {
       continue;
     }
     const std::uint64_t length = std::min(read.length, logs::PositionOf(limit) - read.position);
-    batch.push_back({&read, &log.segments, SectorOf(read.position + length - 1) + 1});
-    batch_bytes += batch.back().bytes();
-    if (batch.size() == kBatchReads || batch_bytes >= kBatchBytes) {
-      FetchAll(batch);
-      batch.clear();
-      batch_bytes = 0;
-    }
+    const std::size_t rank = std::ranges::find(ranked, read.log) - ranked.begin();
+    if (rank == ranked.size()) ranked.push_back(read.log);
+    fetches.push_back(
+        {rank, first, SectorOf(read.position + length - 1) + 1, &log.segments, &read});
   }
-  FetchAll(batch);
+  std::ranges::sort(fetches, {}, [](const Fetch& it) { return std::pair(it.log_rank, it.first); });
+  for (std::span<const Fetch> left = fetches; !left.empty();) FetchBatch(left);
   for (const LogRead& read : reads) TF_TRY(read.status);
   return {};
 }

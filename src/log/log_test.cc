@@ -113,6 +113,19 @@ TEST_P(LogTest, EveryVersionIsFoundScannedAndRead) {
   EXPECT_TRUE(HasCode(log_->Find(Next(end().version)), Code::kNotFound));
 }
 
+TEST_P(LogTest, NeighbouringReadsShareARequest) {
+  options_.segment_bytes = kDefaultSegmentBytes;
+  Fill(1);
+  std::vector<LogRead> reads;
+  for (std::size_t i = 20; i-- > 0;) reads.push_back({log_.get(), kFrameHeaderBytes + i * 90, 50});
+  const std::uint64_t before = disk_->counters().reads;
+  ASSERT_OK(Log::ReadMany(reads));
+  EXPECT_EQ(disk_->counters().reads - before, 1);
+  for (const LogRead& read : reads) {
+    EXPECT_EQ(read.bytes, PayloadOf(kFirst).substr(read.position - kFrameHeaderBytes, 50));
+  }
+}
+
 TEST_P(LogTest, AColdSearchTakesFewReads) {
   options_.segment_bytes = kDefaultSegmentBytes;
   Fill(5000);
