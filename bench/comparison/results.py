@@ -1,0 +1,54 @@
+"""What the runs measured, and its summary."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from statistics import median
+
+
+@dataclass(frozen=True)
+class Setting:
+    case: str
+    skew: str
+    system: str
+    rate: int | None  # Transactions offered each second, or flat out.
+
+
+@dataclass(frozen=True)
+class Run:
+    setting: Setting
+    figures: dict[str, float]
+
+
+def by_setting(runs: list[Run]) -> dict[Setting, list[Run]]:
+    groups: dict[Setting, list[Run]] = defaultdict(list)
+    for run in runs:
+        groups[run.setting].append(run)
+    return groups
+
+
+def median_of(runs: list[Run], figure: str) -> float:
+    return median(run.figures[figure] for run in runs)
+
+
+def table(runs: list[Run]) -> str:
+    """Medians in Markdown, with the worst run in brackets."""
+    lines = [
+        "| Case | Skew | System | Offered | tx/s | p99 ms | Reads/tx | Written B/tx | RSS MiB |",
+        "|---|---|---|---|---|---|---|---|---|",
+    ]
+    for setting, group in by_setting(runs).items():
+        slowest = min(run.figures["txns_per_second"] for run in group)
+        longest = max(run.figures["p99_ms"] for run in group)
+        cells = [
+            setting.case,
+            setting.skew,
+            setting.system,
+            "flat out" if setting.rate is None else f"{setting.rate:,}",
+            f"{median_of(group, 'txns_per_second'):,.0f} ({slowest:,.0f})",
+            f"{median_of(group, 'p99_ms'):,.0f} ({longest:,.0f})",
+            f"{median_of(group, 'disk_reads_per_txn'):.2f}",
+            f"{median_of(group, 'bytes_written_per_txn'):,.0f}",
+            f"{median_of(group, 'peak_rss_bytes') / 2**20:,.0f}",
+        ]
+        lines.append(f"| {' | '.join(cells)} |")
+    return "\n".join(lines)

@@ -1,0 +1,75 @@
+"""The stores that are compared, and the data sets that they are given."""
+
+import os
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = ROOT / "build"
+PEERS_BUILD = Path(os.environ.get("CARGO_TARGET_DIR", BUILD / "peers"))
+MIB = 1 << 20
+
+
+@dataclass(frozen=True)
+class Case:
+    keys: int
+    memory_bytes: int
+    record_bytes: int | None = None  # Records are overwritten. Without them, accounts transfer.
+
+
+CASES = {
+    "small": Case(200_000, 1024 * MIB),
+    "cached": Case(10_000_000, 8192 * MIB),
+    "large": Case(100_000_000, 1024 * MIB),
+    "records": Case(30_000_000, 512 * MIB, record_bytes=512),
+}
+
+
+@dataclass(frozen=True)
+class System:
+    name: str
+    program: Path
+    is_peer: bool = False
+    # Memory for each key that the store cannot run without.
+    index_bytes_per_key: int = 0
+
+    def runs(self, case: Case) -> bool:
+        return case.record_bytes is None or not self.is_peer
+
+    def memory_limit_bytes(self, case: Case) -> int:
+        """The case's memory, with the index on top if it would take over half of that."""
+        index_bytes = self.index_bytes_per_key * case.keys
+        return case.memory_bytes + (index_bytes if 2 * index_bytes > case.memory_bytes else 0)
+
+    def command(self, case: Case, data: Path) -> list[str]:
+        words = [str(self.program)] + ([] if self.is_peer else ["bench"])
+        words += ["--data", str(data), "--accounts", str(case.keys), "--json"]
+        words += ["--memory", str(case.memory_bytes)]
+        if case.record_bytes is not None:
+            words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
+        return words
+
+
+SYSTEMS = {
+    system.name: system
+    for system in (
+        System("tallyfold", BUILD / "tallyfold"),
+        System("tallyfold-rocksdb", BUILD / "tallyfold-rocksdb"),
+        System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True),
+        System(
+            "commonware",
+            PEERS_BUILD / "release/peer-commonware",
+            is_peer=True,
+            index_bytes_per_key=32,
+        ),
+    )
+}
+
+
+def build(systems: list[System]) -> None:
+    if any(system.program.parent == BUILD for system in systems):
+        subprocess.run([ROOT / "scripts/build", "--baselines"], check=True, stdout=2)
+    if any(system.is_peer for system in systems):
+        cargo = ["cargo", "build", "--release", "--locked", "--target-dir", str(PEERS_BUILD)]
+        subprocess.run(cargo, check=True, cwd=ROOT / "bench/peers")

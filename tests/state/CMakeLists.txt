@@ -1,0 +1,7 @@
+tallyfold_tests(state tallyfold_stores)
+target_compile_definitions(state_test PRIVATE TALLYFOLD_BASELINES)
+file(GLOB paged CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/stores/paged/paged_state.cc)
+if(paged)
+  target_compile_definitions(state_test PRIVATE TALLYFOLD_PAGED)
+endif()
+target_sources(state_test PRIVATE layouts.cc model_checks.cc state_driver.cc)

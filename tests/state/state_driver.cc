@@ -1,0 +1,103 @@
+#include "state/state_driver.h"
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "disk/memory_disk.h"
+
+namespace tallyfold {
+
+StateDriver::StateDriver(const Layout& layout)
+    : layout_(layout),
+      disk_(layout.needs_real_files ? NewRealDisk() : NewMemoryDisk()),
+      workers_(*runtime_, "state-test", 3) {
+  TF_CHECK(CreateDirectories(*disk_, directory_.path()).ok());
+}
+
+Status StateDriver::Open(bool read_only) {
+  state_.reset();
+  const auto directory_of = [this](std::string_view name) {
+    return JoinPath(directory_.path(), name);
+  };
+  TF_ASSIGN(state_, layout_.open({.disk = disk_.get(),
+                                  .runtime = runtime_.get(),
+                                  .workers = &workers_,
+                                  .directory_of = directory_of,
+                                  .ledger = ModelSha256("state-test"),
+                                  .memory_bytes = layout_.memory_bytes,
+                                  .read_only = read_only,
+                                  .tuning = layout_.tuning}));
+  return {};
+}
+
+Status StateDriver::OpenEmpty() {
+  TF_TRY(Open());
+  marker_.clear();
+  for (Store* store : state_->stores()) {
+    TF_TRY(store->Examine(std::nullopt).status());
+    TF_TRY(store->Cut(std::nullopt));
+  }
+  return {};
+}
+
+Result<Hash> StateDriver::FinishLoad(Version version) {
+  TF_ASSIGN(const Hash root, state_->FinishLoad());
+  floor_ = version;
+  tip_ = version;
+  TF_TRY(Commit(version));
+  return root;
+}
+
+Result<Hash> StateDriver::Load(const KeyValues& entries, Version version,
+                               std::size_t prefix_length) {
+  TF_TRY(OpenEmpty());
+  TF_TRY(state_->BeginLoad(version).status());
+  TF_TRY(workers_.TryEach(std::size_t{1} << prefix_length, [&](std::size_t index) {
+    const Prefix prefix = Prefix::Nth(index, prefix_length);
+    return state_->LoadChunk(prefix, ModelEntries(entries, prefix));
+  }));
+  return FinishLoad(version);
+}
+
+Result<Hash> StateDriver::Apply(const TestBlock& block) { return Apply(block.Executed().updates); }
+
+Result<Hash> StateDriver::Apply(std::span<const Update> updates) {
+  tip_ = Next(tip_);
+  return state_->Apply(tip_, updates);
+}
+
+Status StateDriver::Commit(Version version) {
+  const std::vector<Store*> stores = state_->stores();
+  TF_TRY(workers_.TryEach(stores.size(),
+                          [&](std::size_t index) { return stores[index]->Flush(version); }));
+  marker_.clear();
+  for (Store* store : stores) marker_.push_back(store->ProgressAt(version));
+  for (Store* store : stores) store->Release(version);
+  state_->OnCommitted(version);
+  return {};
+}
+
+Result<std::vector<Store::Standing>> StateDriver::Examine() {
+  std::vector<Store::Standing> standings;
+  for (Store* store : state_->stores()) {
+    TF_ASSIGN(const Store::Found found, store->Examine(marker_.at(standings.size())));
+    standings.push_back(found.standing);
+  }
+  return standings;
+}
+
+Result<Hash> StateDriver::Recover(bool read_only) {
+  TF_TRY(Open(read_only));
+  TF_ASSIGN(const std::vector<Store::Standing> standings, Examine());
+  const std::vector<Store*> stores = state_->stores();
+  TF_TRY(workers_.TryEach(stores.size(), [&](std::size_t index) -> Status {
+    if (standings[index] != Store::Standing::kAtMarker &&
+        standings[index] != Store::Standing::kAhead) {
+      return Error(Code::kCorrupt, "{} does not reach the marker", stores[index]->name());
+    }
+    return read_only ? Status() : stores[index]->Cut(marker_[index]);
+  }));
+  tip_ = marker_.front().version;
+  return state_->Resume(floor_, tip_);
+}
+
+}  // namespace tallyfold
