@@ -1,1 +1,4 @@
-# Baselines and microbenchmarks.
+if(TALLYFOLD_BASELINES)
+  add_subdirectory(hashing)
+  add_subdirectory(rocksdb)
+endif()

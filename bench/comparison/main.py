@@ -39,10 +39,15 @@ def parse_arguments() -> argparse.Namespace:
         help="the fixed rates, as fractions of each system's own rate flat out",
     )
     add("--data", type=Path, default=BUILD / "compare-data", help="where the stores go")
+    add("--growth", type=float, default=8, help="GB that a store may grow before it is loaded anew")
     add("--keep", action="store_true", help="leave the loaded stores for another comparison")
     add("--no-build", action="store_true", help="use the programs as they are")
     add("--out", type=Path, default=BUILD / "compare", help="where the results go")
     return parser.parse_args()
+
+
+def stored_bytes(directory: Path) -> int:
+    return sum(512 * path.stat().st_blocks for path in directory.rglob("*"))
 
 
 class Comparison:
@@ -50,12 +55,11 @@ class Comparison:
         self.options = options
         self.runs: list[Run] = []
         self.failures = 0
+        self.loaded_bytes: dict[Path, int] = {}
 
     def compare(self, systems: list[System], case: str) -> None:
         """The systems take turns, so that a slow spell of the machine falls on them all."""
         try:
-            for system in systems:
-                self.load(system, case)
             for skew in self.options.skews:
                 self.take_turns(case, skew, dict.fromkeys(systems))
                 peaks = {system: self.peak(system, case, skew) for system in systems}
@@ -73,9 +77,14 @@ class Comparison:
     def load(self, system: System, case: str) -> None:
         """Loading is not compared, so it has no memory limit."""
         data = self.directory(system, case)
+        if data.exists():
+            size = stored_bytes(data)
+            if size > self.loaded_bytes.setdefault(data, size) + self.options.growth * 1e9:
+                shutil.rmtree(data)
         if not data.exists():
             print(f"loading {data}", file=sys.stderr)
             limits.output_of(system.command(CASES[case], data) + ["--seconds", "0.1"])
+            self.loaded_bytes[data] = stored_bytes(data)
 
     def peak(self, system: System, case: str, skew: str) -> float | None:
         runs = by_setting(self.runs).get(Setting(case, skew, system.name, None))
@@ -87,6 +96,7 @@ class Comparison:
                 self.measure(system, Setting(case, skew, system.name, rate))
 
     def measure(self, system: System, setting: Setting) -> None:
+        self.load(system, setting.case)
         case = CASES[setting.case]
         data = self.directory(system, setting.case)
         command = system.command(case, data)

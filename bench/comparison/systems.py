@@ -31,16 +31,17 @@ class System:
     name: str
     program: Path
     is_peer: bool = False
-    # Memory for each key that the store cannot run without.
+    # The memory that a peer needs beside its caches.
+    fixed_bytes: int = 0
     index_bytes_per_key: int = 0
 
     def runs(self, case: Case) -> bool:
         return case.record_bytes is None or not self.is_peer
 
     def memory_limit_bytes(self, case: Case) -> int:
-        """The case's memory, with the index on top if it would take over half of that."""
-        index_bytes = self.index_bytes_per_key * case.keys
-        return case.memory_bytes + (index_bytes if 2 * index_bytes > case.memory_bytes else 0)
+        """A peer gets what it needs on top, where that would be most of the case's memory."""
+        needed_bytes = self.fixed_bytes + self.index_bytes_per_key * case.keys
+        return case.memory_bytes + (needed_bytes if 2 * needed_bytes > case.memory_bytes else 0)
 
     def command(self, case: Case, data: Path) -> list[str]:
         words = [str(self.program)] + ([] if self.is_peer else ["bench"])
@@ -56,7 +57,7 @@ SYSTEMS = {
     for system in (
         System("tallyfold", BUILD / "tallyfold"),
         System("tallyfold-rocksdb", BUILD / "tallyfold-rocksdb"),
-        System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True),
+        System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True, fixed_bytes=768 * MIB),
         System(
             "commonware",
             PEERS_BUILD / "release/peer-commonware",
