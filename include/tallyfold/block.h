@@ -84,6 +84,10 @@ Result<VersionRecords> DecodeVersionRecords(std::string_view bytes);
 // kCorrupt unless the header commits to all the rest.
 Status CheckVersionRecords(const VersionRecords& version);
 
+// The engine refuses a larger item in any list, and a block whose lists together are larger.
+inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
+inline constexpr std::size_t kMaxBlockRecordsBytes = std::size_t{1} << 30;
+
 // The engine's input. It views memory that need only outlive the call that takes it.
 struct ExecutedBlock {
   Hash block_hash;

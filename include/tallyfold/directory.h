@@ -39,6 +39,9 @@ struct Verification {
   CommitPoint floor;
   std::uint64_t versions = 0;
   std::uint64_t transactions = 0;
+  // One copy of the overall marker is bad. A power cut can do that, and so can a bad sector.
+  // Nothing is lost, and the next open rewrites it.
+  bool marker_copy_lost = false;
 };
 
 // Checks every committed byte and recomputes the roots. Fails, naming the store, unless all is

@@ -21,6 +21,7 @@
 #include "tallyfold/report.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
+#include "tallyfold/tuning.h"
 #include "tallyfold/types.h"
 
 namespace tallyfold {
@@ -34,7 +35,9 @@ struct EngineOptions {
   std::string directory;
   // When false, a missing `directory` is kNotFound, as befits a volume that may be unmounted.
   bool create_directory = true;
-  // Stores that live outside `directory`, by name. These directories are never created.
+  // Directories that hold stores in place of `directory`, by store name. A store lives in a folder
+  // of its own name there, and several may share one. Once the engine holds data, a missing folder
+  // is taken for an unmounted volume: kNotFound, and nothing is written.
   std::map<std::string, std::string> store_directories;
   Hash ledger;
   Hash validators;
@@ -47,6 +50,7 @@ struct EngineOptions {
   // What happens when a store has lost data that the others cannot rebuild. When false, Open
   // fails with kCorrupt. When true, it gives an engine in Phase::kDamaged that awaits Repair.
   bool await_repair = false;
+  Tuning tuning;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;
 };

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "log/log.h"
 #include "log/progress.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
@@ -20,19 +21,8 @@ class Store {
   // to "state_15".
   virtual const std::string& name() const = 0;
 
-  enum class Standing : std::uint8_t {
-    kAtMarker,
-    kAhead,    // Holds bytes beyond the marker's progress.
-    kBehind,   // Ends before the marker's progress, or is missing.
-    kDamaged,  // Long enough, but unreadable or with another checksum at the marker's progress.
-    kForeign,  // Belongs to another ledger or another store.
-  };
-  struct Found {
-    Standing standing = Standing::kAtMarker;
-    // The last whole version, as far as it is known without parsing an uncommitted tail.
-    std::optional<Progress> whole;
-    std::uint64_t excess_bytes = 0;
-  };
+  using Standing = Log::Standing;
+  using Found = Log::Found;
   // Read-only. Compares the store with the progress that the overall marker holds for it.
   virtual Result<Found> Examine(const std::optional<Progress>& marked) = 0;
 

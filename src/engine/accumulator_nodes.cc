@@ -1,0 +1,65 @@
+#include "engine/accumulator_nodes.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tallyfold {
+
+AccumulatorNodes::AccumulatorNodes(const View& view, const Header& header)
+    : view_(view), versions_by_size_{{header.accumulator_size, header.version}} {}
+
+Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
+  TF_ASSIGN(const Version version, VersionOf(leaf_index));
+  TF_ASSIGN(AccumulatorFrame frame, view_.StoresAt(version).ledger().Accumulator(version));
+  frames_.push_back(std::move(frame));
+  return {};
+}
+
+Result<Hash> AccumulatorNodes::Node(AccumulatorNode node) {
+  for (const AccumulatorFrame& frame : frames_) {
+    if (frame.Holds(node)) return frame.Node(node);
+  }
+  TF_TRY(StartAt(((node.index + 1) << node.level) - 1));
+  if (frames_.back().Holds(node)) return frames_.back().Node(node);
+  return Error(Code::kPruned, "the proof needs versions below the history floor, which is {}",
+               Number(view_.floor()));
+}
+
+Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
+  // Blocks tend to be of like size, so every other probe is a guess from the sizes on each side.
+  // The probes between those halve the range, which bounds the search whatever the sizes are.
+  for (bool guess = true;; guess = !guess) {
+    const auto above = versions_by_size_.upper_bound(leaf_index);
+    TF_CHECK(above != versions_by_size_.end());
+    const auto [high_size, high] = *above;
+    if (above == versions_by_size_.begin()) {
+      if (high == view_.floor()) return high;
+      // Most proofs are of the newest version, and never need the floor.
+      TF_TRY(Probe(versions_by_size_.size() == 1 ? Previous(high) : view_.floor()));
+      continue;
+    }
+    const auto [low_size, low] = *std::prev(above);
+    const std::uint64_t span = Number(high) - Number(low);
+    if (span == 1) return high;
+    const double share = guess ? static_cast<double>(leaf_index - low_size) /
+                                     static_cast<double>(high_size - low_size)
+                               : 0.5;
+    const auto step = static_cast<std::uint64_t>(share * static_cast<double>(span));
+    TF_TRY(Probe(Version{Number(low) + std::clamp<std::uint64_t>(step, 1, span - 1)}));
+  }
+}
+
+Status AccumulatorNodes::Probe(Version version) {
+  Ledger& ledger = view_.StoresAt(version).ledger();
+  TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
+  const auto [entry, added] = versions_by_size_.emplace(summary.header.accumulator_size, version);
+  const auto next = std::next(entry);
+  if (added && next != versions_by_size_.end() && version < next->second &&
+      (entry == versions_by_size_.begin() || std::prev(entry)->second < version)) {
+    return {};
+  }
+  return ledger.Disagreement(version, "the accumulator's size is out of order");
+}
+
+}  // namespace tallyfold

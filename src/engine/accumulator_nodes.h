@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "engine/gate.h"
+
+namespace tallyfold {
+
+// Finds the accumulator's nodes for one proof, with no index: a node is in the frame of the
+// version that holds its last leaf, and the headers say which version that is. One thread may use
+// it, while it holds the view's pass.
+class AccumulatorNodes {
+ public:
+  // For proofs against the root in `header`.
+  AccumulatorNodes(const View& view, const Header& header);
+
+  // Opens the frame that holds a leaf, which has every node to the left of the leaf's path.
+  Status StartAt(std::uint64_t leaf_index);
+  // kPruned if the node is only in versions below the floor.
+  Result<Hash> Node(AccumulatorNode node);
+
+ private:
+  // The lowest readable version whose accumulator has the leaf.
+  Result<Version> VersionOf(std::uint64_t leaf_index);
+  Status Probe(Version version);
+
+  const View& view_;
+  std::map<std::uint64_t, Version> versions_by_size_;  // Those whose headers have been read.
+  std::vector<AccumulatorFrame> frames_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,100 @@
+#pragma once
+
+// The commit protocol. A version passes three steps, and each step overlaps with the other two on
+// other versions:
+//
+//   Prepare   computes the roots, and stages the version in the memory of all 22 stores
+//   a round   writes and syncs, in parallel, all that the 22 have staged; under backlog one round
+//             covers many versions
+//   Commit    once the caller has a certificate, writes the overall marker, and only then lets
+//             readers see the version; one marker covers every version up to its own
+//
+// C1  A store's progress marker lies in its last frame, so it is never durable before its data.
+// C2  The overall marker is written last. It needs a StoresSynced and the header that was prepared.
+// C3  Readers learn of a version only from a marker that is durable in both copies.
+// C4  The first error latches, and nothing is retried. The way on is to destroy the committer,
+//     which waits for every writer, and to recover (recovery.h).
+// C5  What is staged for a version depends only on the blocks, never on how rounds group them.
+//
+//   crash or error during   marker     recovery
+//   Prepare or a round      V-1        cut every store back to V-1
+//   the marker's write      V-1 or V   adopt the higher valid copy, rewrite both
+//   anything later          V          nothing to undo
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/blocking_mutex.h"
+#include "engine/gate.h"
+#include "engine/store_set.h"
+
+namespace tallyfold {
+
+// Totals that outlast rollbacks.
+struct CommitCounters {
+  std::atomic<std::uint64_t> sync_rounds = 0;
+  std::atomic<std::uint64_t> marker_writes = 0;
+};
+
+// One thread at a time may prepare. Any thread may call the rest.
+class Committer {
+ public:
+  // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
+  Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
+            MarkerFiles marker_files, OverallMarker marker, Frontier frontier);
+  // Waits for the round that is under way, so that no write can land after a rollback.
+  ~Committer();
+
+  Result<Header> Prepare(const ExecutedBlock& block);
+  // The same for the first version of a genesis or a restore, which the state has already staged.
+  void PrepareFirst(LedgerVersion version, Frontier frontier);
+
+  Result<Version> WaitSynced(Version version);
+  Status Commit(const Header& header, std::string_view certificate);
+
+  // Durably changes the overall marker in anything but its commit point.
+  Status Amend(const std::function<void(OverallMarker&)>& change);
+
+  // Passes `status` on, and latches it if it is the first error.
+  Status Latch(Status status);
+  Status error() const;
+  CommitPoint prepared() const;
+
+ private:
+  void Stage(LedgerVersion version);
+  void RunRounds();
+  // Forgets the prepared headers up to this one, and gives the proof that the stores have it.
+  Result<StoresSynced> TakePrepared(const Header& header);
+  Status WriteMarker(const OverallMarker& marker);
+  void Publish(OverallMarker marker);
+
+  const Site& site_;
+  StoreSet& stores_;
+  Gate& gate_;
+  CommitCounters& counters_;
+
+  // The newest prepared version, for the thread that prepares.
+  std::optional<Header> tip_;
+  Frontier frontier_;
+
+  BlockingMutex marker_mutex_;  // Guards these two, and is taken before mutex_.
+  MarkerFiles marker_files_;
+  OverallMarker marker_;
+
+  mutable std::mutex mutex_;  // Guards everything below but the thread.
+  const std::unique_ptr<Condition> staged_or_stopping_;
+  const std::unique_ptr<Condition> synced_or_failed_;
+  std::deque<Header> uncommitted_;
+  CommitPoint staged_;
+  CommitPoint synced_;
+  std::optional<StoresSynced> last_round_;
+  Status error_;
+  bool stopping_ = false;
+
+  std::unique_ptr<Thread> round_thread_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,138 @@
+#include "tallyfold/directory.h"
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+#include "engine/archive.h"
+#include "engine/recovery.h"
+#include "engine/reserve.h"
+#include "engine/visit.h"
+
+namespace tallyfold {
+namespace {
+
+// A running node may be rewriting the copy, or dropping the file, that a look happens to land on.
+constexpr int kLooks = 4;
+
+Result<MarkerFiles> ReadMarkerFiles(Disk& disk, const std::string& directory) {
+  TF_TRY(disk.List(directory).status());
+  for (int look = 1;; ++look) {
+    TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(disk, directory));
+    if ((files.found() && !files.copy_lost()) || look == kLooks) return files;
+  }
+}
+
+// The accumulator and the metadata rebuild each other, so long as the records are whole.
+void ForeseeLocalRepair(RecoveryReport& report) {
+  StoreRecovery* damaged = nullptr;
+  for (StoreRecovery& store : report.stores) {
+    if (store.damage.empty()) continue;
+    if (damaged != nullptr) return;
+    damaged = &store;
+  }
+  if (damaged == nullptr || !damaged->version) return;
+  if (damaged->name != "accumulator" && damaged->name != "metadata") return;
+  damaged->repaired_versions = Number(*report.commit_point) - Number(*damaged->version);
+  damaged->version = report.commit_point;
+  report.phase = Phase::kLive;
+}
+
+Result<Inspection> Inspect(const Visit& visit) {
+  const OverallMarker& marker = visit.marker;
+  TF_ASSIGN(Survey survey, SurveyStores(*visit.site, marker, Access::kReadOnly));
+  Inspection inspection{.recovery = std::move(survey.plan.report)};
+  inspection.recovery.marker_copy_lost = visit.marker_copy_lost;
+  ForeseeLocalRepair(inspection.recovery);
+  if (visit.written) inspection.identity = marker.identity;
+  if (marker.phase != Phase::kLive) return inspection;
+  inspection.committed = marker.committed;
+  inspection.floor = marker.floor;
+  if (marker.archive == ArchiveState::kAttached) {
+    const Result<MarkerFiles> archive =
+        MarkerFiles::Read(visit.site->disk, ArchiveOptions(visit.site->options).directory);
+    if (archive.ok() && archive->found()) inspection.floor = archive->found()->floor;
+  }
+  return inspection;
+}
+
+// Returns the number of transactions.
+Result<std::uint64_t> VerifyStores(StoreSet& stores) {
+  const OverallMarker& marker = stores.opened_at();
+  const Header& header = marker.committed.header;
+  TF_ASSIGN(const std::uint64_t transactions, VerifyLedger(stores.ledger(), marker.floor, header));
+  TF_ASSIGN(const Hash root, stores.state().Verify(header.version));
+  if (root != header.state_root) {
+    return Error(Code::kCorrupt, "the state's values give root {}, and the overall marker has {}",
+                 ToHex(root), ToHex(header.state_root));
+  }
+  return transactions;
+}
+
+}  // namespace
+
+Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime) {
+  TF_TRY(CheckOptions(options));
+  TF_ASSIGN(const MarkerFiles files, ReadMarkerFiles(disk, options.directory));
+  if (const std::optional<OverallMarker>& found = files.found()) {
+    options.ledger = found->identity.ledger;
+    options.validators = found->identity.validators;
+    options.store_directories.insert(found->store_directories.begin(),
+                                     found->store_directories.end());
+  }
+  Visit visit{.site = std::make_unique<Site>(std::move(options), disk, runtime),
+              .written = files.found().has_value(),
+              .marker_copy_lost = files.copy_lost()};
+  TF_ASSIGN(visit.marker, AdoptMarker(*visit.site, files));
+  return visit;
+}
+
+Result<std::optional<Identity>> ReadIdentity(const std::string& directory, Disk& disk) {
+  TF_ASSIGN(const MarkerFiles files, ReadMarkerFiles(disk, directory));
+  return files.found() ? std::optional(files.found()->identity) : std::nullopt;
+}
+
+Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  for (int look = 1;; ++look) {
+    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    Result<Inspection> inspection = Inspect(visit);
+    const bool whole = inspection.ok() && inspection->recovery.phase != Phase::kDamaged;
+    if (whole || look == kLooks) return inspection;
+  }
+}
+
+Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+  const OverallMarker& marker = visit.marker;
+  if (marker.phase != Phase::kLive) {
+    TF_TRY(SurveyStores(*visit.site, marker, Access::kReadOnly).status());
+    return Verification{};
+  }
+  Verification verification{.committed = marker.committed,
+                            .floor = marker.floor,
+                            .marker_copy_lost = visit.marker_copy_lost};
+  TF_ASSIGN(Survey opened, OpenCommitted(*visit.site, marker));
+  TF_ASSIGN(verification.transactions, VerifyStores(*opened.stores));
+
+  if (marker.archive == ArchiveState::kAttached) {
+    TF_ASSIGN(const VersionSummary seam, opened.stores->ledger().Summary(marker.floor));
+    opened.stores.reset();
+    const std::unique_ptr<Site> archive_site = visit.site->Archive();
+    const Result<std::shared_ptr<StoreSet>> archive = OpenArchive(*archive_site, seam.header);
+    const Result<std::uint64_t> older = archive.ok() ? VerifyStores(**archive) : archive.status();
+    TF_TRY(older.status().During("in the archive"));
+    verification.transactions += *older - seam.transaction_count;
+    verification.floor = (*archive)->opened_at().floor;
+  }
+  verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
+  return verification;
+}
+
+Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  TF_TRY(CheckOptions(options));
+  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Lock(options.directory));
+  const Site site(options, disk, runtime);
+  TF_TRY(Reserve(site).Release());
+  return Recover(site, {.discard = true}).status();
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,149 @@
+#include "tallyfold/engine.h"
+
+#include "base/check.h"
+#include "engine/lifecycle.h"
+#include "engine/snapshot.h"
+
+namespace tallyfold {
+namespace {
+
+// Hands each public call to the part that does it: reads to the gate, commits to the committer,
+// first versions to the loader, and everything that recovers to the lifecycle.
+class LocalEngine final : public Engine {
+ public:
+  LocalEngine(std::unique_ptr<Site> site, Access access) : lifecycle_(std::move(site), access) {}
+
+  Lifecycle& lifecycle() { return lifecycle_; }
+
+  Phase phase() const override { return lifecycle_.phase(); }
+  RecoveryReport recovery_report() const override { return lifecycle_.recovery_report(); }
+  EngineStatistics statistics() const override { return lifecycle_.statistics(); }
+  WorkerPool& workers() override { return *lifecycle_.site().workers; }
+  CommitPoint floor() const override { return gate().Summarize().floor; }
+
+  std::optional<Committed> committed() const override {
+    const std::shared_ptr<const OverallMarker> marker = gate().marker();
+    return marker->commit_point() ? std::optional(marker->committed) : std::nullopt;
+  }
+
+  Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const override {
+    return OpenSnapshot(lifecycle_.gate(), version);
+  }
+
+  Result<Header> HeaderAt(Version version) const override {
+    TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(version));
+    TF_ASSIGN(const VersionSummary summary, pass->StoresAt(version).ledger().Summary(version));
+    return summary.header;
+  }
+
+  Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
+    TF_ASSIGN(const Gate::Pass pass, gate().Enter());
+    return pass->stores->Watch(pass->stores->state().Prefetch(key_hashes));
+  }
+
+  Result<Header> Initialize(const GenesisState& genesis) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
+    TF_TRY(session->committer->error());
+    TF_ASSIGN(const Header header, session->loader->Initialize(genesis));
+    lifecycle_.StartUpkeep();
+    return header;
+  }
+
+  Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
+    TF_TRY(session->committer->error());
+    return session->stores->Watch(session->stores->state().ReadTip(key_hashes));
+  }
+
+  Result<Header> Prepare(const ExecutedBlock& block) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
+    TF_TRY(lifecycle_.AdmitBlock());
+    return session->committer->Prepare(block);
+  }
+
+  Result<Version> WaitSynced(Version version) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
+    return session->committer->WaitSynced(version);
+  }
+
+  Status Commit(const Header& header, std::string_view certificate) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
+    Status status = session->committer->Commit(header, certificate);
+    if (status.ok()) session->upkeep->OnCommitted();
+    if (status.code() != Code::kExists) return status;
+    TF_ASSIGN(const Header committed, HeaderAt(header.version));
+    if (committed == header) return {};
+    return Error(Code::kMismatch, "version {} was committed with another header",
+                 Number(header.version));
+  }
+
+  Status Abort() override { return lifecycle_.Abort(); }
+  Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
+  Status Discard() override { return lifecycle_.Discard(); }
+  Status AttachArchive() override { return lifecycle_.AttachArchive(); }
+
+  Status BeginRestore(const RestoreTarget& target) override {
+    TF_TRY(CheckRestoreTarget(lifecycle_.site(), target));
+    const auto under_way = [&] {
+      const std::optional<RestoreTarget> current = restore_target();
+      return current && current->committed.header == target.committed.header;
+    };
+    // Only a recovery settles what an earlier error left behind.
+    if (!statistics().error.ok() && phase() != Phase::kDamaged && (under_way() || !committed())) {
+      TF_TRY(Abort());
+    }
+    if (under_way()) return {};
+    if (phase() != Phase::kEmpty) TF_TRY(Discard());
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
+    return session->loader->BeginRestore(target);
+  }
+
+  std::optional<RestoreTarget> restore_target() const override {
+    const std::shared_ptr<const OverallMarker> marker = gate().marker();
+    if (marker->phase != Phase::kRestoring) return std::nullopt;
+    return RestoreTarget{.committed = marker->committed, .frontier = marker->frontier};
+  }
+
+  Result<std::vector<Prefix>> RestoredChunks() override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kRestoring));
+    return session->loader->chunks();
+  }
+
+  Status WriteChunk(const Prefix& prefix, const EntryList& entries) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kRestoring));
+    return session->loader->WriteChunk(prefix, entries);
+  }
+
+  Status FinishRestore(const VersionRecords* records) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kRestoring));
+    Status status = session->loader->FinishRestore(*restore_target(), records);
+    if (status.ok()) lifecycle_.StartUpkeep();
+    if (status.code() == Code::kCorrupt) TF_TRY(Discard());
+    return status;
+  }
+
+ private:
+  Gate& gate() const { return *lifecycle_.gate(); }
+
+  Lifecycle lifecycle_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> Engine::Open(EngineOptions options, Disk& disk, Runtime& runtime) {
+  TF_TRY(CheckOptions(options));
+  auto engine = std::make_unique<LocalEngine>(
+      std::make_unique<Site>(std::move(options), disk, runtime), Access::kWritable);
+  TF_TRY(engine->lifecycle().Open());
+  return engine;
+}
+
+Result<std::unique_ptr<Engine>> Engine::OpenReadOnly(EngineOptions options, Disk& disk,
+                                                     Runtime& runtime) {
+  TF_ASSIGN(Visit visit, VisitDirectory(std::move(options), disk, runtime));
+  auto engine = std::make_unique<LocalEngine>(std::move(visit.site), Access::kReadOnly);
+  TF_TRY(engine->lifecycle().OpenReadOnly(visit.marker, visit.marker_copy_lost));
+  return engine;
+}
+
+}  // namespace tallyfold

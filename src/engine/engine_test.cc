@@ -1,0 +1,183 @@
+#include <algorithm>
+#include <atomic>
+
+#include "support/test_ledger.h"
+
+namespace tallyfold {
+namespace {
+
+TEST(Engine, MatchesTheModelFromMemoryAndFromDisk) {
+  TestLedger ledger;
+  ledger.Start();
+  ledger.CommitBlocks(40);
+  ledger.ExpectMatchesModel();
+  ledger.Reopen();
+  EXPECT_EQ(ledger.engine->committed()->certificate, "certificate 40");
+  ledger.CommitBlocks(5);
+  ledger.ExpectMatchesModel();
+  EXPECT_TRUE(ledger.engine->statistics().damage.empty());
+}
+
+TEST(Engine, ReadsOneTransactionOfALargeVersion) {
+  TestLedger ledger({.max_transactions = 3000});
+  ledger.Start();
+  ledger.CommitBlocks(4);
+  ledger.Reopen();
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, HasNoCommitPointBeforeItsGenesis) {
+  TestLedger ledger;
+  ASSERT_OK(ledger.Open());
+  EXPECT_EQ(ledger.engine->phase(), Phase::kEmpty);
+  EXPECT_FALSE(ledger.engine->committed());
+  EXPECT_FALSE(ledger.engine->floor());
+  EXPECT_TRUE(HasCode(ledger.engine->ReadAt(Version{0}), Code::kNotYetCommitted));
+  EXPECT_TRUE(HasCode(ledger.PrepareNext(), Code::kNotReady));
+}
+
+TEST(Engine, OneMarkerCommitsSeveralVersionsAndNoneShowsBefore) {
+  TestLedger ledger;
+  ledger.Start();
+  for (int block = 0; block < 8; ++block) ASSERT_OK(ledger.PrepareNext());
+  ASSERT_OK(ledger.engine->WaitSynced(Version{8}));
+  EXPECT_TRUE(HasCode(ledger.engine->ReadAt(Version{1}), Code::kNotYetCommitted));
+
+  const std::uint64_t markers = ledger.engine->statistics().marker_writes;
+  ASSERT_OK(ledger.engine->Commit(ledger.model.header(Version{5}), "five"));
+  const EngineStatistics statistics = ledger.engine->statistics();
+  EXPECT_EQ(statistics.marker_writes, markers + 1);
+  EXPECT_EQ(statistics.committed, Version{5});
+  EXPECT_EQ(statistics.prepared, Version{8});
+  ASSERT_EQ(statistics.stores.size(), kStoreCount);
+  for (const StoreStatistics& store : statistics.stores) EXPECT_EQ(store.synced, Version{8});
+  ledger.ExpectMatchesModel();
+
+  ledger.Reopen();
+  const RecoveryReport report = ledger.engine->recovery_report();
+  EXPECT_EQ(report.commit_point, Version{5});
+  EXPECT_GT(report.stores.front().cut_bytes, 0);
+  EXPECT_NE(report.ToString().find("transactions  cut"), std::string::npos) << report.ToString();
+  ledger.CatchUp(*ledger.engine, Version{8});
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, CommitsOnlyTheHeaderThatItPrepared) {
+  TestLedger ledger;
+  ledger.Start();
+  const Header header = *ledger.PrepareNext();
+  Header other = header;
+  other.state_root.bytes[0] ^= 1;
+  EXPECT_TRUE(HasCode(ledger.engine->Commit(other, {}), Code::kMismatch));
+  EXPECT_EQ(ledger.engine->committed()->header.version, Version{0});
+  ASSERT_OK(ledger.engine->Commit(header, {}));
+  EXPECT_OK(ledger.engine->Commit(header, {}));
+  EXPECT_TRUE(HasCode(ledger.engine->Commit(other, {}), Code::kMismatch));
+  other.version = Version{9};
+  EXPECT_TRUE(HasCode(ledger.engine->Commit(other, {}), Code::kInvalid));
+}
+
+TEST(Engine, RefusesAMalformedBlockAndGoesOn) {
+  TestLedger ledger;
+  ledger.Start();
+  BlockBuilder builder;
+  builder.Put("a", "1");
+  builder.Put("b", "2");
+  builder.AddTransaction("t");
+  ExecutedBlock block = builder.Build({});
+  std::swap(block.updates[0], block.updates[1]);
+  EXPECT_TRUE(HasCode(ledger.engine->Prepare(block), Code::kInvalid));
+  const ByteList none;
+  block = builder.Build({});
+  block.events = &none;
+  EXPECT_TRUE(HasCode(ledger.engine->Prepare(block), Code::kInvalid));
+  EXPECT_TRUE(HasCode(ledger.engine->Prepare({}), Code::kInvalid));
+  ledger.CommitBlocks(2);
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, AbortLeavesNoTraceOfAnAbandonedBlock) {
+  TestLedger ledger;
+  ledger.Start();
+  ledger.CommitBlocks(3);
+  RandomHistory other({.seed = 99});
+  for (int count = 0; count < 3; ++count) {
+    const TestBlock block = other.NextBlock();
+    ASSERT_OK(ledger.engine->Prepare(block.Executed()));
+  }
+  ASSERT_OK(ledger.engine->WaitSynced(Version{6}));
+  ASSERT_OK(ledger.engine->Abort());
+  ledger.CommitBlocks(4);
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, ReadersBesideRollbacksGetTheirVersionOrAnError) {
+  TestLedger ledger;
+  ledger.Start();
+  ledger.CommitBlocks(3);
+  const std::shared_ptr<const Snapshot> snapshot = *ledger.engine->ReadAt(Version{2});
+  const BlockRecords records = ledger.model.block(Version{2}).records;
+  const std::string key = RandomHistory::Key(0);
+  const Value value = ledger.model.Get(Version{2}, key);
+
+  std::atomic<bool> stop = false;
+  const auto read = [&] {
+    while (!stop) {
+      const std::string_view view = key;
+      const Result<std::vector<Value>> got = snapshot->Get({&view, 1});
+      const Result<BlockRecords> stored = snapshot->Records();
+      EXPECT_TRUE(got.ok() ? got->front() == value : got.status().code() == Code::kNotReady);
+      EXPECT_TRUE(stored.ok() ? *stored == records : stored.status().code() == Code::kNotReady);
+      const Result<std::unique_ptr<Pin>> lease = snapshot->Lease();
+      EXPECT_EQ(ledger.engine->statistics().stores.size(), kStoreCount);
+    }
+  };
+  {
+    const auto first = ledger.runtime->Spawn("reader", read);
+    const auto second = ledger.runtime->Spawn("reader", read);
+    for (int round = 0; round < 5; ++round) {
+      EXPECT_OK(ledger.PrepareNext());
+      EXPECT_OK(ledger.engine->Abort());
+      ledger.CommitBlocks(1);
+    }
+    stop = true;
+  }
+  const std::unique_ptr<Pin> lease = *snapshot->Lease();
+  ledger.Close();
+  EXPECT_TRUE(HasCode(snapshot->Records(), Code::kNotReady));
+}
+
+TEST(Engine, DiscardEndsEverySnapshot) {
+  TestLedger ledger;
+  ledger.Start();
+  ledger.CommitBlocks(2);
+  const std::shared_ptr<const Snapshot> snapshot = *ledger.engine->ReadAt(Version{1});
+  ASSERT_OK(ledger.engine->Discard());
+  EXPECT_EQ(ledger.engine->phase(), Phase::kEmpty);
+  ledger.CommitBlocks(1);
+  EXPECT_TRUE(HasCode(snapshot->Records(), Code::kPruned));
+  ledger.ExpectMatchesModel();
+}
+
+TEST(BlockBuilder, KeepsTheLastWriteToEachKey) {
+  BlockBuilder builder;
+  builder.Put("a", "1");
+  builder.Put("b", "");
+  builder.AddTransaction("first");
+  builder.Delete("a");
+  builder.Put("c", "2");
+  builder.Put("c", "3");
+  builder.AddTransaction("second", "ok", "events");
+  const ExecutedBlock block = builder.Build({});
+  std::map<std::string_view, std::optional<std::string_view>> last;
+  for (const Update& update : block.updates) {
+    EXPECT_EQ(update.key_hash, ModelSha256(update.key));
+    last[update.key] = update.value;
+  }
+  EXPECT_EQ(block.updates.size(), 3);
+  EXPECT_EQ(last, (decltype(last){{"a", std::nullopt}, {"b", ""}, {"c", "3"}}));
+  EXPECT_TRUE(std::ranges::is_sorted(block.updates, {}, &Update::key_hash));
+}
+
+}  // namespace
+}  // namespace tallyfold

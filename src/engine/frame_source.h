@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "engine/store_set.h"
+
+namespace tallyfold {
+
+// Encodes a ledger store's frames again, from the other stores where it can and otherwise from
+// peers. One thread at a time may use it.
+class FrameSource {
+ public:
+  // `peers` may be null.
+  FrameSource(StoreSet& stores, RepairSource* peers)
+      : ledger_(stores.ledger()), marker_(stores.opened_at()), peers_(peers) {}
+
+  Result<std::string> Frame(LedgerPart part, Version version);
+  // For a version whose stores disagree, so that none of them can be believed.
+  Result<std::string> FrameFromPeers(LedgerPart part, Version version);
+
+ private:
+  // Takes the summary from a store other than `part`.
+  Result<VersionSummary> LocalSummary(LedgerPart part, Version version);
+  Result<LedgerVersion> FromRecords(const Header& header);
+  Result<LedgerVersion> Fetch(LedgerPart part, Version version);
+
+  Ledger& ledger_;
+  const OverallMarker& marker_;
+  RepairSource* const peers_;
+};
+
+}  // namespace tallyfold

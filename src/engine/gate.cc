@@ -1,0 +1,197 @@
+#include "engine/gate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr Duration kRollbackPatience = std::chrono::seconds(1);
+
+Status Pruned(Version version, Version floor) {
+  return Error(Code::kPruned, "version {} is below the history floor, which is {}", Number(version),
+               Number(floor));
+}
+
+}  // namespace
+
+Gate::Gate(Runtime& runtime) : runtime_(runtime), changed_(runtime.NewCondition()) {
+  view_.marker = std::make_shared<const OverallMarker>();
+}
+
+Gate::Pass::Pass(Gate& gate) : gate_(&gate), view_(gate.view_), era_(gate.era_) {
+  ++gate.passes_[era_];
+}
+
+Gate::Pass::Pass(Pass&& other) noexcept
+    : gate_(std::exchange(other.gate_, nullptr)), view_(std::move(other.view_)), era_(other.era_) {}
+
+Gate::Pass::~Pass() {
+  if (gate_ == nullptr) return;
+  view_ = {};  // So that a reader is never the last owner of the archive.
+  const std::lock_guard lock(gate_->mutex_);
+  const bool awaited = gate_->closed_ || gate_->era_ != era_;
+  if (--gate_->passes_[era_] == 0 && awaited) gate_->changed_->NotifyAll();
+}
+
+Result<Gate::Pass> Gate::Enter() {
+  std::unique_lock lock(mutex_);
+  const auto settled = [this] { return !closed_ || !refusal_.ok(); };
+  if (!settled() && !changed_->WaitUntil(lock, runtime_.Now() + kRollbackPatience, settled)) {
+    return Error(Code::kNotReady, "the engine is recovering");
+  }
+  TF_TRY(refusal_);
+  if (view_.marker->phase == Phase::kEmpty) {
+    return Error(Code::kNotYetCommitted, "no version has been committed");
+  }
+  if (view_.marker->phase == Phase::kRestoring) {
+    return Error(Code::kNotReady, "the engine is restoring a snapshot");
+  }
+  return Pass(*this);
+}
+
+Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> history) {
+  TF_ASSIGN(Pass pass, Enter());
+  if (history && *history != pass->history) {
+    return Error(Code::kPruned, "version {} was discarded", Number(version));
+  }
+  if (version > pass->marker->version()) {
+    return Error(Code::kNotYetCommitted, "version {} is above the commit point, which is {}",
+                 Number(version), Number(pass->marker->version()));
+  }
+  if (version < pass->floor()) return Pruned(version, pass->floor());
+  return pass;
+}
+
+class Gate::LeasePin final : public Pin {
+ public:
+  LeasePin(std::shared_ptr<Gate> gate, std::uint64_t id) : gate_(std::move(gate)), id_(id) {}
+  ~LeasePin() override { gate_->EndLease(id_); }
+
+ private:
+  const std::shared_ptr<Gate> gate_;
+  const std::uint64_t id_;
+};
+
+Result<std::unique_ptr<Pin>> Gate::Lease(const View& view, Version version) {
+  std::uint64_t id = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    const Version floor = std::max(claimed_floor_, view_.floor());
+    if (version < floor) return Pruned(version, floor);
+    id = next_lease_id_++;
+    leases_[id] = {.version = version, .history = view.history};
+  }
+  std::unique_ptr<Pin> pin = std::make_unique<LeasePin>(shared_from_this(), id);
+  TF_TRY(PinInState(view, id, version));
+  return pin;
+}
+
+Status Gate::PinInState(const View& view, std::uint64_t id, Version version) {
+  StoreSet& stores = view.StoresAt(version);
+  TF_ASSIGN(std::unique_ptr<Pin> state_pin, stores.Watch(stores.state().Lease(version)));
+  const std::lock_guard lock(mutex_);
+  if (const auto lease = leases_.find(id); lease != leases_.end()) {
+    lease->second.state_pin.swap(state_pin);
+  }
+  return {};
+}
+
+void Gate::EndLease(std::uint64_t id) {
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<Pin> state_pin = std::move(leases_.at(id).state_pin);
+  leases_.erase(id);
+  if (state_pin == nullptr) return;
+  const Pass keeps_the_state(*this);
+  lock.unlock();
+  state_pin.reset();
+}
+
+std::shared_ptr<const OverallMarker> Gate::marker() const {
+  const std::lock_guard lock(mutex_);
+  return view_.marker;
+}
+
+Gate::Summary Gate::Summarize() const {
+  const std::lock_guard lock(mutex_);
+  Summary summary{.committed = view_.marker->commit_point()};
+  if (summary.committed) summary.floor = view_.floor();
+  if (view_.HasArchive()) {
+    for (const Store* store : view_.archive->stores()) summary.archive_bytes += store->disk_bytes();
+  }
+  return summary;
+}
+
+std::shared_ptr<StoreSet> Gate::archive() const {
+  const std::lock_guard lock(mutex_);
+  return view_.archive;
+}
+
+void Gate::Publish(OverallMarker marker) {
+  auto shared = std::make_shared<const OverallMarker>(std::move(marker));
+  const std::lock_guard lock(mutex_);
+  if (view_.marker->phase == Phase::kLive && shared->phase != Phase::kLive) ++view_.history;
+  view_.marker.swap(shared);
+}
+
+void Gate::SetArchive(std::shared_ptr<StoreSet> archive) {
+  const std::lock_guard lock(mutex_);
+  view_.archive.swap(archive);
+}
+
+void Gate::Close() {
+  std::vector<std::unique_ptr<Pin>> state_pins;  // Released outside the lock.
+  std::unique_lock lock(mutex_);
+  closed_ = true;
+  refusal_ = {};
+  changed_->Wait(lock, [this] { return passes_[0] + passes_[1] == 0; });
+  for (auto& [id, lease] : leases_) state_pins.push_back(std::move(lease.state_pin));
+  view_.stores = nullptr;
+  claimed_floor_ = {};
+}
+
+void Gate::Open(StoreSet& stores) {
+  std::map<std::uint64_t, Version> leased;
+  {
+    const std::lock_guard lock(mutex_);
+    view_.stores = &stores;
+    closed_ = false;
+    for (const auto& [id, lease] : leases_) {
+      if (lease.history == view_.history) leased[id] = lease.version;
+    }
+  }
+  changed_->NotifyAll();
+  for (const auto& [id, version] : leased) {
+    // Without the state's pin a lease still holds the floor, and its exports are only slower.
+    if (const Result<Pass> pass = EnterAt(version); pass.ok()) {
+      static_cast<void>(PinInState(**pass, id, version));
+    }
+  }
+}
+
+void Gate::Refuse(Status cause) {
+  {
+    const std::lock_guard lock(mutex_);
+    refusal_ = std::move(cause);
+  }
+  changed_->NotifyAll();
+}
+
+Version Gate::ClaimFloor(Version wanted) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, lease] : leases_) {
+    if (lease.history == view_.history) wanted = std::min(wanted, lease.version);
+  }
+  claimed_floor_ = wanted;
+  return wanted;
+}
+
+void Gate::WaitForEarlierPasses() {
+  std::unique_lock lock(mutex_);
+  const std::size_t earlier = std::exchange(era_, 1 - era_);
+  changed_->Wait(lock, [&] { return passes_[earlier] == 0; });
+}
+
+}  // namespace tallyfold

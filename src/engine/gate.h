@@ -1,0 +1,118 @@
+#pragma once
+
+// Readers reach the stores only through the gate. It shows them the durable overall marker and
+// nothing later (C3), keeps the stores alive for the length of each call, and tells a rollback or
+// a prune when the readers that it could harm have left.
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "engine/store_set.h"
+
+namespace tallyfold {
+
+// What readers may see at one moment.
+struct View {
+  std::shared_ptr<const OverallMarker> marker;
+  StoreSet* stores = nullptr;
+  std::shared_ptr<StoreSet> archive;
+  // Counts the times that every version was discarded, after which a number may be used again.
+  std::uint64_t history = 0;
+
+  // The rest need a live marker.
+
+  bool HasArchive() const { return archive && marker->archive == ArchiveState::kAttached; }
+  Version floor() const { return HasArchive() ? archive->opened_at().floor : marker->floor; }
+  // The archive ends with the main stores' floor, and unlike them always has its records.
+  StoreSet& StoresAt(Version version) const {
+    return HasArchive() && version <= marker->floor ? *archive : *stores;
+  }
+};
+
+// Any thread may call it. Snapshots and leases share it, so it may outlive its engine.
+class Gate : public std::enable_shared_from_this<Gate> {
+ public:
+  explicit Gate(Runtime& runtime);
+
+  // Keeps the stores and the files of its view.
+  class Pass {
+   public:
+    Pass(Pass&& other) noexcept;
+    ~Pass();
+    const View& operator*() const { return view_; }
+    const View* operator->() const { return &view_; }
+
+   private:
+    friend class Gate;
+    explicit Pass(Gate& gate);  // With the gate's lock held.
+
+    Gate* gate_;
+    View view_;
+    std::size_t era_;
+  };
+
+  // These wait a moment for a rollback to end, and fail unless the engine is live.
+  Result<Pass> Enter();
+  // Also fails unless the version is readable, and is still of this history if one is given.
+  Result<Pass> EnterAt(Version version, std::optional<std::uint64_t> history = std::nullopt);
+
+  // The caller holds a pass for the version.
+  Result<std::unique_ptr<Pin>> Lease(const View& view, Version version);
+
+  // These need no pass, and never wait.
+  std::shared_ptr<const OverallMarker> marker() const;
+  struct Summary {
+    CommitPoint committed;
+    CommitPoint floor;
+    std::uint64_t archive_bytes = 0;
+  };
+  Summary Summarize() const;
+
+  // For the engine's own steps, which never run beside a Close.
+  std::shared_ptr<StoreSet> archive() const;
+  void Publish(OverallMarker marker);
+  void SetArchive(std::shared_ptr<StoreSet> archive);
+  // Holds new readers back, and waits for the rest. The stores may then be destroyed.
+  void Close();
+  // Each of these ends the wait.
+  void Open(StoreSet& stores);
+  void Refuse(Status cause);
+
+  // For the one thread that prunes.
+
+  // Gives the highest floor up to `wanted` that spares every lease, and refuses new leases below
+  // it until the next call.
+  Version ClaimFloor(Version wanted);
+  // Waits for the passes that were given before the call.
+  void WaitForEarlierPasses();
+
+ private:
+  class LeasePin;
+  struct Leased {
+    Version version{};
+    std::uint64_t history = 0;
+    std::unique_ptr<Pin> state_pin;  // Null while the stores are closed.
+  };
+
+  void EndLease(std::uint64_t id);
+  // Has the state pin a leased version, if the lease still stands.
+  Status PinInState(const View& view, std::uint64_t id, Version version);
+
+  Runtime& runtime_;
+  mutable std::mutex mutex_;  // Guards everything below.
+  const std::unique_ptr<Condition> changed_;
+  View view_;
+  bool closed_ = true;
+  Status refusal_;
+  std::array<std::size_t, 2> passes_{};  // By era.
+  std::size_t era_ = 0;
+  std::map<std::uint64_t, Leased> leases_;
+  std::uint64_t next_lease_id_ = 0;
+  Version claimed_floor_{};
+};
+
+}  // namespace tallyfold

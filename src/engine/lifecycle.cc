@@ -1,0 +1,282 @@
+#include "engine/lifecycle.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/archive.h"
+
+namespace tallyfold {
+
+Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
+    : site_(std::move(site)),
+      archive_site_(site_->Archive()),
+      access_(access),
+      gate_(std::make_shared<Gate>(site_->runtime)),
+      reserve_(*site_),
+      restart_mutex_(site_->runtime) {}
+
+Lifecycle::~Lifecycle() {
+  EndSession();
+  gate_->SetArchive(nullptr);
+  gate_->Refuse(Error(Code::kNotReady, "the engine has been closed"));
+}
+
+Status Lifecycle::Open() {
+  const EngineOptions& options = site_->options;
+  const Status listed = site_->disk.List(options.directory).status();
+  if (listed.code() == Code::kNotFound && !options.create_directory) {
+    return Error(Code::kNotFound, "{} is missing: is its volume mounted?", options.directory);
+  }
+  TF_TRY(CreateDirectories(site_->disk, options.directory));
+  TF_ASSIGN(directory_lock_, site_->disk.Lock(options.directory));
+  const std::lock_guard restart_lock(restart_mutex_);
+  const Status status = Restart({});
+  return phase() == Phase::kDamaged && options.await_repair ? Status() : status;
+}
+
+Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_lost) {
+  TF_ASSIGN(Survey survey, marker.phase == Phase::kLive
+                               ? OpenCommitted(*site_, marker)
+                               : SurveyStores(*site_, marker, Access::kReadOnly));
+  session_ = std::make_unique<Session>(Session{.stores = std::move(survey.stores)});
+  report_ = std::move(survey.plan.report);
+  report_.marker_copy_lost = marker_copy_lost;
+  gate_->Publish(marker);
+  TF_TRY(ResumeArchive({}));
+  gate_->Open(*session_->stores);
+  return {};
+}
+
+Status Lifecycle::Abort() {
+  TF_TRY(CheckWritable());
+  const std::lock_guard restart_lock(restart_mutex_);
+  // While the disk stays full there is nothing to undo, and pruning had better not be interrupted.
+  if (session_ != nullptr && !reserve_.held() && phase() == Phase::kLive &&
+      session_->committer->error().ok() &&
+      session_->committer->prepared() == gate_->marker()->commit_point()) {
+    return session_->committer->Latch(TakeReserve());
+  }
+  return Restart({});
+}
+
+Status Lifecycle::Repair(RepairSource* peers) {
+  TF_TRY(CheckWritable());
+  const std::lock_guard restart_lock(restart_mutex_);
+  Status repaired = Restart({.repair = true, .peers = peers});
+  // Damage to old versions need not stop the rest from being served until the next try.
+  if (!repaired.ok()) static_cast<void>(Restart({}));
+  return repaired;
+}
+
+Status Lifecycle::Discard() {
+  TF_TRY(CheckWritable());
+  const std::lock_guard restart_lock(restart_mutex_);
+  return Restart({.discard = true});
+}
+
+Status Lifecycle::Restart(const RecoveryRequest& request) {
+  const bool was_full = statistics().error.code() == Code::kDiskFull;
+  EndSession();
+  if (request.repair || request.discard) gate_->SetArchive(nullptr);
+
+  Status status = was_full ? reserve_.ReleaseIfNeeded() : Status();
+  if (status.ok()) status = BeginSession(request);
+  if (status.code() == Code::kDiskFull) {
+    EndSession();
+    status = reserve_.Release();
+    if (status.ok()) status = BeginSession(request);
+  }
+  if (status.ok()) return {};
+
+  EndSession();
+  const bool damaged = status.code() == Code::kCorrupt;
+  gate_->Refuse(Status(damaged ? Code::kCorrupt : Code::kNotReady, status.message()));
+  const std::lock_guard lock(mutex_);
+  failure_ = status;
+  return status;
+}
+
+void Lifecycle::EndSession() {
+  std::unique_ptr<Session> session;
+  {
+    const std::lock_guard lock(mutex_);
+    session.swap(session_);
+  }
+  if (session != nullptr) {
+    session->upkeep.reset();
+    session->loader.reset();
+    session->committer.reset();
+  }
+  // Readers went on while the writers drained. The stores go last, once both have left.
+  gate_->Close();
+}
+
+Status Lifecycle::BeginSession(const RecoveryRequest& request) {
+  TF_ASSIGN(Recovered recovered, Recover(*site_, request));
+  site_->runtime.Log(Severity::kInfo, recovered.report.ToString());
+  gate_->Publish(recovered.marker);
+  {
+    const std::lock_guard lock(mutex_);
+    report_ = recovered.report;
+    ++recoveries_;
+  }
+  TF_TRY(recovered.damage);
+
+  auto session = std::make_unique<Session>(Session{.stores = std::move(recovered.stores)});
+  StoreSet& stores = *session->stores;
+  session->committer = std::make_unique<Committer>(
+      *site_, stores, *gate_, commit_counters_, std::move(recovered.marker_files),
+      std::move(recovered.marker), std::move(recovered.frontier));
+  session->loader =
+      std::make_unique<Loader>(*site_, stores, *session->committer, recovered.loaded_chunks);
+  {
+    const std::lock_guard lock(mutex_);
+    session_ = std::move(session);
+    failure_ = {};
+  }
+  TF_TRY(ResumeArchive(request));
+  TF_TRY(TakeReserve());
+  gate_->Open(stores);
+  if (phase() == Phase::kLive) StartUpkeep();
+  return {};
+}
+
+// An archive that is lost costs only the old history, so it never stops the engine.
+Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
+  if (gate_->marker()->archive != ArchiveState::kAttached) {
+    gate_->SetArchive(nullptr);
+    archive_site_->damage.Clear();
+    return {};
+  }
+  if (gate_->archive() != nullptr) return {};
+
+  const bool repair = request.repair && !archive_site_->damage.known().empty();
+  Status status = repair ? RecoverArchive(*archive_site_, request) : Status();
+  if (status.ok()) {
+    const Result<std::shared_ptr<StoreSet>> archive = OpenArchiveAtFloor();
+    if (archive.ok()) gate_->SetArchive(*archive);
+    status = archive.status();
+  }
+  if (!ArchiveIsLost(status)) return status;
+  if (!repair || request.peers == nullptr) {
+    if (archive_site_->damage.known().empty()) archive_site_->damage.AddState(status.message());
+    return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
+  }
+  archive_site_->damage.Clear();
+  return session_->committer->Amend(
+      [](OverallMarker& marker) { marker.archive = ArchiveState::kDropped; });
+}
+
+Result<std::shared_ptr<StoreSet>> Lifecycle::OpenArchiveAtFloor() {
+  TF_ASSIGN(const VersionSummary floor, session_->stores->ledger().Summary(gate_->marker()->floor));
+  return OpenArchive(*archive_site_, floor.header);
+}
+
+Status Lifecycle::AttachArchive() {
+  const std::lock_guard restart_lock(restart_mutex_);
+  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
+  // The pass keeps the floor's files from a prune, and the marker's write checks the floor again.
+  TF_ASSIGN(const Gate::Pass pass, gate_->Enter());
+  if (pass->HasArchive()) return {};
+  TF_TRY(RecoverArchive(*archive_site_, {}));
+  TF_ASSIGN(const std::shared_ptr<StoreSet> archive, OpenArchiveAtFloor());
+  Status attached;
+  TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
+    if (marker.floor != archive->opened_at().version() ||
+        marker.archive == ArchiveState::kDropped) {
+      attached = Error(Code::kMismatch, "pruning has moved the floor past the archive");
+      return;
+    }
+    marker.archive = ArchiveState::kAttached;
+    gate_->SetArchive(archive);
+  }));
+  if (attached.ok()) archive_site_->damage.Clear();
+  return attached;
+}
+
+// A full disk is no failure here: it only holds blocks back.
+Status Lifecycle::TakeReserve() {
+  const Status taken = reserve_.Take();
+  const bool full = taken.code() == Code::kDiskFull;
+  const std::lock_guard lock(mutex_);
+  disk_full_ = full ? taken : Status();
+  return full ? Status() : taken;
+}
+
+Status Lifecycle::AdmitBlock() {
+  if (reserve_.held()) return {};
+  TF_TRY(session_->committer->Latch(TakeReserve()));
+  return disk_full_;
+}
+
+void Lifecycle::StartUpkeep() {
+  session_->upkeep = std::make_unique<Upkeep>(*site_, *session_->stores, *gate_,
+                                              *session_->committer, scrub_counters_,
+                                              /*disk_full=*/!reserve_.held());
+}
+
+Status Lifecycle::CheckWritable() const {
+  return access_ == Access::kWritable ? Status() : Error(Code::kDenied, "the engine is read-only");
+}
+
+Result<Session*> Lifecycle::Writable(Phase needed) {
+  TF_TRY(CheckWritable());
+  if (session_ == nullptr) return failure_;
+  if (const Phase actual = phase(); actual != needed) {
+    return Error(actual == Phase::kLive ? Code::kExists : Code::kNotReady,
+                 "the engine is {}, and this needs one that is {}", PhaseName(actual),
+                 PhaseName(needed));
+  }
+  return session_.get();
+}
+
+Phase Lifecycle::phase() const {
+  const Phase marked = gate_->marker()->phase;
+  const std::lock_guard lock(mutex_);
+  return marked == Phase::kLive && failure_.code() == Code::kCorrupt ? Phase::kDamaged : marked;
+}
+
+RecoveryReport Lifecycle::recovery_report() const {
+  const std::lock_guard lock(mutex_);
+  return report_;
+}
+
+EngineStatistics Lifecycle::statistics() const {
+  EngineStatistics statistics{
+      .phase = phase(),
+      .sync_rounds = commit_counters_.sync_rounds,
+      .marker_writes = commit_counters_.marker_writes,
+      .scrub = {.passes = scrub_counters_.passes, .checked_bytes = scrub_counters_.checked_bytes},
+      .damage = site_->damage.known().List()};
+  for (const Damage& damage : archive_site_->damage.known().List()) {
+    statistics.damage.push_back({.store = "archive/" + damage.store, .cause = damage.cause});
+  }
+  const Gate::Summary seen = gate_->Summarize();
+  statistics.committed = statistics.prepared = seen.committed;
+  statistics.floor = seen.floor;
+  statistics.disk_bytes = seen.archive_bytes;
+
+  const std::lock_guard lock(mutex_);
+  statistics.recoveries = recoveries_;
+  statistics.error = failure_;
+  if (session_ == nullptr) {
+    for (const StoreRecovery& store : report_.stores) {
+      statistics.stores.push_back({.name = store.name, .synced = store.version});
+      if (statistics.phase == Phase::kDamaged && store.version != report_.commit_point) {
+        statistics.damage.push_back({.store = store.name, .cause = store.damage});
+      }
+    }
+    return statistics;
+  }
+  statistics.stores = session_->stores->Statistics();
+  for (const StoreStatistics& store : statistics.stores) statistics.disk_bytes += store.disk_bytes;
+  if (seen.committed) statistics.key_count = session_->stores->state().key_count();
+  if (const Committer* committer = session_->committer.get()) {
+    statistics.prepared = committer->prepared();
+    statistics.error = committer->error().ok() ? disk_full_ : committer->error();
+  }
+  return statistics;
+}
+
+}  // namespace tallyfold

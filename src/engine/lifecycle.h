@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "base/blocking_mutex.h"
+#include "engine/loader.h"
+#include "engine/recovery.h"
+#include "engine/reserve.h"
+#include "engine/upkeep.h"
+#include "engine/visit.h"
+
+namespace tallyfold {
+
+// All that one recovery makes and the next destroys. A read-only session has only stores.
+struct Session {
+  std::unique_ptr<StoreSet> stores;
+  std::unique_ptr<Committer> committer;
+  std::unique_ptr<Loader> loader;
+  std::unique_ptr<Upkeep> upkeep;
+};
+
+// Takes an engine from one session to the next. There is no other rollback than this: drain the
+// writers, wait for the readers, destroy the stores with all their caches, and recover (C4).
+// Thread rules are those of the Engine calls of the same names.
+class Lifecycle {
+ public:
+  Lifecycle(std::unique_ptr<Site> site, Access access);
+  ~Lifecycle();
+
+  // One of these comes first.
+  Status Open();
+  Status OpenReadOnly(const OverallMarker& marker, bool marker_copy_lost);
+
+  Status Abort();
+  Status Repair(RepairSource* peers);
+  Status Discard();
+  Status AttachArchive();
+
+  // The session, if the engine is writable and in this phase.
+  Result<Session*> Writable(Phase phase);
+  // kDiskFull, with nothing latched, until the reserve is back (C6).
+  Status AdmitBlock();
+  // Starts the background work of a live engine.
+  void StartUpkeep();
+
+  // Any thread may call these.
+  const Site& site() const { return *site_; }
+  const std::shared_ptr<Gate>& gate() const { return gate_; }
+  Phase phase() const;
+  RecoveryReport recovery_report() const;
+  EngineStatistics statistics() const;
+
+ private:
+  Status CheckWritable() const;
+  // The caller holds restart_mutex_ for all of these.
+  Status Restart(const RecoveryRequest& request);
+  void EndSession();
+  Status BeginSession(const RecoveryRequest& request);
+  Status ResumeArchive(const RecoveryRequest& request);
+  Result<std::shared_ptr<StoreSet>> OpenArchiveAtFloor();
+  Status TakeReserve();
+
+  const std::unique_ptr<Site> site_;
+  const std::unique_ptr<Site> archive_site_;
+  const Access access_;
+  const std::shared_ptr<Gate> gate_;
+  std::unique_ptr<DirectoryLock> directory_lock_;
+  Reserve reserve_;
+  CommitCounters commit_counters_;
+  ScrubCounters scrub_counters_;
+
+  BlockingMutex restart_mutex_;
+
+  // Writing calls never run beside a restart, so only other callers need the lock to read these.
+  mutable std::mutex mutex_;
+  std::unique_ptr<Session> session_;
+  Status failure_;    // Why there is no session.
+  Status disk_full_;  // Why there is no reserve.
+  RecoveryReport report_;
+  std::uint64_t recoveries_ = 0;
+};
+
+}  // namespace tallyfold

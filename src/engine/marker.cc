@@ -1,0 +1,182 @@
+#include "engine/marker.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/aligned_buffer.h"
+#include "base/check.h"
+#include "base/coding.h"
+#include "disk/files.h"
+
+namespace tallyfold {
+namespace {
+
+// Every format keeps this envelope, so that any release can tell a newer marker from a damaged
+// one: the magic, the format, the total length, the body padded with zeros, and a checksum.
+constexpr std::string_view kMagic = "TFMARKER";
+constexpr std::size_t kLeadBytes = kMagic.size() + 4 + 4;
+constexpr std::size_t kChecksumBytes = 8;
+constexpr std::size_t kMaxCopyBytes = 2 * kMaxCertificateBytes;
+
+std::string PathOf(const std::string& directory, std::size_t copy) {
+  return fmt::format("{}/marker.{}", directory, copy);
+}
+
+std::string EncodeBody(const OverallMarker& marker) {
+  std::string out;
+  PutByte(out, static_cast<std::uint8_t>(marker.phase));
+  PutHash(out, marker.identity.ledger);
+  PutHash(out, marker.identity.validators);
+  PutVarint(out, marker.store_directories.size());
+  for (const auto& [name, directory] : marker.store_directories) {
+    PutBytes(out, name);
+    PutBytes(out, directory);
+  }
+  if (marker.phase == Phase::kEmpty) return out;
+
+  out += EncodeHeader(marker.committed.header);
+  PutBytes(out, marker.committed.certificate);
+  if (marker.phase == Phase::kRestoring) {
+    PutVarint(out, marker.frontier.size());
+    for (const Hash& peak : marker.frontier) PutHash(out, peak);
+    return out;
+  }
+
+  TF_CHECK(marker.phase == Phase::kLive && marker.progress.size() == kStoreCount);
+  PutFixed64(out, Number(marker.floor));
+  PutByte(out, static_cast<std::uint8_t>(marker.archive));
+  for (const Progress& progress : marker.progress) {
+    TF_CHECK(progress.version == marker.version());
+    PutFixed64(out, progress.end_position);
+    PutFixed64(out, progress.checksum);
+  }
+  return out;
+}
+
+Result<OverallMarker> DecodeBody(std::string_view body) {
+  Reader reader(body);
+  OverallMarker marker;
+  marker.phase = static_cast<Phase>(reader.ReadByte());
+  if (marker.phase > Phase::kLive) reader.Fail();
+  marker.identity = {.ledger = reader.ReadHash(), .validators = reader.ReadHash()};
+  for (std::size_t left = reader.ReadCount(2); left > 0; --left) {
+    const std::string name(reader.ReadBytes());
+    marker.store_directories[name] = reader.ReadBytes();
+  }
+  if (marker.phase != Phase::kEmpty) {
+    TF_ASSIGN(marker.committed.header, DecodeHeader(reader.ReadRaw(kHeaderBytes)));
+    marker.committed.certificate = reader.ReadBytes();
+  }
+  if (marker.phase == Phase::kRestoring) {
+    marker.frontier.resize(reader.ReadCount(sizeof(Hash)));
+    for (Hash& peak : marker.frontier) peak = reader.ReadHash();
+  }
+  if (marker.phase == Phase::kLive) {
+    marker.floor = Version{reader.ReadFixed64()};
+    if (marker.floor > marker.version()) reader.Fail();
+    marker.archive = static_cast<ArchiveState>(reader.ReadByte());
+    if (marker.archive > ArchiveState::kDropped) reader.Fail();
+    for (std::size_t store = 0; store < kStoreCount; ++store) {
+      marker.progress.push_back({.version = marker.version(),
+                                 .end_position = reader.ReadFixed64(),
+                                 .checksum = reader.ReadFixed64()});
+    }
+  }
+  TF_TRY(reader.Finish("the overall marker"));
+  return marker;
+}
+
+Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
+  TF_ASSIGN(const std::uint64_t size, file->Size());
+  const AlignedBuffer buffer(
+      RoundUp(std::clamp<std::uint64_t>(size, 1, kMaxCopyBytes), kPageBytes));
+  TF_ASSIGN(const std::size_t length, file->Read(0, buffer.span()));
+  return DecodeMarkerCopy(buffer.view().substr(0, length));
+}
+
+}  // namespace
+
+std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
+                             std::uint32_t format) {
+  std::string contents;
+  PutFixed64(contents, sequence);
+  PutBytes(contents, EncodeBody(marker));
+  const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
+
+  std::string out(kMagic);
+  PutFixed32(out, format);
+  PutFixed32(out, static_cast<std::uint32_t>(length));
+  out += contents;
+  out.resize(length - kChecksumBytes);
+  PutFixed64(out, Checksum(out));
+  return out;
+}
+
+Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
+  Reader envelope(bytes);
+  const std::string_view magic = envelope.ReadRaw(kMagic.size());
+  const std::uint32_t format = envelope.ReadFixed32();
+  const std::size_t length = envelope.ReadFixed32();
+  if (length < kLeadBytes + kChecksumBytes) envelope.Fail();
+  Reader contents(envelope.ReadRaw(length - kLeadBytes - kChecksumBytes));
+  const std::uint64_t checksum = envelope.ReadFixed64();
+  if (!envelope.ok() || magic != kMagic || format == 0 ||
+      checksum != Checksum(bytes.substr(0, length - kChecksumBytes))) {
+    return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
+  }
+  if (format > kDataFormat) {
+    return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
+                 format, kDataFormat);
+  }
+  MarkerCopy copy{.sequence = contents.ReadFixed64()};
+  TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
+  return copy;
+}
+
+Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) {
+  MarkerFiles files(disk, directory);
+  std::optional<std::size_t> invalid;
+  Status unreadable;
+  for (std::size_t index = 0; index < 2; ++index) {
+    const std::string path = PathOf(directory, index);
+    Result<MarkerCopy> copy = ReadCopy(disk, path);
+    const Code code = copy.status().code();
+    if (code == Code::kNewerFormat) return copy.status().During(path);
+    if (!copy.ok()) {
+      if (!invalid) invalid = index;
+      if (code != Code::kNotFound && code != Code::kCorrupt) unreadable = copy.status();
+    } else if (!files.found_ || copy->sequence > files.sequence_) {
+      files.found_ = std::move(copy->marker);
+      files.sequence_ = copy->sequence;
+      files.first_copy_ = index;
+    }
+  }
+  if (!files.found_) TF_TRY(unreadable);
+  if (invalid) files.first_copy_ = *invalid;
+  files.copy_lost_ = files.found_ && invalid;
+  return files;
+}
+
+Status MarkerFiles::Write(const OverallMarker& marker) {
+  if (error_.ok()) error_ = WriteCopy(first_copy_, marker);
+  if (error_.ok()) error_ = WriteCopy(1 - first_copy_, marker);
+  return error_.During("writing the overall marker");
+}
+
+Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {
+  std::unique_ptr<File>& file = files_[copy];
+  const bool first_write = file == nullptr;
+  if (first_write) {
+    TF_ASSIGN(file, disk_->Open(PathOf(directory_, copy), OpenMode::kCreate));
+  }
+  const std::string bytes = EncodeMarkerCopy(marker, ++sequence_);
+  const AlignedBuffer buffer(bytes.size());
+  std::memcpy(buffer.data(), bytes.data(), bytes.size());
+  TF_TRY(file->Write(0, buffer.span()));
+  TF_TRY(file->Sync());
+  // Even a file that was already there may have a name that is not yet durable.
+  return first_write ? disk_->SyncDirectory(directory_) : Status();
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,97 @@
+#pragma once
+
+// The overall marker: the one durable record that says what the stores hold (C2, R2).
+//
+// It lives in two files that are written and synced in turn, so at most one copy is ever in
+// doubt. Every write of a copy carries a higher sequence number than any before it, which tells
+// recovery both which copy to adopt and which it may overwrite first:
+//
+//   copies found       adopt        in doubt, so rewritten first
+//   both valid         the higher   the higher, which may be only in a cache
+//   one valid          that one     the other
+//   neither valid      nothing      (a new directory, or a halt if any store holds data)
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "log/progress.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+
+inline constexpr std::uint32_t kDataFormat = 1;
+
+enum class ArchiveState : std::uint8_t {
+  kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
+  kAttached,
+  kDropped,  // Its files are still to be removed.
+};
+
+struct OverallMarker {
+  Phase phase = Phase::kEmpty;  // Never kDamaged.
+  Identity identity;
+  std::map<std::string, std::string> store_directories;
+
+  // The commit point when live, and the target when restoring.
+  Committed committed;
+  // Only when restoring: the target's accumulator frontier.
+  std::vector<Hash> frontier;
+
+  // Only when live.
+  Version floor{};
+  ArchiveState archive = ArchiveState::kNone;
+  std::vector<Progress> progress;  // In the order of StoreNames().
+
+  Version version() const { return committed.header.version; }
+  CommitPoint commit_point() const {
+    return phase == Phase::kLive ? CommitPoint(version()) : std::nullopt;
+  }
+};
+
+struct MarkerCopy {
+  std::uint64_t sequence = 0;
+  OverallMarker marker;
+};
+
+// The result is a whole number of pages.
+std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
+                             std::uint32_t format = kDataFormat);
+// Ignores whatever follows the copy, which may be the end of a longer one.
+Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes);
+
+// One thread at a time may call it.
+class MarkerFiles {
+ public:
+  // Writes nothing. Fails if either copy is of a newer format, or if no copy can be read.
+  static Result<MarkerFiles> Read(Disk& disk, const std::string& directory);
+
+  // The higher valid copy at the time of Read.
+  const std::optional<OverallMarker>& found() const { return found_; }
+  bool copy_lost() const { return copy_lost_; }
+
+  // Durable in both copies on return. After an error the outcome is unknown, and every later
+  // write fails: only reading the files again settles it (C4).
+  Status Write(const OverallMarker& marker);
+
+ private:
+  MarkerFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {}
+
+  Status WriteCopy(std::size_t copy, const OverallMarker& marker);
+
+  Disk* disk_;
+  std::string directory_;
+  std::optional<OverallMarker> found_;
+  bool copy_lost_ = false;
+  std::size_t first_copy_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::array<std::unique_ptr<File>, 2> files_;
+  Status error_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,272 @@
+#include "engine/recovery.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+#include "engine/repair.h"
+
+namespace tallyfold {
+namespace {
+
+using Action = StorePlan::Action;
+using Standing = Store::Standing;
+
+OverallMarker EmptyMarker(const Site& site) {
+  return {.identity = site.identity(), .store_directories = site.options.store_directories};
+}
+
+// Refuses to take the empty mount point of a volume for a store that has lost its data.
+Status CheckVolumes(const Site& site, const OverallMarker& marker) {
+  for (const std::string& name : StoreNames()) {
+    const auto outside = site.options.store_directories.find(name);
+    const bool is_outside = outside != site.options.store_directories.end();
+    std::string needed;
+    if (marker.phase == Phase::kEmpty) {
+      if (is_outside) needed = outside->second;
+    } else if (is_outside || marker.store_directories.contains(name)) {
+      needed = site.DirectoryOf(name);
+    }
+    if (needed.empty()) continue;
+    const Status listed = site.disk.List(needed).status();
+    if (listed.code() == Code::kNotFound) {
+      return Error(Code::kNotFound, "{} is missing: is the volume of the {} store mounted?", needed,
+                   name);
+    }
+    TF_TRY(listed);
+  }
+  return {};
+}
+
+// Runs one recovery. Each method is a step of Run.
+class Recovery {
+ public:
+  Recovery(const Site& site, const RecoveryRequest& request, MarkerFiles files)
+      : site_(site), request_(request), result_{.marker_files = std::move(files)} {}
+
+  Result<Recovered> Run() && {
+    const Time began = site_.runtime.Now();
+    if (request_.discard) {
+      TF_TRY(DiscardEverything());
+    } else {
+      TF_ASSIGN(marker(), AdoptMarker(site_, result_.marker_files));
+    }
+    if (marker().phase != Phase::kEmpty) TF_TRY(CheckIdentity());
+    TF_TRY(marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted());
+
+    RecoveryReport& report = result_.report;
+    report.marker_copy_lost = result_.marker_files.copy_lost();
+    report.elapsed_ms = (site_.runtime.Now() - began) / std::chrono::milliseconds(1);
+    return std::move(result_);
+  }
+
+ private:
+  OverallMarker& marker() { return result_.marker; }
+
+  Status CheckIdentity() {
+    const Identity& found = marker().identity;
+    if (found == site_.identity()) return {};
+    const bool same_ledger = found.ledger == site_.options.ledger;
+    return Error(Code::kMismatch, "{} belongs to another {} ({})", site_.options.directory,
+                 same_ledger ? "validator set" : "ledger",
+                 ToHex(same_ledger ? found.validators : found.ledger));
+  }
+
+  // With no commit point, all that the stores hold is left over, but for a restore's chunks.
+  Status RecoverUncommitted() {
+    TF_TRY(Plan());
+    TF_TRY(WriteMarker());
+    // An empty engine may be given another ledger, once nothing is left of the first.
+    if (marker().identity != site_.identity()) return StartOver();
+    TF_TRY(CutStores());
+    if (marker().phase == Phase::kEmpty) {
+      return RemoveAll(site_.disk, ArchiveOptions(site_.options).directory);
+    }
+    Result<std::vector<Prefix>> chunks = result_.stores->state().BeginLoad(marker().version());
+    if (chunks.status().code() == Code::kCorrupt) return StartOver();
+    TF_ASSIGN(result_.loaded_chunks, std::move(chunks));
+    return {};
+  }
+
+  Status RecoverLive() {
+    TF_TRY(Plan());
+    if (plan_.needs_peers && !request_.repair && !site_.options.await_repair) return plan_.damage;
+    TF_TRY(WriteMarker());
+
+    // A repair of the ledger stores may be what first lets damage to the state show.
+    constexpr int kMaxRepairs = 2;
+    bool damaged = !plan_.damage.ok() || (request_.repair && !site_.damage.known().empty());
+    for (int repairs = 0;; ++repairs) {
+      if (damaged) {
+        if (Status repaired = Repair(); !repaired.ok()) return Stop(std::move(repaired));
+      }
+      Status resumed = plan_.damage.ok() ? CutAndResume() : plan_.damage;
+      if (resumed.code() != Code::kCorrupt) return resumed;
+      if (repairs == kMaxRepairs) return Stop(std::move(resumed));
+      damaged = true;
+      TF_TRY(Plan());
+    }
+  }
+
+  // Opens the stores afresh, so that nothing in memory outlives a failed step.
+  Status Plan() {
+    result_.stores.reset();
+    TF_ASSIGN(Survey survey, SurveyStores(site_, marker(), Access::kWritable));
+    result_.stores = std::move(survey.stores);
+    plan_ = std::move(survey.plan);
+    RecoveryReport& report = result_.report;
+    for (std::size_t index = 0; index < report.stores.size(); ++index) {
+      const StoreRecovery& earlier = report.stores[index];
+      StoreRecovery& store = plan_.report.stores[index];
+      store.cut_bytes = std::max(store.cut_bytes, earlier.cut_bytes);
+      store.repaired_versions = earlier.repaired_versions;
+      if (store.damage.empty()) store.damage = earlier.damage;
+    }
+    report = plan_.report;
+    return {};
+  }
+
+  Status WriteMarker() {
+    marker().store_directories = site_.options.store_directories;
+    return result_.marker_files.Write(marker());
+  }
+
+  Status CutStores() {
+    TF_TRY(result_.stores->Claim());
+    return site_.writers->TryEach(kStoreCount, [&](std::size_t index) -> Status {
+      if (plan_.stores[index].action != Action::kCut) return {};
+      Store& store = *result_.stores->stores()[index];
+      return store.Cut(plan_.stores[index].keep).During("cutting " + store.name());
+    });
+  }
+
+  Status CutAndResume() {
+    TF_TRY(CutStores());
+    TF_ASSIGN(result_.frontier, result_.stores->Resume());
+    for (StoreRecovery& store : result_.report.stores) {
+      store.replayed_versions = result_.stores->state().replayed_versions(store.name);
+    }
+    return {};
+  }
+
+  Status Repair() {
+    TF_TRY(result_.stores->Claim());
+    TF_ASSIGN(marker().progress,
+              RepairStores(*result_.stores, plan_, site_.damage.known(), request_, result_.report));
+    TF_TRY(WriteMarker());
+    site_.damage.Clear();
+    return Plan();
+  }
+
+  // The commit point stands, but the stores cannot be brought to it now.
+  Status Stop(Status cause) {
+    if (cause.code() != Code::kCorrupt) return cause;
+    result_.stores.reset();
+    result_.report.phase = Phase::kDamaged;
+    result_.damage = std::move(cause);
+    return {};
+  }
+
+  Status StartOver() {
+    TF_TRY(DiscardEverything());
+    return RecoverUncommitted();
+  }
+
+  // The files go under an Empty marker of the ledger that they belong to, so that a recovery after
+  // a crash here still knows them for its own.
+  Status DiscardEverything() {
+    result_.stores.reset();
+    const std::optional<OverallMarker>& found = result_.marker_files.found();
+    marker() = EmptyMarker(site_);
+    TF_TRY(CheckVolumes(site_, marker()));
+    if (found) marker().identity = found->identity;
+    TF_TRY(WriteMarker());
+    for (const std::string& name : StoreNames()) {
+      TF_TRY(RemoveAll(site_.disk, site_.DirectoryOf(name)));
+    }
+    marker() = EmptyMarker(site_);
+    site_.damage.Clear();
+    return {};
+  }
+
+  const Site& site_;
+  const RecoveryRequest request_;
+  Recovered result_;
+  RecoveryPlan plan_;
+};
+
+}  // namespace
+
+Result<RecoveryPlan> PlanRecovery(const OverallMarker& marker,
+                                  std::span<const Store::Found> found) {
+  TF_CHECK(found.size() == kStoreCount);
+  RecoveryPlan plan{.report = {.phase = marker.phase, .commit_point = marker.commit_point()}};
+  for (std::size_t index = 0; index < kStoreCount; ++index) {
+    const auto& [standing, whole, excess_bytes] = found[index];
+    const std::string& name = StoreNames()[index];
+    if (standing == Standing::kForeign) {
+      return Error(Code::kMismatch, "the {} store holds files of another ledger or another store",
+                   name);
+    }
+    StorePlan& store = plan.stores.emplace_back();
+    StoreRecovery& outcome = plan.report.stores.emplace_back(
+        StoreRecovery{.name = name, .version = marker.commit_point(), .cut_bytes = excess_bytes});
+
+    if (marker.phase == Phase::kRestoring && index >= kFirstStateStore) {
+      store.action = Action::kLeave;
+      outcome.cut_bytes = 0;
+    }
+    if (marker.phase != Phase::kLive) continue;
+    store.keep = marker.progress[index];
+    if (standing == Standing::kAtMarker || standing == Standing::kAhead) continue;
+
+    store.action = Action::kRepair;
+    outcome.version = whole ? CommitPoint(whole->version) : std::nullopt;
+    outcome.damage = standing == Standing::kBehind ? "was behind" : "was damaged";
+    outcome.damage += whole ? fmt::format(", whole up to version {}", Number(whole->version))
+                            : ", with no whole version";
+    plan.report.phase = Phase::kDamaged;
+    if (!plan.needs_peers) {
+      plan.damage = Error(Code::kCorrupt, "at commit point {} the {} store {}",
+                          Number(marker.version()), name, outcome.damage);
+      plan.needs_peers = index < kRecordParts.size() && marker.version() > Version{0};
+    }
+  }
+  return plan;
+}
+
+Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Access access) {
+  TF_TRY(CheckVolumes(site, marker));
+  Survey survey;
+  TF_ASSIGN(survey.stores, StoreSet::Open(site, marker, access));
+  TF_ASSIGN(const std::vector<Store::Found> found, survey.stores->Examine());
+  TF_ASSIGN(survey.plan, PlanRecovery(marker, found));
+  return survey;
+}
+
+Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files) {
+  if (files.found()) return *files.found();
+  for (const std::string& name : StoreNames()) {
+    TF_ASSIGN(const std::vector<std::string> held, ListFiles(site.disk, site.DirectoryOf(name)));
+    if (!held.empty()) {
+      return Error(Code::kCorrupt, "{} has no valid overall marker, but the {} store holds data",
+                   site.options.directory, name);
+    }
+  }
+  return EmptyMarker(site);
+}
+
+Result<Recovered> Recover(const Site& site, const RecoveryRequest& request) {
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.disk, site.options.directory));
+  return Recovery(site, request, std::move(files)).Run();
+}
+
+Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker) {
+  TF_ASSIGN(Survey survey, SurveyStores(site, marker, Access::kReadOnly));
+  TF_TRY(survey.plan.damage);
+  TF_TRY(survey.stores->Resume().status());
+  return survey;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,83 @@
+#pragma once
+
+// Recovery: the only way to a writable engine, at a restart and after an error alike.
+//
+// R1  It plans read-only, then acts. Every step can be repeated, so a crash in it costs nothing.
+// R2  No store is written before the overall marker is durable. Data with no valid marker is left
+//     untouched, and recovery fails.
+// R3  A store ahead of the marker is cut. One that is behind or damaged is repaired (repair.h),
+//     and is never a reason to lower the commit point.
+// R4  The stores must reproduce the marker's roots before anything is served.
+//
+//   marker      a store is          recovery
+//   none        missing or empty    write an Empty marker
+//   none        not empty           fail, and write nothing
+//   any         another's           fail, and write nothing
+//   Empty       anything            cut it to nothing
+//   Restoring   a ledger store      cut it to nothing
+//   Restoring   a state store       leave it to take up its load
+//   Live        at or ahead         cut it to the marker's progress
+//   Live        behind or damaged   repair it, then recover again
+//
+// The marker is rewritten before the first cut, because what was read may have been only in a
+// cache. Nothing here needs free space but that rewrite, for which a reserve is kept (C6).
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "engine/store_set.h"
+
+namespace tallyfold {
+
+struct StorePlan {
+  enum class Action : std::uint8_t { kCut, kLeave, kRepair };
+  Action action = Action::kCut;
+  std::optional<Progress> keep;  // For a cut. Empty drops everything.
+};
+
+struct RecoveryPlan {
+  std::vector<StorePlan> stores;
+  RecoveryReport report;
+  // Names a store that lacks committed data, and prefers one that only peers can repair.
+  Status damage;
+  bool needs_peers = false;
+};
+
+// Pure. Fails if nothing may be written at all.
+Result<RecoveryPlan> PlanRecovery(const OverallMarker& marker, std::span<const Store::Found> found);
+
+// The read-only half of recovery.
+struct Survey {
+  std::unique_ptr<StoreSet> stores;
+  RecoveryPlan plan;
+};
+Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Access access);
+// The marker that was found, or an Empty one if the directory is new.
+Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files);
+
+struct RecoveryRequest {
+  bool discard = false;  // Drop everything first, even with no valid marker.
+  bool repair = false;   // Also mend the damage that the site has noted.
+  RepairSource* peers = nullptr;
+};
+
+struct Recovered {
+  MarkerFiles marker_files;
+  OverallMarker marker;  // Durable.
+  RecoveryReport report;
+  // Why there are no stores, when the commit point is known but could not be reached.
+  Status damage;
+  std::unique_ptr<StoreSet> stores;
+  Frontier frontier;                  // When live.
+  std::vector<Prefix> loaded_chunks;  // When restoring.
+};
+
+// The caller holds the directory's lock, and has destroyed the stores of any earlier recovery.
+Result<Recovered> Recover(const Site& site, const RecoveryRequest& request);
+
+// Opens the stores at a live marker for reading, and writes nothing. Fails if any needs repair.
+Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker);
+
+}  // namespace tallyfold

@@ -1,0 +1,60 @@
+#include "tallyfold/report.h"
+
+#include <fmt/format.h>
+
+#include "base/text.h"
+
+namespace tallyfold {
+
+std::string_view PhaseName(Phase phase) {
+  switch (phase) {
+    case Phase::kEmpty:
+      return "empty";
+    case Phase::kRestoring:
+      return "restoring";
+    case Phase::kLive:
+      return "live";
+    case Phase::kDamaged:
+      return "damaged";
+  }
+  return "unknown";
+}
+
+const std::vector<std::string>& StoreNames() {
+  static const std::vector<std::string> kNames = [] {
+    std::vector<std::string> names = {"transactions", "events",   "write_sets",
+                                      "accumulator",  "metadata", "merkle"};
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      names.push_back(fmt::format("state_{:02}", shard));
+    }
+    return names;
+  }();
+  return kNames;
+}
+
+std::string RecoveryReport::ToString() const {
+  const auto versions = [](std::uint64_t count) {
+    return fmt::format("{} version{}", count, count == 1 ? "" : "s");
+  };
+  std::string text = commit_point
+                         ? fmt::format("recovered to version {}", Number(*commit_point))
+                         : fmt::format("recovered with no commit point ({})", PhaseName(phase));
+  text += fmt::format(" in {} ms", elapsed_ms);
+  if (phase == Phase::kDamaged) text += ", but damaged";
+  if (marker_copy_lost) text += "; one copy of the overall marker was torn or damaged";
+  for (const StoreRecovery& store : stores) {
+    std::vector<std::string> steps;
+    if (!store.damage.empty()) steps.push_back(store.damage);
+    if (store.cut_bytes > 0) steps.push_back("cut " + FormatSize(store.cut_bytes));
+    if (store.repaired_versions > 0) {
+      steps.push_back("repaired " + versions(store.repaired_versions));
+    }
+    if (store.replayed_versions > 0) {
+      steps.push_back("replayed " + versions(store.replayed_versions));
+    }
+    if (!steps.empty()) text += fmt::format("\n  {:<12}  {}", store.name, fmt::join(steps, ", "));
+  }
+  return text;
+}
+
+}  // namespace tallyfold

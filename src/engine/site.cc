@@ -1,0 +1,75 @@
+#include "engine/site.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+
+namespace tallyfold {
+namespace {
+
+// A small node takes its 22 writes in a few turns, so that hundreds of nodes fit on one machine.
+std::size_t WriterCount(std::size_t threads) { return threads <= 2 ? 6 : kStoreCount; }
+
+}  // namespace
+
+EngineOptions ArchiveOptions(const EngineOptions& options) {
+  constexpr std::uint64_t kLeastMemoryBytes = 16 << 20;
+  EngineOptions archive = options;
+  archive.directory = JoinPath(options.directory, "archive");
+  archive.create_directory = true;
+  archive.store_directories.clear();
+  archive.memory_bytes =
+      std::max(options.memory_bytes / 8, std::min(options.memory_bytes, kLeastMemoryBytes));
+  archive.threads = std::max<std::size_t>(options.threads / 2, 1);
+  archive.retained_versions.reset();
+  archive.scrub_bytes_per_second = 0;
+  archive.await_repair = false;
+  return archive;
+}
+
+Site::Site(EngineOptions engine_options, Disk& site_disk, Runtime& site_runtime)
+    : options(std::move(engine_options)),
+      disk(site_disk),
+      runtime(site_runtime),
+      workers(std::make_shared<WorkerPool>(runtime, "worker", options.threads)),
+      writers(std::make_shared<WorkerPool>(runtime, "writer", WriterCount(options.threads))),
+      damage(runtime) {}
+
+Site::Site(EngineOptions engine_options, const Site& parent)
+    : options(std::move(engine_options)),
+      disk(parent.disk),
+      runtime(parent.runtime),
+      workers(parent.workers),
+      writers(parent.writers),
+      damage(runtime) {}
+
+std::unique_ptr<Site> Site::Archive() const {
+  return std::unique_ptr<Site>(new Site(ArchiveOptions(options), *this));
+}
+
+std::string Site::DirectoryOf(std::string_view store_name) const {
+  const auto outside = options.store_directories.find(std::string(store_name));
+  return JoinPath(outside == options.store_directories.end() ? options.directory : outside->second,
+                  store_name);
+}
+
+Status CheckOptions(const EngineOptions& options) {
+  if (options.directory.empty()) return Error(Code::kInvalid, "the engine needs a directory");
+  if (options.threads == 0) return Error(Code::kInvalid, "the engine needs at least one thread");
+  if (options.retained_versions == 0) {
+    return Error(Code::kInvalid, "at least one version must be retained");
+  }
+  for (const auto& [name, directory] : options.store_directories) {
+    if (std::ranges::find(StoreNames(), name) == StoreNames().end()) {
+      return Error(Code::kInvalid, "there is no store named {}", Quote(name));
+    }
+    if (directory.empty() || directory.size() > kPageBytes) {
+      return Error(Code::kInvalid, "the directory of {} is empty or too long", name);
+    }
+  }
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,148 @@
+#include "engine/snapshot.h"
+
+#include "base/check.h"
+#include "engine/accumulator_nodes.h"
+#include "merkle/sha256.h"
+#include "merkle/sha256_lanes.h"
+
+namespace tallyfold {
+namespace {
+
+std::vector<Hash> HashesOf(std::span<const std::string_view> keys) {
+  std::vector<Hash> hashes(keys.size());
+  Sha256Many(keys, hashes);
+  return hashes;
+}
+
+class GatedSnapshot final : public Snapshot {
+ public:
+  GatedSnapshot(std::shared_ptr<Gate> gate, std::uint64_t history, const VersionSummary& summary)
+      : gate_(std::move(gate)), history_(history), summary_(summary) {}
+
+  const Header& header() const override { return summary_.header; }
+  std::size_t transaction_count() const override { return summary_.transaction_count; }
+
+  Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const override {
+    return ReadState([&](State& state) { return state.Get(version(), HashesOf(keys)); });
+  }
+
+  Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
+    return ReadState([&](State& state) { return state.Prove(version(), HashesOf(keys)); });
+  }
+
+  Result<std::optional<Chunk>> Export(const Prefix& prefix,
+                                      std::size_t limit_bytes) const override {
+    return ReadState([&](State& state) { return state.Export(version(), prefix, limit_bytes); });
+  }
+
+  Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    const Hash key_hash = Sha256(key);
+    StoreSet& stores = pass->StoresAt(version());
+    TF_ASSIGN(std::vector<Change> changes,
+              stores.Watch(stores.state().Changes(version(), key_hash, limit)));
+    const Version seam = pass->marker->floor;
+    StoreSet& older_stores = pass->StoresAt(seam);
+    if (&older_stores == &stores) return changes;
+
+    // A change at the main stores' floor only stands for the history that the archive has.
+    if (!changes.empty() && changes.back().version == seam) changes.pop_back();
+    if (changes.size() == limit) return changes;
+    TF_ASSIGN(std::vector<Change> older, older_stores.Watch(older_stores.state().Changes(
+                                             seam, key_hash, limit - changes.size())));
+    std::ranges::move(older, std::back_inserter(changes));
+    return changes;
+  }
+
+  Result<BlockRecords> Records() const override {
+    TF_ASSIGN(VersionRecords exported, ExportRecords());
+    return std::move(exported.records);
+  }
+
+  Result<ByteList> Transactions() const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    const std::shared_ptr<const LedgerVersion> recent = LedgerIn(pass).Recent(version());
+    if (recent != nullptr && summary_.has_records) return recent->records.transactions;
+    TF_ASSIGN(VersionRecords stored, LedgerIn(pass).Records(version()));
+    return std::move(stored.records.transactions);
+  }
+
+  Result<StoredTransaction> RecordsOf(std::size_t index) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return LedgerIn(pass).RecordsOf(version(), index);
+  }
+
+  Result<VersionRecords> ExportRecords() const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return LedgerIn(pass).Records(version());
+  }
+
+  Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    AccumulatorNodes nodes(*pass, header());
+    const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+    if (leaf_index < head().size) TF_TRY(nodes.StartAt(leaf_index));
+    TF_ASSIGN(std::vector<Hash> proof, tallyfold::ProveInclusion(leaf_index, head().size, source));
+    TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = leaf_index}));
+    if (!VerifyInclusion(head(), leaf_index, leaf, proof).ok()) return WrongNodes(pass);
+    return proof;
+  }
+
+  Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    AccumulatorNodes nodes(*pass, header());
+    const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+    if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
+    TF_ASSIGN(std::vector<Hash> proof,
+              tallyfold::ProveConsistency(older_size, head().size, source));
+    if (proof.empty()) return proof;
+    TF_ASSIGN(const tallyfold::Frontier older, FrontierAt(older_size, source));
+    if (!VerifyConsistency({older_size, older.Root()}, head(), proof).ok()) return WrongNodes(pass);
+    return proof;
+  }
+
+  Result<std::vector<Hash>> Frontier() const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    TF_ASSIGN(const AccumulatorFrame frame, LedgerIn(pass).Accumulator(version()));
+    TF_ASSIGN(const tallyfold::Frontier end, frame.End());
+    if (frame.lead().header != header()) return WrongNodes(pass);
+    return end.peaks();
+  }
+
+  Result<std::unique_ptr<Pin>> Lease() const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return gate_->Lease(*pass, version());
+  }
+
+ private:
+  Version version() const { return summary_.header.version; }
+  TreeHead head() const { return {header().accumulator_size, header().accumulator_root}; }
+
+  Result<Gate::Pass> Enter() const { return gate_->EnterAt(version(), history_); }
+  Ledger& LedgerIn(const Gate::Pass& pass) const { return pass->StoresAt(version()).ledger(); }
+
+  template <typename Read>
+  std::invoke_result_t<Read, State&> ReadState(Read read) const {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    StoreSet& stores = pass->StoresAt(version());
+    return stores.Watch(read(stores.state()));
+  }
+
+  Status WrongNodes(const Gate::Pass& pass) const {
+    return LedgerIn(pass).Disagreement(version(), "the accumulator's nodes do not give its root");
+  }
+
+  const std::shared_ptr<Gate> gate_;
+  const std::uint64_t history_;
+  const VersionSummary summary_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate, Version version) {
+  TF_ASSIGN(const Gate::Pass pass, gate->EnterAt(version));
+  TF_ASSIGN(const VersionSummary summary, pass->StoresAt(version).ledger().Summary(version));
+  return std::make_shared<const GatedSnapshot>(std::move(gate), pass->history, summary);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,132 @@
+#include "engine/store_set.h"
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+#include "stores/rocksdb/rocks_state.h"
+
+namespace tallyfold {
+namespace {
+
+std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
+  return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
+}
+
+}  // namespace
+
+StoreSet::StoreSet(const Site& site, const OverallMarker& marker)
+    : site_(site),
+      opened_at_(marker),
+      ledger_({.disk = &site.disk,
+               .workers = site.workers.get(),
+               .directory_of = std::bind_front(&Site::DirectoryOf, &site),
+               .ledger = marker.identity.ledger,
+               .floor = marker.commit_point() ? CommitPoint(marker.floor) : std::nullopt,
+               .segment_bytes = site.options.tuning.segment_bytes,
+               .cache_bytes = LedgerCacheBytes(site.options),
+               .on_damage = std::bind_front(&DamageLog::AddLedger, &site.damage)}) {
+  if (!marker.commit_point()) return;
+  for (std::atomic<std::uint64_t>& synced : synced_) synced = Number(marker.version()) + 1;
+}
+
+Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const OverallMarker& marker,
+                                                 Access access) {
+  const EngineOptions& options = site.options;
+  std::unique_ptr<StoreSet> set(new StoreSet(site, marker));
+  const StateOpener open_state = options.open_state ? options.open_state : OpenRocksState;
+  TF_ASSIGN(set->state_,
+            open_state({.disk = &site.disk,
+                        .runtime = &site.runtime,
+                        .workers = site.workers.get(),
+                        .directory_of = std::bind_front(&Site::DirectoryOf, &site),
+                        .ledger = marker.identity.ledger,
+                        .memory_bytes = options.memory_bytes - LedgerCacheBytes(options),
+                        .read_only = access == Access::kReadOnly,
+                        .tuning = options.tuning}));
+  for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));
+  for (Store* store : set->state_->stores()) set->stores_.push_back(store);
+  TF_CHECK(std::ranges::equal(set->stores_, StoreNames(), {}, &Store::name));
+  return set;
+}
+
+Result<std::vector<Store::Found>> StoreSet::Examine() {
+  std::vector<Store::Found> found(kStoreCount);
+  TF_TRY(site_.writers->TryEach(kStoreCount, [&](std::size_t index) -> Status {
+    std::optional<Progress> marked;
+    if (opened_at_.commit_point()) marked = opened_at_.progress[index];
+    const Result<Store::Found> examined = stores_[index]->Examine(marked);
+    if (examined.ok()) found[index] = *examined;
+    return examined.status().During("examining " + stores_[index]->name());
+  }));
+  return found;
+}
+
+Status StoreSet::Claim() {
+  const EngineOptions& options = site_.options;
+  for (const std::string& name : StoreNames()) {
+    const std::string directory = site_.DirectoryOf(name);
+    if (!options.store_directories.contains(name)) {
+      TF_TRY(site_.disk.CreateDirectory(directory));
+      continue;
+    }
+    TF_TRY(CreateDirectories(site_.disk, directory));
+    TF_ASSIGN(locks_.emplace_back(), site_.disk.Lock(directory));
+  }
+  return site_.disk.SyncDirectory(options.directory);
+}
+
+Result<Frontier> StoreSet::Resume() {
+  const Header& header = opened_at_.committed.header;
+  TF_ASSIGN(Frontier frontier, ledger_.Resume(header));
+  TF_ASSIGN(const Hash root, Watch(state_->Resume(opened_at_.floor, header.version)));
+  if (root == header.state_root) return frontier;
+  return Watch<Frontier>(
+      Error(Code::kCorrupt, "the state gives root {} at version {}, and the overall marker has {}",
+            ToHex(root), Number(header.version), ToHex(header.state_root)));
+}
+
+Result<StoresSynced> StoreSet::Flush(Version version,
+                                     const std::function<void(const Status&)>& on_error) {
+  TF_TRY(site_.writers->TryEach(kStoreCount, [&](std::size_t index) -> Status {
+    const Status flushed = stores_[index]->Flush(version);
+    if (flushed.ok()) {
+      synced_[index] = Number(version) + 1;
+      return {};
+    }
+    Status error = flushed.During(
+        fmt::format("writing version {} to {}", Number(version), stores_[index]->name()));
+    on_error(error);
+    return error;
+  }));
+  return StoresSynced(version);
+}
+
+std::vector<Progress> StoreSet::ProgressAt(const StoresSynced& synced, Version version) const {
+  TF_CHECK(version <= synced.version());
+  std::vector<Progress> progress;
+  progress.reserve(kStoreCount);
+  for (const Store* store : stores_) progress.push_back(store->ProgressAt(version));
+  return progress;
+}
+
+void StoreSet::OnCommitted(Version version) {
+  state_->OnCommitted(version);
+  for (Store* store : stores_) store->Release(version);
+}
+
+std::vector<StoreStatistics> StoreSet::Statistics() const {
+  std::vector<StoreStatistics> statistics;
+  for (std::size_t index = 0; index < kStoreCount; ++index) {
+    const std::uint64_t synced = synced_[index];
+    statistics.push_back({.name = stores_[index]->name(),
+                          .synced = synced == 0 ? CommitPoint() : Version{synced - 1},
+                          .disk_bytes = stores_[index]->disk_bytes()});
+  }
+  return statistics;
+}
+
+void StoreSet::NoteDamage(const Status& state_status) const {
+  if (state_status.code() == Code::kCorrupt) site_.damage.AddState(state_status.message());
+}
+
+}  // namespace tallyfold

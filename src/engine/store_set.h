@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "engine/marker.h"
+#include "engine/site.h"
+#include "stores/ledger/ledger.h"
+#include "stores/state.h"
+
+namespace tallyfold {
+
+inline constexpr std::size_t kFirstStateStore = kLedgerParts.size();
+
+// Only StoreSet can make one, and only after all 22 syncs have returned.
+class StoresSynced {
+ public:
+  Version version() const { return version_; }
+
+ private:
+  friend class StoreSet;
+  explicit StoresSynced(Version version) : version_(version) {}
+
+  Version version_;
+};
+
+enum class Access : std::uint8_t { kReadOnly, kWritable };
+
+// The seven stores, as the one list of 22 writers that drives commit, cut, repair and reports.
+// Destroying it drains the stores' background work and drops every cache, which is all that a
+// rollback has to undo in memory. Thread rules are those of Store.
+class StoreSet {
+ public:
+  // Writes nothing. The site must outlive the result.
+  static Result<std::unique_ptr<StoreSet>> Open(const Site& site, const OverallMarker& marker,
+                                                Access access);
+
+  Ledger& ledger() { return ledger_; }
+  State& state() { return *state_; }
+  // In the order of StoreNames().
+  std::span<Store* const> stores() const { return stores_; }
+  // The overall marker as it was when the stores were opened.
+  const OverallMarker& opened_at() const { return opened_at_; }
+
+  // Compares every store with the marker. Writes nothing.
+  Result<std::vector<Store::Found>> Examine();
+  // Makes the stores' directories, and locks those that the engine's own lock does not cover.
+  Status Claim();
+  // Rebuilds what is in memory at the marker, and checks both its roots (R4).
+  Result<Frontier> Resume();
+
+  // The 22 parallel writes. Returns only when every one has ended, but tells `on_error` at once.
+  Result<StoresSynced> Flush(Version version, const std::function<void(const Status&)>& on_error);
+  // What the overall marker records for `version`.
+  std::vector<Progress> ProgressAt(const StoresSynced& synced, Version version) const;
+  // The overall marker for `version` is durable.
+  void OnCommitted(Version version);
+
+  // Any thread may call these.
+
+  std::vector<StoreStatistics> Statistics() const;
+  // Passes on the outcome of a call to the state, and notes any damage that it shows.
+  template <typename T>
+  Result<T> Watch(Result<T> result) const {
+    NoteDamage(result.status());
+    return result;
+  }
+  void NoteDamage(const Status& state_status) const;
+
+ private:
+  StoreSet(const Site& site, const OverallMarker& marker);
+
+  const Site& site_;
+  const OverallMarker opened_at_;
+  std::vector<std::unique_ptr<DirectoryLock>> locks_;
+  Ledger ledger_;
+  std::unique_ptr<State> state_;
+  std::vector<Store*> stores_;
+  // For each store, one more than the version that it has synced, or zero.
+  std::array<std::atomic<std::uint64_t>, kStoreCount> synced_{};
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,174 @@
+#include "engine/upkeep.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "disk/files.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr Time kNever = Time::max();
+constexpr Duration kRetryPause = std::chrono::seconds(1);
+// A scrub waits before its first pass as if it had read this much, and takes at least as long over
+// each pass as the second would, so that it leaves a restart and a small ledger in peace.
+constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
+constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
+
+Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
+  const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
+                                              static_cast<double>(options.scrub_bytes_per_second));
+  return std::chrono::ceil<Duration>(seconds);
+}
+
+}  // namespace
+
+Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
+               ScrubCounters& counters, bool disk_full)
+    : site_(site),
+      stores_(stores),
+      gate_(gate),
+      committer_(committer),
+      counters_(counters),
+      in_a_hurry_(disk_full),
+      files_to_drop_(stores.opened_at().floor > Version{0}),
+      woken_(site.runtime.NewCondition()),
+      thread_(site.runtime.Spawn("upkeep", [this] { Run(); })) {}
+
+Upkeep::~Upkeep() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  woken_->NotifyAll();
+  thread_.reset();
+}
+
+void Upkeep::OnCommitted() {
+  if (!site_.options.retained_versions) return;
+  {
+    const std::lock_guard lock(mutex_);
+    committed_ = true;
+  }
+  woken_->NotifyOne();
+}
+
+void Upkeep::Run() {
+  Runtime& runtime = site_.runtime;
+  Time scrub_at = kNever;
+  if (site_.options.scrub_bytes_per_second > 0) {
+    scrub_at = runtime.Now() + TimeToRead(kBytesBeforeFirstPass, site_.options);
+  }
+  while (true) {
+    const Time prune_at = Prune();
+    if (runtime.Now() >= scrub_at) scrub_at = Scrub();
+
+    std::unique_lock lock(mutex_);
+    const auto woken = [this] { return stopping_ || committed_; };
+    if (const Time due = std::min(prune_at, scrub_at); due == kNever) {
+      woken_->Wait(lock, woken);
+    } else {
+      woken_->WaitUntil(lock, due, woken);
+    }
+    if (stopping_) return;
+    committed_ = false;
+  }
+}
+
+Time Upkeep::Prune() {
+  const Time began = site_.runtime.Now();
+  if (!committer_.error().ok()) return kNever;
+  if (began < rest_until_) return rest_until_;
+
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const std::uint64_t held = Number(marker->version()) - Number(marker->floor) + 1;
+  const std::uint64_t retained = site_.options.retained_versions.value_or(held);
+  // Each new floor costs the state a new base, so the floor moves in strides.
+  const std::uint64_t stride = in_a_hurry_ ? 1 : std::max<std::uint64_t>(retained / 4, 1);
+  const bool due = held > retained && held - retained >= stride;
+  if (!due && !files_to_drop_) return kNever;
+
+  Status status = files_to_drop_ ? DropFiles() : Status();
+  if (status.ok() && due) status = RaiseFloor(Version{Number(marker->floor) + held - retained});
+  const Time ended = site_.runtime.Now();
+  if (!status.ok()) {
+    Report("pruning", status);
+    if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
+    return rest_until_ = ended + kRetryPause;
+  }
+  // Pruning takes at most a quarter of the time, so that it leaves the disk to commits.
+  rest_until_ = in_a_hurry_ ? ended : ended + 3 * (ended - began);
+  // A lease or a checkpoint may have held the floor back, so it is worth another look.
+  return due ? std::max(rest_until_, ended + kRetryPause) : kNever;
+}
+
+Status Upkeep::RaiseFloor(Version wanted) {
+  const Version old_floor = gate_.marker()->floor;
+  const auto raise = [&](Version claimed) -> Status {
+    if (claimed <= old_floor) return {};
+    TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));
+    TF_CHECK(floor <= claimed);
+    if (floor <= old_floor) return {};
+    TF_TRY(committer_.Amend([&](OverallMarker& marker) {
+      marker.floor = floor;
+      if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
+    }));
+    files_to_drop_ = true;
+    in_a_hurry_ = false;
+    return {};
+  };
+  const Status raised = raise(gate_.ClaimFloor(wanted));
+  gate_.ClaimFloor(Version{0});
+  TF_TRY(raised);
+  return files_to_drop_ ? DropFiles() : Status();
+}
+
+Status Upkeep::DropFiles() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const bool archive_dropped = marker->archive == ArchiveState::kDropped;
+  if (archive_dropped) gate_.SetArchive(nullptr);
+  gate_.WaitForEarlierPasses();
+  if (archive_dropped) {
+    TF_TRY(RemoveAll(site_.disk, ArchiveOptions(site_.options).directory));
+    TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
+  }
+  TF_TRY(stores_.ledger().DropBelow(marker->floor));
+  const Status dropped = stores_.state().DropBelow(marker->floor);
+  stores_.NoteDamage(dropped);
+  files_to_drop_ = !dropped.ok();
+  return dropped;
+}
+
+// A pass has four stages: the ledger stores and the state, and then the same of the archive.
+Time Upkeep::Scrub() {
+  const std::shared_ptr<StoreSet> archive = gate_.archive();
+  const std::uint64_t budget_bytes =
+      std::clamp<std::uint64_t>(site_.options.scrub_bytes_per_second / 4, 64 << 10, 4 << 20);
+  StoreSet* stores = scrub_stage_ < 2 ? &stores_ : archive.get();
+  Result<State::ScrubStep> step = State::ScrubStep{};
+  if (stores != nullptr) {
+    step = scrub_stage_ % 2 == 0 ? stores->ledger().Scrub(budget_bytes)
+                                 : stores->Watch(stores->state().Scrub(budget_bytes));
+  }
+  Report("scrubbing", step.status());
+  const std::uint64_t checked_bytes = step.ok() ? step->checked_bytes : 0;
+  counters_.checked_bytes += checked_bytes;
+
+  std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
+  pass_bytes_ += charged_bytes;
+  if ((!step.ok() || step->pass_ended) && ++scrub_stage_ == 4) {
+    charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
+    scrub_stage_ = 0;
+    pass_bytes_ = 0;
+    ++counters_.passes;
+  }
+  return site_.runtime.Now() + TimeToRead(charged_bytes, site_.options);
+}
+
+void Upkeep::Report(std::string_view doing, const Status& status) {
+  // Damage has been logged once already, where it was noted.
+  if (status.ok() || status.code() == Code::kCorrupt) return;
+  site_.runtime.Log(Severity::kWarning, status.During(doing).ToString());
+}
+
+}  // namespace tallyfold

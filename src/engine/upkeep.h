@@ -1,0 +1,68 @@
+#pragma once
+
+// The background thread of a live engine, which prunes and scrubs. Commits never wait for it,
+// except behind its one write of the overall marker.
+//
+// Pruning takes three steps, so that a version is always either whole or refused:
+//
+//   step                                          after a crash in it
+//   the state makes its new base durable          the old floor stands
+//   the overall marker takes the new floor        either floor, with all its files
+//   once earlier readers have left, files go      the next start drops them
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "engine/commit.h"
+
+namespace tallyfold {
+
+// Totals that outlast rollbacks.
+struct ScrubCounters {
+  std::atomic<std::uint64_t> passes = 0;
+  std::atomic<std::uint64_t> checked_bytes = 0;
+};
+
+// Any thread may call it.
+class Upkeep {
+ public:
+  Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
+         ScrubCounters& counters, bool disk_full);
+  // Waits for the step that is under way.
+  ~Upkeep();
+
+  void OnCommitted();
+
+ private:
+  void Run();
+  // Each of these takes a step, and says when the next is due. Time::max() is never.
+  Time Prune();
+  Time Scrub();
+
+  Status RaiseFloor(Version wanted);
+  Status DropFiles();
+  void Report(std::string_view doing, const Status& status);
+
+  const Site& site_;
+  StoreSet& stores_;
+  Gate& gate_;
+  Committer& committer_;
+  ScrubCounters& counters_;
+
+  // For the thread.
+  bool in_a_hurry_;  // The disk was full, so even one version is worth pruning at once.
+  bool files_to_drop_;
+  Time rest_until_{};
+  std::size_t scrub_stage_ = 0;
+  std::uint64_t pass_bytes_ = 0;
+
+  std::mutex mutex_;  // Guards these three.
+  const std::unique_ptr<Condition> woken_;
+  bool committed_ = false;
+  bool stopping_ = false;
+
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace tallyfold

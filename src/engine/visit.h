@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "engine/marker.h"
+#include "engine/site.h"
+
+namespace tallyfold {
+
+// A directory as a tool finds it, perhaps while a node is writing to it.
+struct Visit {
+  std::unique_ptr<Site> site;  // With the marker's identity, and its stores' directories.
+  OverallMarker marker;        // Empty, and not `written`, if the directory is new.
+  bool written = false;
+  bool marker_copy_lost = false;
+};
+
+// Writes nothing and takes no lock.
+Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime);
+
+}  // namespace tallyfold

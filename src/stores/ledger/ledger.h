@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "stores/ledger/ledger_cache.h"
+#include "stores/ledger/ledger_store.h"
+#include "stores/ledger/ledger_version.h"
+#include "stores/state.h"
+
+namespace tallyfold {
+
+// Where a read or a scrub met bad bytes in a ledger store.
+struct LedgerDamage {
+  // Empty when every checksum holds and yet the stores disagree, so that any may be at fault.
+  std::optional<LedgerPart> part;
+  std::optional<Version> version;         // Known to a read.
+  std::optional<std::uint64_t> position;  // Known to a scrub.
+  std::string cause;
+};
+
+struct LedgerOptions {
+  Disk* disk = nullptr;
+  WorkerPool* workers = nullptr;
+  std::function<std::string(std::string_view store_name)> directory_of;
+  Hash ledger;
+  CommitPoint floor;
+  std::uint64_t segment_bytes = kDefaultSegmentBytes;
+  std::size_t cache_bytes = 0;
+  // May be called from any thread, and must not block.
+  std::function<void(LedgerDamage)> on_damage;
+};
+
+// The five ledger stores and the reads over them. What comes from the disk is checked against the
+// version's header before it is returned, so a valid checksum alone is never trusted.
+//
+// Opening does no I/O. One thread at a time stages. Any thread may read a version that is
+// committed and at or above the floor.
+class Ledger {
+ public:
+  explicit Ledger(LedgerOptions options);
+
+  LedgerStore& store(LedgerPart part) { return *stores_[IndexOf(part)]; }
+  RecordCodec& codec() { return codec_; }
+  WorkerPool& workers() { return *options_.workers; }
+
+  // Checks that the stores end with this header, and gives its accumulator frontier (R4).
+  Result<Frontier> Resume(const Header& header);
+  // Stages the next version in all five stores.
+  void Stage(LedgerVersion version);
+
+  Result<VersionSummary> Summary(Version version);
+  // Valid while the ledger lives and the version is retained.
+  Result<AccumulatorFrame> Accumulator(Version version);
+  Result<VersionRecords> Records(Version version);
+  Result<StoredTransaction> RecordsOf(Version version, std::size_t index);
+  // The same version from memory, if it is recent.
+  std::shared_ptr<const LedgerVersion> Recent(Version version) const {
+    return cache_.Find(version);
+  }
+
+  // These read one store, or the three of records, with no check against the others.
+  Result<VersionSummary> StoredSummary(Version version);
+  Result<BlockRecords> StoredRecords(Version version);
+
+  // Frees what only versions below `floor` need. May be repeated.
+  Status DropBelow(Version floor);
+
+  // Checks about `budget_bytes` more of the stores, and reports what is damaged. One thread at a
+  // time may call this and DropBelow.
+  Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes);
+
+  // Reports that the stores' contents, though whole, contradict the version's header.
+  Status Disagreement(Version version, std::string_view what);
+
+ private:
+  Result<PayloadReader> OpenFrame(LedgerPart part, Version version);
+  Result<VersionSummary> SummaryWithRecords(Version version);
+  // Names the store in an error, and reports it if it means damage.
+  Status Blame(LedgerPart part, Version version, const Status& status);
+  template <typename T>
+  Result<T> Blame(LedgerPart part, Version version, Result<T> result) {
+    if (result.ok()) return result;
+    return Blame(part, version, result.status());
+  }
+
+  const LedgerOptions options_;
+  RecordCodec codec_;
+  LedgerCache cache_;
+  std::array<std::unique_ptr<LedgerStore>, kLedgerParts.size()> stores_;
+
+  // For the thread that scrubs and drops.
+  std::array<std::uint64_t, kLedgerParts.size()> floor_positions_{};
+  std::size_t scrub_part_ = 0;
+  std::uint64_t scrub_position_ = 0;
+};
+
+// Reads every version from `floor` to the marker's `last`, recomputes the accumulator and checks
+// the chain of headers. Returns the number of transactions.
+Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& last);
+
+}  // namespace tallyfold

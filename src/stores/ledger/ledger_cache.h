@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "stores/ledger/ledger_version.h"
+
+namespace tallyfold {
+
+// The newest versions whole, and the summaries of recently used ones, within a bound. It dies with
+// the stores in a rollback, so it never has to forget a version. Any thread may call it.
+class LedgerCache {
+ public:
+  explicit LedgerCache(std::size_t memory_bytes);
+
+  // Takes the version after the last one added.
+  void Add(std::shared_ptr<const LedgerVersion> version);
+  std::shared_ptr<const LedgerVersion> Find(Version version) const;
+
+  void AddSummary(const VersionSummary& summary);
+  std::optional<VersionSummary> FindSummary(Version version) const;
+
+ private:
+  const std::size_t limit_bytes_;
+  mutable std::mutex mutex_;  // Guards everything below.
+  std::deque<std::shared_ptr<const LedgerVersion>> newest_;
+  std::size_t newest_bytes_ = 0;
+  std::vector<std::unique_ptr<VersionSummary>> summaries_;  // By version, modulo the size.
+};
+
+}  // namespace tallyfold

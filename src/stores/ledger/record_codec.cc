@@ -1,0 +1,211 @@
+#include "stores/ledger/record_codec.h"
+
+#include <zstd.h>
+
+#include <mutex>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "tallyfold/block.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kPieceBytes = 64 << 10;
+// A piece ends with the transaction that fills it, and no store has more than two lists.
+constexpr std::size_t kMaxPieceBytes = 2 * (kPieceBytes + kMaxRecordBytes);
+constexpr std::size_t kIndexLengthBytes = 4;
+constexpr int kCompressionLevel = 1;
+
+// Setting up a zstd context costs more than packing a small block, so contexts are reused.
+template <typename Context, Context* (*Create)(), std::size_t (*Free)(Context*)>
+class ContextPool {
+ public:
+  template <typename Body>
+  std::size_t With(Body body) {
+    Owned context = Take();
+    const std::size_t result = body(context.get());
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(context));
+    return result;
+  }
+
+ private:
+  using Owned = std::unique_ptr<Context, std::size_t (*)(Context*)>;
+
+  Owned Take() {
+    const std::lock_guard lock(mutex_);
+    if (idle_.empty()) idle_.emplace_back(Create(), Free);
+    Owned context = std::move(idle_.back());
+    idle_.pop_back();
+    TF_CHECK(context != nullptr);
+    return context;
+  }
+
+  std::mutex mutex_;
+  std::vector<Owned> idle_;  // Guarded by mutex_.
+};
+
+// The index of each piece's first transaction, and then the count of all.
+std::vector<std::size_t> PieceBounds(std::span<const ByteList* const> lists) {
+  const std::size_t count = lists.front()->size();
+  std::vector<std::size_t> bounds = {0};
+  std::size_t bytes = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    for (const ByteList* list : lists) bytes += (*list)[index].size() + 1;
+    if (bytes >= kPieceBytes || index + 1 == count) {
+      bounds.push_back(index + 1);
+      bytes = 0;
+    }
+  }
+  return bounds;
+}
+
+// As PutByteList, for the items from `begin` up to `end`, of which there is at least one.
+void PutItems(std::string& out, const ByteList& list, std::size_t begin, std::size_t end) {
+  PutVarint(out, end - begin);
+  for (std::size_t index = begin; index < end; ++index) PutVarint(out, list[index].size());
+  out.append(list[begin].begin(), list[end - 1].end());
+}
+
+}  // namespace
+
+PayloadReader ReaderOf(std::string_view payload) {
+  return [payload](std::uint64_t offset, std::size_t length) -> Result<std::string> {
+    if (offset > payload.size() || length > payload.size() - offset) {
+      return Error(Code::kCorrupt, "a frame is shorter than its contents say");
+    }
+    return std::string(payload.substr(offset, length));
+  };
+}
+
+struct RecordCodec::Piece {
+  std::uint64_t items = 0;
+  std::uint64_t plain_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t offset = 0;
+};
+
+struct RecordCodec::Contexts {
+  ContextPool<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> compressors;
+  ContextPool<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx> decompressors;
+};
+
+RecordCodec::RecordCodec(WorkerPool& workers)
+    : workers_(workers), contexts_(std::make_unique<Contexts>()) {}
+
+RecordCodec::~RecordCodec() = default;
+
+std::string RecordCodec::Encode(std::span<const ByteList* const> lists) {
+  const std::vector<std::size_t> bounds = PieceBounds(lists);
+  std::vector<std::string> stored(bounds.size() - 1);
+  std::vector<std::size_t> plain_bytes(stored.size());
+  workers_.ForEach(stored.size(), [&](std::size_t piece) {
+    std::string plain;
+    for (const ByteList* list : lists) PutItems(plain, *list, bounds[piece], bounds[piece + 1]);
+    plain_bytes[piece] = plain.size();
+    stored[piece] = Compress(std::move(plain));
+  });
+
+  std::string index;
+  std::size_t stored_bytes = 0;
+  for (std::size_t piece = 0; piece < stored.size(); ++piece) {
+    PutVarint(index, bounds[piece + 1] - bounds[piece]);
+    PutVarint(index, plain_bytes[piece]);
+    PutVarint(index, stored[piece].size());
+    stored_bytes += stored[piece].size();
+  }
+  std::string payload;
+  payload.reserve(kIndexLengthBytes + index.size() + stored_bytes);
+  PutFixed32(payload, static_cast<std::uint32_t>(index.size()));
+  payload += index;
+  for (const std::string& piece : stored) payload += piece;
+  return payload;
+}
+
+Result<std::vector<ByteList>> RecordCodec::Decode(std::string_view payload,
+                                                  std::size_t list_count) {
+  const PayloadReader read = ReaderOf(payload);
+  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(read));
+  std::vector<ByteList> lists(list_count);
+  for (const Piece& piece : pieces) {
+    TF_ASSIGN(const std::string stored, read(piece.offset, piece.stored_bytes));
+    TF_ASSIGN(const std::vector<ByteList> parts, DecodePiece(piece, stored, list_count));
+    for (std::size_t list = 0; list < list_count; ++list) lists[list].Append(parts[list]);
+  }
+  return lists;
+}
+
+Result<std::vector<std::string>> RecordCodec::DecodeItems(const PayloadReader& read,
+                                                          std::size_t list_count,
+                                                          std::size_t index) {
+  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(read));
+  for (const Piece& piece : pieces) {
+    if (index >= piece.items) {
+      index -= piece.items;
+      continue;
+    }
+    TF_ASSIGN(const std::string stored, read(piece.offset, piece.stored_bytes));
+    TF_ASSIGN(const std::vector<ByteList> parts, DecodePiece(piece, stored, list_count));
+    std::vector<std::string> items;
+    items.reserve(parts.size());
+    for (const ByteList& part : parts) items.emplace_back(part[index]);
+    return items;
+  }
+  return Error(Code::kCorrupt, "a frame holds too few transactions");
+}
+
+Result<std::vector<RecordCodec::Piece>> RecordCodec::ReadIndex(const PayloadReader& read) {
+  TF_ASSIGN(const std::string length, read(0, kIndexLengthBytes));
+  TF_ASSIGN(const std::string index, read(kIndexLengthBytes, Reader(length).ReadFixed32()));
+  std::vector<Piece> pieces;
+  std::uint64_t offset = kIndexLengthBytes + index.size();
+  Reader reader(index);
+  while (!reader.done()) {
+    const Piece piece{.items = reader.ReadVarint(),
+                      .plain_bytes = reader.ReadVarint(),
+                      .stored_bytes = reader.ReadVarint(),
+                      .offset = offset};
+    if (piece.plain_bytes > kMaxPieceBytes || piece.stored_bytes > piece.plain_bytes) reader.Fail();
+    offset += piece.stored_bytes;
+    pieces.push_back(piece);
+  }
+  TF_TRY(reader.Finish("a frame's index"));
+  return pieces;
+}
+
+std::string RecordCodec::Compress(std::string plain) {
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  const std::size_t length = contexts_->compressors.With([&](ZSTD_CCtx* context) {
+    return ZSTD_compressCCtx(context, packed.data(), packed.size(), plain.data(), plain.size(),
+                             kCompressionLevel);
+  });
+  TF_CHECK(ZSTD_isError(length) == 0);
+  if (length >= plain.size()) return plain;
+  return packed.substr(0, length);
+}
+
+Result<std::vector<ByteList>> RecordCodec::DecodePiece(const Piece& piece, std::string_view stored,
+                                                       std::size_t list_count) {
+  std::unique_ptr<char[]> buffer;
+  std::string_view plain = stored;
+  if (piece.stored_bytes < piece.plain_bytes) {
+    buffer = std::make_unique_for_overwrite<char[]>(piece.plain_bytes);
+    const std::size_t length = contexts_->decompressors.With([&](ZSTD_DCtx* context) {
+      return ZSTD_decompressDCtx(context, buffer.get(), piece.plain_bytes, stored.data(),
+                                 stored.size());
+    });
+    if (length != piece.plain_bytes) return Error(Code::kCorrupt, "a piece does not decompress");
+    plain = {buffer.get(), length};
+  }
+  Reader reader(plain);
+  std::vector<ByteList> lists(list_count);
+  for (ByteList& list : lists) {
+    list = reader.ReadByteList();
+    if (list.size() != piece.items) reader.Fail();
+  }
+  TF_TRY(reader.Finish("a piece of a frame"));
+  return lists;
+}
+
+}  // namespace tallyfold

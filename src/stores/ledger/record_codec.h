@@ -1,0 +1,58 @@
+#pragma once
+
+// The frames of the transactions, events and write sets stores. A frame holds one or more lists
+// with an item for each transaction. It is compressed in pieces, so that pieces can be packed in
+// parallel and one transaction can be read without the rest:
+//
+//   frame  = fixed32 index length, index, pieces
+//   index  = for each piece: varint transactions, varint plain length, varint stored length
+//   piece  = one byte list for each list, as a zstd frame unless that is no shorter
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/worker_pool.h"
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// Gives exactly `length` bytes from `offset` in a frame's payload, or an error.
+using PayloadReader = std::function<Result<std::string>(std::uint64_t offset, std::size_t length)>;
+
+// The payload must outlive the result.
+PayloadReader ReaderOf(std::string_view payload);
+
+// Any thread may call it.
+class RecordCodec {
+ public:
+  explicit RecordCodec(WorkerPool& workers);
+  ~RecordCodec();
+
+  // The lists have one size. The result depends only on them.
+  std::string Encode(std::span<const ByteList* const> lists);
+  Result<std::vector<ByteList>> Decode(std::string_view payload, std::size_t list_count);
+  // One transaction's item from each list.
+  Result<std::vector<std::string>> DecodeItems(const PayloadReader& read, std::size_t list_count,
+                                               std::size_t index);
+
+ private:
+  struct Piece;
+  struct Contexts;
+
+  static Result<std::vector<Piece>> ReadIndex(const PayloadReader& read);
+  std::string Compress(std::string plain);
+  Result<std::vector<ByteList>> DecodePiece(const Piece& piece, std::string_view stored,
+                                            std::size_t list_count);
+
+  WorkerPool& workers_;
+  const std::unique_ptr<Contexts> contexts_;
+};
+
+}  // namespace tallyfold

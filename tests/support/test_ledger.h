@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "disk/fault_disk.h"
+#include "support/expect.h"
+#include "support/history.h"
+#include "support/temporary_directory.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+
+// An engine on real threads and a fault disk, beside the model that it must match. Failures are
+// reported to the running test.
+class TestLedger {
+ public:
+  explicit TestLedger(HistoryOptions history_options = {});
+
+  Status Open();
+  // Opens the engine and commits the genesis.
+  void Start();
+  void Close() { engine.reset(); }
+  void Reopen();
+
+  // Adds a random block to the model, and prepares it.
+  Result<Header> PrepareNext();
+  void CommitBlocks(std::size_t count);
+  // Commits the blocks that the model has and `target` lacks, up to `last`.
+  void CatchUp(Engine& target, Version last) const;
+  // Restores `target` to a version of this ledger's engine.
+  void RestoreInto(Engine& target, Version version, bool with_records = true) const;
+
+  // Compares every kind of read with the model, at each version from the floor upwards.
+  void ExpectMatchesModel(const Engine& subject) const;
+  void ExpectMatchesModel() const { ExpectMatchesModel(*engine); }
+
+  // The options of another engine of the same ledger on the same disk.
+  EngineOptions OptionsFor(const std::string& name) const;
+  std::string PathOf(const std::string& name) const { return options.directory + "/" + name; }
+
+  const TemporaryDirectory root;
+  const std::unique_ptr<Runtime> runtime;
+  const std::unique_ptr<Disk> base_disk;
+  const std::unique_ptr<FaultDisk> disk;
+  EngineOptions options;
+  RandomHistory history;
+  Model model;
+  std::unique_ptr<Engine> engine;
+
+ private:
+  void ExpectStateMatches(const Snapshot& snapshot, Version floor) const;
+  void ExpectRecordsMatch(const Snapshot& snapshot) const;
+  void ExpectAccumulatorMatches(const Snapshot& snapshot, Version floor) const;
+};
+
+}  // namespace tallyfold
