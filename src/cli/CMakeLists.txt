@@ -1,7 +1,9 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json)
-set_source_files_properties(command.cc PROPERTIES
+find_package(tomlplusplus REQUIRED)
+tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json
+                 tomlplusplus::tomlplusplus)
+set_source_files_properties(command.cc host/member_process.cc PROPERTIES
                             COMPILE_DEFINITIONS TALLYFOLD_VERSION="${PROJECT_VERSION}")
 
 add_executable(tallyfold tallyfold_main.cc)

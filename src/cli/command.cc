@@ -14,16 +14,6 @@
 namespace tallyfold {
 namespace {
 
-// Stricter than the library's conversion, which takes "-1" and reads "010" as octal.
-Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error != std::errc{} || end != text.end()) {
-    return Error(Code::kInvalid, "{} is not a whole number from 0 to 2^64 - 1", Quote(text));
-  }
-  return number;
-}
-
 template <typename Target, typename Parser>
 CLI::Option* AddParsed(CLI::App& app, const std::string& name, Target& target, Parser parse,
                        const std::string& help) {
@@ -36,6 +26,15 @@ CLI::Option* AddParsed(CLI::App& app, const std::string& name, Target& target, P
 }
 
 }  // namespace
+
+Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc{} || end != text.end()) {
+    return Error(Code::kInvalid, "{} is not a whole number from 0 to 2^64 - 1", Quote(text));
+  }
+  return number;
+}
 
 Option Option::Required() { return Option(option_->required()->default_str("")); }
 
@@ -63,6 +62,8 @@ void Command::Run(Action action) {
   app_->callback([chosen = chosen_, action = std::move(action)] { *chosen = action; });
 }
 
+void Command::Footer(const std::string& text) { app_->footer(text); }
+
 Option Command::Add(const std::string& name, std::string& value, const std::string& help) {
   return Option(app_->add_option(name, value, help)->default_str(value));
 }
@@ -88,8 +89,8 @@ Option Command::Add(const std::string& name, double& value, const std::string& h
 
 Option Command::Add(const std::string& name, Duration& value, const std::string& help) {
   CLI::Option* option = AddParsed(*app_, name, value, ParseDuration, help);
-  return Option(
-      option->type_name("TIME")->default_str(absl::FormatDuration(absl::FromChrono(value))));
+  if (value != Duration::zero()) option->default_str(absl::FormatDuration(absl::FromChrono(value)));
+  return Option(option->type_name("TIME"));
 }
 
 Option Command::AddSize(const std::string& name, std::uint64_t& bytes, const std::string& help) {

@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tallyfold/runtime.h"
@@ -19,6 +20,9 @@ class Option;
 }  // namespace CLI
 
 namespace tallyfold {
+
+// Decimal digits only, where the parsing library would take "-1" and read "010" as octal.
+Result<std::uint64_t> ParseWholeNumber(std::string_view text);
 
 class Option {
  public:
@@ -45,6 +49,8 @@ class Command {
   // A command that only holds subcommands.
   Command Group(const std::string& name, const std::string& description);
   void Run(Action action);
+  // Ends the command's help.
+  void Footer(const std::string& text);
 
   // A name without dashes is a positional argument. The variable's first value is the default.
   Option Add(const std::string& name, std::string& value, const std::string& help);

@@ -15,6 +15,12 @@ struct ProgramContext {
 int RunProgram(int argc, char** argv, const ProgramContext& context);
 
 // Each of these adds one group of commands. The context outlives their actions.
+void AddClusterCommands(Command program);
+void AddSubmitCommand(Command program);
+void AddReadCommands(Command program);
+void AddLoadCommand(Command program);
+void AddSetupCommands(Command program, const ProgramContext& context);
+void AddAdminCommands(Command program);
 void AddReplayCommand(Command program, const ProgramContext& context);
 void AddInspectCommands(Command program, const ProgramContext& context);
 void AddBenchCommand(Command program, const ProgramContext& context);

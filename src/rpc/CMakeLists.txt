@@ -1,1 +1,29 @@
-tallyfold_module(rpc tallyfold_replica tallyfold_orderer)
+find_package(OpenSSL REQUIRED)
+find_package(Protobuf REQUIRED)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++)
+find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
+find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
+
+set(proto_root ${PROJECT_SOURCE_DIR}/proto)
+set(generated_root ${PROJECT_BINARY_DIR}/generated)
+file(GLOB_RECURSE protos CONFIGURE_DEPENDS RELATIVE ${proto_root} ${proto_root}/*.proto)
+list(TRANSFORM protos PREPEND ${proto_root}/ OUTPUT_VARIABLE proto_paths)
+set(generated)
+foreach(proto IN LISTS protos)
+  string(REGEX REPLACE "\\.proto$" "" stem ${generated_root}/${proto})
+  list(APPEND generated ${stem}.pb.h ${stem}.pb.cc ${stem}.grpc.pb.h ${stem}.grpc.pb.cc)
+endforeach()
+file(MAKE_DIRECTORY ${generated_root})
+add_custom_command(
+  OUTPUT ${generated}
+  COMMAND protobuf::protoc -I ${proto_root} --cpp_out=${generated_root}
+          --grpc_out=${generated_root} --plugin=protoc-gen-grpc=${GRPC_PLUGIN} ${proto_paths}
+  DEPENDS ${proto_paths}
+  COMMENT "Generating the gRPC services")
+
+add_library(tallyfold_proto STATIC ${generated})
+target_include_directories(tallyfold_proto SYSTEM PUBLIC ${generated_root})
+target_link_libraries(tallyfold_proto PUBLIC protobuf::libprotobuf PkgConfig::GRPC)
+
+tallyfold_module(rpc tallyfold_replica tallyfold_orderer tallyfold_proto ${GRPC_REFLECTION}
+                 OpenSSL::Crypto)

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/client/target.h"
+#include "sync/remote_source.h"
+
+namespace tallyfold {
+
+// Reads snapshots and history from one node through its admin service. Any thread may call the
+// result, and calls run side by side on one connection.
+RemoteCall NewExportCall(const Endpoint& node, const TlsIdentity& admin);
+
+}  // namespace tallyfold

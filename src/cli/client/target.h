@@ -1,0 +1,42 @@
+#pragma once
+
+// Which nodes a command talks to, and as whom.
+
+#include <optional>
+#include <string>
+
+#include "cli/command.h"
+#include "cli/config/node_config.h"
+#include "rpc/client.h"
+
+namespace tallyfold {
+
+struct TargetArguments {
+  std::string cluster;
+  std::string config;
+  std::string node;
+  std::string identity;
+  Duration timeout = std::chrono::seconds(15);
+};
+
+// Adds --cluster, --config, --node, --identity and --timeout.
+void AddTargetOptions(Command& command, TargetArguments& arguments);
+
+struct Target {
+  Network network;
+  // The one member that was named, or else every validator and follower.
+  ClientOptions client;
+  // The named member's configuration, if it is on this machine.
+  std::optional<Path> config;
+};
+
+// A single member is asked once, so that its own answer shows. A whole cluster is asked until the
+// timeout.
+Result<Target> ResolveTarget(const TargetArguments& arguments);
+// The same, for a command that needs one member named.
+Result<Target> ResolveMember(const TargetArguments& arguments);
+
+// The network that a directory's genesis file and followers file describe.
+Result<Network> LoadClusterNetwork(const Path& directory);
+
+}  // namespace tallyfold

@@ -1,0 +1,46 @@
+#include "cli/cluster/survey.h"
+
+#include <algorithm>
+
+#include "base/worker_pool.h"
+#include "cli/cluster/launcher.h"
+#include "cli/config/node_config.h"
+#include "rpc/client.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kMostAtOnce = 64;
+
+Sighting Look(const Path& directory, const Member& member) {
+  const Path own = directory / member.endpoint.name;
+  Sighting sighting{.member = &member, .local = Exists(own / kConfigFile), .state = "down"};
+  // A local member with no pid file may have been started by hand, so it is asked all the same.
+  Client client({.nodes = {member.endpoint},
+                 .attempt_timeout = std::chrono::seconds(3),
+                 .patience = Duration::zero()});
+  Result<v1::NodeStatus> status = client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+  if (status.ok()) {
+    sighting.status = *std::move(status);
+    sighting.state = sighting.status.state();
+    sighting.pid = static_cast<pid_t>(sighting.status.process().pid());
+  } else {
+    sighting.pid = RunningProcess(own);
+    if (sighting.pid) sighting.state = "unreachable";
+  }
+  return sighting;
+}
+
+}  // namespace
+
+std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  WorkerPool workers(*runtime, "survey", std::clamp<std::size_t>(members.size(), 1, kMostAtOnce));
+  std::vector<Sighting> sightings(members.size());
+  workers.ForEach(members.size(),
+                  [&](std::size_t index) { sightings[index] = Look(directory, *members[index]); });
+  return sightings;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/config/network.h"
+#include "tallyfold/v1/status.pb.h"
+
+namespace tallyfold {
+
+// What can be seen of one member from a cluster directory.
+struct Sighting {
+  const Member* member = nullptr;
+  bool local = false;  // It has a directory here.
+  std::optional<pid_t> pid;
+  // The member's own state, or else "unreachable" if its process runs and "down" if not.
+  std::string state;
+  v1::NodeStatus status;
+};
+
+// Asks the members side by side. The results are in their order.
+std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members);
+
+}  // namespace tallyfold

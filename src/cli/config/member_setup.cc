@@ -1,0 +1,101 @@
+#include "cli/config/member_setup.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.h"
+#include "cli/process.h"
+
+namespace tallyfold {
+namespace {
+
+// What gRPC, TLS and their threads keep resident, beyond what every command needs.
+constexpr std::uint64_t kServerBytes = 16 << 20;
+
+bool IsWithin(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths) {
+  std::vector<std::string> certificates;
+  for (const Path& path : paths) {
+    TF_ASSIGN(certificates.emplace_back(), LoadCertificate(path));
+  }
+  return certificates;
+}
+
+Status LoadOwnKeys(MemberSetup& setup) {
+  const NodeConfig& config = setup.config;
+  const Member& member = setup.member();
+  TF_ASSIGN(setup.server.peers.identity, LoadTlsIdentity(config.tls_certificate, config.tls_key));
+  if (setup.server.peers.identity.certificate != member.endpoint.certificate) {
+    return Error(Code::kMismatch, "{} is not the certificate that the network lists for {}",
+                 config.tls_certificate.string(), config.name);
+  }
+  if (!member.key) return {};
+  if (config.signing_key.empty()) {
+    return Error(Code::kInvalid, "a {} needs keys.signing_key", RoleName(member.role));
+  }
+  TF_ASSIGN(setup.signing_key, LoadSigningKey(config.signing_key));
+  if (setup.signing_key->public_key() != *member.key) {
+    return Error(Code::kMismatch, "{} is not the key that the genesis lists for {}",
+                 config.signing_key.string(), config.name);
+  }
+  return {};
+}
+
+Status CheckStorage(const NodeConfig& config) {
+  if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
+  if (!config.volume.empty() && MountPointOf(config.data_dir) != config.volume) {
+    return Error(Code::kNotFound, "{} is not on a volume at {}: is that volume mounted?",
+                 config.data_dir.string(), config.volume.string());
+  }
+  std::set<Path> directories = {config.data_dir};
+  for (const auto& [store, path] : config.store_paths) directories.insert(path);
+  for (const Path& directory : directories) {
+    if (std::error_code ignored; !std::filesystem::is_directory(directory, ignored)) {
+      return Error(Code::kNotFound,
+                   "there is no directory {}: mount its volume, or create it for a new node",
+                   directory.string());
+    }
+  }
+  for (const Path& key : {config.signing_key, config.tls_key}) {
+    if (!key.empty() && IsWithin(key, config.data_dir)) {
+      return Error(Code::kInvalid, "the key {} must be outside data_dir, which may be emptied",
+                   key.string());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
+  MemberSetup setup;
+  TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
+  const NodeConfig& config = setup.config;
+  TF_ASSIGN(setup.network, LoadNetwork(config.genesis, config.followers));
+  TF_ASSIGN(setup.self, setup.network.Find(config.name));
+  TF_TRY(LoadOwnKeys(setup));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config));
+  setup.server.listen_address = config.grpc_address;
+  setup.server.peers.members = setup.network.Endpoints();
+  TF_ASSIGN(setup.server.submitters, LoadCertificates(config.submit_certificates));
+  TF_ASSIGN(setup.server.admins, LoadCertificates(config.admin_certificates));
+  return setup;
+}
+
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
+  EngineOptions options;
+  options.directory = config.data_dir.string();
+  options.create_directory = false;
+  for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
+  TF_ASSIGN(const std::uint64_t share, EngineMemory(config.memory_bytes));
+  options.memory_bytes = share - std::min(kServerBytes, share / 2);
+  options.threads = config.threads.value_or(DefaultThreads());
+  options.retained_versions = config.retained_versions;
+  options.scrub_bytes_per_second = config.scrub_bytes_per_second;
+  return options;
+}
+
+}  // namespace tallyfold

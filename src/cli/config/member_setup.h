@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "cli/config/node_config.h"
+#include "rpc/server.h"
+
+namespace tallyfold {
+
+// A configuration with every file that it names, checked against each other. Loading it writes
+// nothing, and whatever loads is fit to start.
+struct MemberSetup {
+  NodeConfig config;
+  Network network;
+  NodeId self{};
+  std::optional<SigningKey> signing_key;
+  ServerOptions server;
+
+  const Member& member() const { return network.members[Number(self)]; }
+};
+
+Result<MemberSetup> LoadMemberSetup(const Path& config_path);
+
+// Where the engine's stores are, and what it may use. The ledger's identity is left unset.
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
+
+}  // namespace tallyfold

@@ -1,0 +1,59 @@
+#pragma once
+
+// Who is in a network, from the genesis file and the followers file. Every member has the same two.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/local_files.h"
+#include "replica/genesis.h"
+#include "rpc/endpoint.h"
+#include "settlement/opening_state.h"
+#include "settlement/state_keys.h"
+
+namespace tallyfold {
+
+enum class Role : std::uint8_t { kValidator, kStub, kFollower };
+std::string_view RoleName(Role role);
+
+struct Member {
+  Role role = Role::kValidator;
+  Endpoint endpoint;
+  std::optional<PublicKey> key;  // Followers sign nothing.
+};
+
+struct Network {
+  std::string ledger_id{kDefaultLedgerId};
+  OpeningState opening;
+  std::vector<Member> members;  // Indexed by NodeId.
+
+  Result<NodeId> Find(std::string_view name) const;
+  std::vector<Endpoint> Endpoints() const;
+  std::size_t Count(Role role) const;
+  Result<Genesis> ToGenesis() const;
+};
+
+// An empty `followers` means that there are none.
+Result<Network> LoadNetwork(const Path& genesis, const Path& followers);
+
+// A member's entry. Entries put end to end make a genesis file or a followers file.
+std::string FormatMember(const Member& member);
+// It leaves out listed accounts and records, which only people write.
+std::string FormatGenesis(const Network& network);
+std::string FormatFollowers(const Network& network);
+
+// Names become directory names and metric labels, so they are short and plain.
+Status CheckMemberName(std::string_view name);
+
+struct HostAndPort {
+  std::string host;  // An IPv6 address keeps its brackets.
+  std::uint16_t port = 0;
+
+  bool IsLoopback() const;
+};
+Result<HostAndPort> ParseAddress(std::string_view address);
+
+}  // namespace tallyfold

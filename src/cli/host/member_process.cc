@@ -1,0 +1,202 @@
+#include "cli/host/member_process.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <memory>
+#include <optional>
+
+#include "base/check.h"
+#include "cli/config/member_setup.h"
+#include "cli/host/fault_seams.h"
+#include "cli/process.h"
+#include "rpc/library_log.h"
+#include "rpc/node_status.h"
+#include "rpc/services.h"
+
+namespace tallyfold {
+namespace {
+
+// Call it before any thread starts, so that all of them leave these signals to sigwait.
+sigset_t BlockStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  return signals;
+}
+
+// A validator has a socket or two for each of hundreds of peers.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Owns the parts of one member, and starts and stops them in order.
+class MemberProcess {
+ public:
+  MemberProcess(MemberSetup setup, const MemberProcessOptions& options, Runtime& runtime)
+      : setup_(std::move(setup)),
+        options_(options),
+        runtime_(runtime),
+        started_(runtime.Now()),
+        real_disk_(NewRealDisk()),
+        server_(setup_.server, runtime) {
+    if (options.allow_faults) {
+      faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
+                      server_.transport(), runtime);
+    }
+  }
+
+  ~MemberProcess() { Stop(); }
+
+  Status Start() {
+    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer() : StartReplica());
+    Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
+    ServiceContext context{.access = &server_.access(),
+                           .replica = replica_.get(),
+                           .status = [this] { return Describe(); },
+                           .ready = [this] { return IsReady(); }};
+    if (faults_) {
+      faults_->partition().DeliverTo(*receiver);
+      receiver = &faults_->partition();
+      context.inject_fault = [this](std::string_view command) { return faults_->Run(command); };
+    }
+    std::vector<std::unique_ptr<grpc::Service>> services;
+    services.push_back(NewLedgerService(context));
+    services.push_back(NewAdminService(context));
+    services.push_back(NewHealthService(context));
+    const Status listening = server_.Start(*receiver, std::move(services));
+    if (!listening.ok()) {
+      // If this node is already running, its lock says so more clearly than its port does.
+      TF_TRY(WaitUntilOpen());
+      return listening;
+    }
+    runtime_.Log(
+        Severity::kInfo,
+        fmt::format("{} {} listens on {}{}", RoleName(setup_.member().role), setup_.config.name,
+                    setup_.config.grpc_address, faults_ ? ", and accepts fault commands" : ""));
+    return {};
+  }
+
+  Status WaitUntilOpen() { return replica_ ? replica_->WaitUntilOpen() : Status(); }
+
+  // Each step frees what the next one waits for: the replica's threads may be in calls to peers,
+  // and the server's handlers may be waiting on the replica.
+  void Stop() {
+    if (faults_) faults_->Release();
+    server_.transport().Disconnect();
+    if (replica_) replica_->Stop();
+    server_.Stop();
+  }
+
+ private:
+  Disk& disk() { return faults_ ? faults_->disk() : *real_disk_; }
+  Transport& transport() {
+    return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
+  }
+
+  Status StartReplica() {
+    const NodeConfig& config = setup_.config;
+    ReplicaOptions options;
+    TF_ASSIGN(options.genesis, setup_.network.ToGenesis());
+    options.self = setup_.self;
+    options.key = setup_.signing_key;
+    TF_ASSIGN(options.engine, EngineOptionsOf(config));
+    options.engine.open_state = options_.open_state;
+    options.timing = config.timing;
+    options.replay_limit_versions = config.replay_limit_versions;
+    options.pending_submission_bytes =
+        std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
+    TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    return {};
+  }
+
+  Status StartOrderer() {
+    const NodeConfig& config = setup_.config;
+    OrdererOptions options;
+    TF_ASSIGN(options.genesis, setup_.network.ToGenesis());
+    options.self = setup_.self;
+    options.key = setup_.signing_key;
+    options.timing = config.timing;
+    options.block_interval = config.block_interval;
+    options.block_transactions = config.block_transactions;
+    options.fan_out = config.fan_out;
+    options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 8);
+    options.threads = config.threads.value_or(DefaultThreads());
+    TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
+    return {};
+  }
+
+  // A stub that stands by is doing its job.
+  bool IsReady() const { return !replica_ || replica_->status().state == ReplicaState::kServing; }
+
+  v1::NodeStatus Describe() {
+    const std::vector<Endpoint>& members = setup_.server.peers.members;
+    v1::NodeStatus status;
+    status.set_name(setup_.config.name);
+    status.mutable_role()->assign(RoleName(setup_.member().role));
+    status.set_ledger(setup_.network.ledger_id);
+    DescribePeers(server_.transport(), members, status);
+    if (replica_) {
+      DescribeReplica(*replica_, members, status);
+      DescribeDisk(disk(), setup_.config.data_dir, status);
+    } else {
+      DescribeOrderer(*orderer_, status);
+    }
+    v1::Process& process = *status.mutable_process();
+    DescribeProcess(process);
+    process.set_release(TALLYFOLD_VERSION);
+    process.set_uptime_seconds(std::chrono::duration<double>(runtime_.Now() - started_).count());
+    process.set_memory_limit_bytes(setup_.config.memory_bytes);
+    process.set_faults_allowed(faults_.has_value());
+    return status;
+  }
+
+  const MemberSetup setup_;
+  const MemberProcessOptions& options_;
+  Runtime& runtime_;
+  const Time started_;
+  const std::unique_ptr<Disk> real_disk_;
+  Server server_;
+  std::optional<FaultSeams> faults_;
+  // One of these two is set.
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Orderer> orderer_;
+};
+
+}  // namespace
+
+Status RunMemberProcess(const MemberProcessOptions& options) {
+  const sigset_t stop_signals = BlockStopSignals();
+  RaiseOpenFileLimit();
+  TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
+  if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
+  const LogSink log = NewLogSink(setup.config.log_level,
+                                 options.json_logs ? LogFormat::kJson : setup.config.log_format);
+  RouteGrpcLog(log);
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
+
+  Status opened;
+  {
+    MemberProcess process(std::move(setup), options, *runtime);
+    TF_TRY(process.Start());
+    const std::unique_ptr<Thread> opener = runtime->Spawn("opener", [&] {
+      opened = process.WaitUntilOpen();
+      if (!opened.ok()) kill(getpid(), SIGTERM);
+    });
+    int signal = 0;
+    sigwait(&stop_signals, &signal);
+    process.Stop();
+  }
+  if (!opened.ok() && opened.code() != Code::kCancelled) return opened;
+  runtime->Log(Severity::kInfo, "stopped cleanly");
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/transport.h"
+
+namespace tallyfold {
+
+// Stands between a member and its transport, and loses what goes to or comes from chosen peers. A
+// call needs both directions. Any thread may call it.
+class Partition final : public Transport, public Receiver {
+ public:
+  enum Direction : std::uint8_t { kNeither = 0, kOut = 1, kIn = 2, kBoth = kOut | kIn };
+
+  Partition(Transport& transport, std::size_t member_count)
+      : transport_(transport), lost_(member_count) {}
+
+  // Call it before anything is delivered.
+  void DeliverTo(Receiver& receiver) { receiver_ = &receiver; }
+
+  void Cut(NodeId peer, Direction direction) { lost_[Number(peer)] |= direction; }
+  void Heal() {
+    for (auto& lost : lost_) lost = kNeither;
+  }
+
+  void Send(NodeId to, std::shared_ptr<const std::string> message) override {
+    if (!IsLost(to, kOut)) transport_.Send(to, std::move(message));
+  }
+  Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override {
+    return IsLost(to, kBoth) ? CutOff() : transport_.Call(to, request, timeout);
+  }
+  void OnMessage(NodeId from, std::shared_ptr<const std::string> message) override {
+    if (!IsLost(from, kIn)) receiver_->OnMessage(from, std::move(message));
+  }
+  Result<std::string> OnCall(NodeId from, std::string_view request) override {
+    return IsLost(from, kBoth) ? CutOff() : receiver_->OnCall(from, request);
+  }
+
+ private:
+  bool IsLost(NodeId peer, Direction direction) const {
+    return Number(peer) < lost_.size() && (lost_[Number(peer)] & direction) != 0;
+  }
+  static Status CutOff() { return {Code::kUnavailable, "an injected partition is in the way"}; }
+
+  Transport& transport_;
+  Receiver* receiver_ = nullptr;
+  std::vector<std::atomic<std::uint8_t>> lost_;  // Indexed by NodeId.
+};
+
+}  // namespace tallyfold

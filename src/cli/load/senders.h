@@ -1,0 +1,58 @@
+#pragma once
+
+// The two kinds of client that a load runs. Each has a connection and a thread of its own.
+
+#include <cstdint>
+#include <random>
+#include <string>
+
+#include "rpc/client.h"
+#include "rpc/verifier.h"
+#include "settlement/workload.h"
+
+namespace tallyfold::load {
+
+// Sends numbered transactions under one client name, a batch at a time.
+class Payer {
+ public:
+  Payer(ClientOptions options, std::string name, const KeyPicker& picker, std::uint64_t seed);
+
+  // Opens the numbered accounts from `first` up to `end`. Those that exist are left as they are.
+  Status Open(std::uint64_t first, std::uint64_t end);
+  Status Pay(std::uint64_t transfers);
+  // Proves that the ledger has run exactly as many of this client's transactions as it sent.
+  Status Audit(Verifier& verifier);
+
+  std::uint64_t failed_transfers() const { return failed_transfers_; }
+  std::uint64_t retries() const { return client_.retries(); }
+  std::uint64_t version() const { return version_; }
+
+ private:
+  // Numbers the request's transactions. Returns how many did not succeed.
+  Result<std::uint64_t> Send();
+
+  Client client_;
+  const std::string name_;
+  const KeyPicker& picker_;
+  std::mt19937_64 random_;
+  v1::SubmitRequest request_;  // Reused, which spares its allocations.
+  std::uint64_t sequence_ = 0;
+  std::uint64_t failed_transfers_ = 0;
+  std::uint64_t version_ = 0;
+};
+
+// Makes fresh reads of balances, and verifies every proof.
+class Prover {
+ public:
+  Prover(ClientOptions options, Genesis genesis, const KeyPicker& picker, std::uint64_t seed);
+
+  Status Read(std::uint64_t accounts);
+
+ private:
+  Client client_;
+  Verifier verifier_;
+  const KeyPicker& picker_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace tallyfold::load

@@ -1,0 +1,34 @@
+#pragma once
+
+// Configuration, keys and other small files that people handle. Ledger data goes through Disk.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "tallyfold/status.h"
+
+namespace tallyfold {
+
+using Path = std::filesystem::path;
+
+enum class Secrecy : std::uint8_t { kPublic, kPrivate };
+
+// The error in errno, as "cannot <action> <path>: <reason>".
+Status SystemError(std::string_view action, const Path& path);
+
+bool Exists(const Path& path);
+Path AbsolutePath(const Path& path);
+Status MakeDirectories(const Path& path);
+
+// A private file is refused if anyone but its owner may use it.
+Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy = Secrecy::kPublic);
+// Durable on return. It never replaces a file: one that is there is kExists.
+Status WriteNewFile(const Path& path, std::string_view contents,
+                    Secrecy secrecy = Secrecy::kPublic);
+
+// Where the file system that holds `path`, or would hold it, is mounted.
+Path MountPointOf(const Path& path);
+
+}  // namespace tallyfold

@@ -1,0 +1,48 @@
+#include "rpc/event_loop.h"
+
+namespace tallyfold {
+
+EventLoop::EventLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime)
+    : queue_(std::move(queue)) {
+  thread_ = runtime.Spawn("links", [this] {
+    void* tag = nullptr;
+    bool succeeded = false;
+    while (queue_->Next(&tag, &succeeded)) {
+      auto* waiter = static_cast<Waiter*>(tag);
+      waiter->succeeded = succeeded;
+      waiter->coroutine.resume();
+    }
+  });
+}
+
+void EventLoop::Start(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!stopping_) {
+      ++running_tasks_;
+      task.coroutine.promise().loop = this;
+    }
+  }
+  if (task.coroutine.promise().loop == nullptr) {
+    task.coroutine.destroy();
+  } else {
+    task.coroutine.resume();
+  }
+}
+
+void EventLoop::Stop() {
+  {
+    std::unique_lock lock(mutex_);
+    if (std::exchange(stopping_, true)) return;
+    idle_.wait(lock, [this] { return running_tasks_ == 0; });
+  }
+  queue_->Shutdown();
+  thread_.reset();
+}
+
+void EventLoop::TaskEnded() {
+  const std::lock_guard lock(mutex_);
+  if (--running_tasks_ == 0) idle_.notify_all();
+}
+
+}  // namespace tallyfold

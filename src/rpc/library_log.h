@@ -1,0 +1,11 @@
+#pragma once
+
+#include "tallyfold/runtime.h"
+
+namespace tallyfold {
+
+// Sends gRPC's own messages to the sink at debug severity, in place of standard error. This holds
+// for the whole process, so call it once, before any channel or server is made.
+void RouteGrpcLog(LogSink sink);
+
+}  // namespace tallyfold

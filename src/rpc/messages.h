@@ -1,0 +1,45 @@
+#pragma once
+
+// Converts between the API's messages and the ledger's own types. Whatever takes a message takes
+// untrusted input.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "merkle/ledger_leaves.h"
+#include "replica/certificate.h"
+#include "settlement/ledger_view.h"
+#include "settlement/transaction.h"
+#include "tallyfold/v1/ledger.pb.h"
+
+namespace tallyfold {
+
+using HashList = google::protobuf::RepeatedPtrField<std::string>;
+
+void ToMessage(std::span<const Hash> hashes, HashList& out);
+Result<std::vector<Hash>> FromMessage(const HashList& hashes);
+
+void ToMessage(const Header& header, v1::Header& out);
+Result<Header> FromMessage(const v1::Header& header);
+
+void ToMessage(const Certificate& certificate, v1::Certificate& out);
+Result<Certificate> FromMessage(const v1::Certificate& certificate);
+
+void ToMessage(const Transaction& transaction, v1::Transaction& out);
+// The result points into the message. Its limits are not checked.
+Result<Transaction> FromMessage(const v1::Transaction& transaction);
+
+v1::Outcome ToMessage(Outcome outcome);
+Result<Outcome> FromMessage(v1::Outcome outcome);
+
+void ToMessage(const Receipt& receipt, v1::Receipt& out);
+Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out);
+
+// Checks the name, and gives the key that the state holds it under.
+Result<std::string> StateKeyOf(const v1::Key& key);
+// Fills in all but the proof, from what the state holds for the key.
+Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out);
+
+}  // namespace tallyfold

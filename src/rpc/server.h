@@ -1,0 +1,49 @@
+#pragma once
+
+#include <grpcpp/impl/service_type.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rpc/access.h"
+#include "rpc/peer_transport.h"
+
+namespace tallyfold {
+
+struct ServerOptions {
+  std::string listen_address;
+  PeerTransportOptions peers;
+  // Canonical PEM certificates.
+  std::vector<std::string> submitters;
+  std::vector<std::string> admins;
+};
+
+// A member's one gRPC listener, which is always TLS, with its transport to the other members. One
+// thread at a time may call it.
+class Server {
+ public:
+  Server(const ServerOptions& options, Runtime& runtime);
+  ~Server() { Stop(); }
+
+  const AccessList& access() const { return access_; }
+  PeerTransport& transport() { return transport_; }
+
+  // The receiver must last until Stop returns.
+  Status Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Service>> services);
+  // Cancels every call, and waits for their handlers.
+  void Stop();
+
+ private:
+  const std::string listen_address_;
+  const TlsIdentity identity_;
+  const AccessList access_;
+  grpc::ServerBuilder builder_;
+  PeerTransport transport_;
+  std::vector<std::unique_ptr<grpc::Service>> services_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+}  // namespace tallyfold
