@@ -8,3 +8,5 @@ set_source_files_properties(command.cc host/member_process.cc PROPERTIES
 
 add_executable(tallyfold tallyfold_main.cc)
 target_link_libraries(tallyfold PRIVATE tallyfold_cli)
+target_compile_options(tallyfold_cli PRIVATE -ffunction-sections)
+target_link_options(tallyfold PRIVATE -Wl,--gc-sections)

@@ -2,9 +2,15 @@
 
 namespace tallyfold {
 
-int RunProgram(int argc, char** argv, [[maybe_unused]] const ProgramContext& context) {
-  return ParseAndRun(argc, argv, [&]([[maybe_unused]] Command program) {
+int RunProgram(int argc, char** argv, const ProgramContext& context) {
+  return ParseAndRun(argc, argv, [&](Command program) {
     // The help lists the commands in this order.
+    AddClusterCommands(program);
+    AddSubmitCommand(program);
+    AddReadCommands(program);
+    AddLoadCommand(program);
+    AddReplayCommand(program, context);
+    AddInspectCommands(program, context);
   });
 }
 
