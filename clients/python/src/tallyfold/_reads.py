@@ -1,0 +1,139 @@
+"""Single questions to one node, each with the check of its answer.
+
+With no verifier they ask for no proof, and take the node's word.
+"""
+
+import itertools
+from collections.abc import Sequence
+
+from tallyfold._messages import from_header, from_outcome, from_receipt
+from tallyfold._nodes import Node
+from tallyfold._verifier import Verifier, tree_of
+from tallyfold.accumulator import verify_consistency
+from tallyfold.errors import NotYetCommittedError, VerificationError
+from tallyfold.ledger import Header, Receipt
+from tallyfold.state_proof import verify_state_proof
+from tallyfold.v1 import ledger_pb2 as pb
+from tallyfold.v1.confirmation_pb2 import Confirmation
+
+_STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/"}
+_RECORD_TAG = b"\x01"
+_PAGE_CHANGES = 1000
+_VERIFIED_PAGE_CHANGES = 16
+
+
+def _stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
+    """What the state holds under `key`, according to `entry`."""
+    if not entry.found:
+        return None
+    if key.HasField("record"):
+        return _RECORD_TAG + entry.value
+    return (entry.balance if key.HasField("account") else entry.sequence).to_bytes(8, "big")
+
+
+def as_number(stored: bytes | None) -> int | None:
+    return None if stored is None else int.from_bytes(stored, "big")
+
+
+def as_record(stored: bytes | None) -> bytes | None:
+    return None if stored is None else stored.removeprefix(_RECORD_TAG)
+
+
+def _state_key(key: pb.Key) -> bytes:
+    kind = key.WhichOneof("name") or ""
+    name: str = getattr(key, kind)
+    return _STATE_PREFIXES[kind] + name.encode()
+
+
+def check_receipt(
+    receipt: Receipt, client: str, sequence: int, committed: pb.ExecutedTransaction
+) -> None:
+    """Checks a receipt against the proved transaction that it points at."""
+    found = committed.transaction.client, committed.transaction.sequence
+    if found != (client, sequence) or from_outcome(committed.outcome) is not receipt.outcome:
+        raise VerificationError("a receipt does not match the transaction that it points at")
+
+
+class Reads:
+    """Any thread may call it."""
+
+    def __init__(self, verifier: Verifier | None) -> None:
+        self.verifier = verifier
+
+    def confirm(self, confirmation: Confirmation, version: int) -> Header:
+        if self.verifier is None:
+            return from_header(confirmation.header)
+        return self.verifier.confirm(confirmation, version)
+
+    def values(
+        self, node: Node, seconds: float, keys: Sequence[pb.Key], version: int | None
+    ) -> tuple[int, list[bytes | None]]:
+        request = pb.GetBatchRequest(keys=keys, version=version, prove=self.verifier is not None)
+        reply = node.call("GetBatch", request, pb.GetBatchReply, seconds)
+        if len(reply.entries) != len(keys):
+            raise VerificationError(f"{len(keys)} keys got {len(reply.entries)} answers")
+        version = reply.version if version is None else version
+        pairs = zip(keys, reply.entries, strict=True)
+        if self.verifier is None:
+            return version, [_stored_value(key, entry) for key, entry in pairs]
+        root = self.verifier.confirm(reply.confirmation, version).state_root
+        return version, [
+            verify_state_proof(root, _state_key(key), entry.proof) for key, entry in pairs
+        ]
+
+    def changes(
+        self, key: pb.Key, version: int, node: Node, seconds: float
+    ) -> tuple[list[tuple[int, bytes | None]], int | None]:
+        """One page of a key's changes, and the version that the next page starts at."""
+        # Each change needs a proof of its own, so a verified page is a short one.
+        limit = _PAGE_CHANGES if self.verifier is None else _VERIFIED_PAGE_CHANGES
+        request = pb.GetStatementRequest(key=key, version=version, limit=limit)
+        reply = node.call("GetStatement", request, pb.GetStatementReply, seconds)
+        page = [(change.version, _stored_value(key, change.entry)) for change in reply.changes]
+        following = reply.next_version if reply.HasField("next_version") else None
+
+        versions = [version + 1, *(changed for changed, _ in page)]
+        versions.append(-1 if following is None else following)
+        if following == version or any(a <= b for a, b in itertools.pairwise(versions)):
+            raise VerificationError("a statement is out of order")
+        if self.verifier is not None:
+            for changed, stored in page:
+                if self.values(node, seconds, [key], changed)[1] != [stored]:
+                    raise VerificationError(f"a statement is wrong about version {changed}")
+        return page, following
+
+    def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
+        """The receipt of a sequence number that is known to be used."""
+        request = pb.GetReceiptRequest(client=client, sequence=sequence)
+        reply = node.call("GetReceipt", request, pb.GetReceiptReply, seconds)
+        if not reply.HasField("receipt"):
+            raise NotYetCommittedError(f"sequence {sequence} of {client!r} is not known here")
+        receipt = from_receipt(reply.receipt)
+        if self.verifier is not None:
+            found = self.transaction(node, seconds, receipt.version, receipt.index)
+            check_receipt(receipt, client, sequence, found)
+            if not receipt.outcome.uses_sequence:
+                raise VerificationError("a receipt points at a retry, not at the original")
+        return receipt
+
+    def header(self, node: Node, seconds: float, version: int | None) -> Header:
+        request = pb.GetHeaderRequest(version=version)
+        reply = node.call("GetHeader", request, pb.GetHeaderReply, seconds)
+        return self.confirm(reply.confirmation, reply.version if version is None else version)
+
+    def transaction(
+        self, node: Node, seconds: float, version: int, index: int
+    ) -> pb.ExecutedTransaction:
+        prove = self.verifier is not None
+        request = pb.GetTransactionRequest(version=version, index=index, prove=prove)
+        reply = node.call("GetTransaction", request, pb.GetTransactionReply, seconds)
+        if self.verifier is not None:
+            self.verifier.check_transaction(reply, version, index)
+        return reply.executed
+
+    def extension(self, node: Node, seconds: float, older: Header, version: int | None) -> Header:
+        request = pb.GetConsistencyRequest(older_version=older.version, version=version)
+        reply = node.call("GetConsistency", request, pb.GetConsistencyReply, seconds)
+        newer = self.confirm(reply.newer, reply.version if version is None else version)
+        verify_consistency(tree_of(older), tree_of(newer), reply.path)
+        return newer

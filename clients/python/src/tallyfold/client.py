@@ -1,0 +1,267 @@
+"""The client."""
+
+import itertools
+import uuid
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
+from functools import partial
+from typing import Self, TypeVar
+
+from tallyfold._messages import check_unsigned, from_executed, names_of
+from tallyfold._nodes import Node, Nodes, ask_each
+from tallyfold._reads import Reads, as_number, as_record
+from tallyfold._stream import Stream
+from tallyfold._submitter import Submitter
+from tallyfold._verifier import Verifier
+from tallyfold.config import Network, StrPath
+from tallyfold.errors import (
+    InvalidError,
+    NotYetCommittedError,
+    TallyfoldError,
+    VerificationError,
+)
+from tallyfold.ledger import (
+    Block,
+    Header,
+    NodeStatus,
+    Open,
+    Operation,
+    Receipt,
+    Snapshot,
+    Transaction,
+    Transfer,
+    Versioned,
+    Write,
+)
+from tallyfold.v1 import ledger_pb2 as pb
+from tallyfold.v1 import status_pb2
+
+T = TypeVar("T")
+
+
+class Client:
+    """A connection to a ledger through all of its nodes. Any thread may call it.
+
+    A read with no `version` is fresh: no older than any commit acknowledged before it began.
+    """
+
+    def __init__(
+        self,
+        network: Network | StrPath,
+        *,
+        name: str | None = None,
+        verify: bool = True,
+        timeout_seconds: float = 30.0,
+        attempt_seconds: float = 5.0,
+    ) -> None:
+        """Takes a `Network`, or the directory of a cluster.
+
+        name: what its transactions are numbered under, by default a new random name. Only one
+            client at a time should submit under a name.
+        verify: whether to check every answer against the genesis.
+        timeout_seconds: how long a call goes on trying nodes.
+        attempt_seconds: how long it first waits for one node.
+        """
+        if not isinstance(network, Network):
+            network = Network.load(network)
+        if not network.endpoints:
+            raise InvalidError("the network has no nodes")
+        self.name = f"python-{uuid.uuid4()}" if name is None else name
+        self._attempt_seconds = attempt_seconds
+        self._reads = Reads(Verifier(network.genesis, attempt_seconds) if verify else None)
+        nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
+        self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
+        self._submitter = Submitter(self._nodes, self._reads, self.name, self.last_sequence)
+
+    def close(self) -> None:
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # Writing.
+
+    def submit(
+        self, operations: Iterable[Operation], *, first_sequence: int | None = None
+    ) -> list[Receipt]:
+        """Runs each operation once, in order, and returns when a quorum holds them durably.
+
+        A program that must survive its own crash chooses `first_sequence` itself, and after a
+        restart submits the same operations under the same numbers.
+        """
+        check_unsigned(first_sequence)
+        return self._submitter.submit(list(operations), first_sequence)
+
+    def settle(self) -> list[Receipt]:
+        """Finishes a submission that raised UnsettledError, and returns its receipts."""
+        return self._submitter.settle()
+
+    def open(self, account: str, balance: int = 0) -> Receipt:
+        return self.submit([Open(account, balance)])[0]
+
+    def transfer(self, source: str, target: str, amount: int) -> Receipt:
+        return self.submit([Transfer(source, target, amount)])[0]
+
+    def put(self, key: str, value: bytes) -> Receipt:
+        return self.submit([Write(puts={key: value})])[0]
+
+    def delete(self, key: str) -> Receipt:
+        return self.submit([Write(deletes=[key])])[0]
+
+    # Reading the state.
+
+    def balance(self, account: str, *, version: int | None = None) -> Versioned[int]:
+        snapshot = self.read(accounts=[account], version=version)
+        return Versioned(snapshot.version, snapshot.accounts[account])
+
+    def record(self, key: str, *, version: int | None = None) -> Versioned[bytes]:
+        snapshot = self.read(records=[key], version=version)
+        return Versioned(snapshot.version, snapshot.records[key])
+
+    def last_sequence(self, client: str | None = None) -> int:
+        """The last number that a client has used, by default this one. Zero if it has used none."""
+        client = self.name if client is None else client
+        return self.read(clients=[client]).clients[client] or 0
+
+    def read(
+        self,
+        *,
+        accounts: Iterable[str] = (),
+        records: Iterable[str] = (),
+        clients: Iterable[str] = (),
+        version: int | None = None,
+    ) -> Snapshot:
+        """Reads up to 10,000 keys at one version."""
+        accounts, records, clients = names_of(accounts), names_of(records), names_of(clients)
+        keys = [
+            *(pb.Key(account=name) for name in accounts),
+            *(pb.Key(record=name) for name in records),
+            *(pb.Key(client=name) for name in clients),
+        ]
+        version, stored = self._values(keys, version)
+        values = iter(stored)
+        return Snapshot(
+            version=version,
+            accounts={name: as_number(next(values)) for name in accounts},
+            records={name: as_record(next(values)) for name in records},
+            clients={name: as_number(next(values)) for name in clients},
+        )
+
+    def statement(self, account: str, *, version: int | None = None) -> Iterator[Versioned[int]]:
+        """The balance after each version that changed it, newest first, fetched as needed."""
+        for changed, stored in self._changes(pb.Key(account=account), version):
+            yield Versioned(changed, as_number(stored))
+
+    def record_history(self, key: str, *, version: int | None = None) -> Iterator[Versioned[bytes]]:
+        """The value after each version that changed it, newest first, fetched as needed."""
+        for changed, stored in self._changes(pb.Key(record=key), version):
+            yield Versioned(changed, as_record(stored))
+
+    # Reading the history.
+
+    def header(self, version: int | None = None) -> Header:
+        oldest = self._submitter.acknowledged if version is None else 0
+
+        def attempt(node: Node, seconds: float) -> Header:
+            header = self._reads.header(node, seconds, version)
+            _check_fresh(header.version, oldest)
+            return header
+
+        return self._ask_at(version, attempt)
+
+    def extend(self, older: Header, version: int | None = None) -> Header:
+        """Returns a later header, having checked that its history begins with that of `older`."""
+        return self._ask_at(
+            older.version if version is None else version,
+            lambda node, seconds: self._reads.extension(node, seconds, older, version),
+        )
+
+    def transaction(self, version: int, index: int) -> Transaction:
+        check_unsigned(index, bits=32)
+        executed = self._ask_at(
+            version, lambda node, seconds: self._reads.transaction(node, seconds, version, index)
+        )
+        return from_executed(version, index, executed)
+
+    def receipt(self, sequence: int, *, client: str | None = None) -> Receipt | None:
+        """Where a client, by default this one, used a sequence number. None if it has not."""
+        check_unsigned(sequence)
+        client = self.name if client is None else client
+        if not 0 < sequence <= self.last_sequence(client):
+            return None
+        return self._nodes.ask(
+            lambda node, seconds: self._reads.receipt(node, seconds, client, sequence),
+            committed=True,
+        )
+
+    def block(self, version: int) -> Block:
+        self.header(version)  # Raises if the version is not committed, where a stream would wait.
+        (block,) = self.blocks(version, version)
+        return block
+
+    def blocks(
+        self, first: int | None = None, last: int | None = None
+    ) -> Generator[Block, None, None]:
+        """Every version from `first` to `last`, once and in order, waiting for each to commit.
+
+        By default it starts after the version that is newest when it is called, and never ends.
+        """
+        check_unsigned(first)
+        check_unsigned(last)
+        return self._blocks(self.header().version + 1 if first is None else first, last)
+
+    def status(self) -> list[NodeStatus]:
+        """Asks every node how it is."""
+        return ask_each(self._status_of, self._nodes.all)
+
+    def _ask_at(self, version: int | None, attempt: Callable[[Node, float], T]) -> T:
+        check_unsigned(version)
+        try:
+            return self._nodes.ask(attempt, committed=version is None)
+        except NotYetCommittedError:
+            # That node may only be behind the others.
+            if version is None or version > self.header().version:
+                raise
+        return self._nodes.ask(attempt, committed=True)
+
+    def _values(
+        self, keys: Sequence[pb.Key], version: int | None
+    ) -> tuple[int, list[bytes | None]]:
+        oldest = self._submitter.acknowledged if version is None else 0
+
+        def attempt(node: Node, seconds: float) -> tuple[int, list[bytes | None]]:
+            answered, stored = self._reads.values(node, seconds, keys, version)
+            _check_fresh(answered, oldest)
+            return answered, stored
+
+        return self._ask_at(version, attempt)
+
+    def _changes(self, key: pb.Key, version: int | None) -> Iterator[tuple[int, bytes | None]]:
+        newest: int | None = self.header().version if version is None else version
+        while newest is not None:
+            page, newest = self._ask_at(newest, partial(self._reads.changes, key, newest))
+            yield from page
+
+    def _blocks(self, first: int, last: int | None) -> Generator[Block, None, None]:
+        with closing(Stream(self._nodes, self._reads.verifier, first, last)) as stream:
+            for version in itertools.count(first) if last is None else range(first, last + 1):
+                header, executed = stream.read()
+                transactions = (from_executed(version, *item) for item in enumerate(executed))
+                yield Block(header, tuple(transactions))
+
+    def _status_of(self, node: Node) -> NodeStatus:
+        request = pb.GetStatusRequest()
+        try:
+            status = node.call("GetStatus", request, status_pb2.NodeStatus, self._attempt_seconds)
+        except TallyfoldError as error:
+            return NodeStatus(node.name, "down", str(error), None)
+        version = status.version if status.HasField("version") else None
+        return NodeStatus(node.name, status.state, status.reason, version)
+
+
+def _check_fresh(version: int, acknowledged: int) -> None:
+    if version < acknowledged:
+        raise VerificationError(f"a fresh read got version {version}, from before {acknowledged}")

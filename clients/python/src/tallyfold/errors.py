@@ -1,0 +1,54 @@
+"""What can go wrong. A transaction that fails, or a key that is absent, is an answer instead."""
+
+from collections.abc import Sequence
+
+from tallyfold.ledger import Receipt
+
+
+class TallyfoldError(Exception):
+    """The base of every error that this package raises."""
+
+
+class InvalidError(TallyfoldError, ValueError):
+    """A malformed or oversized request, or a bad configuration file. Nothing was changed."""
+
+
+class NotFoundError(TallyfoldError):
+    """The version has no such transaction."""
+
+
+class NotYetCommittedError(TallyfoldError):
+    """The version is above the newest one."""
+
+
+class PrunedError(TallyfoldError):
+    """The nodes no longer keep the version."""
+
+
+class DeniedError(TallyfoldError):
+    """The nodes do not accept submissions from this TLS identity."""
+
+
+class HaltedError(TallyfoldError):
+    """The nodes have halted, and need their operators."""
+
+
+class UnavailableError(TallyfoldError):
+    """No node gave an answer in time. The message says what each one did."""
+
+
+class VerificationError(TallyfoldError):
+    """An answer does not follow from the genesis file."""
+
+
+class UnsettledError(TallyfoldError):
+    """A submission may or may not have taken effect. `Client.settle` finds out."""
+
+
+class SequenceError(TallyfoldError):
+    """A sequence number was skipped, or was used by some other transaction."""
+
+    def __init__(self, message: str, receipts: Sequence[Receipt | None]) -> None:
+        super().__init__(message)
+        # One for each submitted operation. None marks those that did not run.
+        self.receipts = receipts

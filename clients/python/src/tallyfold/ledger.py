@@ -1,0 +1,150 @@
+"""The values that the client takes and returns."""
+
+import enum
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, slots=True)
+class Open:
+    account: str
+    balance: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    source: str
+    target: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Write:
+    """Puts and deletes records, all or none. An empty value is a value."""
+
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[str] = ()
+
+
+Operation = Open | Transfer | Write
+
+
+class Outcome(enum.Enum):
+    """How a transaction ended. Each value is the byte that the ledger stores."""
+
+    OK = 0
+    EXISTS = 1
+    INVALID = 2
+    MISSING = 3
+    SHORT = 4
+    OVERFLOW = 5
+    DUPLICATE = 6
+    OUT_OF_ORDER = 7
+
+    @property
+    def uses_sequence(self) -> bool:
+        return self not in (Outcome.DUPLICATE, Outcome.OUT_OF_ORDER)
+
+
+class EventKind(enum.Enum):
+    OPENED = 1
+    DEBITED = 2
+    CREDITED = 3
+    PUT = 4
+    DELETED = 5
+
+    @property
+    def has_amount(self) -> bool:
+        return self not in (EventKind.PUT, EventKind.DELETED)
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    kind: EventKind
+    name: str  # An account, or a record's key.
+    amount: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """Where a transaction ran, and how it ended."""
+
+    version: int
+    index: int
+    outcome: Outcome
+
+    @property
+    def ok(self) -> bool:
+        return self.outcome is Outcome.OK
+
+
+@dataclass(frozen=True, slots=True)
+class Transaction:
+    """A committed transaction, with all that it did."""
+
+    version: int
+    index: int
+    operation: Operation
+    client: str | None
+    sequence: int | None
+    outcome: Outcome
+    events: tuple[Event, ...]
+    # State keys with their stored values, or None for a deletion.
+    write_set: tuple[tuple[bytes, bytes | None], ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    """What the validators sign for a version."""
+
+    ledger: bytes
+    validators: bytes
+    version: int
+    parent: bytes
+    block: bytes
+    state_root: bytes
+    accumulator_root: bytes
+    accumulator_size: int
+
+
+@dataclass(frozen=True, slots=True)
+class Block:
+    """One committed version."""
+
+    header: Header
+    transactions: tuple[Transaction, ...]
+
+    @property
+    def version(self) -> int:
+        return self.header.version
+
+
+@dataclass(frozen=True, slots=True)
+class Versioned(Generic[T]):
+    """What a key held at a version. The value is None if the key was absent."""
+
+    version: int
+    value: T | None
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    """Several keys at one version. An absent key maps to None."""
+
+    version: int
+    accounts: Mapping[str, int | None]
+    records: Mapping[str, bytes | None]
+    clients: Mapping[str, int | None]  # Each one's last sequence number.
+
+
+@dataclass(frozen=True, slots=True)
+class NodeStatus:
+    """What a node says of itself. Nothing proves it."""
+
+    name: str
+    state: str  # "serving" if it answers reads, and "down" if it did not answer at all.
+    reason: str
+    version: int | None
