@@ -12,6 +12,7 @@
 
 #include "replica/certificate.h"
 #include "replica/halt_record.h"
+#include "sync/progress.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
@@ -78,6 +79,8 @@ struct ReplicaStatus {
   ReplicaState state = ReplicaState::kStarting;
   std::string reason;  // Why it is not serving.
   std::optional<HaltRecord> halt;
+  SyncProgress sync;      // Of a snapshot, or of the history that it is catching up on.
+  SyncProgress backfill;  // Of the history below its floor.
 
   std::optional<Header> committed;
   Version ordered{};       // The newest block that it has heard of.

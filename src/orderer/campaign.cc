@@ -1,0 +1,112 @@
+#include "orderer/campaign.h"
+
+#include <algorithm>
+
+namespace tallyfold::orderer {
+namespace {
+
+Version CertifiedIn(const wire::Grant& grant) {
+  return grant.certificate ? grant.certificate->header.version : Version{0};
+}
+
+auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
+  return std::ranges::max_element(grants, {},
+                                  [](const auto& entry) { return CertifiedIn(entry.second); });
+}
+
+}  // namespace
+
+Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
+  Inheritance inheritance{term, HighestOf(grants)->second.certificate};
+  std::map<Version, wire::Grant::Voted> latest;
+  std::map<wire::BlockId, std::vector<NodeId>> holders;
+  for (const auto& [validator, grant] : grants) {
+    inheritance.granters.push_back(validator);
+    for (const wire::Grant::Voted& vote : grant.voted) {
+      wire::Grant::Voted& known = latest[vote.block.version];
+      if (vote.term > known.term) known = vote;
+      holders[vote.block].push_back(validator);
+    }
+  }
+  for (wire::BlockId parent = inheritance.base();;) {
+    const auto next = latest.find(Next(parent.version));
+    if (next == latest.end() || next->second.parent != parent.hash) return inheritance;
+    parent = next->second.block;
+    inheritance.blocks.push_back({parent, holders[parent]});
+  }
+}
+
+void Campaign::StandBy(Time now) {
+  asking_.reset();
+  claiming_.reset();
+  failures_ = 0;
+  // Standbys wake one after another, so that they seldom compete.
+  ask_at_ = now + context_.timing.takeover + context_.timing.retry * context_.rank();
+}
+
+void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (!asking_ || !asking_->Add(from, answer)) return;
+  highest_ = std::max(highest_, answer.term);
+  if (answer.live_stub && answer.live_stub != context_.options.self) asking_->Reject(from);
+}
+
+void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
+  if (!claiming_ || !claiming_->Add(from, grant) || grant.granted) return;
+  highest_ = std::max(highest_, grant.term);
+  BackOff(context_.runtime.Now());
+}
+
+std::optional<Inheritance> Campaign::Drive(Time now) {
+  if (!claiming_ && now >= ask_at_) DriveAsking(now);
+  return claiming_ ? DriveClaiming(now) : std::nullopt;
+}
+
+void Campaign::DriveAsking(Time now) {
+  const Timing& timing = context_.timing;
+  // Old answers lapse, since another stub may have begun meanwhile.
+  if (!asking_ || now >= give_up_at_) {
+    asking_.emplace(context_.genesis, context_.options.self, wire::Ask{context_.runtime.Random()},
+                    timing.retry, timing.heartbeat);
+    give_up_at_ = now + timing.takeover;
+  }
+  if (asking_->replies().size() < context_.genesis.quorum()) {
+    return asking_->Drive(context_.messenger, now);
+  }
+
+  // Each stub has its own terms, so of two that claim at once, one wins everywhere.
+  claimed_ = Next(highest_);
+  while ((Number(claimed_) - 1) % context_.genesis.stubs.size() != context_.rank()) {
+    claimed_ = Next(claimed_);
+  }
+  highest_ = claimed_;
+  asking_.reset();
+  claiming_.emplace(context_.genesis, context_.options.self,
+                    wire::Claim{claimed_, context_.runtime.Random()}, timing.retry,
+                    timing.heartbeat);
+  give_up_at_ = now + 2 * timing.takeover;
+}
+
+std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
+  while (claiming_->replies().size() >= context_.genesis.quorum()) {
+    const auto& [validator, grant] = *HighestOf(claiming_->replies());
+    if (!grant.certificate ||
+        CheckCertificate(context_.genesis, *grant.certificate, &context_.workers).ok()) {
+      return Inherit(claimed_, claiming_->replies());
+    }
+    claiming_->Reject(validator);
+  }
+  if (now >= give_up_at_) {
+    BackOff(now);
+  } else {
+    claiming_->Drive(context_.messenger, now);
+  }
+  return std::nullopt;
+}
+
+void Campaign::BackOff(Time now) {
+  claiming_.reset();
+  const Duration longest = context_.timing.Backoff(std::min<std::size_t>(++failures_, 4));
+  ask_at_ = now + Duration(context_.runtime.Random() % longest.count());
+}
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,65 @@
+#pragma once
+
+// Rule A3: how a stub takes a term, and what it must order first.
+//
+// It asks before it claims, and goes on only if a quorum hears no other stub. So a standby that is
+// merely cut off from the first disturbs nobody, and terms do not climb while there is no quorum.
+// Neither step is needed for safety, which rests on the grants alone.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "orderer/stub_context.h"
+#include "replica/canvass.h"
+
+namespace tallyfold::orderer {
+
+// What a new term takes over from the earlier ones.
+struct Inheritance {
+  struct Voted {
+    wire::BlockId block;
+    std::vector<NodeId> holders;
+  };
+
+  Term term{};
+  std::optional<Certificate> certificate;  // The highest reported. Empty at version 0.
+  std::vector<Voted> blocks;               // Above it, in order. Any of them may be certified.
+  std::vector<NodeId> granters;
+
+  wire::BlockId base() const {
+    return certificate ? wire::IdOf(certificate->header) : wire::BlockId{};
+  }
+};
+
+// Above the highest commit point, takes at each version the block that was voted in the highest
+// term, as far as those chain. The grants are a quorum's.
+Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants);
+
+class Campaign {
+ public:
+  // It stays quiet until `not_before`.
+  Campaign(StubContext& context, Time not_before) : context_(context), ask_at_(not_before) {}
+
+  // Another stub has shown that it is ordering.
+  void StandBy(Time now);
+  void OnAnswer(NodeId from, const wire::Answer& answer);
+  void OnGrant(NodeId from, const wire::Grant& grant);
+  std::optional<Inheritance> Drive(Time now);
+
+ private:
+  void DriveAsking(Time now);
+  std::optional<Inheritance> DriveClaiming(Time now);
+  void BackOff(Time now);
+
+  StubContext& context_;
+  Time ask_at_;
+  Time give_up_at_;
+  std::size_t failures_ = 0;
+  Term highest_{};
+  Term claimed_{};
+  std::optional<Canvass<wire::Answer>> asking_;
+  std::optional<Canvass<wire::Grant>> claiming_;
+};
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,140 @@
+#include "orderer/intake.h"
+
+#include <algorithm>
+#include <iterator>
+#include <limits>
+
+#include "replica/window.h"
+
+namespace tallyfold::orderer {
+namespace {
+
+// A replica starts a new stream when it restarts. A few old ones are kept, so that their delayed
+// offers are not ordered twice.
+constexpr std::ptrdiff_t kStreamsPerReplica = 4;
+constexpr std::size_t kUnconfirmedOffers = 65'536;
+// Keeps several blocks within the window. One offer may be larger.
+constexpr std::size_t kFullBlockBytes = kWindowBytes / 4;
+
+std::size_t SizeOf(const wire::Offer& offer) {
+  return sizeof(offer) + ListBytes(offer.transactions);
+}
+
+}  // namespace
+
+void Intake::OnOffer(NodeId from, wire::Offer offer) {
+  Stream* const stream = StreamOf(from, offer.stream);
+  if (stream == nullptr || offer.number != stream->expected ||
+      bytes_ >= context_.options.queue_bytes || stream->placements.size() >= kUnconfirmedOffers) {
+    return;
+  }
+  ++stream->expected;
+  transactions_ += offer.transactions.size();
+  bytes_ += SizeOf(offer);
+  queue_.push_back({{from, offer.stream.id}, std::move(offer)});
+}
+
+void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
+  if (Stream* const stream = StreamOf(from, recall.stream)) {
+    Send({from, recall.stream.id}, *stream, stream->placements.size(), stream->expected);
+  }
+}
+
+bool Intake::HasFullBlock() const {
+  return transactions_ >= context_.options.block_transactions || bytes_ >= kFullBlockBytes ||
+         (!empty() && front().whole_block_after);
+}
+
+BlockPointer Intake::Cut(const wire::BlockId& parent) {
+  const bool whole = front().whole_block_after.has_value();
+  ByteList transactions;
+  const auto next_fits = [&] {
+    return !whole && !empty() && !front().whole_block_after &&
+           transactions.size() + front().transactions.size() <=
+               context_.options.block_transactions &&
+           ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes;
+  };
+  std::vector<std::pair<StreamId, Placement>> taken;
+  do {
+    const Queued queued = Pop();
+    taken.emplace_back(
+        queued.stream,
+        Placement{queued.offer.number, {}, static_cast<std::uint32_t>(transactions.size())});
+    transactions.Append(queued.offer.transactions);
+  } while (next_fits());
+
+  BlockPointer block = MakeBlock(Next(parent.version), parent.hash, std::move(transactions));
+  for (auto& [stream, placement] : taken) {
+    placement.block = wire::IdOf(*block);
+    Place(stream, placement);
+  }
+  return block;
+}
+
+void Intake::PlaceFront(const wire::BlockId& block) {
+  const Queued queued = Pop();
+  Place(queued.stream, {queued.offer.number, block});
+}
+
+void Intake::Report(Version acknowledged) {
+  if (!std::exchange(has_news_, false) && acknowledged == acknowledged_) return;
+  acknowledged_ = acknowledged;
+  for (auto& [id, stream] : streams_) {
+    if (stream.unreported > 0 || stream.told < std::min(stream.awaited, acknowledged)) {
+      Send(id, stream, stream.unreported, std::nullopt);
+    }
+  }
+}
+
+Intake::Stream* Intake::StreamOf(NodeId from, const wire::Stream& named) {
+  if (named.term != term_) return nullptr;
+  auto found = streams_.find({from, named.id});
+  if (found == streams_.end()) {
+    if (named.first_unplaced != 0) return nullptr;
+    const auto first = streams_.lower_bound({from, 0});
+    const auto end = streams_.upper_bound({from, std::numeric_limits<std::uint64_t>::max()});
+    if (std::distance(first, end) >= kStreamsPerReplica) {
+      streams_.erase(std::ranges::min_element(
+          first, end, {}, [](const auto& entry) { return entry.second.opened; }));
+    }
+    found = streams_.emplace(StreamId{from, named.id}, Stream{++streams_opened_}).first;
+  }
+  Stream& stream = found->second;
+  while (stream.placements.size() > stream.unreported &&
+         stream.placements.front().number < named.first_unplaced) {
+    stream.placements.pop_front();
+  }
+  return &stream;
+}
+
+Intake::Queued Intake::Pop() {
+  Queued queued = std::move(queue_.front());
+  queue_.pop_front();
+  transactions_ -= queued.offer.transactions.size();
+  bytes_ -= SizeOf(queued.offer);
+  return queued;
+}
+
+void Intake::Place(const StreamId& stream, const Placement& placement) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return;
+  found->second.placements.push_back(placement);
+  ++found->second.unreported;
+  found->second.awaited = std::max(found->second.awaited, placement.block.version);
+  has_news_ = true;
+}
+
+void Intake::Send(const StreamId& id, Stream& stream, std::size_t placements,
+                  std::optional<std::uint64_t> resend_from) {
+  const auto end = stream.placements.end();
+  context_.messenger.Send(id.first,
+                          wire::Placements{term_,
+                                           id.second,
+                                           acknowledged_,
+                                           resend_from,
+                                           {end - static_cast<std::ptrdiff_t>(placements), end}});
+  stream.unreported = 0;
+  stream.told = acknowledged_;
+}
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,73 @@
+#pragma once
+
+// The offers of one term, from their arrival until their replicas know where they went.
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "orderer/stub_context.h"
+
+namespace tallyfold::orderer {
+
+class Intake {
+ public:
+  Intake(StubContext& context, Term term) : context_(context), term_(term) {}
+
+  // Takes only the next offer of its stream, and only while there is room. The replica sends the
+  // others again when it has recalled.
+  void OnOffer(NodeId from, wire::Offer offer);
+  void OnRecall(NodeId from, const wire::Recall& recall);
+
+  bool empty() const { return queue_.empty(); }
+  std::size_t transactions() const { return transactions_; }
+  const wire::Offer& front() const { return queue_.front().offer; }
+  bool HasFullBlock() const;
+
+  // Takes a whole block if that is first, and otherwise as many offers as fill a block.
+  BlockPointer Cut(const wire::BlockId& parent);
+  // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
+  void PlaceFront(const wire::BlockId& block);
+
+  // Tells replicas of their new placements, and of acknowledgements that they are waiting for.
+  void Report(Version acknowledged);
+
+ private:
+  using StreamId = std::pair<NodeId, std::uint64_t>;
+  using Placement = wire::Placements::Placement;
+  struct Stream {
+    std::uint64_t opened = 0;  // Orders the streams by age.
+    std::uint64_t expected = 0;
+    std::deque<Placement> placements;  // Those that the replica may not have.
+    std::size_t unreported = 0;        // At the back of those.
+    Version awaited{};                 // The highest version that it was placed in.
+    Version told{};                    // The last acknowledgement that it was sent.
+  };
+  struct Queued {
+    StreamId stream;
+    wire::Offer offer;
+  };
+
+  // Null for another term's stream, or one that has been forgotten.
+  Stream* StreamOf(NodeId from, const wire::Stream& named);
+  Queued Pop();
+  void Place(const StreamId& stream, const Placement& placement);
+  void Send(const StreamId& id, Stream& stream, std::size_t placements,
+            std::optional<std::uint64_t> resend_from);
+
+  StubContext& context_;
+  const Term term_;
+  std::map<StreamId, Stream> streams_;
+  std::uint64_t streams_opened_ = 0;
+  std::deque<Queued> queue_;
+  std::size_t transactions_ = 0;
+  std::size_t bytes_ = 0;
+  Version acknowledged_{};
+  bool has_news_ = false;
+};
+
+}  // namespace tallyfold::orderer

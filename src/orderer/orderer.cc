@@ -1,0 +1,165 @@
+#include "orderer/orderer.h"
+
+#include <mutex>
+#include <utility>
+
+#include "orderer/campaign.h"
+#include "orderer/sequencer.h"
+#include "replica/event_loop.h"
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+namespace {
+
+Status CheckOptions(const OrdererOptions& options) {
+  const Genesis& genesis = options.genesis;
+  TF_TRY(CheckGenesis(genesis));
+  if (!genesis.IsStub(options.self)) {
+    return Error(Code::kInvalid, "member {} is not an ordering stub", Number(options.self));
+  }
+  if (!options.key || options.key->public_key() != genesis.KeyOf(options.self)) {
+    return Error(Code::kInvalid, "{} needs the signing key that the genesis names for it",
+                 genesis.Describe(options.self));
+  }
+  if (options.block_transactions == 0 || options.block_transactions > kMaxBlockTransactions) {
+    return Error(Code::kInvalid, "a block must be full at 1 to {} transactions",
+                 kMaxBlockTransactions);
+  }
+  if (options.fan_out < 2 || options.threads == 0 || options.queue_bytes == 0) {
+    return Error(Code::kInvalid, "a stub needs a fan-out of 2 or more, a thread and a queue");
+  }
+  return CheckTiming(options.timing);
+}
+
+// Holds either a campaign or a term, and passes each message to the one that it has.
+class ThreadedOrderer final : public Orderer {
+ public:
+  ThreadedOrderer(OrdererOptions options, Runtime& runtime, Transport& transport)
+      : context_(std::move(options), runtime, transport), loop_(runtime) {
+    campaign_.emplace(context_, runtime.Now());
+    if (context_.rank() > 0) campaign_->StandBy(runtime.Now());
+    loop_.Start("orderer", [this] { return Drive(); });
+  }
+
+  void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
+    Result<wire::Message> message = context_.messenger.Receive(context_.genesis, *bytes);
+    if (!message.ok()) return;
+    // One malformed transaction in a block would stop every replica.
+    if (const auto* offer = std::get_if<wire::Offer>(&*message);
+        offer != nullptr && !CheckBlock(offer->transactions).ok()) {
+      return;
+    }
+    loop_.Offer(bytes->size(), [this, from, message = *std::move(message)]() mutable {
+      if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+        OnBulletin(*bulletin);
+      } else if (sequencer_) {
+        PassToSequencer(from, message);
+      } else {
+        PassToCampaign(from, message);
+      }
+    });
+  }
+
+  Result<std::string> OnCall(NodeId /*from*/, std::string_view /*request*/) override {
+    return Error(Code::kInvalid, "an ordering stub stores nothing");
+  }
+
+  OrdererStatus status() const override {
+    const std::lock_guard lock(mutex_);
+    OrdererStatus status = published_;
+    status.bytes_sent = context_.messenger.bytes_sent;
+    status.bytes_received = context_.messenger.bytes_received;
+    return status;
+  }
+
+ private:
+  void OnBulletin(const wire::Bulletin& bulletin) {
+    OrdererStatus& status = context_.status;
+    const std::pair id{bulletin.term, bulletin.serial};
+    if (bulletin.stub == context_.options.self || bulletin.term < status.term || id <= heard_)
+      return;
+    heard_ = id;
+    if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
+    campaign_->StandBy(context_.runtime.Now());
+    status.term = bulletin.term;
+    status.ordered = bulletin.head.version;
+    status.certified = bulletin.certified;
+    status.acknowledged = bulletin.acknowledged;
+  }
+
+  void PassToSequencer(NodeId from, wire::Message& message) {
+    if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
+      sequencer_->OnBallot(from, *ballot);
+    } else if (auto* offer = std::get_if<wire::Offer>(&message)) {
+      sequencer_->intake().OnOffer(from, std::move(*offer));
+    } else if (const auto* recall = std::get_if<wire::Recall>(&message)) {
+      sequencer_->intake().OnRecall(from, *recall);
+    } else if (const auto* want = std::get_if<wire::Want>(&message)) {
+      sequencer_->OnWant(from, *want);
+    } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
+      sequencer_->OnSupply(*supply);
+    }
+  }
+
+  void PassToCampaign(NodeId from, const wire::Message& message) {
+    if (const auto* answer = std::get_if<wire::Answer>(&message)) {
+      campaign_->OnAnswer(from, *answer);
+    } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
+      campaign_->OnGrant(from, *grant);
+    }
+  }
+
+  Time Drive() {
+    const Time now = context_.runtime.Now();
+    Time next = now + context_.timing.retry / 4;
+    if (sequencer_ && sequencer_->ended()) EndTerm(*sequencer_->ended());
+    if (campaign_) {
+      if (std::optional<orderer::Inheritance> won = campaign_->Drive(now))
+        BeginTerm(*std::move(won));
+    }
+    if (sequencer_) next = sequencer_->Drive(now);
+
+    const std::lock_guard lock(mutex_);
+    published_ = context_.status;
+    return next;
+  }
+
+  void BeginTerm(orderer::Inheritance inheritance) {
+    context_.Log(Severity::kInfo, "took term {} at version {}, with {} blocks to order again",
+                 Number(inheritance.term), Number(inheritance.base().version),
+                 inheritance.blocks.size());
+    context_.status.ordering = true;
+    context_.status.term = inheritance.term;
+    ++context_.status.terms_taken;
+    campaign_.reset();
+    sequencer_.emplace(context_, std::move(inheritance));
+  }
+
+  void EndTerm(const std::string& reason) {
+    context_.Log(Severity::kInfo, "gave up term {}: {}", Number(sequencer_->term()), reason);
+    context_.status.ordering = false;
+    context_.status.queued_transactions = context_.status.validators_heard = 0;
+    sequencer_.reset();
+    campaign_.emplace(context_, context_.runtime.Now());
+  }
+
+  // Only the loop uses these.
+  orderer::StubContext context_;
+  std::optional<orderer::Campaign> campaign_;
+  std::optional<orderer::Sequencer> sequencer_;
+  std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
+
+  mutable std::mutex mutex_;
+  OrdererStatus published_;  // Guarded by mutex_.
+  EventLoop loop_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Orderer>> Orderer::Start(OrdererOptions options, Runtime& runtime,
+                                                Transport& transport) {
+  TF_TRY(CheckOptions(options));
+  return std::make_unique<ThreadedOrderer>(std::move(options), runtime, transport);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,88 @@
+#include "orderer/roster.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace tallyfold::orderer {
+namespace {
+
+// One that stays late is down or catching up, and is reminded less often.
+constexpr std::size_t kQuickReminders = 4;
+
+}  // namespace
+
+Roster::Roster(const StubContext& context, std::span<const NodeId> granters, Time now)
+    : context_(context),
+      members_(context.genesis.validators.size(), Member{now}),
+      route_(granters.begin(), granters.end()) {
+  for (std::size_t i = 0; i < members_.size(); ++i) {
+    const NodeId validator = Genesis::Validator(i);
+    if (std::ranges::find(granters, validator) == granters.end()) route_.push_back(validator);
+  }
+}
+
+void Roster::NoteBallot(NodeId validator, CommitPoint committed, Time now) {
+  Member& member = members_[Number(validator)];
+  member.heard = now;
+  member.committed = committed.value_or(Version{0});
+}
+
+void Roster::NoteVote(NodeId validator, Version version, Duration delay) {
+  Member& member = members_[Number(validator)];
+  if (version <= member.voted) return;
+  member.delay = member.voted == Version{0} ? delay : member.delay + (delay - member.delay) / 8;
+  member.voted = version;
+}
+
+std::vector<NodeId> Roster::Review(const Due& due, Time now) {
+  const Duration heartbeat = context_.timing.heartbeat;
+  std::vector<NodeId> to_remind;
+  for (std::size_t i = 0; i < members_.size(); ++i) {
+    Member& member = members_[i];
+    member.late = std::max(member.voted, member.committed) < due.voted ||
+                  member.committed < due.committed || now > member.heard + heartbeat + due.patience;
+    if (!member.late) {
+      member.reminders = 0;
+    } else if (now >= member.remind_at) {
+      to_remind.push_back(Genesis::Validator(i));
+      const bool quick = ++member.reminders < kQuickReminders;
+      member.remind_at = now + (quick ? std::min(due.patience, 2 * heartbeat) : 2 * heartbeat);
+    }
+  }
+  ReplaceSlowRelays();
+  return to_remind;
+}
+
+Version Roster::QuorumCommitted() const {
+  std::vector<Version> markers;
+  markers.reserve(members_.size());
+  for (const Member& member : members_) markers.push_back(member.committed);
+  const auto last = markers.begin() + static_cast<std::ptrdiff_t>(context_.genesis.quorum() - 1);
+  std::ranges::nth_element(markers, last, std::greater());
+  return *last;
+}
+
+std::size_t Roster::HeardSince(Time time) const {
+  return std::ranges::count_if(members_,
+                               [&](const Member& member) { return member.heard >= time; });
+}
+
+void Roster::ReplaceSlowRelays() {
+  const std::size_t relays = (route_.size() - 1) / context_.options.fan_out;
+  const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays);
+  const auto slowness = [this](NodeId validator) {
+    const Member& member = members_[Number(validator)];
+    // One that has not voted yet has shown nothing, and may be catching up.
+    return std::tuple{member.late, member.voted == Version{0}, member.delay};
+  };
+  for (auto relay = route_.begin(); relay != leaves; ++relay) {
+    const auto fastest = std::ranges::min_element(leaves, route_.end(), {}, slowness);
+    const Member& current = members_[Number(*relay)];
+    const Member& candidate = members_[Number(*fastest)];
+    const bool much_faster = candidate.voted != Version{0} &&
+                             current.delay > 2 * candidate.delay + context_.timing.retry / 2;
+    if (!candidate.late && (current.late || much_faster)) std::iter_swap(relay, fastest);
+  }
+}
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,60 @@
+#pragma once
+
+// What the stub knows of each validator in its term, and the tree that its bulletins travel by.
+//
+// The first few validators of the route relay to the rest. When a relay dies, it and those below
+// it fall late. The stub reminds each directly, which lets them fetch what they missed, and puts a
+// prompt validator in the relay's place. Relays are also traded for much faster validators, so
+// across sites they gather near the stub.
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "orderer/stub_context.h"
+
+namespace tallyfold::orderer {
+
+class Roster {
+ public:
+  // Those that granted the term were the quickest to answer, so they relay first.
+  Roster(const StubContext& context, std::span<const NodeId> granters, Time now);
+
+  void NoteBallot(NodeId validator, CommitPoint committed, Time now);
+  // `delay` is from the block's cutting until its vote came.
+  void NoteVote(NodeId validator, Version version, Duration delay);
+
+  // What every validator should have done by now.
+  struct Due {
+    Version voted{};
+    Version committed{};
+    Duration patience{};
+  };
+  // Redraws the route, and returns the validators to remind.
+  std::vector<NodeId> Review(const Due& due, Time now);
+
+  const std::vector<NodeId>& route() const { return route_; }
+  // The highest version whose marker a quorum holds (A6).
+  Version QuorumCommitted() const;
+  std::size_t HeardSince(Time time) const;
+
+ private:
+  struct Member {
+    Time heard;
+    Version voted{};
+    Version committed{};
+    Duration delay{};  // Smoothed.
+    bool late = false;
+    std::size_t reminders = 0;  // Since it was last on time.
+    Time remind_at = Time::min();
+  };
+
+  void ReplaceSlowRelays();
+
+  const StubContext& context_;
+  std::vector<Member> members_;
+  std::vector<NodeId> route_;
+};
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,282 @@
+#include "orderer/sequencer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "replica/window.h"
+
+namespace tallyfold::orderer {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::nanoseconds;
+
+// Patience grows with the bytes that are under way, as if they moved at 10 MB/s.
+constexpr Duration kTimePerByte = nanoseconds(100);
+// When commits are slow, blocks are spaced so that about this many are under way.
+constexpr int kBlocksUnderWay = 6;
+
+void Smooth(Duration& average, Duration sample, Duration longest) {
+  average += (std::min(sample, longest) - average) / 8;
+}
+
+}  // namespace
+
+Sequencer::Sequencer(StubContext& context, Inheritance inheritance)
+    : context_(context),
+      term_(inheritance.term),
+      began_(context.runtime.Now()),
+      inherited_version_(inheritance.base().version),
+      roster_(context, inheritance.granters, began_),
+      intake_(context, term_),
+      inherited_(inheritance.blocks.begin(), inheritance.blocks.end()),
+      supplied_at_(began_),
+      head_(inheritance.base()),
+      certificate_(std::move(inheritance.certificate)),
+      review_at_(began_) {
+  Broadcast({.certificate = certificate_}, began_);
+}
+
+void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
+  if (!context_.genesis.IsValidator(from)) return;
+  if (ballot.term > term_) {
+    ended_ = fmt::format("{} is at term {}", context_.genesis.Describe(from), Number(ballot.term));
+    return;
+  }
+  const Time now = context_.runtime.Now();
+  roster_.NoteBallot(from, ballot.committed, now);
+  has_ballots_ = true;
+
+  for (const auto& [header, signature] : ballot.votes) {
+    Slot* const slot = SlotAt(header.version);
+    if (ballot.term != term_ || slot == nullptr || header.block != slot->block->hash) continue;
+    roster_.NoteVote(from, header.version, now - slot->ordered_at);
+    if (header.version > certified()) slot->tally.Add(header, {from, signature});
+  }
+  // A validator that has committed a version no longer votes for it, and may be needed to.
+  if (const std::optional<Certificate>& offered = ballot.certificate;
+      offered && offered->header.version > certified()) {
+    const Slot* const slot = SlotAt(offered->header.version);
+    if (slot != nullptr && slot->block->hash == offered->header.block &&
+        CheckCertificate(context_.genesis, *offered, &context_.workers).ok()) {
+      Publish(*offered, now);
+    }
+  }
+}
+
+void Sequencer::OnWant(NodeId from, const wire::Want& want) {
+  wire::Supply supply{GatherWanted(want, [this](const wire::BlockId& id) {
+    const Slot* const slot = SlotAt(id.version);
+    return slot != nullptr && slot->block->hash == id.hash ? slot->block : nullptr;
+  })};
+  if (want.certificate_above && certified() > *want.certificate_above) {
+    supply.certificate = certificate_;
+  }
+  if (!supply.blocks.empty() || supply.certificate)
+    context_.messenger.Send(from, std::move(supply));
+}
+
+void Sequencer::OnSupply(const wire::Supply& supply) {
+  const Time now = context_.runtime.Now();
+  for (auto block = supply.blocks.rbegin(); block != supply.blocks.rend(); ++block) {
+    if (inherited_.empty() || wire::IdOf(**block) != inherited_.front().block) continue;
+    if ((*block)->parent != head_.hash) return;
+    inherited_.pop_front();
+    Order(*block, now);
+    want_at_ = supplied_at_ = now;
+  }
+}
+
+Time Sequencer::Drive(Time now) {
+  if (std::exchange(has_ballots_, false)) {
+    CertifyHighest(now);
+    Acknowledge(now);
+  }
+  if (inherited_.empty()) {
+    CutBlocks(now);
+  } else {
+    FetchInherited(now);
+  }
+  intake_.Report(acknowledged_);
+  if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
+  if (now >= review_at_) Review(now);
+
+  OrdererStatus& status = context_.status;
+  status.ordered = head_.version;
+  status.certified = certified();
+  status.acknowledged = acknowledged_;
+  status.queued_transactions = intake_.transactions();
+
+  const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom();
+  return std::min({heartbeat_at_, review_at_, waits_to_cut ? cut_at_ : Time::max()});
+}
+
+Sequencer::Slot* Sequencer::SlotAt(Version version) {
+  const std::uint64_t age = Number(head_.version) - Number(version);
+  return version <= head_.version && age < slots_.size() ? &slots_[slots_.size() - 1 - age]
+                                                         : nullptr;
+}
+
+bool Sequencer::WindowHasRoom() const {
+  return Number(head_.version) < Number(acknowledged_) + kWindowVersions &&
+         window_bytes_ < kWindowBytes;
+}
+
+void Sequencer::FetchInherited(Time now) {
+  if (now > supplied_at_ + 2 * context_.timing.takeover) {
+    ended_ = "no validator supplied a block that must be ordered again";
+  }
+  if (now < want_at_) return;
+  // A supply starts from the newest block and may be cut short, so the oldest is asked for as well.
+  for (const Inheritance::Voted* const voted : {&inherited_.front(), &inherited_.back()}) {
+    const NodeId holder = voted->holders[context_.runtime.Random() % voted->holders.size()];
+    context_.messenger.Send(holder, wire::Want{voted->block, head_.version});
+    if (inherited_.size() == 1) break;
+  }
+  want_at_ = now + std::max(context_.timing.retry, (now - supplied_at_) / 2);
+}
+
+void Sequencer::CutBlocks(Time now) {
+  while (!intake_.empty() && WindowHasRoom() && (now >= cut_at_ || intake_.HasFullBlock())) {
+    if (AnswerRepeatedBlock()) continue;
+    Order(intake_.Cut(head_), now);
+    cut_at_ = now + BlockInterval();
+  }
+}
+
+// Every block that can still commit is on this term's chain, so a search of it is complete.
+bool Sequencer::AnswerRepeatedBlock() {
+  const wire::Offer& offer = intake_.front();
+  if (!offer.whole_block_after) return false;
+  const Version after = *offer.whole_block_after;
+  if (after > head_.version || (after < head_.version && SlotAt(Next(after)) == nullptr)) {
+    intake_.PlaceFront({});
+    return true;
+  }
+  for (const Slot& slot : slots_) {
+    if (slot.block->version > after && slot.block->transactions == offer.transactions) {
+      intake_.PlaceFront(wire::IdOf(*slot.block));
+      return true;
+    }
+  }
+  return false;
+}
+
+void Sequencer::Order(BlockPointer block, Time now) {
+  head_ = wire::IdOf(*block);
+  slot_bytes_ += BlockBytes(*block);
+  if (head_.version > acknowledged_) window_bytes_ += BlockBytes(*block);
+  ++context_.status.blocks_ordered;
+  context_.status.transactions_ordered += block->transactions.size();
+  slots_.push_back({block, now, {context_.genesis, term_, context_.workers}});
+  Broadcast({.block = std::move(block)}, now);
+}
+
+Duration Sequencer::BlockInterval() const {
+  const Duration least = context_.options.block_interval.value_or(
+      std::max<Duration>(milliseconds(4), microseconds(200) * context_.genesis.validators.size()));
+  return std::max(least, time_to_acknowledge_ / kBlocksUnderWay);
+}
+
+// A certificate confirms every earlier version too, so under backlog the others are skipped.
+void Sequencer::CertifyHighest(Time now) {
+  for (auto slot = slots_.rbegin(); slot != slots_.rend() && slot->block->version > certified();
+       ++slot) {
+    if (std::optional<Certificate> certificate = slot->tally.Certify()) {
+      Smooth(time_to_certify_, now - slot->ordered_at, context_.timing.takeover / 4);
+      return Publish(*std::move(certificate), now);
+    }
+  }
+}
+
+void Sequencer::Publish(Certificate certificate, Time now) {
+  SlotAt(certificate.header.version)->certified_at = now;
+  certificate_ = std::move(certificate);
+  Broadcast({.certificate = certificate_}, now);
+}
+
+void Sequencer::Acknowledge(Time now) {
+  const Version reached = roster_.QuorumCommitted();
+  if (reached <= acknowledged_) return;
+  for (Version version = std::min(reached, head_.version); version > acknowledged_;
+       version = Previous(version)) {
+    const Slot* const slot = SlotAt(version);
+    if (slot == nullptr) break;
+    window_bytes_ -= BlockBytes(*slot->block);
+    context_.status.ordered_to_acknowledged.Add(now - slot->ordered_at);
+    if (version == reached) {
+      Smooth(time_to_acknowledge_, now - slot->ordered_at, context_.timing.takeover);
+    }
+  }
+  acknowledged_ = reached;
+
+  while (!slots_.empty() && slots_.front().block->version <= std::min(reached, certified()) &&
+         (slots_.size() > 2 * kWindowVersions || slot_bytes_ > 2 * kWindowBytes)) {
+    slot_bytes_ -= BlockBytes(*slots_.front().block);
+    slots_.pop_front();
+  }
+}
+
+void Sequencer::Review(Time now) {
+  const Timing& timing = context_.timing;
+  review_at_ = now + timing.retry / 4;
+  const Duration transfer = kTimePerByte * window_bytes_;
+  context_.status.validators_heard = roster_.HeardSince(now - timing.takeover - transfer);
+  if (context_.status.validators_heard < context_.genesis.quorum()) {
+    ended_ = fmt::format("it hears only {} validators", context_.status.validators_heard);
+    return;
+  }
+
+  Roster::Due due{.patience = timing.retry + time_to_certify_ + transfer};
+  const Time long_ago = now - due.patience;
+  if (began_ <= long_ago) due.committed = inherited_version_;
+  for (const Slot& slot : slots_) {
+    if (slot.ordered_at <= long_ago) due.voted = slot.block->version;
+    if (slot.certified_at && *slot.certified_at <= long_ago) due.committed = slot.block->version;
+  }
+  std::vector<NodeId> recipients = roster_.Review(due, now);
+  context_.status.reminders_sent += recipients.size();
+
+  if (now >= standbys_at_) {
+    standbys_at_ = now + timing.heartbeat;
+    for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
+      if (i != context_.rank()) recipients.push_back(context_.genesis.Stub(i));
+    }
+  }
+  if (recipients.empty()) return;
+  const wire::Bytes reminder = Sign({});
+  for (const NodeId recipient : recipients) context_.messenger.Send(recipient, reminder);
+}
+
+wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
+  bulletin.stub = context_.options.self;
+  bulletin.term = term_;
+  bulletin.serial = ++serial_;
+  bulletin.head = head_;
+  bulletin.certified = certified();
+  bulletin.acknowledged = acknowledged_;
+  return wire::SignBulletin(bulletin, *context_.options.key);
+}
+
+void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
+  const std::vector<NodeId>& route = roster_.route();
+  const std::size_t fan_out = std::min(context_.options.fan_out, route.size());
+  bulletin.route = route;
+  bulletin.fan_out = static_cast<std::uint32_t>(fan_out);
+  const wire::Bytes bytes = Sign(std::move(bulletin));
+  for (std::size_t i = 0; i < fan_out; ++i) context_.messenger.Send(route[i], bytes);
+  heartbeat_at_ = now + context_.timing.heartbeat;
+}
+
+// Headers that differ once differ for good, so the first version that shows it is enough.
+std::vector<Certificate> Sequencer::Dissent() {
+  for (Slot& slot : slots_) {
+    if (slot.block->version <= certified()) continue;
+    if (std::vector<Certificate> dissent = slot.tally.Dissent(); !dissent.empty()) return dissent;
+  }
+  return {};
+}
+
+}  // namespace tallyfold::orderer

@@ -1,0 +1,98 @@
+#pragma once
+
+// One term of a stub: it orders again what it inherited, then cuts new blocks, turns votes into
+// certificates, and reports what a quorum has committed.
+//
+// - It orders one block for each version, each on the one before.
+// - It stays within a window of the acknowledged version, which pushes overload back to clients.
+// - It ends when a validator refuses its term, or when it no longer hears a quorum.
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "orderer/campaign.h"
+#include "orderer/intake.h"
+#include "orderer/roster.h"
+#include "orderer/stub_context.h"
+#include "orderer/tally.h"
+
+namespace tallyfold::orderer {
+
+class Sequencer {
+ public:
+  Sequencer(StubContext& context, Inheritance inheritance);
+
+  void OnBallot(NodeId from, const wire::Ballot& ballot);
+  void OnWant(NodeId from, const wire::Want& want);
+  void OnSupply(const wire::Supply& supply);
+  Intake& intake() { return intake_; }
+
+  // Returns when it next needs to run.
+  Time Drive(Time now);
+
+  Term term() const { return term_; }
+  // Why the term has ended, if it has.
+  const std::optional<std::string>& ended() const { return ended_; }
+
+ private:
+  struct Slot {
+    BlockPointer block;
+    Time ordered_at;
+    Tally tally;
+    std::optional<Time> certified_at;
+  };
+
+  Slot* SlotAt(Version version);
+  Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
+  bool WindowHasRoom() const;
+
+  void FetchInherited(Time now);
+  void CutBlocks(Time now);
+  bool AnswerRepeatedBlock();
+  void Order(BlockPointer block, Time now);
+  Duration BlockInterval() const;
+
+  void CertifyHighest(Time now);
+  void Publish(Certificate certificate, Time now);
+  void Acknowledge(Time now);
+  void Review(Time now);
+
+  wire::Bytes Sign(wire::Bulletin bulletin);
+  void Broadcast(wire::Bulletin bulletin, Time now);
+  std::vector<Certificate> Dissent();
+
+  StubContext& context_;
+  const Term term_;
+  const Time began_;
+  const Version inherited_version_;
+  Roster roster_;
+  Intake intake_;
+  std::optional<std::string> ended_;
+
+  std::deque<Inheritance::Voted> inherited_;  // Not yet ordered again.
+  Time want_at_ = Time::min();
+  Time supplied_at_;
+
+  wire::BlockId head_;
+  std::deque<Slot> slots_;  // The newest blocks, up to the head.
+  std::size_t slot_bytes_ = 0;
+  std::size_t window_bytes_ = 0;  // Of those above the acknowledged version.
+  std::optional<Certificate> certificate_;
+  Version acknowledged_{};
+  bool has_ballots_ = false;
+
+  // Smoothed, from a block's cutting.
+  Duration time_to_certify_{};
+  Duration time_to_acknowledge_{};
+
+  std::uint64_t serial_ = 0;
+  Time cut_at_ = Time::min();
+  Time heartbeat_at_ = Time::min();
+  Time standbys_at_ = Time::min();
+  Time review_at_;
+};
+
+}  // namespace tallyfold::orderer

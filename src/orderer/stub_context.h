@@ -1,0 +1,38 @@
+#pragma once
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/worker_pool.h"
+#include "orderer/orderer.h"
+#include "replica/messenger.h"
+
+namespace tallyfold::orderer {
+
+// What the parts of one stub share. They all run on its one loop.
+struct StubContext {
+  StubContext(OrdererOptions stub_options, Runtime& runtime, Transport& transport)
+      : options(std::move(stub_options)),
+        genesis(options.genesis),
+        timing(options.timing),
+        runtime(runtime),
+        messenger(transport),
+        workers(runtime, "votes", options.threads) {}
+
+  template <typename... Arguments>
+  void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+  // Its place among the genesis's stubs.
+  std::size_t rank() const { return Number(options.self) - Number(genesis.Stub(0)); }
+
+  const OrdererOptions options;
+  const Genesis& genesis;
+  const Timing& timing;
+  Runtime& runtime;
+  Messenger messenger;
+  WorkerPool workers;
+  OrdererStatus status;
+};
+
+}  // namespace tallyfold::orderer

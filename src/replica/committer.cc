@@ -1,0 +1,264 @@
+#include "replica/committer.h"
+
+#include <iterator>
+#include <utility>
+
+#include "base/text.h"
+#include "replica/window.h"
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr std::size_t kMostProofs = 2 * kWindowVersions;
+
+}  // namespace
+
+Committer::Committer(Context& context)
+    : context_(context), chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
+
+void Committer::Adopt(std::optional<Committed> committed) {
+  committed_ = std::move(committed);
+  chain_.Rebase(committed_ ? wire::IdOf(committed_->header) : BlockId{});
+  proofs_.erase(proofs_.begin(), proofs_.upper_bound(chain_.base().version));
+  order_.followed = std::min(order_.followed, chain_.tip().version);
+
+  directly_certified_ = true;
+  if (!committed_) return;
+  Result<Confirmation> confirmation = DecodeConfirmation(committed_->certificate);
+  if (!confirmation.ok()) return;  // Version 0 has none.
+  const Header header = confirmation->certificate.header;
+  directly_certified_ = header == committed_->header;
+  AddProof({.header = header,
+            .certificate = std::make_shared<Certificate>(std::move(confirmation->certificate)),
+            .checked = true});
+}
+
+void Committer::Attach(Engine& engine) {
+  const auto report = [this, number = ++pipelines_](EventLoop::Task task) {
+    context_.loop.Post([this, number, task = std::move(task)] {
+      if (attached() && number == pipelines_) task();
+    });
+  };
+  Pipeline::Listener listener;
+  listener.on_synced = [this, report](AppliedBlock applied) {
+    report([this, moved = std::make_shared<AppliedBlock>(std::move(applied))] {
+      OnSynced(std::move(*moved));
+    });
+  };
+  listener.on_committed = [this, report](const Committed& committed) {
+    report([this, committed] { OnCommitted(committed); });
+  };
+  listener.on_failed = [this, report](const Status& error) {
+    report([this, error] { failure_ = error; });
+  };
+  pipeline_ = std::make_shared<Pipeline>(engine, context_.runtime, std::move(listener));
+  pushed_ = synced_ = marking_ = chain_.base().version;
+}
+
+std::shared_ptr<Pipeline> Committer::Detach() {
+  chain_.ForgetExecution();
+  pushed_ = synced_ = marking_ = Version{0};
+  missing_.reset();
+  failure_ = {};
+  outdated_ = false;
+  return std::exchange(pipeline_, nullptr);
+}
+
+void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
+  if (bulletin.block != nullptr) AddBlock(bulletin.block);
+  if (bulletin.certificate) {
+    AddProof({bulletin.certificate->header, std::make_shared<Certificate>(*bulletin.certificate)});
+  }
+  for (const Certificate& votes : bulletin.dissent) CompareWithVotes(votes);
+
+  if (bulletin.term < std::max(lowest_term, order_.term)) return;
+  if (bulletin.term > order_.term) order_ = {bulletin.term, bulletin.head};
+  order_.head = std::max(order_.head, bulletin.head);
+  // Each head is followed as it comes, in case a later one has a gap behind it.
+  if (attached()) FollowStub(bulletin.head);
+}
+
+void Committer::AddBlock(BlockPointer block) {
+  chain_.AddStray(std::move(block), context_.runtime.Now());
+}
+
+bool Committer::AddCertificate(Certificate certificate) {
+  Proof proof{certificate.header, std::make_shared<Certificate>(std::move(certificate))};
+  if (!Check(proof)) return false;
+  AddProof(std::move(proof));
+  return true;
+}
+
+bool Committer::AddCommitted(const Committed& committed) {
+  ++context_.counters.certificates_checked;
+  if (!CheckCommitted(context_.genesis, committed, context_.workers).ok()) return false;
+  Confirmation confirmation = *DecodeConfirmation(committed.certificate);
+  const auto certificate = std::make_shared<Certificate>(std::move(confirmation.certificate));
+  AddProof({committed.header, certificate, std::move(confirmation.path), true});
+  AddProof({certificate->header, certificate, {}, true});
+  return true;
+}
+
+void Committer::AddHistory(const HistoryBatch& batch,
+                           const std::shared_ptr<const Certificate>& anchor) {
+  for (const HistoryVersion& version : batch.versions) {
+    if (committed_ && version.header.version == Next(committed_->header.version) &&
+        version.block->parent != committed_->header.block) {
+      return Convict(HaltReason::kContradicted, committed_->header, batch.parent, *anchor);
+    }
+    NoteReplacements(chain_.Extend(version.block));
+  }
+  context_.counters.versions_fetched += batch.versions.size();
+  AddProof({batch.last().header, anchor, batch.last().path, true});
+}
+
+void Committer::Drive(Term lowest_term) {
+  if (!attached()) return;
+  missing_.reset();
+  FollowCertificate();
+  if (order_.term >= lowest_term) FollowStub(order_.head);
+  if (outdated_ || verdict_) return;
+
+  while (pushed_ < chain_.tip().version) {
+    pushed_ = Next(pushed_);
+    pipeline_->Push(chain_.At(pushed_)->block);
+  }
+  if (marking_ <= chain_.base().version) CommitHighestReady();
+}
+
+std::shared_ptr<const Certificate> Committer::CheckedNewest() {
+  const auto proof = proofs_.find(certified());
+  return proof == proofs_.end() || Check(proof->second) ? newest_ : nullptr;
+}
+
+void Committer::AddProof(Proof proof) {
+  const Version version = proof.header.version;
+  if (proof.certificate->header.version > certified()) newest_ = proof.certificate;
+  if (version <= chain_.base().version) return CompareWithCommitted(std::move(proof));
+
+  const auto known = proofs_.find(version);
+  if (known == proofs_.end() || !known->second.checked || proof.path.empty()) {
+    proofs_.insert_or_assign(version, std::move(proof));
+  }
+  // A node that lags needs the oldest, to commit what it has, and the newest, to know where to go.
+  if (proofs_.size() > kMostProofs) {
+    const auto spare = std::prev(proofs_.end(), 2);
+    proofs_.erase(spare->first == version && spare->second.checked ? std::prev(spare) : spare);
+  }
+}
+
+bool Committer::Check(Proof& proof) {
+  if (proof.checked) return true;
+  ++context_.counters.certificates_checked;
+  const Status status = CheckCertificate(context_.genesis, *proof.certificate, context_.workers);
+  proof.checked = status.ok();
+  if (!status.ok()) context_.Log(Severity::kWarning, "ignored: {}", status.message());
+  return proof.checked;
+}
+
+void Committer::CompareWithCommitted(Proof proof) {
+  if (!committed_) return;
+  const Chain::Link* const recent = chain_.At(proof.header.version);
+  std::optional<Header> own = recent != nullptr ? recent->header : std::nullopt;
+  if (proof.header.version == committed_->header.version) own = committed_->header;
+  if (own && *own != proof.header && Check(proof)) {
+    Convict(HaltReason::kContradicted, *own, proof.header, *proof.certificate);
+  }
+}
+
+void Committer::CompareWithVotes(const Certificate& votes) {
+  const Chain::Link* const link = chain_.At(votes.header.version);
+  if (link == nullptr || !link->header || link->header->block != votes.header.block ||
+      *link->header == votes.header) {
+    return;
+  }
+  if (CheckVotes(context_.genesis, votes, context_.genesis.over_a_third(), context_.workers).ok()) {
+    Convict(HaltReason::kOutvoted, *link->header, votes.header, votes);
+  }
+}
+
+void Committer::Convict(HaltReason reason, const Header& own, const Header& signed_header,
+                        const Certificate& others) {
+  if (verdict_) return;
+  const auto describe = [](const Header& header) {
+    return fmt::format("version {} with state root {} and accumulator root {}",
+                       Number(header.version), ToHex(header.state_root),
+                       ToHex(header.accumulator_root));
+  };
+  verdict_ = {reason,
+              fmt::format("this node {} {}, but {} validators signed for {}",
+                          reason == HaltReason::kContradicted ? "committed" : "computed",
+                          describe(own), others.votes.size(), describe(signed_header)),
+              own, others};
+}
+
+void Committer::NoteReplacements(const Chain::Reached& reached) {
+  if (reached.replaced == 0) return;
+  context_.counters.blocks_replaced += reached.replaced;
+  order_.followed = std::min(order_.followed, reached.kept);
+  outdated_ = outdated_ || reached.kept < pushed_;
+}
+
+void Committer::FollowCertificate() {
+  if (proofs_.empty()) return;
+  Proof& newest = proofs_.rbegin()->second;
+  // A full chain drains only through a certificate, so it must reach one.
+  const bool past_limit = proofs_.begin()->first > chain_.tip().version;
+  const Chain::Reached reached =
+      chain_.Follow(wire::IdOf(newest.header), Chain::Authority::kCertificate, past_limit);
+  NoteReplacements(reached);
+  missing_ = reached.missing;
+  if (reached.contradicts && Check(newest)) {
+    Convict(HaltReason::kContradicted, committed_->header, newest.header, *newest.certificate);
+  }
+}
+
+void Committer::FollowStub(const BlockId& head) {
+  // Only a later term can have certified something that this one's blocks would replace.
+  if (newest_ && newest_->term > order_.term) return;
+  const Chain::Reached reached = chain_.Follow(head, Chain::Authority::kStub);
+  NoteReplacements(reached);
+  if (reached.through) order_.followed = std::max(order_.followed, *reached.through);
+  if (!missing_) missing_ = reached.missing;
+}
+
+void Committer::CommitHighestReady() {
+  for (auto next = proofs_.upper_bound(synced_); next != proofs_.begin();) {
+    Proof& proof = (--next)->second;
+    const Header& own = *chain_.At(proof.header.version)->header;
+    // Another block's certificate compares nothing. That block will replace this one.
+    if (own.block != proof.header.block) continue;
+    if (!Check(proof)) {
+      next = proofs_.erase(next);
+      continue;
+    }
+    if (own != proof.header) {
+      return Convict(HaltReason::kRootMismatch, own, proof.header, *proof.certificate);
+    }
+    marking_ = own.version;
+    return pipeline_->Commit({own, EncodeConfirmation(*proof.certificate, proof.path)});
+  }
+}
+
+void Committer::OnSynced(AppliedBlock applied) {
+  if (outdated_) return;
+  synced_ = applied.header.version;
+  Chain::Link& link = *chain_.At(synced_);
+  link.header = applied.header;
+  link.outcomes = std::move(applied.outcomes);
+}
+
+void Committer::OnCommitted(const Committed& committed) {
+  const Time now = context_.runtime.Now();
+  for (Version version = chain_.base().version; version < committed.header.version;) {
+    version = Next(version);
+    const Chain::Link* const link = chain_.At(version);
+    if (link == nullptr) break;
+    ++context_.counters.versions_committed;
+    context_.counters.transactions_committed += link->block->transactions.size();
+    if (link->arrived) latency_.Add(now - *link->arrived);
+  }
+  Adopt(committed);
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,118 @@
+#pragma once
+
+// Follows the stub and the certificates, feeds the pipeline, and decides what to commit.
+//
+// - A version commits only when a checked certificate confirms the header computed here (A4).
+// - A certificate for the same block with another header, or the votes of more than a third, or a
+//   certificate against a committed version, gives a verdict: the node must halt.
+// - A different block, certified or of a later term, only replaces uncommitted work.
+// - One marker is written at a time, for the highest version that is ready. So under backlog most
+//   certificates are never checked.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replica/chain.h"
+#include "replica/context.h"
+#include "replica/pipeline.h"
+#include "sync/source.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop.
+class Committer {
+ public:
+  explicit Committer(Context& context);
+
+  // Takes the engine's commit point, which recovery or a restore may have moved.
+  void Adopt(std::optional<Committed> committed);
+  // Starts a pipeline on a live engine, whose commit point has been adopted.
+  void Attach(Engine& engine);
+  // The caller destroys the pipeline, off the loop, and then aborts the engine.
+  std::shared_ptr<Pipeline> Detach();
+  bool attached() const { return pipeline_ != nullptr; }
+
+  void OnBulletin(const wire::Bulletin& bulletin, Term lowest_term);
+  void AddBlock(BlockPointer block);
+  // For a certificate from anyone but a stub. Returns false if it is forged.
+  bool AddCertificate(Certificate certificate);
+  bool AddCommitted(const Committed& committed);
+  // Blocks that have been proved against a checked certificate.
+  void AddHistory(const HistoryBatch& batch, const std::shared_ptr<const Certificate>& anchor);
+
+  // Blocks of a term below `lowest_term` are followed only once they are certified.
+  void Drive(Term lowest_term);
+
+  const Chain& chain() const { return chain_; }
+  const std::optional<Committed>& committed() const { return committed_; }
+  // Whether the marker holds the committed version's own certificate.
+  bool directly_certified() const { return directly_certified_; }
+  // The newest certificate, which may be unchecked. Null before the first.
+  const std::shared_ptr<const Certificate>& newest() const { return newest_; }
+  Version certified() const { return newest_ ? newest_->header.version : Version{0}; }
+  // Null if the newest certificate turns out to be forged.
+  std::shared_ptr<const Certificate> CheckedNewest();
+
+  struct Order {
+    Term term{};
+    BlockId head;
+    Version followed{};  // The chain is this term's up to here.
+  };
+  const Order& order() const { return order_; }
+  // The block that must arrive before the chain can grow.
+  const std::optional<BlockId>& missing() const { return missing_; }
+  const LatencyHistogram& latency() const { return latency_; }
+
+  // What the lifecycle must act on. Detach clears the last three.
+  std::optional<HaltRecord> TakeVerdict() { return std::exchange(verdict_, std::nullopt); }
+  const Status& failure() const { return failure_; }
+  bool outdated() const { return outdated_; }  // The pipeline holds blocks that were replaced.
+  bool has_synced() const { return synced_ > chain_.base().version; }
+
+ private:
+  struct Proof {
+    Header header;
+    std::shared_ptr<const Certificate> certificate;
+    std::vector<Hash> path;
+    bool checked = false;
+  };
+
+  void AddProof(Proof proof);
+  bool Check(Proof& proof);
+  void CompareWithCommitted(Proof proof);
+  void CompareWithVotes(const Certificate& votes);
+  void Convict(HaltReason reason, const Header& own, const Header& signed_header,
+               const Certificate& others);
+
+  void NoteReplacements(const Chain::Reached& reached);
+  void FollowCertificate();
+  void FollowStub(const BlockId& head);
+  void CommitHighestReady();
+  void OnSynced(AppliedBlock applied);
+  void OnCommitted(const Committed& committed);
+
+  Context& context_;
+  Chain chain_;
+  std::optional<Committed> committed_;
+  bool directly_certified_ = true;
+  std::map<Version, Proof> proofs_;  // Above the commit point.
+  std::shared_ptr<const Certificate> newest_;
+  Order order_;
+  std::optional<BlockId> missing_;
+  LatencyHistogram latency_;
+
+  std::shared_ptr<Pipeline> pipeline_;
+  std::uint64_t pipelines_ = 0;  // Tells the current pipeline's reports from an earlier one's.
+  Version pushed_{};
+  Version synced_{};
+  Version marking_{};
+
+  std::optional<HaltRecord> verdict_;
+  Status failure_;
+  bool outdated_ = false;
+};
+
+}  // namespace tallyfold::replica

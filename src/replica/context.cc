@@ -1,0 +1,34 @@
+#include "replica/context.h"
+
+#include <tuple>
+
+namespace tallyfold::replica {
+
+std::vector<NodeId> Context::LikelySources() {
+  const Time lately = runtime.Now() - 2 * timing.takeover;
+  std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranked;
+  for (const auto& [node, peer] : peers) {
+    if (!genesis.IsStub(node)) ranked.emplace_back(peer.heard < lately, runtime.Random(), node);
+  }
+  for (std::size_t i = 0; i < genesis.validators.size(); ++i) {
+    const NodeId node = Genesis::Validator(i);
+    if (node != options.self && !peers.contains(node)) {
+      ranked.emplace_back(true, runtime.Random(), node);
+    }
+  }
+  std::ranges::sort(ranked);
+
+  std::vector<NodeId> sources;
+  sources.reserve(ranked.size());
+  for (const auto& entry : ranked) sources.push_back(std::get<NodeId>(entry));
+  return sources;
+}
+
+std::optional<NodeId> Context::RandomValidator() {
+  const std::size_t others = genesis.validators.size() - (is_validator() ? 1 : 0);
+  if (others == 0) return std::nullopt;
+  const std::size_t index = runtime.Random() % others;
+  return Genesis::Validator(index < Number(options.self) ? index : index + 1);
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "replica/event_loop.h"
+#include "replica/messenger.h"
+#include "replica/replica.h"
+
+namespace tallyfold::replica {
+
+// What the parts of one replica share. The parts run on `loop`, which never waits for the disk or
+// the network: they hand such work to other threads, which post the result back.
+class Context {
+ public:
+  Context(ReplicaOptions replica_options, Disk& disk, Runtime& runtime, Transport& transport)
+      : options(std::move(replica_options)),
+        genesis(options.genesis),
+        timing(options.timing),
+        disk(disk),
+        runtime(runtime),
+        messenger(transport),
+        loop(runtime) {}
+
+  // Any thread may use these.
+
+  const ReplicaOptions options;
+  const Genesis& genesis;
+  const Timing& timing;
+  Disk& disk;
+  Runtime& runtime;
+  Messenger messenger;
+  EventLoop loop;
+
+  bool is_validator() const { return genesis.IsValidator(options.self); }
+  // One `divisor`th of the node's memory, within bounds.
+  std::size_t MemoryShare(std::size_t divisor, std::size_t least, std::size_t most) const {
+    return std::clamp<std::size_t>(options.engine.memory_bytes / divisor, least, most);
+  }
+  template <typename... Arguments>
+  void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  // Only the loop may use these.
+
+  struct Peer {
+    Time heard;
+    CommitPoint committed;
+  };
+  std::map<NodeId, Peer> peers;
+  ReplicaCounters counters;
+  WorkerPool* workers = nullptr;  // The engine's, once it is open.
+
+  // The other replicas that may hold history: those heard from lately first, each group shuffled.
+  std::vector<NodeId> LikelySources();
+  // Any validator but this node. Nothing if there is no other.
+  std::optional<NodeId> RandomValidator();
+};
+
+}  // namespace tallyfold::replica

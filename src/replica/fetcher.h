@@ -1,0 +1,57 @@
+#pragma once
+
+// Gets the blocks and certificates that did not come by themselves. A short gap is filled from
+// peers' memory and vote logs, which also hold what nobody has committed yet. A long or stubborn
+// one is filled from their committed history, in parallel (S4).
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "replica/committer.h"
+#include "replica/context.h"
+#include "replica/relay.h"
+#include "sync/session.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop, and has threads of its own while it fetches history.
+class Fetcher {
+ public:
+  Fetcher(Context& context, Committer& committer, const Relay& relay);
+  ~Fetcher();
+
+  // A validator has said that it committed this version.
+  void NoteCommitted(NodeId validator, Version version);
+  void OnSupply(const wire::Supply& supply);
+  void Drive(Time now);
+
+  // Whether the peers have pruned the history that was needed. Asking clears it.
+  bool TakePruned() { return std::exchange(pruned_, false); }
+  SyncProgress progress() const;
+
+ private:
+  class HistoryFetch;
+
+  bool LacksCertificate() const;
+  void SendWant();
+  std::optional<NodeId> NextSource();
+  void DriveHistory(Time now);
+
+  Context& context_;
+  Committer& committer_;
+  const Relay& relay_;
+
+  std::optional<NodeId> reporter_;
+  Version reported_{};
+
+  std::size_t attempts_ = 0;  // Wants sent since one was last of use.
+  Time want_at_ = Time::min();
+
+  std::unique_ptr<HistoryFetch> history_;
+  Time history_at_ = Time::min();
+  bool pruned_ = false;
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,342 @@
+#include "replica/lifecycle.h"
+
+#include <utility>
+
+#include "replica/window.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// Whether the process was started wrongly, so that trying again cannot help.
+bool IsFatalAtOpen(Code code) {
+  return code == Code::kLocked || code == Code::kNotFound || code == Code::kNewerFormat ||
+         code == Code::kInvalid || code == Code::kDenied;
+}
+
+// Whether a failure ends by itself, once there is space or peers answer.
+bool IsWorthWaitingOut(Code code) {
+  return code == Code::kDiskFull || code == Code::kUnavailable || code == Code::kCancelled ||
+         code == Code::kPruned || code == Code::kOverloaded;
+}
+
+}  // namespace
+
+Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
+                     Fetcher& fetcher)
+    : context_(context),
+      storage_(storage),
+      committer_(committer),
+      voter_(voter),
+      fetcher_(fetcher),
+      jobs_(context.runtime) {
+  jobs_.Start("lifecycle");
+}
+
+void Lifecycle::Stop() {
+  storage_.Cancel(/*for_good=*/true);
+  Suspend();
+  if (halt_ && !halt_saved_) SaveHalt();
+  jobs_.Stop();
+}
+
+void Lifecycle::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (startup_) startup_->OnAnswer(from, answer);
+}
+
+void Lifecycle::Drive(Time now) {
+  if (startup_ && !halt_) startup_->Drive(now);
+  if (std::optional<HaltRecord> verdict = committer_.TakeVerdict()) Halt(*std::move(verdict));
+  if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
+    Halt({HaltReason::kRecurringFault, voter_.failure().message()});
+  }
+  if (committer_.attached()) Watch(now);
+  if (!busy_ && now >= next_job_at_) StartNextJob();
+  TrackLag();
+}
+
+void Lifecycle::Restart(std::function<Status()> record, std::function<void(Status)> done) {
+  storage_.Cancel();
+  jobs_.Post([this, record = std::move(record), done = std::move(done)] {
+    const Status status = record();
+    const bool posted = context_.loop.Post([this, status, done] {
+      if (status.ok()) {
+        Suspend();
+        halt_.reset();
+        startup_.reset();
+        voter_.ForgetFailures();
+        open_ = halt_saved_ = false;
+        failures_ = 0;
+        next_job_at_ = Time::min();
+      }
+      done(status);
+    });
+    if (!posted) done(status);
+  });
+}
+
+Lifecycle::Standing Lifecycle::standing() const {
+  if (halt_) return {ReplicaState::kHalted, halt_->message};
+  for (const Status* const failure : {&trouble_, &voter_.failure()}) {
+    if (failure->code() == Code::kDiskFull) return {ReplicaState::kDiskFull, failure->message()};
+  }
+  const bool waits_for_quorum = startup_ && !startup_->target() && !needs_recovery_;
+  if (waits_for_quorum) {
+    return {ReplicaState::kStarting, fmt::format("heard {} validators, and needs {}",
+                                                 startup_->heard(), context_.genesis.quorum())};
+  }
+  if (!committer_.attached()) {
+    if (trouble_.ok()) return doing_;
+    return {doing_.state, fmt::format("{}, after: {}", doing_.reason, trouble_.message())};
+  }
+  if (!HasReachedTarget() || far_behind_) {
+    return {ReplicaState::kCatchingUp,
+            fmt::format("at version {} of {}", Number(committer_.chain().base().version),
+                        Number(std::max(*startup_->target(), committer_.certified())))};
+  }
+  return {ReplicaState::kServing};
+}
+
+bool Lifecycle::HasReachedTarget() const {
+  return startup_ && startup_->target() && committer_.chain().base().version >= *startup_->target();
+}
+
+void Lifecycle::Watch(Time now) {
+  const Chain& chain = committer_.chain();
+  if (committer_.has_synced() || chain.tip() == chain.base() || chain.base().version > failed_at_) {
+    if (trouble_.code() == Code::kDiskFull)
+      context_.Log(Severity::kInfo, "the disk has space again");
+    trouble_ = {};
+    waits_ = 0;
+  }
+
+  Status failure = committer_.failure();
+  if (failure.ok() && now >= inspect_at_) {
+    // The scrub, a read or a checkpoint may have met trouble while no block was under way.
+    const EngineStatistics statistics = storage_.engine()->statistics();
+    failure = statistics.error;
+    for (const Damage& damage : statistics.damage) {
+      failure = Error(Code::kCorrupt, "{} is damaged: {}", damage.store, damage.cause);
+    }
+    inspect_at_ = now + context_.timing.takeover / 2;
+  }
+
+  const std::uint64_t lag = Number(committer_.certified()) - Number(chain.base().version);
+  const bool outrun = may_outrun_replay_ && lag > context_.options.replay_limit_versions;
+  if (!failure.ok()) {
+    ++context_.counters.rollbacks;
+    NoteFailure(failure);
+    Suspend();
+  } else if (fetcher_.TakePruned() || outrun) {
+    needs_snapshot_ = true;
+    Suspend();
+  } else if (committer_.outdated()) {
+    Suspend();
+  }
+}
+
+// A node stops serving well behind the point where it starts, so that it does not flap.
+void Lifecycle::TrackLag() {
+  const std::uint64_t lag =
+      Number(committer_.certified()) - Number(committer_.chain().base().version);
+  if (!HasReachedTarget() || !committer_.directly_certified() || lag > 4 * kWindowVersions) {
+    far_behind_ = true;
+  } else if (lag <= kWindowVersions && committer_.attached()) {
+    far_behind_ = false;
+    may_outrun_replay_ = true;
+  }
+}
+
+void Lifecycle::StartNextJob() {
+  if (halt_) {
+    if (!halt_saved_) SaveHalt();
+    return;
+  }
+  if (committer_.attached()) {
+    if (far_behind_ || !std::exchange(needs_settling_, false)) return;
+    jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
+    return;
+  }
+  if (!open_) return Open();
+
+  const auto then = [this](const Status& status) {
+    if (!status.ok()) NoteFailure(status);
+    needs_recovery_ = !status.ok();
+  };
+  if (needs_discard_) {
+    if (!voter_.SecureCommitPoint()) return;
+    return RunJob(
+        {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
+        [this, then](const Status& status) {
+          then(status);
+          needs_discard_ = !status.ok();
+          if (status.ok()) startup_.emplace(context_, committer_, voter_);
+        });
+  }
+  if (needs_recovery_) return Recover();
+
+  const Phase phase = storage_.engine()->phase();
+  if (phase == Phase::kLive && !needs_snapshot_) {
+    needs_settling_ = true;
+    return committer_.Attach(*storage_.engine());
+  }
+  if (!startup_->target()) return;
+  if (phase == Phase::kEmpty && !needs_snapshot_ &&
+      Number(*startup_->target()) <= kWindowVersions) {
+    return RunJob(
+        {ReplicaState::kSyncing, "building version 0"}, [this] { return storage_.BuildGenesis(); },
+        then);
+  }
+  if (voter_.SecureCommitPoint()) SyncSnapshot();
+}
+
+void Lifecycle::Open() {
+  struct Found {
+    Storage::Opened opened;
+    VoteRecord votes;
+  };
+  const auto found = std::make_shared<Found>();
+  const auto open = [this, found, reads_votes = context_.is_validator() && !voter_.open()] {
+    TF_ASSIGN(found->opened, storage_.Open());
+    if (reads_votes) {
+      TF_ASSIGN(found->votes, voter_.Recover());
+    }
+    return Status();
+  };
+  RunJob({ReplicaState::kStarting, "recovering its disk"}, open, [this, found](Status status) {
+    if (IsFatalAtOpen(status.code()) || status.code() == Code::kCorrupt ||
+        status.code() == Code::kMismatch) {
+      // Nothing is written, not even the reason: the next start finds it again (R2).
+      Halt({HaltReason::kDamaged, status.message()});
+      halt_saved_ = true;
+      opening_ = opening_.value_or(IsFatalAtOpen(status.code()) ? status : Status());
+      return;
+    }
+    opening_ = opening_.value_or(Status());
+    if (!status.ok()) return NoteFailure(status);
+
+    open_ = true;
+    context_.workers = &storage_.engine()->workers();
+    if (!voter_.open()) voter_.Open(std::move(found->votes));
+    for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
+
+    const Phase phase = storage_.engine()->phase();
+    needs_discard_ = found->opened.resync_requested;
+    needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
+    if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
+    if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
+    if (found->opened.halt) {
+      Halt(*found->opened.halt);
+      halt_saved_ = true;
+    }
+  });
+}
+
+void Lifecycle::Recover() {
+  const bool repairs = !storage_.engine()->statistics().damage.empty();
+  const std::vector<NodeId> peers = context_.LikelySources();
+  RunJob(
+      {ReplicaState::kRecovering, repairs ? "repairing its stores" : "rolling back"},
+      [this, peers] { return storage_.Recover(peers); },
+      [this, repairs, alone = peers.empty()](const Status& status) {
+        const bool beyond_repair =
+            status.code() == Code::kCorrupt || status.code() == Code::kPruned;
+        needs_recovery_ = !status.ok() && !beyond_repair;
+        if (status.ok()) {
+          context_.counters.repairs += repairs ? 1 : 0;
+        } else if (beyond_repair && !alone && storage_.engine()->phase() != Phase::kEmpty) {
+          needs_snapshot_ = true;
+          NoteFailure(status);
+        } else if (beyond_repair || status.code() == Code::kMismatch) {
+          Halt({HaltReason::kDamaged, status.message()});
+        } else {
+          NoteFailure(status);
+        }
+      });
+}
+
+void Lifecycle::SyncSnapshot() {
+  const Version minimum = voter_.committed() ? voter_.committed()->header.version : Version{0};
+  RunJob(
+      {ReplicaState::kSyncing, "fetching a snapshot"},
+      [this, minimum, peers = context_.LikelySources()] {
+        return storage_.SyncSnapshot(peers, minimum);
+      },
+      [this](const Status& status) {
+        if (status.ok()) {
+          ++context_.counters.snapshot_syncs;
+          needs_snapshot_ = may_outrun_replay_ = false;
+          return;
+        }
+        NoteFailure(status);
+        needs_recovery_ = status.code() != Code::kUnavailable;
+        // Peers with no snapshot to give may still have the blocks, in their vote logs.
+        if (status.code() == Code::kUnavailable && storage_.engine()->phase() == Phase::kLive) {
+          needs_snapshot_ = may_outrun_replay_ = false;
+          needs_recovery_ = true;
+        }
+      });
+}
+
+void Lifecycle::SaveHalt() {
+  RunJob(
+      doing_,
+      [this, record = *halt_] {
+        return WriteHaltRecord(context_.disk, context_.options.engine.directory, record);
+      },
+      [this](const Status& status) {
+        halt_saved_ = status.ok() && halt_;
+        if (!status.ok()) next_job_at_ = context_.runtime.Now() + context_.timing.takeover;
+      });
+}
+
+void Lifecycle::RunJob(Standing doing, std::function<Status()> job,
+                       std::function<void(Status)> then) {
+  doing_ = std::move(doing);
+  busy_ = true;
+  jobs_.Post([this, job = std::move(job), then = std::move(then)] {
+    context_.loop.Post([this, then, status = job()] {
+      busy_ = false;
+      if (const Engine* const engine = storage_.engine()) committer_.Adopt(engine->committed());
+      then(status);
+    });
+  });
+}
+
+void Lifecycle::Suspend() {
+  if (!committer_.attached()) return;
+  doing_ = {ReplicaState::kRecovering, "rolling back"};
+  needs_recovery_ = true;
+  // Destroying the pipeline waits for its threads.
+  jobs_.Post([pipeline = committer_.Detach()]() mutable { pipeline.reset(); });
+}
+
+void Lifecycle::NoteFailure(const Status& error) {
+  const Version committed = committer_.chain().base().version;
+  if (std::exchange(failed_at_, committed) != committed) failures_ = 0;
+  if (error.code() != Code::kDiskFull || trouble_.code() != Code::kDiskFull) {
+    context_.Log(Severity::kWarning, "at version {}: {}", Number(committed), error.ToString());
+  }
+  trouble_ = error;
+
+  const Time now = context_.runtime.Now();
+  if (IsWorthWaitingOut(error.code())) {
+    next_job_at_ = now + context_.timing.Backoff(waits_++);
+  } else if (++failures_ < context_.options.rollback_limit) {
+    next_job_at_ = now + context_.timing.Backoff(failures_ - 1);
+  } else {
+    Halt({HaltReason::kRecurringFault, fmt::format("{} attempts in a row failed, the last with: {}",
+                                                   failures_, error.message())});
+  }
+}
+
+void Lifecycle::Halt(HaltRecord record) {
+  if (halt_) return;
+  context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(record.reason), record.message);
+  halt_ = std::move(record);
+  halt_saved_ = false;
+  next_job_at_ = Time::min();
+  storage_.Cancel();
+  Suspend();
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,104 @@
+#pragma once
+
+// Decides what the node does with its disk, and which state it is in. It looks at how things stand,
+// starts the one slow job that is needed next, and looks again when that ends.
+//
+//   how things stand                                   job
+//   halted                                             save the evidence, then nothing (A4)
+//   not open                                           open, which recovers (R1)
+//   a write failed, or prepared blocks were replaced   roll back, and repair any damage (C4)
+//   a resync was requested                             discard the stores, keeping the vote log
+//   live                                               none: run the pipeline
+//   empty, and the ledger has hardly begun             build version 0
+//   empty, restoring, or too far behind to replay      sync a snapshot
+//
+// A full disk is waited out (C6), and so are silent peers. Any other failure that comes back too
+// often with no commit in between halts the node.
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replica/committer.h"
+#include "replica/fetcher.h"
+#include "replica/startup.h"
+#include "replica/storage.h"
+#include "replica/voter.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop, and has a thread of its own for the jobs.
+class Lifecycle {
+ public:
+  Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
+            Fetcher& fetcher);
+  // After the loop has stopped.
+  void Stop();
+
+  void OnAnswer(NodeId from, const wire::Answer& answer);
+  void Drive(Time now);
+
+  // Runs `record` as a job, and if it succeeds starts over from opening.
+  void Restart(std::function<Status()> record, std::function<void(Status)> done);
+
+  struct Standing {
+    ReplicaState state = ReplicaState::kStarting;
+    std::string reason;
+  };
+  Standing standing() const;
+  bool may_vote() const { return !halt_ && committer_.attached() && HasReachedTarget(); }
+  const std::optional<HaltRecord>& halt() const { return halt_; }
+  // Empty until the first attempts to open have ended.
+  const std::optional<Status>& opening() const { return opening_; }
+
+ private:
+  bool HasReachedTarget() const;
+  void Watch(Time now);
+  void TrackLag();
+  void StartNextJob();
+  void Open();
+  void Recover();
+  void SyncSnapshot();
+  void SaveHalt();
+
+  // Runs `job` off the loop, and then `then` on it.
+  void RunJob(Standing doing, std::function<Status()> job, std::function<void(Status)> then);
+  void Suspend();
+  void NoteFailure(const Status& error);
+  void Halt(HaltRecord record);
+
+  Context& context_;
+  Storage& storage_;
+  Committer& committer_;
+  Voter& voter_;
+  Fetcher& fetcher_;
+
+  std::optional<Startup> startup_;
+  std::optional<Status> opening_;
+  std::optional<HaltRecord> halt_;
+  bool halt_saved_ = false;
+
+  bool open_ = false;
+  bool needs_recovery_ = false;
+  bool needs_discard_ = false;
+  bool needs_snapshot_ = false;
+  bool needs_settling_ = true;
+  bool may_outrun_replay_ = true;  // False from a snapshot until the node has caught up.
+  bool far_behind_ = true;
+
+  Standing doing_;  // The job that is running, or that ran last.
+  bool busy_ = false;
+  Time next_job_at_ = Time::min();
+  Time inspect_at_ = Time::min();
+
+  Status trouble_;  // The last failure, until the stores have written again.
+  std::size_t failures_ = 0;
+  std::size_t waits_ = 0;  // For space or for peers, in a row.
+  Version failed_at_{};    // The commit point at the last failure.
+
+  EventLoop jobs_;
+};
+
+}  // namespace tallyfold::replica

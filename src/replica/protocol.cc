@@ -1,0 +1,156 @@
+#include "replica/protocol.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replica/window.h"
+
+namespace tallyfold::replica {
+
+Status RefusalOf(ReplicaState state, const std::string& reason) {
+  if (state == ReplicaState::kServing) return {};
+  if (state == ReplicaState::kHalted) return Error(Code::kHalted, "the node halted: {}", reason);
+  return Error(Code::kNotReady, "the node is not serving ({}): {}", StateName(state), reason);
+}
+
+Protocol::Protocol(Context& context, Storage& storage)
+    : context_(context),
+      storage_(storage),
+      relay_(context),
+      committer_(context),
+      voter_(context, committer_),
+      fetcher_(std::in_place, context, committer_, relay_),
+      lifecycle_(context, storage, committer_, voter_, *fetcher_),
+      submitter_(context, committer_, relay_),
+      reads_(context) {}
+
+void Protocol::Stop() {
+  const Status stopped = Error(Code::kCancelled, "the node is stopping");
+  submitter_.FailAll(stopped);
+  reads_.FailAll(stopped);
+  lifecycle_.Stop();
+  voter_.Stop();
+  submitter_.Stop();
+  fetcher_.reset();
+}
+
+void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::Bytes& bytes) {
+  context_.peers[from].heard = context_.runtime.Now();
+  if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+    OnBulletin(from, *bulletin, bytes);
+  } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
+    OnAsk(from, *ask);
+  } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
+    OnAnswer(from, *answer);
+  } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
+    voter_.OnClaim(from, *claim);
+  } else if (const auto* want = std::get_if<wire::Want>(&message)) {
+    OnWant(from, *want);
+  } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
+    fetcher_->OnSupply(*supply);
+  } else if (const auto* placements = std::get_if<wire::Placements>(&message)) {
+    submitter_.OnPlacements(from, *placements);
+  } else if (std::holds_alternative<wire::Subscribe>(message)) {
+    relay_.OnSubscribe(from);
+  }
+}
+
+Time Protocol::Drive() {
+  const Time now = context_.runtime.Now();
+  relay_.Drive(now);
+  committer_.Drive(voter_.term());
+  const bool was_attached = committer_.attached();
+  lifecycle_.Drive(now);
+  voter_.Drive(lifecycle_.may_vote());
+  fetcher_->Drive(now);
+  storage_.SetLate(CommitsAreLate(now));
+
+  Lifecycle::Standing standing = lifecycle_.standing();
+  if (standing.state != standing_.state && standing.state != ReplicaState::kHalted) {
+    context_.Log(Severity::kInfo, "{} at version {}{}{}", StateName(standing.state),
+                 Number(committer_.chain().base().version), standing.reason.empty() ? "" : ": ",
+                 standing.reason);
+  }
+  standing_ = std::move(standing);
+
+  const Time clients_at = DriveClients(now);
+  if (committer_.attached() && !was_attached) return now;
+  return std::min(clients_at, now + context_.timing.retry / 2);
+}
+
+void Protocol::Describe(ReplicaStatus& status) const {
+  status.state = standing_.state;
+  status.reason = standing_.reason;
+  status.halt = lifecycle_.halt();
+  status.sync = {};
+  if (standing_.state != ReplicaState::kServing) {
+    status.sync = committer_.attached() ? fetcher_->progress() : storage_.sync_progress();
+  }
+  status.committed.reset();
+  if (committer_.committed()) status.committed = committer_.committed()->header;
+  status.certified = committer_.certified();
+  status.ordered = std::max(committer_.order().head.version, status.certified);
+  status.acknowledged = submitter_.acknowledged();
+  status.term = voter_.term();
+  status.stub = relay_.LiveStub(context_.runtime.Now());
+  status.pending_submissions = submitter_.pending();
+  status.counters = context_.counters;
+  status.ordered_to_committed = committer_.latency();
+}
+
+void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
+  if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
+  // A stub signs only once a quorum has granted its term.
+  voter_.RaiseTerm(bulletin.term);
+  committer_.OnBulletin(bulletin, voter_.term());
+  voter_.OnBulletin(bulletin);
+  submitter_.NoteAcknowledged(bulletin.acknowledged);
+}
+
+void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
+  if (!context_.is_validator() || !voter_.open()) return;
+  wire::Answer answer = AnswerOf(ask, voter_);
+  answer.live_stub = relay_.LiveStub(context_.runtime.Now());
+  context_.messenger.Send(from, std::move(answer));
+}
+
+void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (!context_.genesis.IsValidator(from)) return;
+  context_.peers[from].committed = answer.committed;
+  if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
+  lifecycle_.OnAnswer(from, answer);
+  reads_.OnAnswer(from, answer);
+}
+
+void Protocol::OnWant(NodeId from, const wire::Want& want) {
+  wire::Supply supply{GatherWanted(want, [this](const BlockId& id) {
+    const BlockPointer block = committer_.chain().Find(id);
+    return block != nullptr ? block : voter_.Find(id);
+  })};
+  if (want.certificate_above && committer_.certified() > *want.certificate_above) {
+    supply.certificate = *committer_.newest();
+  }
+  if (!supply.blocks.empty() || supply.certificate)
+    context_.messenger.Send(from, std::move(supply));
+}
+
+Time Protocol::DriveClients(Time now) {
+  const Status refusal = RefusalOf(standing_.state, standing_.reason);
+  // Submissions outlast a rollback, since they may already be ordered.
+  if (refusal.code() == Code::kHalted) submitter_.FailAll(refusal);
+  submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr);
+  if (!refusal.ok()) {
+    reads_.FailAll(refusal);
+    return Time::max();
+  }
+  return reads_.Drive(now, voter_.committed()->header.version, committer_.chain().base().version);
+}
+
+bool Protocol::CommitsAreLate(Time now) const {
+  const Version next = Next(committer_.chain().base().version);
+  const Chain::Link* const link = committer_.chain().At(next);
+  return committer_.certified() >= next && link != nullptr && link->arrived &&
+         now > *link->arrived + context_.timing.retry;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,60 @@
+#pragma once
+
+// The parts of a replica that run on its loop, and the order in which they run.
+
+#include <optional>
+
+#include "replica/committer.h"
+#include "replica/context.h"
+#include "replica/fetcher.h"
+#include "replica/fresh_reads.h"
+#include "replica/lifecycle.h"
+#include "replica/relay.h"
+#include "replica/storage.h"
+#include "replica/submitter.h"
+#include "replica/voter.h"
+
+namespace tallyfold::replica {
+
+// What a client is told by a node in this state. Success only for one that is serving.
+Status RefusalOf(ReplicaState state, const std::string& reason);
+
+// Runs on the replica's loop.
+class Protocol {
+ public:
+  Protocol(Context& context, Storage& storage);
+  // After the loop has stopped.
+  void Stop();
+
+  void OnMessage(NodeId from, const wire::Message& message, const wire::Bytes& bytes);
+  // Lets each part act on what has changed. Returns when it next needs to run.
+  Time Drive();
+
+  // Brings everything up to date but the traffic counters and the peers.
+  void Describe(ReplicaStatus& status) const;
+
+  Lifecycle& lifecycle() { return lifecycle_; }
+  Submitter& submitter() { return submitter_; }
+  FreshReads& reads() { return reads_; }
+
+ private:
+  void OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  void OnAsk(NodeId from, const wire::Ask& ask);
+  void OnAnswer(NodeId from, const wire::Answer& answer);
+  void OnWant(NodeId from, const wire::Want& want);
+  Time DriveClients(Time now);
+  bool CommitsAreLate(Time now) const;
+
+  Context& context_;
+  Storage& storage_;
+  Relay relay_;
+  Committer committer_;
+  Voter voter_;
+  std::optional<Fetcher> fetcher_;  // Until Stop.
+  Lifecycle lifecycle_;
+  Submitter submitter_;
+  FreshReads reads_;
+  Lifecycle::Standing standing_;
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,58 @@
+#pragma once
+
+// Passes bulletins on, so that nobody sends one to more than a few others.
+//
+// Validators form a tree that the stub draws in each bulletin, and redraws around any relay that
+// is late. Followers hang below: each subscribes to one replica with a lower number, and moves to
+// another when bulletins stop coming.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "replica/context.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop.
+class Relay {
+ public:
+  explicit Relay(Context& context);
+
+  // Returns false, having passed nothing on, if the bulletin has been here before.
+  bool OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  void OnSubscribe(NodeId from);
+  void Drive(Time now);
+
+  // What the bulletins of the newest term have said.
+  struct News {
+    Term term{};
+    std::uint64_t serial = 0;
+    NodeId stub{};
+    NodeId sender{};
+    Time heard;
+    Version head{};
+    Version certified{};
+  };
+  const std::optional<News>& news() const { return news_; }
+  std::optional<NodeId> LiveStub(Time now) const;
+
+ private:
+  void PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  NodeId FirstParent() const;
+  NodeId AnyParent();
+
+  Context& context_;
+  std::set<std::pair<Term, std::uint64_t>> seen_;
+  std::optional<News> news_;
+  std::map<NodeId, Time> subscribers_;  // When each last renewed.
+
+  // Only for a follower.
+  NodeId parent_{};
+  Time parent_heard_;
+  Time renew_at_ = Time::min();
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,257 @@
+#include "replica/replica.h"
+
+#include <atomic>
+#include <mutex>
+#include <utility>
+
+#include "base/blocking_mutex.h"
+#include "replica/protocol.h"
+#include "replica/window.h"
+
+namespace tallyfold {
+namespace {
+
+using SnapshotPointer = std::shared_ptr<const Snapshot>;
+
+Status CheckOptions(const ReplicaOptions& options) {
+  const Genesis& genesis = options.genesis;
+  TF_TRY(CheckGenesis(genesis));
+  if (genesis.IsStub(options.self)) {
+    return Error(Code::kInvalid, "member {} is an ordering stub, not a replica",
+                 Number(options.self));
+  }
+  if (genesis.IsValidator(options.self) &&
+      (!options.key || options.key->public_key() != genesis.KeyOf(options.self))) {
+    return Error(Code::kInvalid, "{} needs the signing key that the genesis names for it",
+                 genesis.Describe(options.self));
+  }
+  if (!genesis.state.read) return Error(Code::kInvalid, "the genesis has no opening state");
+  return CheckTiming(options.timing);
+}
+
+bool IsSafeToRepeat(const Submission& submission) {
+  if (submission.whole_block_after) return true;
+  for (std::size_t i = 0; i < submission.transactions.size(); ++i) {
+    if (!SenderOf(submission.transactions[i])) return false;
+  }
+  return true;
+}
+
+// Carries calls from any thread to the loop, and the loop's status back.
+class ThreadedReplica final : public Replica {
+ public:
+  ThreadedReplica(ReplicaOptions options, Disk& disk, Runtime& runtime, Transport& transport)
+      : context_(std::move(options), disk, runtime, transport),
+        storage_(context_),
+        protocol_(context_, storage_),
+        stopping_(runtime),
+        opened_(runtime.NewCondition()) {
+    context_.loop.Start("replica", [this] {
+      const Time next = protocol_.Drive();
+      Publish();
+      return next;
+    });
+  }
+
+  ~ThreadedReplica() override { Stop(); }
+
+  void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
+    Result<wire::Message> message = context_.messenger.Receive(context_.genesis, *bytes);
+    const bool taken =
+        message.ok() &&
+        context_.loop.Offer(bytes->size(), [this, from, bytes, message = *std::move(message)] {
+          protocol_.OnMessage(from, message, bytes);
+        });
+    if (!taken) ++messages_dropped_;
+  }
+
+  Result<std::string> OnCall(NodeId from, std::string_view request) override {
+    if (!IsSyncRequest(request)) return Error(Code::kInvalid, "a member sent an unknown request");
+    // What is committed proves itself, so a node that is still starting may pass it on (A5).
+    if (Status refusal = Refusal();
+        refusal.code() == Code::kHalted || refusal.code() == Code::kCancelled) {
+      return refusal;
+    }
+    return storage_.Serve(from, request);
+  }
+
+  Status WaitUntilOpen() override {
+    std::unique_lock lock(mutex_);
+    opened_->Wait(lock, [this] { return opening_ || stopped_; });
+    return opening_.value_or(Stopped());
+  }
+
+  void Stop() override {
+    const std::lock_guard one_at_a_time(stopping_);
+    {
+      const std::lock_guard lock(mutex_);
+      if (std::exchange(stopped_, true)) return;
+      opened_->NotifyAll();
+    }
+    context_.loop.Stop();
+    protocol_.Stop();
+  }
+
+  ReplicaStatus status() const override {
+    std::unique_lock lock(mutex_);
+    ReplicaStatus status = status_;
+    lock.unlock();
+    status.backfill = storage_.backfill_progress();
+    status.counters.messages_sent = context_.messenger.messages_sent;
+    status.counters.bytes_sent = context_.messenger.bytes_sent;
+    status.counters.messages_received = context_.messenger.messages_received;
+    status.counters.bytes_received = context_.messenger.bytes_received;
+    status.counters.messages_dropped = messages_dropped_;
+    return status;
+  }
+
+  const Engine* engine() const override { return storage_.engine(); }
+
+  void Submit(Submission submission, Duration timeout, SubmitCallback done) override {
+    if (submission.transactions.empty() && !submission.whole_block_after) {
+      return done(Error(Code::kInvalid, "the submission has no transactions"));
+    }
+    if (Status checked = CheckBlock(submission.transactions); !checked.ok()) return done(checked);
+    const bool safe_to_repeat = IsSafeToRepeat(submission);
+    const auto request = std::make_shared<replica::Submitter::Request>(replica::Submitter::Request{
+        std::move(submission), safe_to_repeat, DeadlineOf(timeout), done});
+    Admit(done, ListBytes(request->submission.transactions),
+          [this, request] { protocol_.submitter().Submit(std::move(*request)); });
+  }
+
+  Result<Acknowledgement> Submit(Submission submission, Duration timeout) override {
+    return Await<Result<Acknowledgement>>(context_.runtime, [&](SubmitCallback done) {
+      Submit(std::move(submission), timeout, std::move(done));
+    });
+  }
+
+  void FreshVersion(Duration timeout, VersionCallback done) override {
+    Admit(done, 0, [this, deadline = DeadlineOf(timeout), done] {
+      protocol_.reads().AwaitFresh(deadline, done);
+    });
+  }
+
+  Result<SnapshotPointer> ReadFresh(Duration timeout) override {
+    TF_ASSIGN(const Version version,
+              Await<Result<Version>>(context_.runtime, [&](VersionCallback done) {
+                FreshVersion(timeout, std::move(done));
+              }));
+    return ReadAt(version);
+  }
+
+  Result<SnapshotPointer> ReadAt(Version version) const override {
+    TF_TRY(Refusal());
+    return engine()->ReadAt(version);
+  }
+
+  Result<CertifiedSnapshot> ReadCertified() const override {
+    TF_TRY(Refusal());
+    const std::optional<Committed> committed = engine()->committed();
+    const Status catching_up = replica::RefusalOf(ReplicaState::kCatchingUp, "it fell behind");
+    if (!committed) return catching_up;
+    CertifiedSnapshot certified;
+    if (committed->header.version != Version{0}) {
+      TF_ASSIGN(Confirmation confirmation, DecodeConfirmation(committed->certificate));
+      if (confirmation.certificate.header != committed->header) return catching_up;
+      certified.certificate = std::move(confirmation.certificate);
+    }
+    TF_ASSIGN(certified.snapshot, engine()->ReadAt(committed->header.version));
+    return certified;
+  }
+
+  void WaitForVersion(Version version, Duration timeout, VersionCallback done) override {
+    Admit(done, 0, [this, version, deadline = DeadlineOf(timeout), done] {
+      protocol_.reads().AwaitVersion(version, deadline, done);
+    });
+  }
+
+  Result<Version> WaitForVersion(Version version, Duration timeout) override {
+    return Await<Result<Version>>(context_.runtime, [&](VersionCallback done) {
+      WaitForVersion(version, timeout, std::move(done));
+    });
+  }
+
+  Result<std::optional<Receipt>> FindReceipt(const Sender& sender, Duration timeout) override {
+    TF_ASSIGN(const SnapshotPointer snapshot, ReadFresh(timeout));
+    return ReceiptFinder(*engine(), snapshot->header().version).Find(sender);
+  }
+
+  Status ClearHalt() override {
+    if (Refusal().code() != Code::kHalted) return Error(Code::kInvalid, "the node is not halted");
+    return Restart(&ClearHaltRecord);
+  }
+
+  Status Resync() override { return Restart(&RequestResync); }
+
+ private:
+  static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
+
+  Time DeadlineOf(Duration timeout) const {
+    return context_.runtime.Now() + std::min<Duration>(timeout, std::chrono::hours(24 * 365));
+  }
+
+  Status Refusal() const {
+    const std::lock_guard lock(mutex_);
+    return stopped_ ? Stopped() : replica::RefusalOf(status_.state, status_.reason);
+  }
+
+  // Hands a client's call to the loop, or else fails it.
+  template <typename Callback>
+  void Admit(const Callback& done, std::size_t bytes, EventLoop::Task task) {
+    if (Status refusal = Refusal(); !refusal.ok()) return done(std::move(refusal));
+    if (context_.loop.Offer(bytes, std::move(task))) return;
+    const Status refusal = Refusal();
+    done(refusal.ok() ? Error(Code::kOverloaded, "the node's queue is full") : refusal);
+  }
+
+  Status Restart(Status (*record)(Disk&, const std::string&)) {
+    return Await<Status>(context_.runtime, [&](const std::function<void(Status)>& done) {
+      const bool posted = context_.loop.Post([this, record, done] {
+        protocol_.lifecycle().Restart(
+            [this, record] { return record(context_.disk, context_.options.engine.directory); },
+            done);
+      });
+      if (!posted) done(Stopped());
+    });
+  }
+
+  // Runs on the loop.
+  void Publish() {
+    const Time now = context_.runtime.Now();
+    const std::lock_guard lock(mutex_);
+    protocol_.Describe(status_);
+    if (!opening_ && protocol_.lifecycle().opening()) {
+      opening_ = protocol_.lifecycle().opening();
+      opened_->NotifyAll();
+    }
+    if (now < list_peers_at_) return;
+    list_peers_at_ = now + context_.timing.heartbeat;
+    status_.peers.clear();
+    for (const auto& [node, peer] : context_.peers) {
+      status_.peers.push_back({node, now - peer.heard, peer.committed});
+    }
+  }
+
+  replica::Context context_;
+  replica::Storage storage_;
+  replica::Protocol protocol_;
+  BlockingMutex stopping_;
+  std::atomic<std::uint64_t> messages_dropped_ = 0;
+
+  mutable std::mutex mutex_;  // Guards everything below.
+  const std::unique_ptr<Condition> opened_;
+  ReplicaStatus status_;
+  Time list_peers_at_ = Time::min();
+  std::optional<Status> opening_;
+  bool stopped_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Replica>> Replica::Start(ReplicaOptions options, Disk& disk,
+                                                Runtime& runtime, Transport& transport) {
+  TF_TRY(CheckOptions(options));
+  return std::make_unique<ThreadedReplica>(std::move(options), disk, runtime, transport);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,194 @@
+#include "replica/storage.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sync/backfill.h"
+#include "sync/peer_repair.h"
+#include "sync/remote_source.h"
+#include "sync/snapshot_sync.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// In takeover times.
+constexpr int kBackfillRest = 10;
+
+EngineOptions EngineOptionsOf(const Context& context) {
+  EngineOptions options = context.options.engine;
+  options.ledger = context.genesis.LedgerHash();
+  options.validators = context.genesis.ValidatorsHash();
+  options.await_repair = true;
+  return options;
+}
+
+bool IsDamaged(const Engine& engine) {
+  return engine.phase() == Phase::kDamaged || !engine.statistics().damage.empty();
+}
+
+}  // namespace
+
+Storage::Storage(Context& context)
+    : context_(context),
+      options_(EngineOptionsOf(context)),
+      backfill_ended_(context.runtime.NewCondition()) {}
+
+Storage::~Storage() { StopBackfill(); }
+
+Result<std::string> Storage::Serve(NodeId from, std::string_view request) {
+  if (engine() == nullptr) return Error(Code::kNotReady, "the node is starting");
+  return server_->OnCall(from, request);
+}
+
+SyncProgress Storage::sync_progress() const {
+  const std::lock_guard lock(mutex_);
+  return sync_ ? sync_->progress() : SyncProgress{};
+}
+
+SyncProgress Storage::backfill_progress() const {
+  const std::lock_guard lock(mutex_);
+  return backfill_ ? backfill_->progress() : SyncProgress{};
+}
+
+void Storage::Cancel(bool for_good) {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = cancelled_ || for_good;
+  if (sync_) sync_->Cancel();
+  CancelBackfill();
+}
+
+Result<Storage::Opened> Storage::Open() {
+  Disk& disk = context_.disk;
+  Opened opened;
+  TF_ASSIGN(opened.resync_requested, IsResyncRequested(disk, options_.directory));
+  if (engine() == nullptr) {
+    TF_ASSIGN(owned_engine_, OpenEngine(opened.resync_requested));
+    SyncServerOptions server;
+    server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
+    server.throttle.commits_are_late = [this] { return late_.load(); };
+    server_ = std::make_unique<SyncServer>(*owned_engine_, context_.runtime, std::move(server));
+    engine_ = owned_engine_.get();
+  }
+  if (!opened.resync_requested) {
+    TF_ASSIGN(opened.halt, ReadHaltRecord(disk, options_.directory));
+  }
+  return opened;
+}
+
+Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.state).status(); }
+
+Status Storage::Recover(const std::vector<NodeId>& peers) {
+  Engine& stores = *engine();
+  if (!IsDamaged(stores)) {
+    const Status aborted = stores.Abort();
+    if (aborted.code() != Code::kCorrupt && !IsDamaged(stores)) return aborted;
+  }
+  StopBackfill();
+  const std::optional<Committed> committed = stores.committed();
+  if (!committed || peers.empty()) return stores.Repair(nullptr);
+  const Session session = NewSyncSession(peers);
+  PeerRepair repair(*session, committed->header);
+  return stores.Repair(&repair);
+}
+
+Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version) {
+  StopBackfill();
+  SnapshotSyncOptions options;
+  options.check_certificate = [this](const Committed& committed) {
+    return CheckCommitted(context_.genesis, committed);
+  };
+  options.minimum_version = minimum_version;
+  return tallyfold::SyncSnapshot(*NewSyncSession(peers), *engine(), options);
+}
+
+Status Storage::Discard() {
+  StopBackfill();
+  TF_TRY(engine()->Discard());
+  TF_TRY(ClearHaltRecord(context_.disk, options_.directory));
+  return ClearResyncRequest(context_.disk, options_.directory);
+}
+
+void Storage::Settle(std::vector<NodeId> peers) {
+  std::unique_lock lock(mutex_);
+  const Session finished = std::exchange(sync_, nullptr);
+  const bool backfilling = backfill_thread_ != nullptr && !backfill_cancelled_;
+  lock.unlock();
+  if (finished) finished->ReleaseLease();
+  if (backfilling || options_.retained_versions || engine()->floor() <= Version{0}) return;
+
+  StopBackfill();
+  lock.lock();
+  backfill_cancelled_ = false;
+  lock.unlock();
+  backfill_thread_ =
+      context_.runtime.Spawn("backfill", [this, peers = std::move(peers)] { RunBackfill(peers); });
+}
+
+Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
+                                     std::uint64_t memory_bytes, std::size_t requests) {
+  SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
+  options.pool.first_timeout = 4 * context_.timing.takeover;
+  options.pool.patience = 30 * context_.timing.takeover;
+  Session session = std::make_shared<SyncSession>(
+      context_.runtime, PeerSources(context_.messenger.transport(), peers), options);
+
+  Session replaced;  // Destroying a session may block.
+  const std::lock_guard lock(mutex_);
+  if (cancelled_ || (&slot == &backfill_ && backfill_cancelled_)) session->Cancel();
+  replaced = std::exchange(slot, session);
+  return session;
+}
+
+Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers) {
+  return NewSession(sync_, peers, options_.memory_bytes / 4,
+                    std::clamp<std::size_t>(2 * options_.threads, 2, 32));
+}
+
+Result<std::unique_ptr<Engine>> Storage::OpenEngine(bool may_discard) {
+  Result<std::unique_ptr<Engine>> engine = Engine::Open(options_, context_.disk, context_.runtime);
+  const Code code = engine.status().code();
+  if (code != Code::kCorrupt && code != Code::kMismatch) return engine;
+
+  const Result<std::optional<Identity>> identity = ReadIdentity(options_.directory, context_.disk);
+  if (identity.ok() && *identity && **identity != Identity{options_.ledger, options_.validators}) {
+    return Status(Code::kInvalid, engine.status().message());
+  }
+  if (!may_discard) return engine;
+  TF_TRY(DiscardDirectory(options_, context_.disk, context_.runtime));
+  return Engine::Open(options_, context_.disk, context_.runtime);
+}
+
+void Storage::RunBackfill(const std::vector<NodeId>& peers) {
+  EngineOptions archive = options_;
+  archive.memory_bytes /= 8;
+  archive.threads = std::max<std::size_t>(1, archive.threads / 4);
+  while (true) {
+    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
+    const Status status = Backfill(*session, *engine(), context_.disk, archive);
+    if (status.ok() || status.code() == Code::kCancelled) break;
+    context_.Log(Severity::kWarning, "fetching older history: {}", status.message());
+    const Time retry_at = context_.runtime.Now() + kBackfillRest * context_.timing.takeover;
+    std::unique_lock lock(mutex_);
+    if (backfill_ended_->WaitUntil(lock, retry_at, [this] { return backfill_cancelled_; })) break;
+  }
+  Session finished;
+  const std::lock_guard lock(mutex_);
+  finished = std::exchange(backfill_, nullptr);
+}
+
+void Storage::CancelBackfill() {
+  backfill_cancelled_ = true;
+  if (backfill_) backfill_->Cancel();
+  backfill_ended_->NotifyAll();
+}
+
+void Storage::StopBackfill() {
+  {
+    const std::lock_guard lock(mutex_);
+    CancelBackfill();
+  }
+  backfill_thread_.reset();
+}
+
+}  // namespace tallyfold::replica

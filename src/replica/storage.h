@@ -1,0 +1,81 @@
+#pragma once
+
+// The engine, and the slow jobs that bring it to a state in which it can commit.
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replica/context.h"
+#include "sync/server.h"
+#include "sync/session.h"
+
+namespace tallyfold::replica {
+
+class Storage {
+ public:
+  explicit Storage(Context& context);
+  ~Storage();
+
+  // Any thread may call these.
+
+  // Null until Open has succeeded, and then never changes.
+  Engine* engine() const { return engine_.load(); }
+  Result<std::string> Serve(NodeId from, std::string_view request);
+  // Slows the serving of peers while this node's own commits fall behind.
+  void SetLate(bool late) { late_ = late; }
+  SyncProgress sync_progress() const;
+  SyncProgress backfill_progress() const;
+  // Ends any job that is waiting for peers. After Cancel(true), later ones end at once too.
+  void Cancel(bool for_good = false);
+
+  // These block, and one thread at a time may call them.
+
+  struct Opened {
+    std::optional<HaltRecord> halt;
+    bool resync_requested = false;
+  };
+  // If the directory is another ledger's the error is kInvalid, and a stray store is kMismatch.
+  Result<Opened> Open();
+  Status BuildGenesis();
+  // Rolls back, and repairs what is damaged. kCorrupt and kPruned leave only a snapshot to try.
+  Status Recover(const std::vector<NodeId>& peers);
+  Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
+  // Carries out a resync request.
+  Status Discard();
+  // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
+  void Settle(std::vector<NodeId> peers);
+
+ private:
+  using Session = std::shared_ptr<SyncSession>;
+
+  // Puts a new session in `slot`, where Cancel and the progress reports find it.
+  Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
+                     std::size_t requests);
+  Session NewSyncSession(const std::vector<NodeId>& peers);
+  Result<std::unique_ptr<Engine>> OpenEngine(bool may_discard);
+  void RunBackfill(const std::vector<NodeId>& peers);
+  void CancelBackfill();  // Needs mutex_.
+  void StopBackfill();
+
+  Context& context_;
+  const EngineOptions options_;
+  std::unique_ptr<Engine> owned_engine_;
+  std::unique_ptr<SyncServer> server_;
+  std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
+  std::atomic<bool> late_ = false;
+
+  mutable std::mutex mutex_;  // Guards the next four.
+  Session sync_;
+  Session backfill_;
+  bool cancelled_ = false;
+  bool backfill_cancelled_ = false;
+  const std::unique_ptr<Condition> backfill_ended_;
+  std::unique_ptr<Thread> backfill_thread_;
+};
+
+}  // namespace tallyfold::replica

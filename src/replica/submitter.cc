@@ -1,0 +1,249 @@
+#include "replica/submitter.h"
+
+#include <utility>
+#include <vector>
+
+#include "replica/receipts.h"
+#include "replica/window.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// Stands for what a submission costs beside its transactions, and so bounds their number.
+constexpr std::size_t kEntryOverheadBytes = 1024;
+// Offered and not yet placed. It is also the most that one recall can send again.
+constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
+
+}  // namespace
+
+Submitter::Submitter(Context& context, const Committer& committer, const Relay& relay)
+    : context_(context),
+      committer_(committer),
+      relay_(relay),
+      stream_id_(context.runtime.Random()),
+      clerk_(context.runtime) {}
+
+void Submitter::Submit(Request request) {
+  const std::size_t bytes = ListBytes(request.submission.transactions) + kEntryOverheadBytes;
+  if (!live_.empty() && live_bytes_ + bytes > context_.options.pending_submission_bytes) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded, "{} submissions of {} bytes are already waiting",
+                              live_.size(), live_bytes_));
+  }
+  const auto entry = std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes});
+  live_bytes_ += bytes;
+  live_.emplace(entry->serial, entry);
+  unsent_.emplace(entry->serial, entry);
+}
+
+void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
+  if (!context_.genesis.IsStub(from)) return;
+  NoteAcknowledged(message.acknowledged);
+  if (message.term != term_ || message.stream_id != stream_id_) return;
+
+  const Time now = context_.runtime.Now();
+  for (const wire::Placements::Placement& placement : message.placements) {
+    const std::uint64_t index = placement.number - first_unplaced_;
+    if (index >= offered_.size() || std::exchange(offered_[index].placed, true)) continue;
+    const EntryPointer& entry = offered_[index].entry;
+    if (!entry->open()) continue;
+    if (placement.block.version == Version{0}) {
+      entry->offer_at = now + context_.timing.retry;
+      Requeue(entry);
+    } else {
+      entry->stage = Entry::Stage::kPlaced;
+      placed_.emplace(placement.block.version, Placed{entry, placement});
+    }
+  }
+  for (; !offered_.empty() && offered_.front().placed; ++first_unplaced_) {
+    offered_bytes_ -= offered_.front().entry->bytes;
+    offered_.pop_front();
+    recall_at_ = now + 2 * context_.timing.retry;
+  }
+
+  if (!message.resend_from) return;
+  const std::uint64_t end = first_unplaced_ + offered_.size();
+  if (*message.resend_from >= std::exchange(recalled_below_, 0)) return;
+  // The stub has dropped everything after the gap as well.
+  for (std::uint64_t n = std::max(*message.resend_from, first_unplaced_); n < end; ++n)
+    SendOffer(n);
+}
+
+void Submitter::Drive(Time now, const Engine* engine) {
+  if (relay_.news() && relay_.news()->term > term_) {
+    BeginStream(relay_.news()->term, relay_.news()->stub);
+  }
+  if (engine != nullptr) {
+    const Version committed = committer_.chain().base().version;
+    while (!placed_.empty() && placed_.begin()->first <= committed) {
+      Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
+    }
+    while (!decided_.empty() && decided_.begin()->first <= acknowledged_) {
+      auto [entry, acknowledgement] = std::move(decided_.extract(decided_.begin()).mapped());
+      Finish(entry, std::move(acknowledgement));
+    }
+    OfferUnsent(now, *engine);
+  }
+  if (!offered_.empty() && now >= recall_at_) {
+    context_.messenger.Send(stub_, wire::Recall{stream()});
+    recalled_below_ = first_unplaced_ + offered_.size();
+    recall_at_ = now + 2 * context_.timing.retry;
+  }
+  if (now >= expire_at_) {
+    Expire(now);
+    expire_at_ = now + context_.timing.retry;
+  }
+}
+
+void Submitter::FailAll(const Status& error) {
+  while (!live_.empty()) Finish(EntryPointer(live_.begin()->second), error);
+  placed_.clear();
+  decided_.clear();
+}
+
+void Submitter::BeginStream(Term term, NodeId stub) {
+  term_ = term;
+  stub_ = stub;
+  offered_.clear();
+  first_unplaced_ = recalled_below_ = offered_bytes_ = 0;
+
+  std::vector<EntryPointer> in_doubt;
+  for (const auto& [serial, entry] : live_) {
+    if (entry->open() && entry->request.safe_to_repeat) {
+      Requeue(entry);
+    } else if (entry->stage == Entry::Stage::kOffered) {
+      in_doubt.push_back(entry);
+    }
+  }
+  for (const EntryPointer& entry : in_doubt) {
+    Finish(entry, Error(Code::kUnavailable,
+                        "the ordering stub changed, so these unnumbered transactions may or may "
+                        "not have been ordered"));
+  }
+}
+
+void Submitter::OfferUnsent(Time now, const Engine& engine) {
+  while (term_ != Term{0} && !unsent_.empty() && offered_bytes_ < kOfferedBytes) {
+    const EntryPointer entry = unsent_.begin()->second;
+    if (now < entry->offer_at || SearchHistoryFirst(entry, engine)) return;
+    unsent_.erase(unsent_.begin());
+    entry->stage = Entry::Stage::kOffered;
+    if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
+    offered_.push_back({entry});
+    offered_bytes_ += entry->bytes;
+    SendOffer(first_unplaced_ + offered_.size() - 1);
+  }
+}
+
+// The stub remembers only its latest blocks, so this node searches the ones before them.
+bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engine) {
+  const std::optional<Version> after = entry->request.submission.whole_block_after;
+  const Version committed = committer_.chain().base().version;
+  if (entry->with_clerk) return true;
+  if (!after || *after >= committed || std::exchange(entry->searched, false)) return false;
+  AskClerk(
+      entry,
+      [&engine, entry, after, committed] {
+        return FindWholeBlock(engine, entry->request.submission.transactions, *after, committed);
+      },
+      [entry, committed] {
+        entry->request.submission.whole_block_after = committed;
+        entry->searched = true;
+      });
+  return true;
+}
+
+void Submitter::SendOffer(std::uint64_t number) {
+  const Submission& submission = offered_[number - first_unplaced_].entry->request.submission;
+  context_.messenger.Send(
+      stub_, wire::Offer{stream(), number, submission.whole_block_after, submission.transactions});
+}
+
+void Submitter::Requeue(const EntryPointer& entry) {
+  entry->stage = Entry::Stage::kUnsent;
+  unsent_.emplace(entry->serial, entry);
+}
+
+void Submitter::Resolve(const Placed& placed, const Engine& engine) {
+  const auto& [entry, placement] = placed;
+  if (!entry->open()) return;
+  // Another block took the version. What is safe to repeat is offered again by the new term.
+  const auto displaced = [this, entry = entry] {
+    if (!entry->request.safe_to_repeat) Requeue(entry);
+  };
+  const Submission& submission = entry->request.submission;
+  const std::size_t count = submission.transactions.size();
+  const bool as_written = submission.whole_block_after.has_value();
+
+  std::optional<Acknowledgement> known;
+  if (const Chain::Link* link = committer_.chain().At(placement.block.version);
+      link != nullptr && link->header) {
+    if (link->block->hash != placement.block.hash) return displaced();
+    Result<Acknowledgement> receipts =
+        ReceiptsOf(placement.block.version, link->outcomes, placement.first_index, count);
+    if (!receipts.ok()) return Finish(entry, receipts.status());
+    if (as_written || !HasDuplicates(*receipts)) return Decide(entry, *std::move(receipts));
+    known = *std::move(receipts);
+  }
+  AskClerk(
+      entry,
+      [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
+        if (!known) {
+          TF_ASSIGN(known, ReadReceipts(engine, placed.placement.block,
+                                        placed.placement.first_index, count));
+        }
+        if (known && !as_written) {
+          TF_TRY(RestoreOriginals(engine, placed.entry->request.submission.transactions, *known));
+        }
+        return std::move(known);
+      },
+      displaced);
+}
+
+void Submitter::AskClerk(const EntryPointer& entry, std::function<Found()> search,
+                         std::function<void()> if_absent) {
+  if (!std::exchange(clerk_started_, true)) clerk_.Start("receipts");
+  entry->with_clerk = true;
+  clerk_.Post([this, entry, search = std::move(search), if_absent = std::move(if_absent)] {
+    context_.loop.Post([this, entry, if_absent, found = search()]() mutable {
+      entry->with_clerk = false;
+      if (!entry->open()) return;
+      if (!found.ok()) return Finish(entry, found.status().During("looking up an outcome"));
+      if (*found) return Decide(entry, **std::move(found));
+      if_absent();
+    });
+  });
+}
+
+void Submitter::Decide(const EntryPointer& entry, Acknowledgement acknowledgement) {
+  entry->stage = Entry::Stage::kDecided;
+  unsent_.erase(entry->serial);
+  const Version version = acknowledgement.version;
+  decided_.emplace(version, std::pair{entry, std::move(acknowledgement)});
+}
+
+// An entry that is still in the stream stays there, since the stub accepts no gaps.
+void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result) {
+  if (live_.erase(entry->serial) == 0) return;
+  entry->stage = Entry::Stage::kDecided;
+  unsent_.erase(entry->serial);
+  live_bytes_ -= entry->bytes;
+  if (result.ok()) ++context_.counters.submissions_acknowledged;
+  std::exchange(entry->request.done, nullptr)(std::move(result));
+}
+
+void Submitter::Expire(Time now) {
+  std::vector<EntryPointer> expired;
+  for (const auto& [serial, entry] : live_) {
+    if (now >= entry->request.deadline) expired.push_back(entry);
+  }
+  for (const EntryPointer& entry : expired) {
+    Finish(entry,
+           Error(Code::kUnavailable,
+                 "no quorum confirmed the transactions in time, though they may yet commit"));
+  }
+  if (expired.empty()) return;
+  std::erase_if(placed_, [](const auto& item) { return !item.second.entry->open(); });
+}
+
+}  // namespace tallyfold::replica

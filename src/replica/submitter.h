@@ -1,0 +1,113 @@
+#pragma once
+
+// Carries clients' transactions to the stub, and acknowledges them (A6).
+//
+//   unsent -> offered -> placed in a block -> committed here -> held by a quorum -> acknowledged
+//
+// Within a term, offers are numbered, so the stub orders each once and in order however often it
+// is sent. A new term starts from nothing, and what was offered to the old one may or may not
+// commit. Numbered transactions and whole blocks are simply offered again. Any other submission
+// waits for the block that it was placed in, or fails if nobody said which that was.
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replica/committer.h"
+#include "replica/context.h"
+#include "replica/relay.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop. A thread of its own, started when first needed, reads the stores.
+class Submitter {
+ public:
+  Submitter(Context& context, const Committer& committer, const Relay& relay);
+  void Stop() { clerk_.Stop(); }
+
+  struct Request {
+    Submission submission;
+    bool safe_to_repeat = false;
+    Time deadline;
+    Replica::SubmitCallback done;
+  };
+  void Submit(Request request);
+
+  void OnPlacements(NodeId from, const wire::Placements& message);
+  void NoteAcknowledged(Version version) { acknowledged_ = std::max(acknowledged_, version); }
+  // `engine` is null unless the node is serving, and nothing is acknowledged without it.
+  void Drive(Time now, const Engine* engine);
+  void FailAll(const Status& error);
+
+  Version acknowledged() const { return acknowledged_; }
+  std::size_t pending() const { return live_.size(); }
+
+ private:
+  struct Entry {
+    std::uint64_t serial = 0;
+    Request request;
+    std::size_t bytes = 0;
+    enum class Stage : std::uint8_t { kUnsent, kOffered, kPlaced, kDecided } stage = Stage::kUnsent;
+    bool with_clerk = false;
+    bool searched = false;  // For a whole block: its history was searched a moment ago.
+    Time offer_at = Time::min();
+
+    bool open() const { return stage != Stage::kDecided; }
+  };
+  using EntryPointer = std::shared_ptr<Entry>;
+  struct Offered {
+    EntryPointer entry;
+    bool placed = false;
+  };
+  struct Placed {
+    EntryPointer entry;
+    wire::Placements::Placement placement;
+  };
+  using Found = Result<std::optional<Acknowledgement>>;
+
+  void BeginStream(Term term, NodeId stub);
+  void OfferUnsent(Time now, const Engine& engine);
+  bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
+  void SendOffer(std::uint64_t number);
+  wire::Stream stream() const { return {term_, stream_id_, first_unplaced_}; }
+  void Requeue(const EntryPointer& entry);
+
+  void Resolve(const Placed& placed, const Engine& engine);
+  void AskClerk(const EntryPointer& entry, std::function<Found()> search,
+                std::function<void()> if_absent);
+  void Decide(const EntryPointer& entry, Acknowledgement acknowledgement);
+  void Finish(const EntryPointer& entry, Result<Acknowledgement> result);
+  void Expire(Time now);
+
+  Context& context_;
+  const Committer& committer_;
+  const Relay& relay_;
+  const std::uint64_t stream_id_;
+
+  std::map<std::uint64_t, EntryPointer> live_;  // All that await an answer, by serial.
+  std::map<std::uint64_t, EntryPointer> unsent_;
+  std::multimap<Version, Placed> placed_;
+  std::multimap<Version, std::pair<EntryPointer, Acknowledgement>> decided_;
+  std::uint64_t serials_ = 0;
+  std::size_t live_bytes_ = 0;
+  Version acknowledged_{};
+  Time expire_at_ = Time::min();
+
+  // The stream to the current term's stub.
+  Term term_{};
+  NodeId stub_{};
+  std::deque<Offered> offered_;  // From first_unplaced_ on.
+  std::uint64_t first_unplaced_ = 0;
+  std::size_t offered_bytes_ = 0;
+  Time recall_at_ = Time::min();
+  std::uint64_t recalled_below_ = 0;  // The offers that went before the last recall.
+
+  bool clerk_started_ = false;
+  EventLoop clerk_;
+};
+
+}  // namespace tallyfold::replica

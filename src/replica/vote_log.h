@@ -1,0 +1,80 @@
+#pragma once
+
+// What a validator has promised, made durable before it says so (A2, A3).
+//
+// The log lives in numbered generations. A generation's first frame holds everything, and each
+// later frame adds to it. A new generation is written to trim the log, after any error, and at
+// every start, since frames that read back may be only in the cache. The old ones go afterwards.
+//
+//   crash during                recovery reads
+//   a later frame               the frames before it, or it too: nothing was promised on it
+//   a new generation's first    the old generation, or the new one, which holds all of it
+//   removing old generations    the new one
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "log/log.h"
+#include "replica/certificate.h"
+#include "settlement/block.h"
+
+namespace tallyfold::replica {
+
+struct VoteRecord {
+  struct Voted {
+    Term term{};
+    BlockPointer block;
+  };
+
+  Term term{};
+  // The validator may have forgotten earlier promises, and has not yet forced a new term.
+  bool lost = false;
+  std::optional<Committed> committed;  // Its marker was durable before this record was made.
+  std::map<Version, Voted> voted;      // Above `committed`: the vote of the highest term.
+
+  // Raises `committed`, and drops the votes that it covers.
+  void Commit(const Committed& newer);
+  void Merge(const VoteRecord& later);
+};
+
+std::string EncodeVoteRecord(const VoteRecord& record);
+Result<VoteRecord> DecodeVoteRecord(std::string_view bytes);
+
+// One thread at a time may call it, while the data directory is locked.
+class VoteLog {
+ public:
+  VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledger);
+
+  // Writes nothing. A log that is missing or unreadable gives a record that is `lost`.
+  Result<VoteRecord> Recover();
+  // Starts a new generation. It must come after Recover, and after any error, before Append does.
+  Status Replace(const VoteRecord& everything);
+  Status Append(const VoteRecord& addition);
+  // Frees the generations before the current one.
+  Status RemoveOld();
+
+  // What Append has added since the last Replace.
+  std::uint64_t appended_bytes() const { return appended_bytes_; }
+
+ private:
+  LogOptions OptionsOf(std::uint64_t generation) const;
+  Result<std::vector<std::uint64_t>> ListGenerations() const;
+  Result<std::optional<VoteRecord>> ReadGeneration(std::uint64_t generation) const;
+  Status RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept);
+  Status Write(const VoteRecord& record);
+
+  Disk& disk_;
+  const std::string directory_;
+  const Hash ledger_;
+  std::uint64_t current_ = 0;  // The newest generation whose first frame is whole.
+  std::uint64_t highest_ = 0;  // Numbers are never used twice.
+  std::unique_ptr<Log> log_;
+  Version next_frame_{};
+  std::uint64_t appended_bytes_ = 0;
+};
+
+}  // namespace tallyfold::replica
