@@ -105,7 +105,7 @@ class Reader {
   T ReadPlain() {
     T value{};
     const std::string_view bytes = ReadRaw(sizeof(T));
-    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(T));
+    if (!bytes.empty()) std::memcpy(&value, bytes.data(), bytes.size());
     return value;
   }
 

@@ -80,6 +80,14 @@ Result<Duration> ParseDuration(std::string_view text) {
   return absl::ToChronoNanoseconds(duration);
 }
 
+std::string Escape(std::string_view text) {
+  std::string escaped;
+  for (const char byte : text) {
+    escaped += absl::ascii_iscntrl(byte) ? "\\x" + ToHex({&byte, 1}) : std::string(1, byte);
+  }
+  return escaped;
+}
+
 std::string Quote(std::string_view text) {
   std::size_t shown = std::min<std::size_t>(text.size(), 80);
   // The bytes that continue a UTF-8 character start with the bits 10.

@@ -26,8 +26,9 @@ std::string FormatSize(std::uint64_t bytes);
 // "250ms", "2s" or "1h30m".
 Result<Duration> ParseDuration(std::string_view text);
 
-// Text from outside, made safe for a log line or a terminal: quoted, with control characters
-// escaped, and cut short if it is long.
+// Text from outside, made safe for a log line or a terminal: control characters become \xNN.
+std::string Escape(std::string_view text);
+// A name from outside: quoted, escaped as in C, and cut short if it is long.
 std::string Quote(std::string_view text);
 
 }  // namespace tallyfold

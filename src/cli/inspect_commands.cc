@@ -75,6 +75,11 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
   TF_ASSIGN(const EngineOptions engine, ToEngineOptions(options, context));
   TF_ASSIGN(const Verification verified,
             VerifyDirectory(engine, *NewRealDisk(), *NewRealRuntime()));
+  if (verified.marker_copy_lost) {
+    return Error(Code::kCorrupt,
+                 "one copy of the overall marker is torn or damaged. The rest is whole, and the "
+                 "next start mends it");
+  }
   if (!verified.committed) {
     PrintLine("whole: nothing is committed yet");
     return {};

@@ -25,4 +25,7 @@ void AddReplayCommand(Command program, const ProgramContext& context);
 void AddInspectCommands(Command program, const ProgramContext& context);
 void AddBenchCommand(Command program, const ProgramContext& context);
 
+void AddStatusCommand(Command program);
+void AddDiffCommand(Command program);
+
 }  // namespace tallyfold

@@ -26,8 +26,8 @@ struct ReplayOptions {
 // Signs, commits and prints each block that it is given. One thread at a time may call it.
 class Committer {
  public:
-  Committer(Engine& engine, Runtime& runtime, SigningKey key, std::uint64_t window_bytes)
-      : key_(std::move(key)),
+  Committer(Engine& engine, Runtime& runtime, const SigningKey& key, std::uint64_t window_bytes)
+      : key_(key),
         window_bytes_(window_bytes),
         progressed_(runtime.NewCondition()),
         pipeline_(

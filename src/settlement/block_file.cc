@@ -58,9 +58,8 @@ Result<std::uint64_t> AsInteger(const Field& field, std::string_view name) {
   std::uint64_t number = 0;
   if (field->get(number) == simdjson::SUCCESS) return number;
   if (std::string_view text; field->get(text) == simdjson::SUCCESS) {
-    const char* end = text.data() + text.size();
-    const auto parsed = std::from_chars(text.data(), end, number);
-    if (parsed.ec == std::errc() && parsed.ptr == end) return number;
+    const auto parsed = std::from_chars(text.begin(), text.end(), number);
+    if (parsed.ec == std::errc() && parsed.ptr == text.end()) return number;
   }
   return Error(Code::kInvalid, "\"{}\" must be a whole number from 0 to 2^64-1, in plain digits",
                name);

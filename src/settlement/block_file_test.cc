@@ -66,7 +66,7 @@ TEST(BlockFile, LinesOfEveryLengthAroundTheReadBufferAreWhole) {
   for (std::size_t length = 16380; length < 16390; ++length) {
     std::string line = BlockOf("");
     line.insert(1, length - line.size(), ' ');
-    EXPECT_EQ(ReadAll(line + "\n" + line)->size(), 2U) << length;
+    EXPECT_EQ(ReadAll(fmt::format("{0}\n{0}", line))->size(), 2U) << length;
   }
 }
 
