@@ -45,18 +45,6 @@ Result<std::set<Version>> LowerFloors(SyncSession& session, Version floor) {
   return floors;
 }
 
-// Nothing in an archive that is not attached is worth a repair.
-Result<std::unique_ptr<Engine>> OpenArchive(const EngineOptions& options, Disk& disk,
-                                            Runtime& runtime) {
-  Result<std::unique_ptr<Engine>> archive = Engine::Open(options, disk, runtime);
-  const bool damaged = archive.ok() ? (*archive)->phase() == Phase::kDamaged
-                                    : archive.status().code() == Code::kCorrupt;
-  if (!damaged) return archive;
-  archive = std::unique_ptr<Engine>();
-  TF_TRY(DiscardDirectory(options, disk, runtime));
-  return Engine::Open(options, disk, runtime);
-}
-
 // Takes the archive from wherever it is, unless it is empty, up to the anchor.
 Status Continue(SyncSession& session, Engine& archive, const Header& anchor) {
   if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
@@ -83,9 +71,19 @@ Status Build(SyncSession& session, Engine& archive, const std::set<Version>& flo
   for (const Version floor : floors) {
     if (status.code() == Code::kPruned) status = StartAt(session, archive, floor, anchor);
   }
-  // What the archive holds was damaged on its disk, so the next attempt starts again.
-  if (status.code() == Code::kCorrupt) TF_TRY(archive.Discard());
   return status;
+}
+
+// The archive may have lain on the disk for days, unread and unscrubbed, so it is read back.
+Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
+                      const std::set<Version>& floors, const Header& anchor) {
+  {
+    TF_ASSIGN(const std::unique_ptr<Engine> archive, Engine::Open(options, disk, session.runtime()));
+    TF_TRY(Build(session, *archive, floors, anchor));
+  }
+  session.ReleaseLease();
+  session.meter().Begin(SyncPhase::kVerifying, anchor.version);
+  return VerifyDirectory(options, disk, session.runtime()).status();
 }
 
 }  // namespace
@@ -96,18 +94,18 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   if (options.retained_versions || *floor == Version{0}) return {};
 
   Runtime& runtime = session.runtime();
-  const EngineOptions archive_options = ArchiveOptions(options);
+  EngineOptions archive_options = ArchiveOptions(options);
+  archive_options.await_repair = false;
   TF_ASSIGN(const bool attached, IsAttached(archive_options, *floor, disk, runtime));
   if (attached) return {};
   TF_ASSIGN(const std::set<Version> floors, LowerFloors(session, *floor));
   if (floors.empty()) return {};
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
-  {
-    TF_ASSIGN(const std::unique_ptr<Engine> archive, OpenArchive(archive_options, disk, runtime));
-    TF_TRY(Build(session, *archive, floors, anchor).During("filling in older history"));
-  }
-  session.ReleaseLease();
+  const Status built = BuildAndVerify(session, archive_options, disk, floors, anchor);
+  // Nothing in an archive that is not attached is worth a repair: the next attempt starts again.
+  if (built.code() == Code::kCorrupt) TF_TRY(DiscardDirectory(archive_options, disk, runtime));
+  TF_TRY(built.During("filling in older history"));
   TF_TRY(engine.AttachArchive());
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
   runtime.Log(Severity::kInfo, fmt::format("sync: history now reaches back to version {}",

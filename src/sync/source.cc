@@ -11,6 +11,12 @@ std::size_t HistoryBatch::bytes() const {
   return total;
 }
 
+Sources OneSource(std::unique_ptr<Source> source) {
+  Sources sources;
+  sources.push_back(std::move(source));
+  return sources;
+}
+
 std::size_t EntryBytes(const EntryList& entries) {
   return entries.size() * sizeof(Hash) + entries.keys.bytes().size() +
          entries.values.bytes().size();

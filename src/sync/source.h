@@ -100,6 +100,7 @@ class Source {
 };
 
 using Sources = std::vector<std::unique_ptr<Source>>;
+Sources OneSource(std::unique_ptr<Source> source);
 
 // The bytes of the keys, their hashes and the values.
 std::size_t EntryBytes(const EntryList& entries);

@@ -62,7 +62,9 @@ void PutPath(std::string& out, const AnchorPath& path, const AnchorPath& previou
 AnchorPath ReadPath(Reader& reader, const AnchorPath& previous) {
   AnchorPath path = ReadHashes(reader);
   const std::uint64_t shared = reader.ReadVarint();
-  if (shared > previous.size() || path.size() + shared > kMaxPathHashes) {
+  const bool could_share_more = shared < previous.size() && !path.empty() &&
+                                path.back() == previous[previous.size() - shared - 1];
+  if (shared > previous.size() || path.size() + shared > kMaxPathHashes || could_share_more) {
     reader.Fail();
     return {};
   }

@@ -46,12 +46,12 @@ struct CreateOptions {
   // Adds a snapshot even to a directory that has one, so that restores replay less.
   bool full = false;
   // Starts a directory's first backup at this version, and not at the newest.
-  std::optional<Version> from;
+  std::optional<Version> since;
 };
 
 // Finishes an interrupted backup, then backs up whatever the source has committed since the last.
 // Returns the directory's newest backup.
-Result<BackupSummary> CreateBackup(const BackupContext& context, std::unique_ptr<Source> source,
+Result<BackupSummary> CreateBackup(const BackupContext& context, Sources sources,
                                    const CreateOptions& options);
 
 // Oldest first. It reads only the manifests.

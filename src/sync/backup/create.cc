@@ -21,12 +21,11 @@ namespace {
 
 class Writer {
  public:
-  Writer(const BackupContext& context, std::unique_ptr<Source> source, const CreateOptions& options)
+  Writer(const BackupContext& context, Sources sources, const CreateOptions& options)
       : context_(context),
         disk_(*context.disk),
         options_(options),
-        source_name_(source->name()),
-        session_(context, std::move(source), context.sync) {}
+        session_(context, std::move(sources), context.sync) {}
 
   Result<BackupSummary> Run() {
     TF_ASSIGN(newest_, FindNewest(*session_, {.check_certificate = context_.check_certificate}));
@@ -56,11 +55,11 @@ class Writer {
     TF_TRY(CheckSameLedger(last.manifest.newest.header, newest_.header, last.path));
     TF_TRY(disk_.SyncDirectory(last.path));
     if (last.manifest.version() > newest_.header.version) {
-      return Error(Code::kNotYetCommitted, "{} is at version {}, behind {}", source_name_,
+      return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
                    Number(newest_.header.version), last.path);
     }
     TF_ASSIGN(const std::vector<BackupSummary> summaries, Summarize(disk_, folders_));
-    if (options_.from && *options_.from < summaries.back().oldest) {
+    if (options_.since && *options_.since < summaries.back().oldest) {
       return Error(Code::kExists, "{} already starts at version {}: use another directory",
                    context_.directory, Number(summaries.back().oldest));
     }
@@ -80,7 +79,7 @@ class Writer {
     TF_ASSIGN(const SnapshotHead head,
               LeaseSnapshot(*session_, folder.manifest.version(), newest_.header));
     if (head.header == folder.manifest.newest.header) return {};
-    return Error(Code::kMismatch, "{} has another history than {}", folder.path, source_name_);
+    return Error(Code::kMismatch, "{} has another history than the source", folder.path);
   }
 
   Result<Manifest> Plan() {
@@ -88,7 +87,7 @@ class Writer {
         .newest = newest_, .after = newest_.header.version, .piece_bytes = session_->piece_bytes()};
     std::optional<Version> snapshot = newest_.header.version;
     if (folders_.empty()) {
-      plan.after = options_.from.value_or(plan.version());
+      plan.after = options_.since.value_or(plan.version());
       snapshot = plan.after;
       if (plan.after > plan.version()) {
         return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
@@ -165,7 +164,6 @@ class Writer {
   const BackupContext& context_;
   Disk& disk_;
   const CreateOptions& options_;
-  const std::string source_name_;
   BackupSession session_;
   Committed newest_;
   std::vector<Folder> folders_;
@@ -174,9 +172,9 @@ class Writer {
 }  // namespace
 }  // namespace backup
 
-Result<BackupSummary> CreateBackup(const BackupContext& context, std::unique_ptr<Source> source,
+Result<BackupSummary> CreateBackup(const BackupContext& context, Sources sources,
                                    const CreateOptions& options) {
-  return backup::Writer(context, std::move(source), options).Run();
+  return backup::Writer(context, std::move(sources), options).Run();
 }
 
 }  // namespace tallyfold

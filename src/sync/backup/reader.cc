@@ -76,17 +76,11 @@ Result<std::uint64_t> BytesOf(Disk& disk, const Folder& folder) {
   return total;
 }
 
-Sources Only(std::unique_ptr<Source> source) {
-  Sources sources;
-  sources.push_back(std::move(source));
-  return sources;
-}
-
 }  // namespace
 
-BackupSession::BackupSession(const BackupContext& context, std::unique_ptr<Source> source,
+BackupSession::BackupSession(const BackupContext& context, Sources sources,
                              SyncOptions options)
-    : session_(*context.runtime, Only(std::move(source)), WithErrorsPassed(options)),
+    : session_(*context.runtime, std::move(sources), WithErrorsPassed(options)),
       ended_(context.runtime->NewCondition()) {
   if (!context.show_progress) return;
   reporter_ = context.runtime->Spawn("progress", [this, &context] {
@@ -110,7 +104,7 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
   options.requests = RequestsThatFit(options, folder.manifest.piece_bytes);
   // A file that cannot be read now will be no better in a moment.
   options.pool.patience = {};
-  return {context, std::make_unique<FolderSource>(*context.disk, folder), options};
+  return {context, OneSource(std::make_unique<FolderSource>(*context.disk, folder)), options};
 }
 
 Status CheckManifest(const BackupContext& context, const Folder& folder) {

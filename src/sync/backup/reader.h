@@ -12,7 +12,7 @@ namespace tallyfold::backup {
 // A session for backup work. Its errors keep their codes, and it shows its progress.
 class BackupSession {
  public:
-  BackupSession(const BackupContext& context, std::unique_ptr<Source> source, SyncOptions options);
+  BackupSession(const BackupContext& context, Sources sources, SyncOptions options);
   ~BackupSession();
 
   SyncSession& operator*() { return session_; }

@@ -1,0 +1,146 @@
+// Rule S5 and the throttle, at the serving end.
+
+#include "base/worker_pool.h"
+#include "sync/checks.h"
+#include "sync/chunk_fetch.h"
+#include "sync/fixture.h"
+#include "sync/throttle.h"
+
+namespace tallyfold {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::minutes;
+using std::chrono::seconds;
+
+Status Lease(ServingLedger& ledger, std::uint32_t holder, std::uint64_t version) {
+  const wire::LeaseRequest request{{.version = Version{version}, .anchor = Version{version}}};
+  return ledger.server().OnCall(NodeId{holder}, wire::Encode(request)).status();
+}
+
+LedgerShape Pruning() {
+  LedgerShape shape{.accounts = 20};
+  shape.engine.retained_versions = 2;
+  return shape;
+}
+
+bool PrunesPast(ServingLedger& ledger, Version version) {
+  ledger.Grow(50);
+  return Eventually(ledger.node().runtime(), [&] { return ledger.node().engine().floor() > version; });
+}
+
+TEST(Leases, OneThatIsNotRenewedExpires) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, Pruning());
+    const Version version = ledger.model().tip();
+    ASSERT_OK(Lease(ledger, 1, Number(version)));
+    EXPECT_FALSE(PrunesPast(ledger, version));
+    runtime.Sleep(LeaseOptions().term);
+    EXPECT_TRUE(PrunesPast(ledger, version));
+    EXPECT_TRUE(HasCode(Lease(ledger, 1, Number(version)), Code::kPruned));
+  });
+}
+
+TEST(Leases, ASessionRenewsItsOwnButNotForever) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape = Pruning();
+    shape.server.leases.longest = minutes(30);
+    ServingLedger ledger(runtime, shape);
+    const Version version = ledger.model().tip();
+    SyncSession session(runtime, ledger.Peers(1), {});
+    ASSERT_OK(LeaseSnapshot(session, version, ledger.newest()));
+    runtime.Sleep(minutes(25));
+    EXPECT_FALSE(PrunesPast(ledger, version));
+    runtime.Sleep(minutes(5));
+    EXPECT_TRUE(PrunesPast(ledger, version));
+  });
+}
+
+TEST(Leases, TheirNumberIsBoundedForEachHolderAndInAll) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.server = {.leases = {.versions = 3}}});
+    for (std::uint64_t version = 0; version < 5; ++version) ASSERT_OK(Lease(ledger, 1, version));
+    EXPECT_EQ(ledger.server().counters().leases, 2);
+    ASSERT_OK(Lease(ledger, 2, 0));
+    EXPECT_TRUE(HasCode(Lease(ledger, 3, 1), Code::kOverloaded));
+    EXPECT_OK(Lease(ledger, 3, 0));
+  });
+}
+
+TEST(Server, BadRequestsGetErrors) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {});
+    const auto call = [&](std::string_view bytes) { return ledger.server().OnCall({}, bytes); };
+    const std::string chunk = wire::Encode(ChunkRequest{.version = Version{1}});
+    for (std::size_t length = 0; length < chunk.size(); ++length) {
+      EXPECT_TRUE(HasCode(call(chunk.substr(0, length)), Code::kInvalid));
+    }
+    EXPECT_TRUE(HasCode(call("\x7f"), Code::kInvalid));
+    EXPECT_TRUE(HasCode(Lease(ledger, 1, 99), Code::kNotYetCommitted));
+    const HistoryRequest backwards{.after = Version{3}, .last = Version{2}, .anchor = Version{4}};
+    EXPECT_TRUE(HasCode(call(wire::Encode(backwards)), Code::kInvalid));
+    const wire::RecordsRequest above_anchor{{.version = Version{3}, .anchor = Version{2}}};
+    EXPECT_TRUE(HasCode(call(wire::Encode(above_anchor)), Code::kInvalid));
+    // No limit is too small for one entry.
+    EXPECT_OK(CheckChunk(*wire::DecodeChunk(*call(chunk)), {}, ledger.model().header(Version{1})));
+  });
+}
+
+TEST(Server, ChunksFitTheLimitAndFillMuchOfIt) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20'000, .versions = 0});
+    constexpr std::size_t kLimit = 16 << 10;
+    SyncSession session(runtime, ledger.Peers(1), {.piece_bytes = kLimit});
+    std::size_t chunks = 0;
+    std::size_t bytes = 0;
+    ASSERT_OK(FetchChunks(session, ledger.newest(), {}, [&](const Chunk& chunk) {
+      EXPECT_LE(chunk.entries.keys.bytes().size() + chunk.entries.values.bytes().size(), kLimit);
+      ++chunks;
+      bytes += EntryBytes(chunk.entries);
+      return Status();
+    }));
+    EXPECT_GT(bytes / chunks, kLimit / 3);
+  });
+}
+
+// Eight callers each ask for ten replies that take 10 ms to read. Returns how long that took.
+Duration TimeToServe(Runtime& runtime, const ThrottleOptions& options, std::size_t reply_bytes) {
+  Throttle throttle(runtime, options);
+  std::size_t running = 0;
+  const Time started = runtime.Now();
+  WorkerPool(runtime, "callers", 8).ForEach(80, [&](std::size_t) {
+    EXPECT_OK(throttle.Run([&] {
+      EXPECT_LE(++running, options.readers);
+      runtime.Sleep(milliseconds(10));
+      --running;
+      return std::string(reply_bytes, 'x');
+    }));
+  });
+  return runtime.Now() - started;
+}
+
+TEST(Throttle, HoldsItsReadersAndItsRateAndGivesWayToCommits) {
+  Simulate(1, [&](Runtime& runtime) {
+    EXPECT_LE(TimeToServe(runtime, {.readers = 4}, 1), milliseconds(210));
+    EXPECT_GE(TimeToServe(runtime, {.bytes_per_second = 1000}, 100), milliseconds(7900));
+    EXPECT_GE(TimeToServe(runtime, {.commits_are_late = [] { return true; }}, 1), milliseconds(1500));
+  });
+}
+
+TEST(Throttle, RefusesWhenTooManyWait) {
+  Simulate(1, [&](Runtime& runtime) {
+    Throttle throttle(runtime, {.readers = 1});
+    std::size_t refused = 0;
+    WorkerPool(runtime, "callers", 20).ForEach(20, [&](std::size_t) {
+      const Result<std::string> reply = throttle.Run([&] {
+        runtime.Sleep(seconds(1));
+        return std::string();
+      });
+      if (HasCode(reply, Code::kOverloaded)) ++refused;
+    });
+    EXPECT_EQ(refused, 15);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
