@@ -9,6 +9,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddSubmitCommand(program);
     AddReadCommands(program);
     AddLoadCommand(program);
+    AddBackupCommands(program, context);
     AddReplayCommand(program, context);
     AddInspectCommands(program, context);
   });

@@ -21,6 +21,7 @@ void AddReadCommands(Command program);
 void AddLoadCommand(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
 void AddAdminCommands(Command program);
+void AddBackupCommands(Command program, const ProgramContext& context);
 void AddReplayCommand(Command program, const ProgramContext& context);
 void AddInspectCommands(Command program, const ProgramContext& context);
 void AddBenchCommand(Command program, const ProgramContext& context);

@@ -39,9 +39,10 @@ std::size_t SyncSession::piece_bytes() const {
 
 void SyncSession::HoldLease(Version version) {
   StopRenewing();
+  unreleased_.insert(version);
   {
     const std::lock_guard lock(mutex_);
-    leased_ = version;
+    renewing_ = true;
   }
   renewer_ = runtime_.Spawn("lease", [this, version] { RenewUntilStopped(version); });
 }
@@ -49,15 +50,16 @@ void SyncSession::HoldLease(Version version) {
 // A failure here needs no handling: an unreleased lease expires, and the loss of one shows when
 // the version is next asked for.
 void SyncSession::ReleaseLease() {
-  const std::optional<Version> version = StopRenewing();
-  if (!version) return;
-  for (Source* source : pool_.InUse()) std::ignore = source->Release(*version, kLeaseTimeout);
+  StopRenewing();
+  for (const Version version : std::exchange(unreleased_, {})) {
+    for (Source* source : pool_.InUse()) std::ignore = source->Release(version, kLeaseTimeout);
+  }
 }
 
 void SyncSession::RenewUntilStopped(Version version) {
   const auto stopped_by = [this](Time deadline) {
     std::unique_lock lock(mutex_);
-    return lease_ended_->WaitUntil(lock, deadline, [this] { return !leased_; });
+    return lease_ended_->WaitUntil(lock, deadline, [this] { return !renewing_; });
   };
   while (!stopped_by(runtime_.Now() + options_.renew_every)) {
     for (Source* source : pool_.InUse()) {
@@ -67,15 +69,13 @@ void SyncSession::RenewUntilStopped(Version version) {
   }
 }
 
-std::optional<Version> SyncSession::StopRenewing() {
-  std::optional<Version> version;
+void SyncSession::StopRenewing() {
   {
     const std::lock_guard lock(mutex_);
-    version = std::exchange(leased_, std::nullopt);
+    renewing_ = false;
     lease_ended_->NotifyAll();
   }
   renewer_.reset();
-  return version;
 }
 
 }  // namespace tallyfold

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <optional>
+#include <set>
 
 #include "sync/progress.h"
 #include "sync/source.h"
@@ -41,7 +41,8 @@ class SyncSession {
 
   // Rule S5: keeps renewing a lease on `version`, in place of any other, at the sources in use.
   void HoldLease(Version version);
-  // Call it once the history after the snapshot has been fetched as well.
+  // Ends every lease that it has held. Call it once the history after the snapshot has been fetched
+  // as well.
   void ReleaseLease();
 
   Runtime& runtime() const { return runtime_; }
@@ -53,16 +54,17 @@ class SyncSession {
 
  private:
   void RenewUntilStopped(Version version);
-  std::optional<Version> StopRenewing();
+  void StopRenewing();
 
   Runtime& runtime_;
   const SyncOptions options_;
   SourcePool pool_;
   ProgressMeter meter_;
+  std::set<Version> unreleased_;
 
   std::mutex mutex_;
   const std::unique_ptr<Condition> lease_ended_;
-  std::optional<Version> leased_;  // Guarded by mutex_.
+  bool renewing_ = false;  // Guarded by mutex_.
   std::unique_ptr<Thread> renewer_;
 };
 

@@ -47,9 +47,8 @@ Status SourcePool::Ask(const Attempt& attempt) {
   bool failed = false;
   while (!cancelled_) {
     const Time now = runtime_.Now();
-    const bool busy = std::ranges::any_of(members_, [](auto& m) { return m.in_flight > 0; });
     const bool out_of_patience = now >= std::max(asked, last_success_) + options_.patience;
-    if (std::ranges::all_of(members_, &Member::dropped) || (out_of_patience && (failed || !busy))) {
+    if (std::ranges::all_of(members_, &Member::dropped) || (failed && out_of_patience)) {
       return GiveUp();
     }
     Member* member = Pick(now);

@@ -17,7 +17,7 @@ void SyncAt(TestNode& node, ServingLedger& ledger, Version version) {
   ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
 }
 
-class BackfillSweep : public SweepTest {};
+class BackfillSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(BackfillSweep);
 
 TEST_P(BackfillSweep, OlderHistoryAppearsAllAtOnce) {
@@ -116,8 +116,8 @@ TEST(Backfill, DamageToAnUnfinishedArchiveIsNeverAttached) {
       SCOPED_TRACE(*flipped);
 
       if (!FillIn(node, ledger.Peers(1)).ok()) {
-ASSERT_OK(FillIn(node, ledger.Peers(1)));
-}
+        ASSERT_OK(FillIn(node, ledger.Peers(1)));
+      }
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
     });
   }

@@ -42,7 +42,8 @@ Status Restore(TestNode& node, std::optional<Version> version = {}, bool overwri
 }
 
 testing::AssertionResult Restores(TestNode& node, const Model& model, Version version) {
-  if (auto done = HasCode(Restore(node, version, /*overwrite=*/true), Code::kOk); !done) return done;
+  if (auto done = HasCode(Restore(node, version, /*overwrite=*/true), Code::kOk); !done)
+    return done;
   if (auto opened = HasCode(node.PowerCycle(), Code::kOk); !opened) return opened;
   if (node.engine().committed()->header != model.header(version)) {
     return testing::AssertionFailure() << "the restore ended at another version";
@@ -52,7 +53,8 @@ testing::AssertionResult Restores(TestNode& node, const Model& model, Version ve
 
 std::map<std::string, std::string> Contents(Disk& disk, const std::string& directory) {
   std::map<std::string, std::string> contents;
-  for (const std::vector<std::string> paths = *ListFiles(disk, directory); const auto& path : paths) {
+  for (const std::vector<std::string> paths = *ListFiles(disk, directory);
+       const auto& path : paths) {
     contents[path] = *ReadRawFile(disk, path);
   }
   return contents;
@@ -93,7 +95,8 @@ TEST(Backup, OneFromGenesisOfAStoppedNodeHoldsAllHistory) {
     const auto stopped =
         Engine::OpenReadOnly(ledger.node().options(), ledger.node().disk(), runtime);
     ASSERT_OK(stopped);
-    ASSERT_OK(CreateBackup(ContextOf(node), OneSource(std::make_unique<EngineSource>("directory", **stopped)),
+    ASSERT_OK(CreateBackup(ContextOf(node),
+                           OneSource(std::make_unique<EngineSource>("directory", **stopped)),
                            {.since = Version{0}}));
     ASSERT_TRUE(Restores(node, ledger.model(), Version{0}));
     ASSERT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
@@ -157,14 +160,16 @@ TEST(Backup, EveryDamagedShortOrMissingFileIsRefusedByName) {
       ASSERT_OK(WriteCheckedFile(node.disk(), path, contents.substr(0, contents.size() - 1)));
       expect_refused(path);
       // Where a missing history file ended is not known.
-      expect_refused(path.find("/history-") == std::string::npos ? path : path.substr(0, path.rfind('-')));
+      expect_refused(path.find("/history-") == std::string::npos ? path
+                                                                 : path.substr(0, path.rfind('-')));
       ASSERT_OK(WriteRawFile(node.disk(), path, whole));
     }
     EXPECT_EQ(Contents(node.disk(), "/data"), data);
 
     ASSERT_OK(VerifyBackups(ContextOf(node)));
     ASSERT_OK(RemoveAll(node.disk(), JoinPath(kBackups, backup::FolderName(Version{2}))));
-    EXPECT_THAT(VerifyBackups(ContextOf(node)).status().message(), HasSubstr("0002, which is missing"));
+    EXPECT_THAT(VerifyBackups(ContextOf(node)).status().message(),
+                HasSubstr("0002, which is missing"));
     EXPECT_THAT(Restore(node).message(), HasSubstr("0002, which is missing"));
   });
 }
@@ -220,7 +225,7 @@ TEST(Backup, AForeignLedgerIsRefusedAndDataIsKeptUnlessGivenUp) {
   });
 }
 
-class BackupSweep : public SweepTest {};
+class BackupSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(BackupSweep);
 
 TEST_P(BackupSweep, AnInterruptedBackupHarmsNoneAndResumes) {
@@ -257,8 +262,8 @@ TEST_P(BackupSweep, AnInterruptedRestoreResumesUnasked) {
       // A restore that had finished has left a ledger like any other, which is not overwritten.
       const Status again = Restore(node);
       if (!again.ok()) {
-EXPECT_THAT(again.message(), HasSubstr("a ledger at version 6"));
-}
+        EXPECT_THAT(again.message(), HasSubstr("a ledger at version 6"));
+      }
       ASSERT_OK(node.PowerCycle());
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{2}));
     });

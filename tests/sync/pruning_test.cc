@@ -31,7 +31,7 @@ void ExpectWholeOrRefused(TestNode& node, const Model& model, std::uint64_t wind
   }
 }
 
-class PruningSweep : public SweepTest {};
+class PruningSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(PruningSweep);
 
 TEST_P(PruningSweep, Gap31_KeepingOneVersionKeepsWhatRecoveryNeeds) {
@@ -179,11 +179,11 @@ TEST(Pruning, Gap33_AReadThatPruningOvertakesIsRightOrRefused) {
         const auto proofs = snapshot->Prove({&key, 1});
         const auto records = snapshot->Records();
         if (proofs.ok()) {
-EXPECT_EQ(proofs->front(), ledger.model().Prove(version, key));
-}
+          EXPECT_EQ(proofs->front(), ledger.model().Prove(version, key));
+        }
         if (records.ok()) {
-EXPECT_EQ(*records, ledger.model().block(version).records);
-}
+          EXPECT_EQ(*records, ledger.model().block(version).records);
+        }
         if (!proofs.ok() || !records.ok()) {
           EXPECT_TRUE(HasCode(proofs.ok() ? records.status() : proofs.status(), Code::kPruned));
           ++refused;
@@ -196,8 +196,9 @@ EXPECT_EQ(*records, ledger.model().block(version).records);
       std::vector<std::unique_ptr<Thread>> readers;
       for (Version version{2}; version <= ledger.model().tip(); version = Next(version)) {
         ASSERT_OK(ledger.Feed(node.engine(), version));
-        readers.push_back(runtime.Spawn(
-            "reader", [&, snapshot = *node.engine().ReadAt(version)] { read_until_refused(snapshot); }));
+        readers.push_back(runtime.Spawn("reader", [&, snapshot = *node.engine().ReadAt(version)] {
+          read_until_refused(snapshot);
+        }));
         runtime.Sleep(milliseconds(100));
       }
     }

@@ -83,7 +83,7 @@ TEST(Repair, WaitsForAnHonestPeer) {
   });
 }
 
-class RepairSweep : public SweepTest {};
+class RepairSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(RepairSweep);
 
 TEST_P(RepairSweep, ARepairThatIsInterruptedCanBeRepeated) {

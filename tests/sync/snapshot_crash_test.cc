@@ -39,7 +39,7 @@ void ExpectServesNothingUnlessLive(const Engine& engine, Version target) {
   EXPECT_FALSE(engine.ReadAt(target).ok());
 }
 
-class SnapshotSweep : public SweepTest {};
+class SnapshotSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(SnapshotSweep);
 
 TEST_P(SnapshotSweep, Gap24_OnlyChunksInFlightAreFetchedAgain) {
@@ -131,7 +131,8 @@ TEST_P(SnapshotSweep, Gap28_ATargetThatIsPrunedEverywhereIsReplaced) {
   });
 }
 
-void FinishAndCommitTwice(Runtime& runtime, ServingLedger& ledger, const Fault& fault, bool& struck) {
+void FinishAndCommitTwice(Runtime& runtime, ServingLedger& ledger, const Fault& fault,
+                          bool& struck) {
   const Version target = Previous(Previous(ledger.model().tip()));
   TestNode node(runtime, fault.after);
   ASSERT_OK(node.Open());
@@ -245,8 +246,8 @@ TEST(SnapshotCrash, Gap30_AChunkDamagedOnDiskIsFetchedAgain) {
       ASSERT_OK(flipped);
       SCOPED_TRACE(*flipped);
       if (seed % 2 == 0) {
-ASSERT_OK(node.PowerCycle());
-}
+        ASSERT_OK(node.PowerCycle());
+      }
 
       if (const Status first = SyncUpTo(node, ledger.Peers(1), ledger.newest()); !first.ok()) {
         ++caught;

@@ -30,7 +30,7 @@ std::vector<SweepCase> SweepCases() {
   return cases;
 }
 
-void SweepTest::Sweep(const std::function<void(const Fault&, bool&)>& trial) {
+void FaultSweep::Sweep(const std::function<void(const Fault&, bool&)>& trial) {
   int points = 0;
   for (Fault fault = GetParam().fault;; fault.after += kSlices) {
     SCOPED_TRACE(fmt::format("with the fault after {} operations", fault.after));
@@ -57,8 +57,8 @@ void RunStruck(TestNode& node, const Fault& fault, bool& struck,
   }
   ASSERT_OK(node.Recover());
   if (fault.kind != Fault::Kind::kPowerCut && fault.after % 2 == 0) {
-ASSERT_OK(node.PowerCycle());
-}
+    ASSERT_OK(node.PowerCycle());
+  }
 }
 
 }  // namespace tallyfold

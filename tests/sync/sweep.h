@@ -18,7 +18,7 @@ struct SweepCase {
   Fault fault;  // Its `after` is the case's first point.
 };
 
-class SweepTest : public testing::TestWithParam<SweepCase> {
+class FaultSweep : public testing::TestWithParam<SweepCase> {
  protected:
   // Calls `trial` with a fault at each of this case's points, until one lies past the end of the
   // work. The trial sets `struck` to whether its fault happened.
@@ -30,10 +30,11 @@ std::vector<SweepCase> SweepCases();
 
 // Runs `work` with the fault injected, and then recovers the node, which must succeed. After a kill
 // or an error, the power is cut at every other point too, to drop whatever was only in cache.
-void RunStruck(TestNode& node, const Fault& fault, bool& struck, const std::function<Status()>& work);
+void RunStruck(TestNode& node, const Fault& fault, bool& struck,
+               const std::function<Status()>& work);
 
 }  // namespace tallyfold
 
-#define INSTANTIATE_SWEEPS(suite)                                              \
+#define INSTANTIATE_SWEEPS(suite)                                           \
   INSTANTIATE_TEST_SUITE_P(EveryIo, suite, testing::ValuesIn(SweepCases()), \
                            [](const auto& tested) { return tested.param.name; })

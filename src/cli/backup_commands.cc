@@ -1,0 +1,278 @@
+// `backup create`, `backup list`, `backup verify` and `restore`.
+
+#include <algorithm>
+#include <random>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/client/export_call.h"
+#include "cli/client/target.h"
+#include "cli/config/member_setup.h"
+#include "cli/console.h"
+#include "cli/process.h"
+#include "cli/program.h"
+#include "replica/certificate.h"
+#include "sync/backup/backup.h"
+#include "sync/engine_source.h"
+
+namespace tallyfold {
+namespace {
+
+struct Arguments {
+  std::string backups;
+  TargetArguments target;
+  std::string data;
+  std::string genesis;
+  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::optional<std::uint64_t> version;
+  bool full = false;
+  bool yes = false;
+  bool json = false;
+
+  bool names_a_network() const { return !target.cluster.empty() || !target.config.empty(); }
+};
+
+// With no genesis, a certificate has only its file's checksum to protect it.
+Status CheckAgainst(const std::optional<Genesis>& genesis, const Committed& committed) {
+  if (!genesis) return {};
+  const Header& header = committed.header;
+  if (header.ledger != genesis->LedgerHash() || header.validators != genesis->ValidatorsHash()) {
+    return Error(Code::kMismatch, "it belongs to another ledger than the genesis of {}",
+                 Quote(genesis->ledger_id));
+  }
+  return header.version == Version{0} ? Status() : CheckCommitted(*genesis, committed);
+}
+
+Result<std::string> ConfirmEarlier(const Committed& anchor, std::span<const Hash> path) {
+  TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(anchor.certificate));
+  if (!confirmation.path.empty()) {
+    return Error(Code::kNotReady, "the node is still catching up: version {} has no certificate",
+                 Number(anchor.header.version));
+  }
+  return EncodeConfirmation(confirmation.certificate, path);
+}
+
+Json ToJson(const BackupSummary& backup) {
+  return {{"name", backup.name},
+          {"finished", backup.finished},
+          {"version", Number(backup.newest.version)},
+          {"oldest_version", Number(backup.oldest)},
+          {"snapshot_version", backup.snapshot ? Json(Number(*backup.snapshot)) : Json()},
+          {"state_root", ToHex(backup.newest.state_root)},
+          {"bytes", backup.bytes}};
+}
+
+std::string Describe(const BackupSummary& backup) {
+  const std::string start =
+      fmt::format("{}  {:<11}  {:>10}", backup.name, backup.snapshot ? "snapshot" : "incremental",
+                  FormatSize(backup.bytes));
+  if (!backup.finished) return start + "  unfinished: run `backup create` again";
+  return fmt::format("{}  restores versions {} to {}", start, Number(backup.oldest),
+                     Number(backup.newest.version));
+}
+
+// One run of one of the commands.
+class BackupCommand {
+ public:
+  BackupCommand(const Arguments& arguments, const ProgramContext& program)
+      : arguments_(arguments), program_(program) {}
+  ~BackupCommand() { EndProgress(); }
+
+  Status Create() {
+    if (arguments_.data.empty() == !arguments_.names_a_network()) {
+      return Error(Code::kInvalid,
+                   "give --cluster or --config for a running node, or --data for a stopped one");
+    }
+    TF_TRY(Prepare());
+    if (target_) return CreateFrom(RunningNodes());
+
+    // The lock keeps a node from starting, and so from reusing the space that is being read.
+    const Result<std::unique_ptr<DirectoryLock>> lock = disk_->Lock(arguments_.data);
+    if (lock.status().code() == Code::kLocked) {
+      return Error(Code::kLocked, "{} is in use: back up a running node with --cluster or --config",
+                   arguments_.data);
+    }
+    TF_TRY(lock.status());
+    TF_ASSIGN(const auto engine, Engine::OpenReadOnly(OptionsForData(), *disk_, *runtime_));
+    context_.sync.pool.patience = Duration::zero();
+    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine)));
+  }
+
+  Status List() {
+    TF_TRY(Prepare());
+    TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
+    Print(backups);
+    return {};
+  }
+
+  Status Verify() {
+    TF_TRY(Prepare());
+    TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
+    Print(backups);
+    if (arguments_.json) return {};
+    PrintLine(genesis_
+                  ? "Every finished backup is whole and certified."
+                  : "Every finished backup is whole. Give --genesis to check certificates too.");
+    return {};
+  }
+
+  Status Restore() {
+    TF_TRY(Prepare());
+    RestoreOptions options{.version = ChosenVersion()};
+    TF_ASSIGN(options.engine, Destination());
+    options.confirm_overwrite = [this](std::string_view consequence) {
+      return Confirm(consequence, arguments_.yes);
+    };
+    TF_ASSIGN(const Header header, RestoreBackup(context_, options));
+    EndProgress();
+    if (arguments_.json) {
+      PrintJson({{"version", Number(header.version)}, {"state_root", ToHex(header.state_root)}});
+    } else {
+      PrintLine(fmt::format("Restored version {} into {}, with state root {}",
+                            Number(header.version), options.engine.directory,
+                            ToHex(header.state_root)));
+    }
+    return {};
+  }
+
+ private:
+  Status Prepare() {
+    TF_ASSIGN(usable_bytes_, EngineMemory(arguments_.memory_bytes));
+    if (arguments_.names_a_network()) {
+      TF_ASSIGN(target_, ResolveTarget(arguments_.target));
+      TF_ASSIGN(genesis_, target_->network.ToGenesis());
+    }
+    if (!arguments_.genesis.empty()) {
+      TF_ASSIGN(const Network network, LoadNetwork(arguments_.genesis, {}));
+      TF_ASSIGN(genesis_, network.ToGenesis());
+    }
+    context_ = {
+        .disk = disk_.get(),
+        .runtime = runtime_.get(),
+        .directory = arguments_.backups,
+        .sync = {.memory_bytes = usable_bytes_ / 2,
+                 .requests = DefaultThreads() + 2,
+                 .pool = {.patience = arguments_.target.timeout}},
+        .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
+        .confirm_earlier = ConfirmEarlier,
+        .show_progress = [](const SyncProgress& now) { ShowProgress(FormatProgress(now)); }};
+    return {};
+  }
+
+  std::optional<Version> ChosenVersion() const {
+    if (!arguments_.version) return std::nullopt;
+    return Version{*arguments_.version};
+  }
+
+  Sources RunningNodes() const {
+    Sources sources;
+    for (const Endpoint& node : target_->client.nodes) {
+      sources.push_back(NewRemoteSource(node.name, NewExportCall(node, target_->client.identity)));
+    }
+    std::ranges::shuffle(sources, std::mt19937_64(runtime_->Random()));
+    return sources;
+  }
+
+  Status CreateFrom(Sources sources) {
+    const CreateOptions options{.full = arguments_.full, .since = ChosenVersion()};
+    TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
+    EndProgress();
+    PrintLine(arguments_.json ? ToJson(backup).dump() : Describe(backup));
+    return {};
+  }
+
+  EngineOptions OptionsForData() const {
+    return {.directory = arguments_.data,
+            .memory_bytes = usable_bytes_ / 2,
+            .threads = DefaultThreads(),
+            .scrub_bytes_per_second = 0,
+            .open_state = program_.open_state};
+  }
+
+  Result<EngineOptions> Destination() const {
+    EngineOptions options = OptionsForData();
+    if (options.directory.empty()) {
+      if (!target_ || !target_->config) {
+        return Error(Code::kInvalid,
+                     "say where to restore: --data, --config, or --cluster with --node");
+      }
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      TF_ASSIGN(const EngineOptions configured, EngineOptionsOf(config));
+      options.directory = configured.directory;
+      options.create_directory = configured.create_directory;
+      options.store_directories = configured.store_directories;
+    }
+    if (genesis_) {
+      options.ledger = genesis_->LedgerHash();
+      options.validators = genesis_->ValidatorsHash();
+    }
+    return options;
+  }
+
+  void Print(const std::vector<BackupSummary>& backups) const {
+    EndProgress();
+    Json list = Json::array();
+    for (const BackupSummary& backup : backups) {
+      list.push_back(ToJson(backup));
+      if (!arguments_.json) PrintLine(Describe(backup));
+    }
+    if (arguments_.json) PrintJson({{"backups", list}});
+  }
+
+  const Arguments& arguments_;
+  const ProgramContext& program_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
+  const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  std::uint64_t usable_bytes_ = 0;
+  std::optional<Target> target_;
+  std::optional<Genesis> genesis_;
+  BackupContext context_;
+};
+
+Arguments& Bind(Command& command, const ProgramContext& program, Status (BackupCommand::*run)()) {
+  auto arguments = std::make_shared<Arguments>();
+  command.AddFlag("--json", arguments->json, "Print JSON");
+  command.Run([arguments, &program, run] { return (BackupCommand(*arguments, program).*run)(); });
+  return *arguments;
+}
+
+void AddProvingOptions(Command& command, Arguments& arguments) {
+  AddTargetOptions(command, arguments.target);
+  command.Add("--genesis", arguments.genesis, "Check certificates against this genesis file")
+      .Named("FILE");
+  command.AddSize("--memory", arguments.memory_bytes, "The bound on the whole process");
+}
+
+}  // namespace
+
+void AddBackupCommands(Command program, const ProgramContext& context) {
+  Command backup = program.Group("backup", "Create, list and verify backups");
+
+  Command create = backup.Subcommand("create", "Back up what has been committed since the last");
+  Arguments& creating = Bind(create, context, &BackupCommand::Create);
+  create.Add("--to", creating.backups, "The backups, made if needed").Named("DIR").Required();
+  create.Add("--data", creating.data, "Read a stopped node's data").Named("DIR");
+  create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
+  create.Add("--since", creating.version, "Start the first backup here, and not at the newest")
+      .Named("VERSION");
+  AddProvingOptions(create, creating);
+
+  Command list = backup.Subcommand("list", "Show the backups and the versions that they restore");
+  list.Add("DIR", Bind(list, context, &BackupCommand::List).backups, "The backups").Required();
+
+  Command verify = backup.Subcommand("verify", "Read and prove every file of every backup");
+  Arguments& verifying = Bind(verify, context, &BackupCommand::Verify);
+  verify.Add("DIR", verifying.backups, "The backups").Required();
+  AddProvingOptions(verify, verifying);
+
+  Command restore = program.Subcommand("restore", "Rebuild a stopped node's data from a backup");
+  Arguments& restoring = Bind(restore, context, &BackupCommand::Restore);
+  restore.Add("--from", restoring.backups, "The backups").Named("DIR").Required();
+  restore.Add("--data", restoring.data, "Where to restore, if no node is named").Named("DIR");
+  restore.Add("--version", restoring.version, "By default, the newest that is backed up")
+      .Named("VERSION");
+  restore.AddFlag("--yes", restoring.yes, "Discard existing data without asking");
+  AddProvingOptions(restore, restoring);
+}
+
+}  // namespace tallyfold
