@@ -72,6 +72,8 @@ struct GenesisState {
   // Called once for each prefix of that length, from several threads.
   std::function<Result<EntryList>(const Prefix&)> read;
 };
+// The same for a state that does fit.
+GenesisState GenesisOf(const std::map<std::string, std::string>& entries);
 
 // Keeps something in memory or on disk until it is destroyed.
 class Pin {

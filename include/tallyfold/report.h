@@ -26,7 +26,9 @@ const std::vector<std::string>& StoreNames();
 
 // Committed bytes that are missing or fail their checks.
 struct Damage {
-  std::string store;  // "state" if the fault is somewhere in the shards or the Merkle store.
+  // A store's name, or "state" or "ledger" if it is not known which of those stores is at fault.
+  // The archive's start with "archive/".
+  std::string store;
   std::string cause;
 };
 

@@ -131,6 +131,8 @@ Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runti
   TF_TRY(CheckOptions(options));
   TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Lock(options.directory));
   const Site site(options, disk, runtime);
+  Status discarded = Recover(site, {.discard = true}).status();
+  if (discarded.code() != Code::kDiskFull) return discarded;
   TF_TRY(Reserve(site).Release());
   return Recover(site, {.discard = true}).status();
 }

@@ -2,6 +2,7 @@
 #include <atomic>
 
 #include "support/test_ledger.h"
+#include "tallyfold/verify.h"
 
 namespace tallyfold {
 namespace {
@@ -157,6 +158,29 @@ TEST(Engine, DiscardEndsEverySnapshot) {
   ledger.CommitBlocks(1);
   EXPECT_TRUE(HasCode(snapshot->Records(), Code::kPruned));
   ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, ItsAnswersPassThePublicChecks) {
+  TestLedger ledger;
+  ledger.Reopen();
+  const Result<Header> genesis = ledger.engine->Initialize(GenesisOf(ledger.history.genesis()));
+  ASSERT_OK(genesis);
+  EXPECT_EQ(*genesis, ledger.model.header(Version{0}));
+  TestBlock block;
+  block.AddTransaction({{"key", "value"}});
+  ledger.model.Apply(block);
+  ledger.CommitBlocks(3);
+
+  const std::shared_ptr<const Snapshot> first = *ledger.engine->ReadAt(Version{1});
+  const std::shared_ptr<const Snapshot> last = *ledger.engine->ReadAt(Version{4});
+  const std::string_view key = "key";
+  EXPECT_EQ(*VerifyValue(last->header(), key, last->Prove({&key, 1})->front()), "value");
+  const std::uint64_t leaf = TransactionLeafIndex(*genesis, 0);
+  const std::vector<Hash> proof = *last->ProveInclusion(leaf);
+  EXPECT_OK(VerifyTransaction(last->header(), leaf, *first->RecordsOf(0), proof));
+  EXPECT_TRUE(HasCode(VerifyTransaction(last->header(), leaf, {}, proof), Code::kCorrupt));
+  EXPECT_OK(VerifyEarlierHeader(last->header(), first->header(),
+                                *last->ProveInclusion(first->header().accumulator_size)));
 }
 
 TEST(BlockBuilder, KeepsTheLastWriteToEachKey) {

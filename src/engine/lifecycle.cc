@@ -267,6 +267,9 @@ EngineStatistics Lifecycle::statistics() const {
         statistics.damage.push_back({.store = store.name, .cause = store.damage});
       }
     }
+    if (statistics.phase == Phase::kDamaged && statistics.damage.empty()) {
+      statistics.damage.push_back({.store = "ledger", .cause = failure_.message()});
+    }
     return statistics;
   }
   statistics.stores = session_->stores->Statistics();

@@ -16,7 +16,8 @@ class LedgerStoreRepair {
  public:
   LedgerStoreRepair(StoreSet& stores, LedgerPart part, FrameSource& source, StoreRecovery& outcome)
       : part_(part),
-        store_(stores.ledger().store(part)),
+        ledger_(stores.ledger()),
+        store_(ledger_.store(part)),
         log_(store_.log()),
         floor_(stores.opened_at().floor),
         marked_(stores.opened_at().progress[IndexOf(part)]),
@@ -98,8 +99,17 @@ class LedgerStoreRepair {
   // Puts frames back in place, from `version` until the next one is whole.
   Status Rewrite(std::optional<Progress> before, Version version) {
     while (true) {
-      TF_ASSIGN(const std::string payload, source_.Frame(part_, version));
-      TF_ASSIGN(before, log_.Rewrite(before, version, payload));
+      const Result<std::string> payload = source_.Frame(part_, version);
+      const Result<Progress> end =
+          payload.ok() ? log_.Rewrite(before, version, *payload) : payload.status();
+      if (!end.ok()) {
+        // A segment that is half back no longer looks missing, so the rest must be remembered.
+        ledger_.Report({.part = part_,
+                        .position = before ? before->end_position : 0,
+                        .cause = fmt::format("its repair stopped at version {}", Number(version))});
+        return end.status();
+      }
+      before = *end;
       ++outcome_.repaired_versions;
       if (version == marked_.version || log_.ReadFrame(before->end_position).ok()) return {};
       version = Next(version);
@@ -123,12 +133,15 @@ class LedgerStoreRepair {
   }
 
   Result<Progress> Rebuild() {
-    // Nothing is dropped until the source has shown that it reaches back far enough.
-    TF_TRY(source_.Frame(part_, std::min(Next(floor_), marked_.version)).status());
+    // Records are not dropped until the source has shown that it reaches back far enough.
+    if (IndexOf(part_) < kRecordParts.size()) {
+      TF_TRY(source_.Frame(part_, std::min(Next(floor_), marked_.version)).status());
+    }
     return Append(std::nullopt, floor_);
   }
 
   const LedgerPart part_;
+  Ledger& ledger_;
   LedgerStore& store_;
   Log& log_;
   const Version floor_;

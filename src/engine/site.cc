@@ -61,6 +61,9 @@ Status CheckOptions(const EngineOptions& options) {
   if (options.retained_versions == 0) {
     return Error(Code::kInvalid, "at least one version must be retained");
   }
+  if (options.tuning.segment_bytes == 0 || options.tuning.segment_bytes % kPageBytes != 0) {
+    return Error(Code::kInvalid, "the segment size must be a multiple of {} bytes", kPageBytes);
+  }
   for (const auto& [name, directory] : options.store_directories) {
     if (std::ranges::find(StoreNames(), name) == StoreNames().end()) {
       return Error(Code::kInvalid, "there is no store named {}", Quote(name));

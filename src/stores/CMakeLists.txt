@@ -1,5 +1,3 @@
-pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
-tallyfold_module(stores tallyfold_log tallyfold_merkle PkgConfig::ZSTD PkgConfig::XXHASH
-                 ${ROCKSDB_LIBRARY})
+tallyfold_module(stores tallyfold_log tallyfold_merkle PkgConfig::zstd ${ROCKSDB_LIBRARY})

@@ -1,5 +1,8 @@
 #include "support/test_ledger.h"
 
+#include <fstream>
+
+#include "disk/files.h"
 #include "merkle/accumulator.h"
 
 namespace tallyfold {
@@ -80,6 +83,29 @@ EngineOptions TestLedger::OptionsFor(const std::string& name) const {
   other.directory = root.path() + "/" + name;
   other.store_directories.clear();
   return other;
+}
+
+std::map<std::string, std::string> TestLedger::Files() const {
+  std::map<std::string, std::string> files;
+  const std::vector<std::string> paths = *ListFiles(*base_disk, root.path());
+  for (const std::string& path : paths) files[path] = *ReadRawFile(*base_disk, path);
+  return files;
+}
+
+void TestLedger::FlipByte(const std::string& path, std::uint64_t offset) const {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const auto position = static_cast<std::streamoff>(offset);
+  const int byte = file.seekg(position).get();
+  ASSERT_TRUE(file.seekp(position).put(static_cast<char>(~byte)).flush()) << path;
+}
+
+bool TestLedger::Eventually(const std::function<bool()>& condition) const {
+  const Time deadline = runtime->Now() + std::chrono::minutes(1);
+  while (!condition()) {
+    if (runtime->Now() > deadline) return false;
+    runtime->Sleep(std::chrono::milliseconds(2));
+  }
+  return true;
 }
 
 void TestLedger::ExpectMatchesModel(const Engine& subject) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -38,6 +40,12 @@ class TestLedger {
   // The options of another engine of the same ledger on the same disk.
   EngineOptions OptionsFor(const std::string& name) const;
   std::string PathOf(const std::string& name) const { return options.directory + "/" + name; }
+  // Every file under the root with its bytes, to show that nothing was written.
+  std::map<std::string, std::string> Files() const;
+  // Changes one stored byte, as a bad sector would.
+  void FlipByte(const std::string& path, std::uint64_t offset) const;
+  // Polls for what a background thread should bring about. False after a minute.
+  bool Eventually(const std::function<bool()>& condition) const;
 
   const TemporaryDirectory root;
   const std::unique_ptr<Runtime> runtime;

@@ -147,11 +147,11 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   const std::uint64_t from =
       std::max({scrub_position_, floor_positions_[scrub_part_], log.begin_position()});
   TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(from, budget_bytes));
-  if (scrubbed.damaged_position && options_.on_damage) {
-    options_.on_damage({.part = part,
-                        .position = scrubbed.damaged_position,
-                        .cause = fmt::format("the scrub found bad bytes at position {}",
-                                             *scrubbed.damaged_position)});
+  if (scrubbed.damaged_position) {
+    Report({.part = part,
+            .position = scrubbed.damaged_position,
+            .cause = fmt::format("the scrub found bad bytes at position {}",
+                                 *scrubbed.damaged_position)});
   }
   State::ScrubStep step{.checked_bytes = std::max(scrubbed.next_position, from) - from};
   scrub_position_ = scrubbed.next_position;
@@ -165,7 +165,7 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
 
 Status Ledger::Disagreement(Version version, std::string_view what) {
   Status error = Error(Code::kCorrupt, "at version {} {}", Number(version), what);
-  if (options_.on_damage) options_.on_damage({.version = version, .cause = error.message()});
+  Report({.version = version, .cause = error.message()});
   return error;
 }
 
@@ -194,8 +194,8 @@ Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {
   // Callers ask only for versions that the store should hold, so a missing one is damage too.
   const Code code = status.code();
   const bool damaged = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound;
-  if (damaged && options_.on_damage) {
-    options_.on_damage({.part = part, .version = version, .cause = status.message()});
+  if (damaged) {
+    Report({.part = part, .version = version, .cause = status.message()});
   }
   return Error(damaged ? Code::kCorrupt : code, "reading version {} of {}: {}", Number(version),
                store(part).name(), status.message());

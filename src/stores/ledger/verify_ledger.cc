@@ -6,6 +6,20 @@ namespace {
 
 using Payloads = std::array<std::string, kLedgerParts.size()>;
 
+// The frames leave out some bytes, such as the segments' labels.
+Status CheckSectors(const Log& log, std::uint64_t position) {
+  constexpr std::uint64_t kStepBytes = 4 << 20;
+  while (position < log.flushed_position()) {
+    TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(position, kStepBytes));
+    if (scrubbed.damaged_position) {
+      return Error(Code::kCorrupt, "{} is damaged at position {}", log.options().store,
+                   *scrubbed.damaged_position);
+    }
+    position = scrubbed.next_position;
+  }
+  return {};
+}
+
 // Builds the version again from its stored records, and compares the other two stores with that.
 // `previous` is the version before, unless this one is the floor.
 Result<VersionSummary> CheckVersion(Ledger& ledger, const Payloads& payloads,
@@ -42,12 +56,13 @@ Result<VersionSummary> CheckVersion(Ledger& ledger, const Payloads& payloads,
 
 Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& last) {
   std::array<std::unique_ptr<LogScanner>, kLedgerParts.size()> scanners;
-  for (const LedgerPart part : kLedgerParts) {
-    LedgerStore& store = ledger.store(part);
+  TF_TRY(ledger.workers().TryEach(kLedgerParts.size(), [&](std::size_t index) {
+    LedgerStore& store = ledger.store(kLedgerParts[index]);
     const Result<FrameInfo> first = store.log().Find(floor);
     TF_TRY(first.status().During(store.name()));
-    scanners[IndexOf(part)] = std::make_unique<LogScanner>(store.log(), first->position);
-  }
+    scanners[index] = std::make_unique<LogScanner>(store.log(), first->position);
+    return CheckSectors(store.log(), first->position);
+  }));
 
   std::uint64_t transactions = 0;
   std::optional<Header> previous;

@@ -1,0 +1,150 @@
+#include "disk/files.h"
+#include "support/test_ledger.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr Version kTarget{12};
+
+class Restore : public testing::Test {
+ protected:
+  Restore() {
+    ledger.Start();
+    ledger.CommitBlocks(20);
+    Reopen();
+  }
+
+  void Reopen() {
+    node.reset();
+    node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  }
+
+  Engine::RestoreTarget Target(Version version = kTarget) const {
+    return {{ledger.model.header(version), "restored"},
+            *(*ledger.engine->ReadAt(version))->Frontier()};
+  }
+
+  Status WriteChunk(const Prefix& prefix) {
+    return node->WriteChunk(prefix, ModelEntries(ledger.model.StateAt(kTarget), prefix));
+  }
+
+  void BuildArchive(Version last) {
+    const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
+    ledger.CatchUp(*archive, last);
+    EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kLocked));
+  }
+
+  TestLedger ledger;
+  EngineOptions options = ledger.OptionsFor("restored");
+  std::unique_ptr<Engine> node;
+};
+
+TEST_F(Restore, GivesAWhollyReadableFloorAndGoesOn) {
+  ledger.RestoreInto(*node, kTarget);
+  EXPECT_EQ(node->floor(), kTarget);
+  EXPECT_EQ(node->committed()->certificate, "restored");
+  ledger.CatchUp(*node, Version{16});
+  ledger.ExpectMatchesModel(*node);
+  Reopen();
+  ledger.CatchUp(*node, Version{20});
+  ledger.ExpectMatchesModel(*node);
+  EXPECT_TRUE(HasCode((*node->ReadAt(Version{20}))->ProveInclusion(0), Code::kPruned));
+  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
+}
+
+TEST_F(Restore, ServesNothingEarlyAndResumesAfterARestart) {
+  ASSERT_OK(node->BeginRestore(Target()));
+  const Prefix first = Prefix::Nth(0, kShardBits);
+  ASSERT_OK(WriteChunk(first.Child(true)));
+  EXPECT_TRUE(HasCode(WriteChunk(first), Code::kInvalid));
+  EXPECT_TRUE(HasCode(WriteChunk(Prefix{}), Code::kInvalid));
+  EXPECT_TRUE(HasCode(node->FinishRestore(), Code::kInvalid));
+  Reopen();
+  EXPECT_EQ(node->phase(), Phase::kRestoring);
+  EXPECT_FALSE(node->committed());
+  EXPECT_TRUE(HasCode(node->ReadAt(kTarget), Code::kNotReady));
+  ASSERT_OK(node->BeginRestore(Target()));
+  EXPECT_EQ(*node->RestoredChunks(), std::vector{first.Child(true)});
+
+  ASSERT_OK(WriteChunk(first.Child(false)));
+  ledger.RestoreInto(*node, kTarget);
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(Restore, ReplacesALiveEngineOrAnotherTarget) {
+  ledger.CatchUp(*node, Version{3});
+  ASSERT_OK(node->BeginRestore(Target()));
+  ASSERT_OK(WriteChunk(Prefix::Nth(1, kShardBits)));
+  ASSERT_OK(node->BeginRestore(Target(Version{15})));
+  EXPECT_TRUE(node->RestoredChunks()->empty());
+  ledger.RestoreInto(*node, Version{15});
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(Restore, RefusesABadTargetBeforeDroppingAnything) {
+  ledger.CatchUp(*node, Version{3});
+  Engine::RestoreTarget target = Target();
+  target.frontier.front() = {};
+  EXPECT_TRUE(HasCode(node->BeginRestore(target), Code::kInvalid));
+  target = Target();
+  target.committed.header.ledger = {};
+  EXPECT_TRUE(HasCode(node->BeginRestore(target), Code::kMismatch));
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(Restore, AWrongRootLeavesTheEngineEmpty) {
+  ASSERT_OK(node->BeginRestore(Target(Version{20})));
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    ASSERT_OK(WriteChunk(Prefix::Nth(shard, kShardBits)));
+  }
+  EXPECT_TRUE(HasCode(node->FinishRestore(), Code::kCorrupt));
+  EXPECT_EQ(node->phase(), Phase::kEmpty);
+  ledger.RestoreInto(*node, kTarget);
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
+  ledger.RestoreInto(*node, kTarget, /*with_records=*/false);
+  EXPECT_TRUE(HasCode((*node->ReadAt(kTarget))->Records(), Code::kPruned));
+  ledger.CatchUp(*node, Version{18});
+  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
+  BuildArchive(Previous(kTarget));
+  EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kMismatch));
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+
+  ASSERT_OK(node->Abort());
+  ledger.CatchUp(*node, Version{20});
+  Reopen();
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+  const Result<Verification> verified = VerifyDirectory(options, *ledger.disk, *ledger.runtime);
+  ASSERT_OK(verified);
+  EXPECT_EQ(verified->versions, 21);
+  EXPECT_EQ(verified->transactions, ledger.model.header(Version{20}).accumulator_size - 20);
+
+  ASSERT_OK(node->Discard());
+  EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
+}
+
+TEST_F(Restore, ALostArchiveCostsOnlyTheOlderHistory) {
+  ledger.RestoreInto(*node, kTarget);
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  node.reset();
+  ASSERT_OK(RemoveAll(*ledger.disk, ArchiveOptions(options).directory));
+  Reopen();
+  EXPECT_EQ(node->floor(), kTarget);
+  EXPECT_EQ(node->statistics().damage.size(), 1);
+  ledger.ExpectMatchesModel(*node);
+
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  EXPECT_TRUE(node->statistics().damage.empty());
+  EXPECT_EQ(node->floor(), Version{0});
+}
+
+}  // namespace
+}  // namespace tallyfold

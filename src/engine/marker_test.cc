@@ -1,0 +1,75 @@
+#include "engine/marker.h"
+
+#include "disk/fault_disk.h"
+#include "disk/files.h"
+#include "disk/memory_disk.h"
+#include "support/expect.h"
+
+namespace tallyfold {
+namespace {
+
+OverallMarker LiveAt(std::uint64_t number) {
+  const Version version{number};
+  return {.phase = Phase::kLive,
+          .store_directories = {{"events", "/volume"}},
+          .committed = {.header = {.version = version}, .certificate = std::string(5000, 'c')},
+          .floor = Version{1},
+          .archive = ArchiveState::kAttached,
+          .progress = std::vector(kStoreCount, Progress{version, 100 * number, 7})};
+}
+
+TEST(Marker, RoundTripsInEveryPhase) {
+  const OverallMarker restoring{.phase = Phase::kRestoring, .frontier = {Hash{{1}}, Hash{{2}}}};
+  for (const OverallMarker& marker : {OverallMarker{}, restoring, LiveAt(9)}) {
+    const std::string bytes = EncodeMarkerCopy(marker, 42);
+    EXPECT_EQ(bytes.size() % kPageBytes, 0);
+    const Result<MarkerCopy> copy = DecodeMarkerCopy(bytes + "the end of a longer copy");
+    ASSERT_OK(copy);
+    EXPECT_EQ(copy->sequence, 42);
+    EXPECT_EQ(copy->marker.phase, marker.phase);
+    EXPECT_EQ(copy->marker.progress, marker.progress);
+    EXPECT_EQ(copy->marker.frontier, marker.frontier);
+    EXPECT_EQ(EncodeMarkerCopy(copy->marker, 42), bytes);
+  }
+}
+
+TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
+  std::string bytes = EncodeMarkerCopy(LiveAt(9), 1);
+  for (char& byte : bytes) {
+    byte ^= 2;
+    ASSERT_TRUE(HasCode(DecodeMarkerCopy(bytes), Code::kCorrupt));
+    byte ^= 2;
+  }
+  EXPECT_TRUE(HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, 2)), Code::kNewerFormat));
+}
+
+// Each write is stopped by a kill or an error that leaves its bytes in the cache, and the rewrite
+// that follows by a power cut. Rewriting the durable copy first would lose both.
+TEST(Marker, SurvivesAPowerCutWhileACachedCopyIsRewritten) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(seed);
+    const std::unique_ptr<Disk> memory = NewMemoryDisk();
+    const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
+    ASSERT_OK(MarkerFiles::Read(*disk, "/")->Write(LiveAt(5)));
+
+    const std::array kinds = {seed % 2 == 0 ? Fault::Kind::kKill : Fault::Kind::kFail,
+                              Fault::Kind::kKill, Fault::Kind::kPowerCut};
+    std::uint64_t steps = seed / 2;
+    for (const Fault::Kind kind : kinds) {
+      MarkerFiles files = *MarkerFiles::Read(*disk, "/");
+      ASSERT_TRUE(files.found());
+      disk->Inject({.kind = kind, .after = steps % 6});
+      steps /= 6;
+      EXPECT_FALSE(files.Write(&kind == kinds.data() ? LiveAt(6) : *files.found()).ok());
+      if (disk->down()) disk->Restart();
+      EXPECT_FALSE(files.Write(LiveAt(7)).ok());
+    }
+    const std::optional<OverallMarker> found = MarkerFiles::Read(*disk, "/")->found();
+    ASSERT_TRUE(found);
+    EXPECT_TRUE(found->version() == Version{5} || found->version() == Version{6});
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold
