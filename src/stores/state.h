@@ -102,6 +102,10 @@ class State {
   // Frees what only versions below `floor` need. May be repeated.
   virtual Status DropBelow(Version floor) = 0;
 
+  // Asks a DropBelow or a Verify on another thread to end soon, with kCancelled. For use just
+  // before the state is destroyed.
+  virtual void Interrupt() {}
+
   // Checks every committed byte, and recomputes the root at `version` from the stored values.
   virtual Result<Hash> Verify(Version version) = 0;
 

@@ -1,0 +1,118 @@
+#include "stores/paged/checks.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/check.h"
+#include "stores/paged/record.h"
+#include "stores/paged/shard_view.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::uint64_t kStepBytes = 1 << 20;
+
+Status Interrupted() { return Error(Code::kCancelled, "checking was interrupted"); }
+
+}  // namespace
+
+Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position,
+                               std::uint64_t budget_bytes) {
+  position = std::max(position, log.begin_position());
+  if (position >= log.flushed_position()) return std::uint64_t{0};
+  TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(position, budget_bytes));
+  if (scrubbed.damaged_position) {
+    return Error(Code::kCorrupt, "the log of {} is damaged at {}", log.options().store,
+                 *scrubbed.damaged_position);
+  }
+  return scrubbed.next_position - std::exchange(position, scrubbed.next_position);
+}
+
+Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
+  budget_bytes = std::clamp<std::uint64_t>(budget_bytes, 1, kStepBytes);
+  Result<std::uint64_t> checked = std::uint64_t{0};
+  switch (part_) {
+    case Part::kLog:
+      // The log before the base is about to go, and nothing reads it.
+      cursor_ = std::max(cursor_, shard_->base()->log_position());
+      checked = ScrubLog(shard_->log(), cursor_, budget_bytes);
+      break;
+    case Part::kBase:
+      checked = CheckBase(budget_bytes);
+      break;
+    case Part::kPages:
+      checked = CheckPages(budget_bytes);
+      break;
+    case Part::kCheckpoint:
+      checked = shard_->checkpoints().Check(cursor_);
+      break;
+    case Part::kDone:
+      return checked;
+  }
+  if (checked.ok() && *checked == 0) {
+    part_ = static_cast<Part>(static_cast<int>(part_) + 1);
+    cursor_ = 0;
+  }
+  return checked;
+}
+
+Result<std::uint64_t> ShardScrubber::CheckBase(std::uint64_t budget_bytes) {
+  const std::shared_ptr<const Base> base = shard_->base();
+  if (cursor_ == 0) {
+    const auto index = shard_->base_files().index.ReadWhole(Number(base->version()));
+    // Pruning may have replaced the base meanwhile.
+    if (shard_->base() == base) TF_TRY(index.status());
+  }
+  TF_ASSIGN(const EntryList entries, base->Read(cursor_, budget_bytes));
+  return entries.keys.bytes().size() + entries.values.bytes().size() + entries.size();
+}
+
+Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
+  NodeId next = cursor_;
+  std::vector<PageHandle> pages = shard_->tree().PagesIn(FileSet().set(), next, budget_bytes);
+  cursor_ = next;
+  std::ranges::sort(pages, {}, &PageHandle::address);
+  std::vector<Extent> extents;
+  extents.reserve(pages.size());
+  for (const PageHandle& page : pages) extents.push_back(page.extent());
+  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(shard_->disk(), extents, 0));
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    TF_TRY(shard_->tree().pages().BodyOf(pages[i], extents[i].bytes).status());
+  }
+  return buffer.size();
+}
+
+Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted) {
+  ShardView view(shard, version);
+  TF_TRY(view.CheckRetained());
+  SubtreeFold fold;
+  const auto visit = [&](ShardView::Buckets& buckets) -> Result<bool> {
+    if (interrupted) return Interrupted();
+    // Fetching checks each outside value against the hash in its entry.
+    TF_TRY(view.FetchInParts(buckets.entries, [](std::span<const Entry>) { return Status(); }));
+    HashValues(buckets.entries);
+    for (std::size_t i = 0; i < buckets.places.size(); ++i) {
+      fold.Add(buckets.places[i], RootOfEntries(buckets.of(i), buckets.places[i].depth));
+    }
+    return true;
+  };
+  TF_TRY(view.Scan(shard.place().bits, shard.place().last(), visit));
+  return fold.result();
+}
+
+Status CheckShardFiles(Shard& shard, Version version, const std::atomic<bool>& interrupted) {
+  for (ShardScrubber scrubber(shard); !scrubber.done();) {
+    if (interrupted) return Interrupted();
+    TF_TRY(scrubber.Step(kStepBytes).status());
+  }
+  LogScanner scanner(shard.log(), shard.base()->log_position());
+  while (true) {
+    if (interrupted) return Interrupted();
+    TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
+    if (!frame) return Error(Code::kCorrupt, "the log ends before version {}", Number(version));
+    TF_TRY(DecodeFrame(*frame, [](const Record&) {}).status());
+    if (frame->info.version() >= version) return {};
+  }
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,42 @@
+#pragma once
+
+// Reading back what is on disk.
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "stores/paged/shard.h"
+
+namespace tallyfold::paged {
+
+// Checks one shard's checksums, a step at a time, while commits go on. For one thread.
+class ShardScrubber {
+ public:
+  explicit ShardScrubber(Shard& shard) : shard_(&shard) {}
+
+  bool done() const { return part_ == Part::kDone; }
+  // Returns the bytes that it checked.
+  Result<std::uint64_t> Step(std::uint64_t budget_bytes);
+
+ private:
+  enum class Part : std::uint8_t { kLog, kBase, kPages, kCheckpoint, kDone };
+
+  Result<std::uint64_t> CheckBase(std::uint64_t budget_bytes);
+  Result<std::uint64_t> CheckPages(std::uint64_t budget_bytes);
+
+  Shard* shard_;
+  Part part_ = Part::kLog;
+  std::uint64_t cursor_ = 0;  // Within the part.
+};
+
+// Checks the log from `position`, which it advances. Returns the bytes, or zero at the end.
+Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position, std::uint64_t budget_bytes);
+
+// The shard's root at `version`, from its stored keys and values and no stored hash.
+Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted);
+
+// Decodes every frame up to `version`, and checks every other committed byte of the shard.
+Status CheckShardFiles(Shard& shard, Version version, const std::atomic<bool>& interrupted);
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,24 @@
+#include "stores/paged/log_store.h"
+
+#include <algorithm>
+
+#include "base/aligned_buffer.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// Pruning frees whole segments, and there are 17 of these logs, so theirs are shorter.
+constexpr std::uint64_t kSegmentDivisor = 4;
+constexpr std::uint64_t kMemoryPerCachedByte = 2048;
+
+}  // namespace
+
+LogStore::LogStore(const StateOptions& options, std::string_view name)
+    : log_(*options.disk,
+           {.directory = options.directory_of(name),
+            .ledger = options.ledger,
+            .store = std::string(name),
+            .segment_bytes = RoundUp(options.tuning.segment_bytes / kSegmentDivisor, kPageBytes),
+            .cache_bytes = options.memory_bytes / kMemoryPerCachedByte}) {}
+
+}  // namespace tallyfold::paged

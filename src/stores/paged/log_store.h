@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "log/log.h"
+#include "stores/state.h"
+#include "stores/store.h"
+
+namespace tallyfold::paged {
+
+inline constexpr std::string_view kMerkleStore = "merkle";
+
+// A store whose part in a commit is one frame of a log. Thread rules are those of Log.
+class LogStore : public Store {
+ public:
+  LogStore(const StateOptions& options, std::string_view name);
+
+  Log& log() { return log_; }
+  const Log& log() const { return log_; }
+
+  const std::string& name() const override { return log_.options().store; }
+  Result<Found> Examine(const std::optional<Progress>& marked) override {
+    return log_.Examine(marked);
+  }
+  Status Cut(const std::optional<Progress>& keep) override { return log_.Cut(keep); }
+  Status Flush(Version version) override { return log_.Flush(version); }
+  Progress ProgressAt(Version version) const override { return log_.ProgressAt(version); }
+  void Release(Version version) override { log_.Release(version); }
+  std::uint64_t disk_bytes() const override { return log_.disk_bytes(); }
+
+ private:
+  Log log_;
+};
+
+}  // namespace tallyfold::paged

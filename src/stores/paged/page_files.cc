@@ -1,0 +1,178 @@
+#include "stores/paged/page_files.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::size_t kWriteBytes = 1 << 20;
+// Files grow with the state, so that their number stays about the same.
+constexpr std::uint64_t kFilesPerLiveSet = 8;
+constexpr std::uint64_t kLeastFileBytes = 128 << 10;
+constexpr std::uint64_t kLargestFileBytes = std::uint64_t{8} << 30;
+// One checkpoint fills a file this far before it pays for the syncs of starting another.
+constexpr std::uint64_t kUnbrokenBytes = 32 << 20;
+// Cleaning starts past either of these. More dead space makes it cheaper.
+constexpr double kSpacePerLiveByte = 2.5;
+constexpr std::size_t kManyFiles = 40;
+
+}  // namespace
+
+PageFiles::PageFiles(FileFamily family, const Tuning& tuning)
+    : family_(std::move(family)),
+      least_file_bytes_(std::min(kLeastFileBytes, tuning.segment_bytes)) {}
+
+Status PageFiles::Open() {
+  TF_CHECK(files_.empty());
+  TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
+  for (const std::uint64_t number : numbers) {
+    if (number >= FileSet().size()) continue;
+    TF_ASSIGN(std::shared_ptr<File> file,
+              family_.disk().Open(family_.PathOf(number), OpenMode::kRead));
+    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
+    total_bytes_ += size_bytes;
+    const std::lock_guard lock(mutex_);
+    files_[number] = {std::move(file), size_bytes};
+  }
+  return {};
+}
+
+Status PageFiles::RemoveAll() {
+  std::map<std::size_t, Held> closing;
+  {
+    const std::lock_guard lock(mutex_);
+    closing.swap(files_);
+  }
+  closing.clear();
+  total_bytes_ = live_bytes_ = 0;
+  current_ = nullptr;
+  bytes_unsynced_ = names_unsynced_ = false;
+  return family_.RemoveAll();
+}
+
+PageHandle PageFiles::Hold(NodeId node, PageAddress address) const {
+  const std::lock_guard lock(mutex_);
+  return {node, address, files_.at(address.file()).file};
+}
+
+Result<std::string_view> PageFiles::BodyOf(const PageHandle& page, std::string_view bytes) const {
+  return family_.Unseal(bytes, page.node, page.file->path());
+}
+
+Status PageFiles::Count(PageAddress address) {
+  const auto found = files_.find(address.file());
+  if (found == files_.end() || address.length() < FileFamily::kSealBytes ||
+      address.offset() + address.length() > found->second.size_bytes) {
+    return Error(Code::kCorrupt, "{} is missing or short", family_.PathOf(address.file()));
+  }
+  found->second.live_bytes += address.length();
+  live_bytes_ += address.length();
+  return {};
+}
+
+void PageFiles::Free(PageAddress address) {
+  files_.at(address.file()).live_bytes -= address.length();
+  live_bytes_ -= address.length();
+}
+
+std::uint64_t PageFiles::FileTargetBytes() const {
+  return std::clamp(live_bytes_ / kFilesPerLiveSet, least_file_bytes_, kLargestFileBytes);
+}
+
+Status PageFiles::StartFile() {
+  if (bytes_unsynced_) TF_TRY(current_->file->Sync());
+  bytes_unsynced_ = false;
+  std::size_t number = 0;
+  while (files_.contains(number)) ++number;
+  if (number >= FileSet().size()) {
+    return Error(Code::kDiskFull, "{} is one file of pages too many", family_.PathOf(number));
+  }
+  TF_ASSIGN(std::shared_ptr<File> file,
+            family_.disk().Open(family_.PathOf(number), OpenMode::kCreate));
+  names_unsynced_ = true;
+  current_number_ = number;
+  const std::lock_guard lock(mutex_);
+  current_ = &(files_[number] = {std::move(file)});
+  return {};
+}
+
+Result<std::vector<PageAddress>> PageFiles::Write(std::span<const Page> pages) {
+  std::vector<PageAddress> addresses;
+  addresses.reserve(pages.size());
+  std::string bytes;
+  while (addresses.size() < pages.size()) {
+    const std::uint64_t full = std::max(FileTargetBytes(), bytes_unsynced_ ? kUnbrokenBytes : 0);
+    if (current_ == nullptr || current_->size_bytes >= full) TF_TRY(StartFile());
+    bytes.clear();
+    while (addresses.size() < pages.size() && bytes.size() < kWriteBytes) {
+      const Page& page = pages[addresses.size()];
+      const std::size_t begin = bytes.size();
+      bytes.append(page.body);
+      family_.Seal(bytes, begin, page.node);
+      TF_CHECK((bytes.size() - begin) >> PageAddress::kLengthBits == 0);
+      addresses.push_back(
+          PageAddress::Of(current_number_, current_->size_bytes + begin, bytes.size() - begin));
+    }
+    bytes_unsynced_ = true;
+    TF_TRY(WritePadded(*current_->file, current_->size_bytes, bytes));
+    current_->size_bytes += RoundUp(bytes.size(), kPageBytes);
+    total_bytes_ += RoundUp(bytes.size(), kPageBytes);
+    current_->live_bytes += bytes.size();
+    live_bytes_ += bytes.size();
+  }
+  return addresses;
+}
+
+Status PageFiles::Sync() {
+  if (std::exchange(bytes_unsynced_, false)) TF_TRY(current_->file->Sync());
+  return std::exchange(names_unsynced_, false) ? family_.SyncNames() : Status();
+}
+
+FileSet PageFiles::ChooseForCleaning(std::uint64_t budget_bytes) const {
+  std::vector<std::pair<double, std::size_t>> by_fullness;
+  for (const auto& [number, held] : files_) {
+    if (&held == current_) continue;
+    // A short file counts as a full-sized one with dead space, so that short ones get merged.
+    const std::uint64_t size_bytes = std::max(held.size_bytes, FileTargetBytes() / 4);
+    by_fullness.emplace_back(static_cast<double>(held.live_bytes) / size_bytes, number);
+  }
+  std::ranges::sort(by_fullness);
+
+  const double allowed_bytes = live_bytes_ * kSpacePerLiveByte + 2 * least_file_bytes_;
+  const std::size_t allowed_files = kManyFiles + allowed_bytes / kLargestFileBytes;
+  FileSet chosen;
+  std::uint64_t remaining_bytes = total_bytes_;
+  std::uint64_t moved_bytes = 0;
+  for (const auto& [fullness, number] : by_fullness) {
+    const bool enough =
+        remaining_bytes <= allowed_bytes && files_.size() - chosen.count() <= allowed_files;
+    if (enough || moved_bytes >= budget_bytes) break;
+    const Held& held = files_.at(number);
+    chosen.set(number);
+    remaining_bytes -= held.size_bytes - held.live_bytes;
+    moved_bytes += held.live_bytes;
+  }
+  return chosen;
+}
+
+Status PageFiles::RemoveUnused() {
+  std::vector<std::size_t> unused;
+  for (const auto& [number, held] : files_) {
+    if (held.live_bytes == 0 && &held != current_) unused.push_back(number);
+  }
+  // The names need no sync: a file that comes back holds no live page, and goes again.
+  for (const std::size_t number : unused) {
+    TF_TRY(family_.disk().Remove(family_.PathOf(number)));
+    std::unique_lock lock(mutex_);
+    const auto closing = files_.extract(number);
+    lock.unlock();
+    total_bytes_ -= closing.mapped().size_bytes;
+  }
+  return {};
+}
+
+}  // namespace tallyfold::paged

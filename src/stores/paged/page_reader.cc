@@ -1,0 +1,131 @@
+#include "stores/paged/page_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// These bound the memory of one round of reads.
+constexpr std::size_t kPagesPerRound = 4096;
+constexpr std::size_t kGapBytesPerRound = 4 << 20;
+constexpr std::size_t kPagesPerTask = 64;
+constexpr std::size_t kKeysPerBatch = 64;
+
+Status Decode(std::span<BucketHandle* const> handles, std::span<const Extent> extents) {
+  std::vector<BucketBody> bodies;
+  bodies.reserve(handles.size());
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    const BucketHandle& handle = *handles[i];
+    TF_ASSIGN(const std::string_view body,
+              handle.tree->pages().BodyOf(handle.page, extents[i].bytes));
+    bodies.push_back({handle.place, body});
+  }
+  TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    if (buckets[i]->root != handles[i]->root) {
+      return Error(Code::kCorrupt, "the page at {} of {} does not match the Merkle tree",
+                   extents[i].offset, extents[i].file->path());
+    }
+    handles[i]->bucket = std::move(buckets[i]);
+  }
+  return {};
+}
+
+void Admit(std::span<BucketHandle* const> handles) {
+  while (!handles.empty()) {
+    Tree* tree = handles[0]->tree;
+    const auto other = std::ranges::find_if(handles, [&](auto* one) { return one->tree != tree; });
+    tree->Admit({handles.begin(), other});
+    handles = {other, handles.end()};
+  }
+}
+
+Status LoadRound(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
+  std::vector<Extent> extents;
+  extents.reserve(handles.size());
+  for (const BucketHandle* handle : handles) extents.push_back(handle->page.extent());
+  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(disk, extents, options.gap_bytes));
+
+  const std::size_t per_task = options.workers == nullptr ? handles.size() : kPagesPerTask;
+  const auto task = [&](std::size_t index) -> Status {
+    const std::size_t begin = index * per_task;
+    const std::size_t count = std::min(per_task, handles.size() - begin);
+    TF_TRY(Decode(handles.subspan(begin, count), std::span(extents).subspan(begin, count)));
+    if (options.cache) Admit(handles.subspan(begin, count));
+    return {};
+  };
+  if (options.workers == nullptr) return task(0);
+  return options.workers->TryEach((handles.size() + per_task - 1) / per_task, task);
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> TopsOf(std::span<const Hash> hashes) {
+  std::vector<std::uint64_t> tops;
+  tops.reserve(hashes.size());
+  for (const Hash& hash : hashes) tops.push_back(hash.top());
+  return tops;
+}
+
+Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
+  std::vector<BucketHandle*> missing;
+  for (BucketHandle* handle : handles) {
+    if (handle->bucket == nullptr) missing.push_back(handle);
+  }
+  std::ranges::sort(missing, {}, [](const BucketHandle* handle) {
+    return std::pair(handle->place.bits >> (64 - kShardBits), handle->page.address);
+  });
+  const std::size_t per_round =
+      std::min(kPagesPerRound, kGapBytesPerRound / (options.gap_bytes + 1));
+  for (std::span<BucketHandle* const> rest = missing; !rest.empty();) {
+    const auto round = rest.first(std::min(rest.size(), per_round));
+    rest = rest.subspan(round.size());
+    TF_TRY(LoadRound(disk, round, options));
+  }
+  return {};
+}
+
+Status LoadBuckets(Disk& disk, std::span<BucketHandle> handles, const LoadOptions& options) {
+  std::vector<BucketHandle*> missing;
+  for (BucketHandle& handle : handles) {
+    if (handle.bucket == nullptr) missing.push_back(&handle);
+  }
+  return LoadBuckets(disk, std::span<BucketHandle* const>(missing), options);
+}
+
+std::vector<Entry> FindEntries(std::span<const Hash> key_hashes,
+                               std::span<const BucketHandle* const> handles) {
+  std::vector<Entry> found;
+  found.reserve(key_hashes.size());
+  std::vector<std::string_view> cells;
+  std::vector<Entry> entries;
+  std::vector<std::size_t> starts;
+  for (std::size_t begin = 0; begin < key_hashes.size(); begin += kKeysPerBatch) {
+    const std::size_t end = std::min(key_hashes.size(), begin + kKeysPerBatch);
+    cells.clear();
+    for (std::size_t i = begin; i < end; ++i) {
+      cells.push_back(handles[i]->bucket->cell(CellOf(handles[i]->place, key_hashes[i].top())));
+      __builtin_prefetch(cells.back().data());
+      __builtin_prefetch(cells.back().data() + cells.back().size());
+    }
+    entries.clear();
+    starts.assign(1, 0);
+    for (const std::string_view cell : cells) {
+      TF_CHECK(DecodeEntries(cell, entries).ok());
+      starts.push_back(entries.size());
+    }
+    HashKeys(entries);
+    for (std::size_t i = begin; i < end; ++i) {
+      const auto cell_end = entries.begin() + starts[i - begin + 1];
+      const auto match = std::ranges::find(entries.begin() + starts[i - begin], cell_end,
+                                           key_hashes[i], &Entry::key_hash);
+      found.push_back(match == cell_end ? Entry{.key_hash = key_hashes[i]} : *match);
+    }
+  }
+  return found;
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,409 @@
+#include "stores/paged/paged_state.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/checkpointer.h"
+#include "stores/paged/checks.h"
+#include "stores/paged/crown.h"
+#include "stores/paged/page_reader.h"
+#include "stores/paged/repair.h"
+#include "stores/paged/shard.h"
+#include "stores/paged/state_view.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// Waking a worker costs about as much as this many keys do.
+constexpr std::size_t kUpdatesPerTask = 48;
+constexpr std::size_t kLookupsPerTask = 256;
+constexpr std::size_t kRecentCrowns = 64;
+constexpr std::uint64_t kMemoryPerMemoByte = 128;
+constexpr std::size_t kMostBucketKeys = 1024;
+
+// Buckets are not evicted while anything else refers to them.
+struct PrefetchPin final : Pin {
+  std::array<Located, kShardCount> shards;
+};
+
+// Shares nothing with the state, so it may outlive a rollback.
+struct LeasePin final : Pin {
+  std::shared_ptr<TierMemo> memo;
+};
+
+class PagedState final : public State {
+ public:
+  explicit PagedState(StateOptions options)
+      : options_(std::move(options)), merkle_(options_, kMerkleStore) {
+    for (std::size_t i = 0; i < kShardCount; ++i) {
+      shards_.push_back(std::make_unique<Shard>(options_, i));
+    }
+  }
+
+  std::vector<Store*> stores() override {
+    std::vector<Store*> all{&merkle_};
+    for (const auto& shard : shards_) all.push_back(shard.get());
+    return all;
+  }
+
+  Result<Hash> Resume(Version floor, Version version) override {
+    TF_TRY(EachShard([&](std::size_t index) { return shards_[index]->Resume(version); }));
+    TF_ASSIGN(const Crown stored, ReadCrown(version));
+    for (std::size_t i = 0; i < kShardCount; ++i) {
+      if (shards_[i]->tree().summary().root != stored.shard(i)) {
+        return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shards_[i]->name(),
+                     Number(version));
+      }
+    }
+    Start(floor, version, stored);
+    return stored.root();
+  }
+
+  Result<std::vector<Prefix>> BeginLoad(Version version) override {
+    TF_TRY(merkle_.Cut(std::nullopt));
+    std::array<std::vector<Prefix>, kShardCount> chunks;
+    TF_TRY(EachShard([&](std::size_t index) -> Status {
+      TF_ASSIGN(chunks[index], shards_[index]->BeginLoad(version));
+      return {};
+    }));
+    loading_ = version;
+    std::vector<Prefix> all;
+    for (const auto& some : chunks) all.insert(all.end(), some.begin(), some.end());
+    return all;
+  }
+
+  Status LoadChunk(const Prefix& prefix, const EntryList& entries) override {
+    if (prefix.length < kShardBits) return Error(Code::kInvalid, "a chunk spans several shards");
+    Shard& shard = *shards_[ShardOf(prefix.bits)];
+    return shard.LoadChunk(prefix, entries).During(shard.name());
+  }
+
+  Result<Hash> FinishLoad() override {
+    TF_TRY(EachShard([&](std::size_t index) { return shards_[index]->FinishLoad(); }));
+    std::array<Subtree, kShardCount> roots;
+    for (std::size_t i = 0; i < kShardCount; ++i) roots[i] = shards_[i]->tree().summary().root;
+    const Crown crown(roots);
+    merkle_.log().Stage(loading_, crown.Encode());
+    Start(loading_, loading_, crown);
+    return crown.root();
+  }
+
+  Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
+    auto pin = std::make_unique<PrefetchPin>();
+    const auto starts = ShardStarts(key_hashes, std::identity());
+    TF_TRY(EachShard(
+        [&](std::size_t index) {
+          pin->shards[index] =
+              shards_[index]->tree().Locate(TopsOf(ShardPart(key_hashes, starts, index)));
+          return Status();
+        },
+        key_hashes.size() / kLookupsPerTask));
+    std::vector<BucketHandle*> missing;
+    for (Located& located : pin->shards) {
+      for (BucketHandle& handle : located.handles) {
+        if (handle.bucket == nullptr) missing.push_back(&handle);
+      }
+    }
+    // This thread waits for the disk, so that no worker does.
+    TF_TRY(LoadBuckets(*options_.disk, missing, {.workers = options_.workers}));
+    return pin;
+  }
+
+  Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
+    std::vector<Value> values(key_hashes.size());
+    const auto starts = ShardStarts(key_hashes, std::identity());
+    TF_TRY(EachShard(
+        [&](std::size_t index) {
+          return Read(tip_, [&](StateView& view) {
+            return view.ReadTip(ShardPart(key_hashes, starts, index),
+                                ShardPart(std::span(values), starts, index));
+          });
+        },
+        key_hashes.size() / kLookupsPerTask));
+    return values;
+  }
+
+  Result<Hash> Apply(Version version, std::span<const Update> updates) override {
+    TF_CHECK(checkpointer_ != nullptr);
+    TF_TRY(failure_);
+    TF_CHECK(version == Next(tip_));
+    TF_TRY(checkpointer_->WaitForRoom());
+    const auto starts = ShardStarts(updates, &Update::key_hash);
+    std::array<Subtree, kShardCount> roots;
+    failure_ = EachShard(
+        [&](std::size_t index) -> Status {
+          TF_ASSIGN(roots[index],
+                    shards_[index]->Apply(version, ShardPart(updates, starts, index), committed_));
+          return {};
+        },
+        updates.size() / kUpdatesPerTask);
+    TF_TRY(failure_);
+
+    const auto crown = std::make_shared<const Crown>(roots);
+    merkle_.log().Stage(version, crown->Encode());
+    {
+      const std::lock_guard lock(mutex_);
+      crowns_.push_back(crown);
+      if (crowns_.size() > kRecentCrowns) crowns_.pop_front();
+      tip_ = version;
+    }
+    checkpointer_->OnApplied();
+    return crown->root();
+  }
+
+  void OnCommitted(Version version) override {
+    committed_ = version;
+    if (checkpointer_ != nullptr) checkpointer_->OnCommitted(version);
+  }
+
+  Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) override {
+    TF_TRY(CheckReadable(version));
+    return Read(version, [&](StateView& view) { return view.Get(key_hashes); });
+  }
+
+  Result<std::vector<StateProof>> Prove(Version version,
+                                        std::span<const Hash> key_hashes) override {
+    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
+    return Read(version, [&](StateView& view) { return view.Prove(*crown, key_hashes); });
+  }
+
+  Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
+                                                std::size_t limit) override {
+    TF_TRY(CheckReadable(version));
+    return Read(version, [&](StateView& view) {
+      return view.Changes(key_hash, std::min(floor_.load(), version), limit);
+    });
+  }
+
+  Result<std::unique_ptr<Pin>> Lease(Version version) override {
+    TF_TRY(CheckReadable(version));
+    auto pin = std::make_unique<LeasePin>();
+    const std::lock_guard lock(mutex_);
+    if (version < promised_floor_) {
+      return Error(Code::kPruned, "version {} is being pruned", Number(version));
+    }
+    std::erase_if(leases_, [](const auto& lease) { return lease.second.expired(); });
+    pin->memo = leases_[version].lock();
+    if (pin->memo == nullptr) {
+      pin->memo = std::make_shared<TierMemo>(options_.memory_bytes / kMemoryPerMemoByte);
+      leases_[version] = pin->memo;
+    }
+    return pin;
+  }
+
+  Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
+                                      std::size_t limit_bytes) override {
+    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
+    std::shared_ptr<TierMemo> memo;
+    {
+      const std::lock_guard lock(mutex_);
+      if (leases_.contains(version)) memo = leases_[version].lock();
+    }
+    return Read(
+        version, [&](StateView& view) { return view.Export(*crown, prefix, limit_bytes); },
+        memo.get());
+  }
+
+  std::uint64_t key_count() const override {
+    std::uint64_t total = 0;
+    for (const auto& shard : shards_) total += shard->tree().summary().key_count;
+    return total;
+  }
+
+  // Nothing need be written first: a shard keeps its old base and log until it has a new base.
+  Result<Version> PrepareFloor(Version wanted) override {
+    const std::lock_guard lock(mutex_);
+    Version reached = std::min(wanted, committed_.load());
+    for (const auto& [version, lease] : leases_) {
+      if (!lease.expired()) reached = std::min(reached, version);
+    }
+    promised_floor_ = std::max(promised_floor_, reached);
+    return reached;
+  }
+
+  Status DropBelow(Version floor) override {
+    floor_ = std::max(floor_.load(), floor);
+    TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
+    TF_TRY(merkle_.log().DropBelow(frame.position));
+    for (std::size_t index = 0; index < kShardCount; ++index) {
+      TF_TRY(Prune(index).During(fmt::format("pruning {}", shards_[index]->name())));
+    }
+    return {};
+  }
+
+  void Interrupt() override { interrupted_ = true; }
+
+  Result<Hash> Verify(Version version) override {
+    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
+    for (std::uint64_t position = 0, checked = 1; checked > 0;) {
+      TF_ASSIGN(checked, ScrubLog(merkle_.log(), position, 1 << 20));
+    }
+    TF_TRY(EachShard([&](std::size_t index) -> Status {
+      TF_TRY(CheckShardFiles(*shards_[index], version, interrupted_));
+      TF_ASSIGN(const Subtree root, RecomputeRoot(*shards_[index], version, interrupted_));
+      if (root == crown->shard(index)) return {};
+      return Error(Code::kCorrupt, "its values do not give the root of version {}",
+                   Number(version));
+    }));
+    return crown->root();
+  }
+
+  Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
+    ScrubStep step{.pass_ended = false};
+    while (step.checked_bytes < budget_bytes && !step.pass_ended) {
+      const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
+      std::uint64_t checked = 0;
+      if (scrubbed_shards_ < kShardCount) {
+        if (!scrubber_) scrubber_.emplace(*shards_[scrubbed_shards_]);
+        TF_ASSIGN(checked, scrubber_->Step(left_bytes));
+        if (scrubber_->done()) {
+          scrubber_.reset();
+          ++scrubbed_shards_;
+        }
+      } else {
+        TF_ASSIGN(checked, ScrubLog(merkle_.log(), scrubbed_merkle_position_, left_bytes));
+        step.pass_ended = checked == 0;
+      }
+      step.checked_bytes += checked;
+    }
+    if (step.pass_ended) scrubbed_shards_ = scrubbed_merkle_position_ = 0;
+    return step;
+  }
+
+  Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
+    return RepairState(options_, repair);
+  }
+
+  std::uint64_t replayed_versions(std::string_view store_name) const override {
+    for (const auto& shard : shards_) {
+      if (shard->name() == store_name) return shard->replayed_versions();
+    }
+    return 0;
+  }
+
+ private:
+  // Runs on up to `tasks` threads. An error names its shard.
+  Status EachShard(const std::function<Status(std::size_t)>& body,
+                   std::size_t tasks = kShardCount) {
+    tasks = std::bit_floor(std::clamp<std::size_t>(tasks, 1, kShardCount));
+    return options_.workers->TryEach(tasks, [&](std::size_t task) {
+      for (std::size_t index = task; index < kShardCount; index += tasks) {
+        TF_TRY(body(index).During(shards_[index]->name()));
+      }
+      return Status();
+    });
+  }
+
+  template <typename Query>
+  auto Read(Version version, const Query& query, TierMemo* memo = nullptr)
+      -> std::invoke_result_t<Query, StateView&> {
+    while (true) {
+      StateView view(shards_, version, memo);
+      auto answer = query(view);
+      if (!view.stale()) return answer;
+    }
+  }
+
+  void Start(Version floor, Version version, const Crown& crown) {
+    floor_ = floor;
+    committed_ = version;
+    {
+      const std::lock_guard lock(mutex_);
+      promised_floor_ = floor;
+      tip_ = version;
+      crowns_ = {std::make_shared<const Crown>(crown)};
+    }
+    if (!options_.read_only)
+      checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
+  }
+
+  Status CheckReadable(Version version) const {
+    if (version < floor_)
+      return Error(Code::kPruned, "version {} has been pruned", Number(version));
+    if (version > tip_) {
+      return Error(Code::kNotYetCommitted, "version {} is not committed", Number(version));
+    }
+    return {};
+  }
+
+  Result<Crown> ReadCrown(Version version) const {
+    TF_ASSIGN(const Frame frame, merkle_.log().ReadVersion(version));
+    return Crown::Decode(frame.payload);
+  }
+
+  Result<std::shared_ptr<const Crown>> CrownAt(Version version) const {
+    TF_TRY(CheckReadable(version));
+    {
+      const std::lock_guard lock(mutex_);
+      const std::uint64_t age = Number(tip_) - Number(version);
+      if (age < crowns_.size()) return crowns_[crowns_.size() - 1 - age];
+    }
+    TF_ASSIGN(const Crown crown, ReadCrown(version));
+    return std::make_shared<const Crown>(crown);
+  }
+
+  Status Prune(std::size_t index) {
+    Shard& shard = *shards_[index];
+    TF_TRY(shard.DropBelowBase());
+    TF_ASSIGN(bool worth, shard.WorthRebasing(floor_));
+    if (!worth) return {};
+    // Replay must still find the log that follows the checkpoint.
+    checkpointer_->Request(index, floor_);
+    const Version version = std::min(floor_.load(), shard.checkpoints().durable().version);
+    TF_ASSIGN(worth, shard.WorthRebasing(version));
+    if (!worth) return {};
+    const Status rebased = shard.Rebase(version, interrupted_);
+    // With no room for a new base the log stays for now, and the half-written base goes.
+    if (rebased.code() != Code::kDiskFull) TF_TRY(rebased);
+    return shard.DropBelowBase();
+  }
+
+  const StateOptions options_;
+  LogStore merkle_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::atomic<Version> floor_{};
+  std::atomic<Version> committed_{};
+  std::atomic<bool> interrupted_ = false;
+
+  // The writer's.
+  Version loading_{};
+  Status failure_;  // Of an Apply, which may have left some shards a version ahead.
+
+  // The scrubbing thread's.
+  std::size_t scrubbed_shards_ = 0;
+  std::optional<ShardScrubber> scrubber_;
+  std::uint64_t scrubbed_merkle_position_ = 0;
+
+  mutable std::mutex mutex_;
+  std::atomic<Version> tip_{};                         // Changes under mutex_.
+  std::deque<std::shared_ptr<const Crown>> crowns_;    // Guarded by mutex_. The last is the tip's.
+  std::map<Version, std::weak_ptr<TierMemo>> leases_;  // Guarded by mutex_.
+  Version promised_floor_{};                           // Guarded by mutex_.
+
+  std::unique_ptr<Checkpointer> checkpointer_;  // Last, so that it stops first.
+};
+
+}  // namespace
+}  // namespace tallyfold::paged
+
+namespace tallyfold {
+
+Result<std::unique_ptr<State>> OpenPagedState(const StateOptions& options) {
+  const Tuning& tuning = options.tuning;
+  if (tuning.bucket_keys == 0 || tuning.bucket_keys > paged::kMostBucketKeys) {
+    return Error(Code::kInvalid, "bucket_keys must be from 1 to {}", paged::kMostBucketKeys);
+  }
+  if (tuning.segment_bytes < kPageBytes || tuning.replay_bytes == 0 || tuning.replay_reads == 0) {
+    return Error(Code::kInvalid, "segment_bytes, replay_bytes or replay_reads is too small");
+  }
+  return std::make_unique<paged::PagedState>(options);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,292 @@
+// Mends the state's files from the nearest source that is whole:
+//
+//   damaged                  comes back from
+//   pages or a checkpoint    the shard's base and log
+//   a change log             the write sets after its last whole frame, applied again
+//   the Merkle store's log   the roots in the shards' frames
+//   a block of a base        peers, for just those keys
+//   anything else            peers, for that shard at the floor, and then the write sets
+//
+// Every step leaves files that the next try can mend, and the result must give the certified root.
+
+#include "stores/paged/repair.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <memory>
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/checks.h"
+#include "stores/paged/crown.h"
+#include "stores/paged/record.h"
+#include "stores/paged/shard.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::size_t kReadBytes = 1 << 20;
+// A shard is fetched in parts that grow or shrink to stay near this size.
+constexpr std::size_t kFetchBytes = 4 << 20;
+constexpr std::size_t kFirstFetchBits = 20;
+constexpr std::uint64_t kVersionsPerFlush = 64;
+
+bool IsDamage(const Status& status) {
+  return status.code() == Code::kCorrupt || status.code() == Code::kPruned;
+}
+
+// Leaves the log readable as far as it goes.
+Status Examine(LogStore& store, const Progress& marked) {
+  TF_ASSIGN(const Store::Found found, store.Examine(marked));
+  if (found.standing != Store::Standing::kForeign) return {};
+  return Error(Code::kMismatch, "{} belongs to another ledger or store", store.name());
+}
+
+// The end of the frames that are whole from `position` on, and that do not contradict the marker.
+Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t position,
+                                            const Progress& marked) {
+  std::optional<Progress> first;
+  std::optional<Progress> last;
+  if (!log.tip()) return last;
+  LogScanner scanner(log, position);
+  while (!last || last->version < marked.version) {
+    const Result<std::optional<Frame>> frame = scanner.Next();
+    if (IsDamage(frame.status())) return last;
+    TF_TRY(frame.status());
+    if (!*frame) return last;
+    last = (*frame)->info.progress;
+    if (!first) first = last;
+  }
+  // Frames that chain to another checksum are of another history, and there is no telling since
+  // when.
+  return *last == marked ? last : first;
+}
+
+class Repairer {
+ public:
+  Repairer(const StateOptions& options, const StateRepair& repair)
+      : options_(options), repair_(repair), shards_(kShardCount) {}
+
+  Result<std::vector<Progress>> Run() {
+    TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
+      const Status mended = Mend(index);
+      return mended.During(shards_[index]->name());
+    }));
+    TF_TRY(CatchUp());
+
+    std::array<Subtree, kShardCount> roots;
+    for (std::size_t i = 0; i < kShardCount; ++i) roots[i] = shards_[i]->tree().summary().root;
+    TF_ASSIGN(const Hash wanted, repair_.root(repair_.version));
+    if (Crown(roots).root() != wanted) {
+      return Error(Code::kCorrupt, "the repaired state does not give the root of version {}",
+                   Number(repair_.version));
+    }
+    TF_ASSIGN(const Progress merkle, MendMerkleLog());
+    std::vector<Progress> ends{merkle};
+    for (const auto& shard : shards_) ends.push_back(*shard->log().tip());
+    return ends;
+  }
+
+ private:
+  // A shard recovers only once, so each try starts from a new one.
+  Status Reopen(std::size_t index) {
+    shards_[index] = std::make_unique<Shard>(options_, index);
+    return Examine(*shards_[index], repair_.marked[1 + index]);
+  }
+
+  // Leaves the shard whole, and resumed at some version from the floor up to the marker's.
+  Status Mend(std::size_t index) {
+    TF_TRY(Reopen(index));
+    const Status local = MendFromOwnFiles(index);
+    if (!IsDamage(local)) return local;
+    options_.runtime->Log(Severity::kWarning, fmt::format("fetching all of {}: {}",
+                                                          shards_[index]->name(), local.message()));
+    return Refetch(index);
+  }
+
+  Status MendFromOwnFiles(std::size_t index) {
+    TF_ASSIGN(const Base::Opened opened, Base::Open(shards_[index]->base_files()));
+    const Base& base = *opened.base;
+    TF_TRY(MendBase(base, shards_[index]->place()));
+    TF_ASSIGN(const std::optional<Progress> keep,
+              WholeFrames(shards_[index]->log(), base.log_position(), repair_.marked[1 + index]));
+    const Version version = keep ? keep->version : base.version();
+    if (version < repair_.floor) {
+      return Error(Code::kCorrupt, "its log is damaged below the history floor");
+    }
+    if (!keep) return RestartLog(index, opened);
+
+    const Status resumed = ResumeAndCheck(index, *keep);
+    if (!IsDamage(resumed)) return resumed;
+    shards_[index] = std::make_unique<Shard>(options_, index);
+    TF_TRY(shards_[index]->DiscardCheckpoint());
+    return ResumeAndCheck(index, *keep);
+  }
+
+  Status ResumeAndCheck(std::size_t index, const Progress& keep) {
+    Shard& shard = *shards_[index];
+    TF_TRY(Examine(shard, keep));
+    TF_TRY(shard.Cut(keep));
+    TF_TRY(shard.Resume(keep.version));
+    TF_ASSIGN(const Subtree root, RecomputeRoot(shard, keep.version, never_interrupted_));
+    TF_ASSIGN(const Frame frame, shard.log().ReadVersion(keep.version));
+    TF_ASSIGN(const Subtree logged, DecodeFrame(frame, [](const Record&) {}));
+    if (root != logged) return Error(Code::kCorrupt, "its values do not give its root");
+    return {};
+  }
+
+  // Not even the base's own frame is left, so the log starts again at position zero.
+  Status RestartLog(std::size_t index, const Base::Opened& opened) {
+    Shard& shard = *shards_[index];
+    TF_TRY(shard.DiscardCheckpoint());
+    TF_TRY(shard.log().Cut(std::nullopt));
+    TF_TRY(opened.base->AtLogStart().Publish(opened.outline));
+    const Version version = opened.base->version();
+    TF_TRY(shard.Resume(version));
+    shard.StageBaseFrame();
+    return shard.Flush(version);
+  }
+
+  Status MendBase(const Base& base, const Place& shard) const {
+    for (std::size_t next = 0; next < base.blocks().size();) {
+      const std::size_t begin = next;
+      const Status read = base.Read(next, kReadBytes).status();
+      if (!IsDamage(read)) {
+        TF_TRY(read);
+        continue;
+      }
+      for (std::size_t index = begin; index < next; ++index) {
+        std::size_t one = index;
+        const Status read_alone = base.Read(one, 1).status();
+        TF_TRY(IsDamage(read_alone) ? RefetchBlock(base, shard, index) : read_alone);
+      }
+    }
+    return {};
+  }
+
+  Status RefetchBlock(const Base& base, const Place& shard, std::size_t index) const {
+    if (base.version() < repair_.floor) {
+      return Error(Code::kCorrupt, "its base is damaged, and older than the history floor");
+    }
+    const auto blocks = base.blocks();
+    const std::uint64_t first = blocks[index].first_top;
+    const std::uint64_t last =
+        index + 1 < blocks.size() ? std::max(blocks[index + 1].first_top - 1, first) : shard.last();
+    // One or two prefixes of this length cover the block.
+    const std::size_t depth =
+        std::clamp<std::size_t>(std::countl_zero(last - first), kShardBits, kMaxBucketDepth);
+    EntryList entries;
+    for (std::uint64_t nth = first >> (64 - depth); nth <= last >> (64 - depth); ++nth) {
+      TF_ASSIGN(const EntryList fetched, repair_.fetch(base.version(), Prefix::Nth(nth, depth)));
+      for (std::size_t i = 0; i < fetched.size(); ++i) {
+        const std::uint64_t top = fetched.key_hashes[i].top();
+        if (top < first || top > last) continue;
+        entries.Add(fetched.key_hashes[i], fetched.keys[i], fetched.values[i]);
+      }
+    }
+    return base.RewriteBlock(index, entries);
+  }
+
+  Status Refetch(std::size_t index) {
+    shards_[index] = std::make_unique<Shard>(options_, index);
+    Shard& shard = *shards_[index];
+    Place part = Place::Of(shard.place().bits, kFirstFetchBits);
+    // Nothing is dropped until peers have shown that they can replace it.
+    TF_ASSIGN(EntryList entries, repair_.fetch(repair_.floor, PrefixOf(part)));
+    TF_TRY(shard.Cut(std::nullopt));
+    TF_TRY(shard.BeginLoad(repair_.floor).status());
+    while (true) {
+      TF_TRY(shard.LoadChunk(PrefixOf(part), entries));
+      if (part.last() == shard.place().last()) break;
+      const std::size_t bytes = entries.keys.bytes().size() + entries.values.bytes().size();
+      const std::uint64_t start = part.last() + 1;
+      const std::size_t wanted_depth = part.depth - (bytes < kFetchBytes / 2 ? 1 : 0);
+      part = Place::Of(start, std::max<std::size_t>(wanted_depth, 64 - std::countr_zero(start)));
+      TF_ASSIGN(entries, repair_.fetch(repair_.floor, PrefixOf(part)));
+    }
+    TF_TRY(shard.FinishLoad());
+    return shard.Flush(repair_.floor);
+  }
+
+  static Prefix PrefixOf(const Place& place) {
+    return Prefix::Nth(place.bits >> (64 - place.depth), place.depth);
+  }
+
+  // Applies write sets to the shards that end before the marker's version.
+  Status CatchUp() {
+    Version version = repair_.version;
+    for (const auto& shard : shards_) version = std::min(version, shard->log().tip()->version);
+    while (version < repair_.version) {
+      version = Next(version);
+      TF_ASSIGN(const ByteList write_sets, repair_.write_sets(version));
+      TF_ASSIGN(const std::vector<Update> updates, UpdatesOf(write_sets));
+      const auto starts = ShardStarts(std::span(updates), &Update::key_hash);
+      TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
+        Shard& shard = *shards_[index];
+        if (shard.log().tip()->version >= version) return Status();
+        return Reapply(shard, version, ShardPart(std::span(updates), starts, index))
+            .During(shard.name());
+      }));
+    }
+    return {};
+  }
+
+  Status Reapply(Shard& shard, Version version, std::span<const Update> updates) const {
+    TF_TRY(shard.Apply(version, updates, version).status());
+    const bool checkpoint = shard.Backlog() >= 1;
+    if (checkpoint || version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
+      TF_TRY(shard.Flush(version));
+      shard.Release(version);
+    }
+    return checkpoint ? shard.checkpoints().WriteWhole() : Status();
+  }
+
+  Result<Progress> MendMerkleLog() {
+    LogStore merkle(options_, kMerkleStore);
+    const Progress& marked = repair_.marked[0];
+    TF_TRY(Examine(merkle, marked));
+    std::optional<Progress> keep;
+    if (const Result<FrameInfo> floor = merkle.log().Find(repair_.floor); floor.ok()) {
+      TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked));
+    }
+    TF_TRY(merkle.Cut(keep));
+    if (keep == marked) return marked;
+
+    const Version first = keep ? Next(keep->version) : repair_.floor;
+    std::vector<std::unique_ptr<LogScanner>> scanners;
+    for (Version version = first; version <= repair_.version; version = Next(version)) {
+      std::array<Subtree, kShardCount> roots;
+      for (std::size_t i = 0; i < kShardCount; ++i) {
+        if (version == first) {
+          TF_ASSIGN(const FrameInfo start, shards_[i]->log().Find(first));
+          scanners.push_back(std::make_unique<LogScanner>(shards_[i]->log(), start.position));
+        }
+        TF_ASSIGN(const std::optional<Frame> frame, scanners[i]->Next());
+        TF_CHECK(frame.has_value());
+        TF_ASSIGN(roots[i], DecodeFrame(*frame, [](const Record&) {}));
+      }
+      merkle.log().Stage(version, Crown(roots).Encode());
+      if (version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
+        TF_TRY(merkle.Flush(version));
+        merkle.Release(version);
+      }
+    }
+    return *merkle.log().tip();
+  }
+
+  const StateOptions& options_;
+  const StateRepair& repair_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  const std::atomic<bool> never_interrupted_ = false;
+};
+
+}  // namespace
+
+Result<std::vector<Progress>> RepairState(const StateOptions& options, const StateRepair& repair) {
+  TF_CHECK(repair.marked.size() == 1 + kShardCount);
+  return Repairer(options, repair).Run();
+}
+
+}  // namespace tallyfold::paged

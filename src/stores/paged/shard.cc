@@ -1,0 +1,125 @@
+#include "stores/paged/shard.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/page_reader.h"
+#include "stores/paged/record.h"
+#include "stores/paged/rewrite.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// The rest covers the logs' frames, buffers for I/O, and what the allocator holds back.
+constexpr double kTreeShareOfMemory = 0.85;
+constexpr double kDirtyShareOfCache = 0.25;
+// A change record and its share of tier records, without the key and value.
+constexpr std::size_t kLogBytesPerUpdate = 96;
+
+std::string NameOf(std::size_t index) { return fmt::format("state_{:02}", index); }
+
+FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_view store,
+                    std::string stem) {
+  return {*options.disk, options.directory_of(store), std::move(stem),
+          std::string(options.ledger.view()) + NameOf(index)};
+}
+
+}  // namespace
+
+Shard::Shard(const StateOptions& options, std::size_t index)
+    : LogStore(options, NameOf(index)),
+      options_(options),
+      place_(Place::OfShard(index)),
+      memory_bytes_(options.memory_bytes * kTreeShareOfMemory / kShardCount),
+      base_files_{FamilyOf(options, index, name(), "base_"),
+                  FamilyOf(options, index, name(), "base_index_")},
+      checkpoint_files_(FamilyOf(options, index, kMerkleStore, fmt::format("tree_{:02}_", index))),
+      pages_(FamilyOf(options, index, name(), "pages_"), options.tuning),
+      tree_(place_, pages_, memory_bytes_),
+      checkpoints_(checkpoint_files_, tree_, options.tuning),
+      load_mutex_(*options.runtime) {}
+
+Status Shard::Cut(const std::optional<Progress>& keep) {
+  TF_TRY(LogStore::Cut(keep));
+  if (keep) return {};
+  loader_.reset();
+  TF_TRY(DiscardCheckpoint());
+  TF_TRY(base_files_.index.RemoveAll());
+  return base_files_.data.RemoveAll();
+}
+
+std::uint64_t Shard::disk_bytes() const {
+  const std::shared_ptr<const Base> current = base();
+  return LogStore::disk_bytes() + pages_.total_bytes() + checkpoints_.disk_bytes() +
+         (current == nullptr ? 0 : current->data_bytes());
+}
+
+std::shared_ptr<const Base> Shard::base() const {
+  const std::lock_guard lock(base_mutex_);
+  return base_;
+}
+
+void Shard::SetBase(std::shared_ptr<const Base> base) {
+  tree_.SetAside(base->memory_bytes());
+  const std::lock_guard lock(base_mutex_);
+  base_.swap(base);
+}
+
+double Shard::Backlog() const {
+  const std::uint64_t replay_from = checkpoints_.durable().log_position;
+  const Tree::Summary tree = tree_.summary();
+  const Tuning& tuning = options_.tuning;
+  // However many pages are dirty, recovery need not do worse than read through all the files.
+  const double reads = std::min(tree.dirty_buckets, pages_.total_bytes() / kScanGapBytes);
+  const double log_bytes = tree.tip.log_position - replay_from;
+  return std::max({reads * kShardCount / tuning.replay_reads,
+                   log_bytes * kShardCount / tuning.replay_bytes,
+                   tree.dirty_bytes / (tree.cache_limit_bytes * kDirtyShareOfCache)});
+}
+
+Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed) {
+  std::vector<std::uint64_t> tops;
+  tops.reserve(updates.size());
+  std::size_t update_bytes = 0;
+  for (const Update& update : updates) {
+    tops.push_back(update.key_hash.top());
+    const std::size_t size_bytes = update.key.size() + (update.value ? update.value->size() : 0);
+    if (size_bytes > kLargestEntryBytes) {
+      return Error(Code::kInvalid, "a key and its value pass {} bytes", kLargestEntryBytes);
+    }
+    update_bytes += size_bytes + kLogBytesPerUpdate;
+  }
+  Located located = tree_.Locate(tops);
+  TF_TRY(LoadBuckets(disk(), located.handles, {}));
+
+  const std::uint64_t horizon = base()->log_position();
+  FrameWriter frame(version, log().next_payload_position(), horizon);
+  frame.Reserve(update_bytes);
+  TF_ASSIGN(Rewritten rewritten,
+            RewriteBuckets({.updates = updates, .frame = &frame, .horizon = horizon}, located));
+
+  std::vector<Revision::Split> splits;
+  for (std::size_t i = 0; i < located.handles.size(); ++i) {
+    const BucketHandle& old = located.handles[i];
+    const Bucket& bucket = *rewritten.buckets[i];
+    if (bucket.entry_count <= options_.tuning.bucket_keys || old.place.depth == kMaxBucketDepth) {
+      continue;
+    }
+    const std::string outline = OutlineOfSplit(bucket, old.place, options_.tuning.bucket_keys);
+    TF_ASSIGN(std::vector<PlacedBucket> parts, SplitBucket(bucket, old.place, outline));
+    splits.push_back(
+        {old.place, frame.AddSplit(old.place, outline, old.bucket->body), std::move(parts)});
+  }
+
+  Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
+  revision.splits = std::move(splits);
+  revision.added_keys = rewritten.added_keys;
+  for (Revision::Tier& tier : revision.tiers) frame.AddTier(tier.place, tier.before, tier.chain);
+  const Subtree root = revision.root;
+  // The frame comes first, because a reader may follow a published chain into it at once.
+  const FrameInfo staged = log().Stage(version, std::move(frame).Finish(root));
+  tree_.Publish(std::move(revision), {version, staged.progress.end_position}, committed);
+  return root;
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,132 @@
+#pragma once
+
+// One of the 16 shards, which share nothing:
+//
+//   base         the keys and values at one version
+//   change log   every change since then, and the only thing that a commit writes
+//   pages        the buckets as of the last checkpoint
+//   checkpoint   the tree above the pages, kept in the Merkle store's directory
+//
+// The base and the log are the truth. The pages and the checkpoint save replaying them.
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/blocking_mutex.h"
+#include "log/log.h"
+#include "stores/paged/base_file.h"
+#include "stores/paged/checkpoints.h"
+#include "stores/paged/log_store.h"
+#include "stores/paged/page_files.h"
+#include "stores/paged/tree.h"
+#include "stores/state.h"
+
+namespace tallyfold::paged {
+
+class Shard final : public LogStore {
+ public:
+  // `options` must outlive the shard.
+  Shard(const StateOptions& options, std::size_t index);
+
+  Status Cut(const std::optional<Progress>& keep) override;
+  std::uint64_t disk_bytes() const override;
+
+  // Any thread may call these.
+
+  const StateOptions& options() const { return options_; }
+  const Place& place() const { return place_; }
+  Disk& disk() const { return *options_.disk; }
+  const BaseFiles& base_files() const { return base_files_; }
+  Tree& tree() { return tree_; }
+  Checkpoints& checkpoints() { return checkpoints_; }
+  std::shared_ptr<const Base> base() const;
+  std::uint64_t replayed_versions() const { return replayed_versions_; }
+
+  // How far the shard has gone since its checkpoint. At 1 it has used its share of the replay that
+  // recovery may need, or of the memory for dirty buckets.
+  double Backlog() const;
+
+  // Recovery, in recovery.cc. A shard resumes or loads only once.
+
+  // Rebuilds the tree at `version` from the checkpoint, or else the base, and the log.
+  Status Resume(Version version);
+  // Starts or takes up a load, and returns the chunks that are durable.
+  Result<std::vector<Prefix>> BeginLoad(Version version);
+  // Any thread may call it.
+  Status LoadChunk(const Prefix& prefix, const EntryList& entries);
+  // Builds the tree from the chunks on disk, and stages the loaded version.
+  Status FinishLoad();
+  // Starts an empty log with the frame of the base's version, which the tree is at.
+  void StageBaseFrame();
+  // Durably removes the pages and the checkpoint, so that the next Resume starts from the base.
+  Status DiscardCheckpoint();
+
+  // For the one writer. The updates are this shard's. Returns the shard's new root.
+  Result<Subtree> Apply(Version version, std::span<const Update> updates, Version committed);
+
+  // Pruning, in pruning.cc, on one thread.
+
+  // Whether the log that a base at `version` would free is worth writing that base for.
+  Result<bool> WorthRebasing(Version version) const;
+  // The version is committed, and no later than the floor or the durable checkpoint.
+  Status Rebase(Version version, const std::atomic<bool>& interrupted);
+  // Removes older bases, and the log before this one.
+  Status DropBelowBase();
+
+ private:
+  void SetBase(std::shared_ptr<const Base> base);
+  // Plants the base's entries, in buckets that follow `outline` or, if it is empty, make it.
+  Status Build(std::string& outline);
+  Status Replay(Version version);
+  Status ReplayFrames(std::span<const Frame> frames);
+
+  const StateOptions& options_;
+  const Place place_;
+  const std::size_t memory_bytes_;
+  const BaseFiles base_files_;
+  const FileFamily checkpoint_files_;
+  PageFiles pages_;
+  Tree tree_;
+  Checkpoints checkpoints_;
+  std::uint64_t replayed_versions_ = 0;
+  bool dropped_below_base_ = false;
+
+  mutable std::mutex base_mutex_;
+  std::shared_ptr<const Base> base_;  // Guarded by base_mutex_.
+  BlockingMutex load_mutex_;
+  std::unique_ptr<BaseWriter> loader_;  // Guarded by load_mutex_.
+};
+
+using Shards = std::span<const std::unique_ptr<Shard>>;
+
+// Where each shard's part of some ascending items starts, and where the last ends.
+template <typename Item, typename HashOf>
+std::array<std::size_t, kShardCount + 1> ShardStarts(std::span<const Item> items, HashOf hash_of) {
+  std::array<std::size_t, kShardCount + 1> starts{};
+  for (std::size_t shard = 1; shard <= kShardCount; ++shard) {
+    const auto earlier = [&](const Item& item) {
+      return ShardOf(std::invoke(hash_of, item)) < shard;
+    };
+    starts[shard] = std::ranges::partition_point(items, earlier) - items.begin();
+  }
+  return starts;
+}
+
+template <typename Item>
+std::span<Item> ShardPart(std::span<Item> items,
+                          const std::array<std::size_t, kShardCount + 1>& starts,
+                          std::size_t shard) {
+  return items.subspan(starts[shard], starts[shard + 1] - starts[shard]);
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "stores/paged/crown.h"
+#include "stores/paged/shard.h"
+#include "stores/paged/shard_view.h"
+#include "tallyfold/proof.h"
+
+namespace tallyfold::paged {
+
+// The whole state at one version, for one call on one thread. A recent version costs one page read
+// for each key that is not cached, and all of a call's pages are read together.
+class StateView {
+ public:
+  StateView(Shards shards, Version version, TierMemo* memo = nullptr)
+      : shards_(shards), version_(version), memo_(memo) {}
+
+  // Whether pruning has overtaken the call, which must then be made again on a new view.
+  bool stale() const;
+
+  // The version is the tip, and the hashes are ascending and of one shard.
+  Status ReadTip(std::span<const Hash> key_hashes, std::span<Value> values);
+  Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
+  Result<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, Version floor,
+                                                std::size_t limit);
+  Result<std::vector<StateProof>> Prove(const Crown& crown, std::span<const Hash> key_hashes);
+  Result<std::optional<Chunk>> Export(const Crown& crown, const Prefix& prefix,
+                                      std::size_t limit_bytes);
+
+ private:
+  // The way from the root towards a hash, and the present entries under where it has got to.
+  struct Path {
+    Hash target;
+    std::vector<Subtree> siblings;
+    std::vector<Entry> entries;
+
+    // Goes down one level.
+    void Narrow();
+    // Goes down to one of its entries.
+    void NarrowTo(std::size_t index);
+  };
+
+  Result<ShardView*> ViewOf(std::size_t shard);
+  // Applies a step of ShardView to entries of any shards.
+  Status ByShard(std::span<Entry* const> entries,
+                 Status (ShardView::*step)(std::span<Entry* const>));
+  // A path has no entries if it reaches `depth_limit` above its bucket.
+  Result<std::vector<Path>> PathsTo(const Crown& crown, std::span<const Hash> targets,
+                                    std::size_t depth_limit = kMaxTreeDepth);
+  Status DescendOld(const Crown& crown, Path& path, std::size_t depth_limit);
+  // The path to the nearest entry on one side of the path's target.
+  Result<std::optional<Path>> Neighbour(const Crown& crown, Path path, bool right);
+  Result<bool> Collect(const Prefix& prefix, std::size_t limit_bytes, EntryList& entries);
+
+  const Shards shards_;
+  const Version version_;
+  TierMemo* const memo_;
+  std::array<std::unique_ptr<ShardView>, kShardCount> views_;
+  std::vector<BucketRef> buckets_;
+};
+
+}  // namespace tallyfold::paged

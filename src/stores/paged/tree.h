@@ -1,0 +1,225 @@
+#pragma once
+
+// All that one shard keeps in memory: its nodes, its cached buckets, and what the newest versions
+// replaced. One lock guards it, and nothing slow happens under that lock: no I/O, and no hashing
+// but a split's. Readers take handles and work on them outside. The one writer plans a version
+// without the lock, since nobody else changes a hash or the shape, and publishes it in one step.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "stores/paged/bucket.h"
+#include "stores/paged/bucket_cache.h"
+#include "stores/paged/nodes.h"
+#include "stores/paged/page_files.h"
+
+namespace tallyfold::paged {
+
+class Tree;
+
+// A bucket, or what is needed to read it.
+struct BucketHandle {
+  Tree* tree = nullptr;
+  Place place;
+  BucketRef bucket;
+  // The page is set only if the bucket is not, and then so is the root that the page must have.
+  PageHandle page;
+  Subtree root;
+};
+
+// The buckets of some ascending hashes, each once. The Nth holds hashes starts[N] to starts[N + 1].
+struct Located {
+  std::vector<BucketHandle> handles;
+  std::vector<std::uint32_t> starts;
+};
+
+// The end of a version in the shard's change log.
+struct Tip {
+  Version version{};
+  std::uint64_t log_position = 0;
+};
+
+// A version that is planned and not yet published.
+struct Revision {
+  static constexpr std::uint32_t kUntouched = UINT32_MAX;
+  // Publishing swaps the node's hash with the edit's, after which the edits undo the version.
+  struct Edit {
+    Subtree subtree;
+    NodeId node = 0;
+    std::array<std::uint32_t, 2> children{kUntouched, kUntouched};  // Indexes of edits.
+    BucketRef old_bucket;                                           // Null for an inner node.
+  };
+  struct Tier {
+    NodeId node;
+    Place place;
+    Subtree before;
+    std::string chain;
+  };
+  struct Split {
+    Place place;
+    std::uint64_t position;
+    std::vector<PlacedBucket> parts;
+  };
+
+  std::vector<Edit> edits;         // The root's is last.
+  std::vector<BucketRef> buckets;  // The new ones, in the order of their edits.
+  std::vector<Tier> tiers;
+  std::vector<Split> splits;
+  std::int64_t added_keys = 0;
+  Subtree root;
+};
+
+// Part of the tree as it was at an old version. Exactly one of the last three applies.
+struct OldPiece {
+  Place place;
+  struct Tier {
+    Subtree subtree;  // At the tip, until the reader has followed the chain.
+    std::string chain;
+  };
+  std::optional<Tier> tier;
+  std::optional<BucketHandle> bucket;  // It is still a bucket, whose entries may have changed.
+  std::uint64_t split_position = 0;    // It has split, and this record holds its last body.
+};
+
+// What a checkpoint must write.
+struct Capture {
+  Tip tip;
+  std::uint64_t key_count = 0;
+  std::size_t node_count = 0;
+  struct Dirty {
+    NodeId node;
+    BucketRef bucket;
+  };
+  std::vector<Dirty> dirty;
+  std::string nodes;               // The records of all but the dirty buckets.
+  std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
+};
+
+class Tree {
+ public:
+  Tree(const Place& place, PageFiles& pages, std::size_t memory_bytes);
+
+  PageFiles& pages() const { return pages_; }
+
+  // Any thread may call these.
+
+  struct Summary {
+    Tip tip;
+    Subtree root;
+    std::uint64_t key_count = 0;
+    std::size_t node_count = 0;
+    std::size_t changed_nodes = 0;
+    std::size_t dirty_buckets = 0;
+    std::size_t dirty_bytes = 0;
+    std::size_t cache_limit_bytes = 0;
+  };
+  Summary summary() const;
+  // Takes memory that the shard holds elsewhere out of the cache's share.
+  void SetAside(std::size_t bytes);
+
+  // At the tip.
+  Located Locate(std::span<const std::uint64_t> tops);
+  // Offers the cache buckets that were read from their pages.
+  void Admit(std::span<BucketHandle* const> handles);
+
+  BucketHandle BucketAtTip(std::uint64_t top);
+  // Gives nothing if the version is no longer recent.
+  std::optional<BucketHandle> BucketAt(Version version, std::uint64_t top);
+  // Appends the siblings on the way down to a bucket, and sets that unless the way reaches
+  // `depth_limit` first. Does nothing, and returns false, if the version is no longer recent.
+  bool Descend(Version version, std::uint64_t top, std::size_t depth_limit,
+               std::vector<Subtree>& siblings, std::optional<BucketHandle>& bucket);
+
+  // The same at any version, which is named by where it ends in the log. Each sibling comes as
+  // pieces that cover it, left to right.
+  struct OldDescent {
+    std::vector<std::vector<OldPiece>> siblings;
+    std::optional<OldPiece> bucket;
+  };
+  OldDescent DescendOld(std::uint64_t bound, std::uint64_t top, std::size_t depth_limit);
+  // Up to `limit` of that version's buckets, from the one that holds `first` to that of `last`.
+  std::vector<OldPiece> OldBuckets(std::uint64_t bound, std::uint64_t first, std::uint64_t last,
+                                   std::size_t limit);
+
+  // For the writer.
+
+  // `buckets` replace those of `handles`, which are loaded.
+  Revision Plan(std::span<BucketHandle> handles, std::vector<BucketRef> buckets) const;
+  // Versions after `committed` stay recent, and a few more do if there is memory for them.
+  void Publish(Revision revision, const Tip& tip, Version committed);
+
+  // For loading and recovery, which nothing runs beside.
+
+  // Splits nodes until there is one at `place`.
+  NodeId Prepare(const Place& place);
+  // Fills that node with a bucket, which is dirty if it has no page.
+  void Plant(NodeId id, BucketRef bucket, PageAddress page);
+  Status RestoreNodes(std::size_t node_count, std::string_view encoded);
+  // Ends planting or restoring.
+  Status Seal(const Tip& tip, std::uint64_t key_count);
+  // Tells the page files which pages the restored nodes name.
+  Status CountPages();
+  void Split(Revision::Split split);
+  Status ExtendTier(const Place& place, Version version, std::uint64_t position,
+                    std::uint64_t horizon);
+  // Replay publishes many versions as one, so it must leave none recent.
+  void ForgetRecent();
+
+  // For the checkpointer.
+
+  // Includes the nodes from `begin` to `end` even if they have not changed.
+  Capture CaptureCheckpoint(NodeId begin, NodeId end);
+  // Marks as clean each bucket that has not changed again.
+  void Written(std::span<const Capture::Dirty> buckets, std::span<const PageAddress> pages);
+  // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.
+  std::vector<PageHandle> PagesIn(const FileSet& files, NodeId& next, std::size_t limit_bytes);
+  void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
+
+ private:
+  struct Undo {
+    Version version;
+    std::vector<Revision::Edit> edits;
+    std::size_t memory_bytes = 0;
+  };
+  class Planner;
+  class RecentCursor;
+
+  // These need mutex_.
+  BucketHandle HandleOf(NodeId id, const Place& place);
+  OldPiece OldBucket(NodeId id, const Place& place);
+  void CoverOld(NodeId id, const Place& place, std::uint64_t bound, std::vector<OldPiece>& pieces);
+  bool IsRecent(Version version) const;
+  NodeId NodeAt(const Place& place) const;
+  NodeId Reach(const Place& place, std::uint64_t split_position);
+  void MarkChanged(NodeId id);
+  void Vacate(Node& node);
+  void SetDirty(NodeId id, BucketRef bucket);
+  void Graft(Revision::Split split);
+  std::size_t CacheLimit() const;
+
+  const Place place_;
+  PageFiles& pages_;
+  const std::size_t memory_bytes_;
+
+  mutable std::mutex mutex_;  // Guards everything below.
+  Nodes nodes_;
+  BucketCache cache_{nodes_};
+  Tip tip_;
+  std::uint64_t key_count_ = 0;
+  std::deque<Undo> recent_;  // Consecutive versions, ending at the tip.
+  std::size_t recent_bytes_ = 0;
+  std::size_t set_aside_bytes_ = 0;
+  std::vector<NodeId> changed_;
+  std::vector<PageAddress> freed_;
+  std::size_t dirty_buckets_ = 0;
+  std::size_t dirty_bytes_ = 0;
+};
+
+}  // namespace tallyfold::paged
