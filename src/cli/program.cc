@@ -9,9 +9,14 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddSubmitCommand(program);
     AddReadCommands(program);
     AddLoadCommand(program);
+    AddSetupCommands(program, context);
+    AddStatusCommand(program);
+    AddAdminCommands(program);
+    AddDiffCommand(program);
     AddBackupCommands(program, context);
     AddReplayCommand(program, context);
     AddInspectCommands(program, context);
+    AddBenchCommand(program, context);
   });
 }
 

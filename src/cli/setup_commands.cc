@@ -68,7 +68,7 @@ Status Init(const MemberArguments& arguments) {
   NodeConfig config = DefaultConfig(role, arguments.name);
   config.grpc_address = arguments.address;
   if (address.port < UINT16_MAX)
-    config.monitor_address = fmt::format("127.0.0.1:{}", address.port + 1);
+    config.monitor.listen = fmt::format("127.0.0.1:{}", address.port + 1);
   if (role == Role::kFollower) config.followers = kFollowersFile;
   TF_TRY(MakeDirectories(directory));
   if (role != Role::kStub) {

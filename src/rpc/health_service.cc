@@ -6,8 +6,8 @@
 
 #include "grpc/health/v1/health.grpc.pb.h"
 #include "rpc/errors.h"
-#include "rpc/gate.h"
 #include "rpc/services.h"
+#include "rpc/turnstile.h"
 
 namespace tallyfold {
 namespace {
@@ -28,7 +28,7 @@ class HealthService final : public grpc::health::v1::Health::Service {
 
   grpc::Status Watch(grpc::ServerContext* context, const Request* request,
                      grpc::ServerWriter<Response>* writer) override {
-    const Result<Gate::Pass> pass = watches_.Enter();
+    const Result<Turnstile::Pass> pass = watches_.Enter();
     if (!pass.ok()) return ToGrpc(pass.status());
     Response response;
     while (!context->IsCancelled()) {
@@ -50,7 +50,7 @@ class HealthService final : public grpc::health::v1::Health::Service {
   }
 
   const std::function<bool()> ready_;
-  Gate watches_{"health watches", 64};
+  Turnstile watches_{"health watches", 64};
 };
 
 }  // namespace

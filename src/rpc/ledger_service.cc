@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "rpc/answers.h"
 #include "rpc/errors.h"
-#include "rpc/gate.h"
 #include "rpc/messages.h"
 #include "rpc/services.h"
+#include "rpc/turnstile.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
@@ -62,14 +62,14 @@ class StatusService : public v1::Ledger::Service {
 
   grpc::Status GetStatus(ServerContext* /*context*/, const v1::GetStatusRequest* /*request*/,
                          v1::NodeStatus* reply) override {
-    const Result<Gate::Pass> pass = questions_.Enter();
+    const Result<Turnstile::Pass> pass = questions_.Enter();
     if (pass.ok()) *reply = status_();
     return ToGrpc(pass.status());
   }
 
  private:
   const std::function<v1::NodeStatus()> status_;
-  Gate questions_{"status requests", 32};
+  Turnstile questions_{"status requests", 32};
 };
 
 class LedgerService final : public StatusService {
@@ -163,7 +163,7 @@ class LedgerService final : public StatusService {
   Status Order(const ServerContext& context, const v1::SubmitRequest& request,
                v1::SubmitReply& reply) {
     TF_TRY(access_.RequireSubmitter(context));
-    TF_ASSIGN(const Gate::Pass pass, submissions_.Enter());
+    TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
     Submission submission;
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
@@ -197,7 +197,7 @@ class LedgerService final : public StatusService {
   grpc::Status Read(const ServerContext& context, CommitPoint version, Reply& reply,
                     const Answer& answer) {
     const auto read = [&]() -> Status {
-      TF_ASSIGN(const Gate::Pass pass, reads_.Enter());
+      TF_ASSIGN(const Turnstile::Pass pass, reads_.Enter());
       TF_ASSIGN(const SnapshotPointer snapshot, Choose(context, version));
       reply.set_version(Number(snapshot->header().version));
       return answer(*snapshot);
@@ -225,7 +225,7 @@ class LedgerService final : public StatusService {
   // for it, and a slow reader holds up only itself.
   Status Stream(const ServerContext& context, const v1::SubscribeRequest& request,
                 const std::function<Status(const v1::VersionPart&)>& send) {
-    TF_ASSIGN(const Gate::Pass pass, streams_.Enter());
+    TF_ASSIGN(const Turnstile::Pass pass, streams_.Enter());
     Version next{request.from_version()};
     if (!request.has_from_version()) {
       TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
@@ -249,9 +249,9 @@ class LedgerService final : public StatusService {
 
   const AccessList& access_;
   Replica& replica_;
-  Gate submissions_{"submissions", 512};
-  Gate reads_{"reads", 256};
-  Gate streams_{"streams", 64};
+  Turnstile submissions_{"submissions", 512};
+  Turnstile reads_{"reads", 256};
+  Turnstile streams_{"streams", 64};
 };
 
 }  // namespace

@@ -34,6 +34,16 @@ void ToMessage(const LatencyHistogram& histogram, v1::Histogram& out) {
   out.set_sum_seconds(Seconds(histogram.sum));
 }
 
+void ToMessage(const SyncProgress& progress, v1::SyncProgress& out) {
+  out.mutable_phase()->assign(SyncPhaseName(progress.phase));
+  if (progress.target) out.set_target(Number(*progress.target));
+  out.set_done(progress.done);
+  out.set_total(progress.total);
+  out.mutable_unit()->assign(progress.unit());
+  out.set_per_second(progress.per_second);
+  if (progress.time_left) out.set_seconds_left(Seconds(*progress.time_left));
+}
+
 void DescribeCounters(const ReplicaCounters& counters, Numbers& out) {
   Add(out, {{"versions_committed", counters.versions_committed},
             {"transactions_committed", counters.transactions_committed},
@@ -140,6 +150,9 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
     listed->set_silent_seconds(Seconds(peer.silent_for));
     if (peer.committed) listed->set_version(Number(*peer.committed));
   }
+  if (status.sync.phase != SyncPhase::kIdle) ToMessage(status.sync, *out.mutable_sync());
+  if (status.backfill.phase != SyncPhase::kIdle)
+    ToMessage(status.backfill, *out.mutable_backfill());
   DescribeCounters(status.counters, *out.mutable_counters());
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());

@@ -10,7 +10,7 @@
 #include "base/text.h"
 #include "rpc/channel.h"
 #include "rpc/errors.h"
-#include "rpc/gate.h"
+#include "rpc/turnstile.h"
 #include "tallyfold/v1/peer.grpc.pb.h"
 
 namespace tallyfold {
@@ -89,7 +89,7 @@ struct PeerTransport::Peer {
 
   const NodeId id;
   const Endpoint& endpoint;
-  Gate incoming_calls{"calls from this member", kMaxCallsPerPeer};
+  Turnstile incoming_calls{"calls from this member", kMaxCallsPerPeer};
   std::atomic<std::uint64_t> sent_bytes = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> dropped_messages = 0;
@@ -169,7 +169,7 @@ void PeerTransport::Pump(Peer& peer, std::unique_lock<std::mutex> lock) {
   }
 }
 
-EventLoop::Task PeerTransport::Accept() {
+CoroutineLoop::Task PeerTransport::Accept() {
   const auto link = std::make_shared<Link>();
   const bool arrived = co_await Operation([&](void* tag) {
     service_->RequestLink(&link->server_context, &link->accepted, loop_.queue(), loop_.queue(),
@@ -193,7 +193,7 @@ EventLoop::Task PeerTransport::Accept() {
   loop_.Start(ReadLink(peer, link));
 }
 
-EventLoop::Task PeerTransport::Dial(Peer& peer) {
+CoroutineLoop::Task PeerTransport::Dial(Peer& peer) {
   const auto wanted = [&] {
     const std::lock_guard lock(peer.mutex);
     return peer.links.empty() && !disconnected_;
@@ -240,7 +240,7 @@ EventLoop::Task PeerTransport::Dial(Peer& peer) {
   Pump(peer, std::move(lock));
 }
 
-EventLoop::Task PeerTransport::ReadLink(Peer& peer, std::shared_ptr<Link> link) {
+CoroutineLoop::Task PeerTransport::ReadLink(Peer& peer, std::shared_ptr<Link> link) {
   {
     std::unique_lock lock(peer.mutex);
     if (disconnected_) link->Cancel();
@@ -279,7 +279,7 @@ EventLoop::Task PeerTransport::ReadLink(Peer& peer, std::shared_ptr<Link> link) 
   Pump(peer, std::move(lock));
 }
 
-EventLoop::Task PeerTransport::WriteQueue(Peer& peer, std::shared_ptr<Link> link) {
+CoroutineLoop::Task PeerTransport::WriteQueue(Peer& peer, std::shared_ptr<Link> link) {
   for (;;) {
     v1::Envelope envelope;
     {
@@ -333,7 +333,7 @@ Result<std::string> PeerTransport::Answer(const grpc::ServerContext& context,
                                           std::string_view request) {
   TF_ASSIGN(const NodeId from, access_.RequireMember(context));
   Peer& peer = *peers_[Number(from)];
-  TF_ASSIGN(const Gate::Pass pass, peer.incoming_calls.Enter());
+  TF_ASSIGN(const Turnstile::Pass pass, peer.incoming_calls.Enter());
   Receiver* receiver = receiver_;
   if (receiver == nullptr) return Error(Code::kNotReady, "this node is starting");
   peer.received_bytes += request.size();

@@ -18,8 +18,8 @@
 
 #include "base/transport.h"
 #include "rpc/access.h"
+#include "rpc/coroutine_loop.h"
 #include "rpc/endpoint.h"
-#include "rpc/event_loop.h"
 #include "rpc/identity.h"
 
 namespace tallyfold {
@@ -67,10 +67,10 @@ class PeerTransport final : public Transport {
 
   // Starts a task to write the peer's queue, or to dial, unless one is under way.
   void Pump(Peer& peer, std::unique_lock<std::mutex> lock);
-  EventLoop::Task Accept();
-  EventLoop::Task Dial(Peer& peer);
-  EventLoop::Task ReadLink(Peer& peer, std::shared_ptr<Link> link);
-  EventLoop::Task WriteQueue(Peer& peer, std::shared_ptr<Link> link);
+  CoroutineLoop::Task Accept();
+  CoroutineLoop::Task Dial(Peer& peer);
+  CoroutineLoop::Task ReadLink(Peer& peer, std::shared_ptr<Link> link);
+  CoroutineLoop::Task WriteQueue(Peer& peer, std::shared_ptr<Link> link);
 
   const PeerTransportOptions options_;
   const AccessList& access_;
@@ -79,7 +79,7 @@ class PeerTransport final : public Transport {
   std::vector<std::unique_ptr<Peer>> peers_;  // Indexed by NodeId.
   std::atomic<Receiver*> receiver_ = nullptr;
   std::atomic<bool> disconnected_ = false;
-  EventLoop loop_;
+  CoroutineLoop loop_;
 };
 
 }  // namespace tallyfold

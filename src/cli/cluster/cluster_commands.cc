@@ -198,14 +198,14 @@ Result<Json> ToJson(const Cluster& cluster, const Sighting& sighting) {
                  {"reason", status.reason()}});
   }
   json["address"] = member.endpoint.address;
-  json["monitor"] = text_or_null(config.monitor_address);
+  json["monitor"] = text_or_null(config.monitor.listen);
   return json;
 }
 
 std::string StatusPageOf(const Cluster& cluster, const Member& member) {
   const Result<NodeConfig> config = LoadNodeConfig(cluster.ConfigOf(member));
-  if (!config.ok() || config->monitor_address.empty()) return "-";
-  return (config->monitor_key.empty() ? "http://" : "https://") + config->monitor_address;
+  if (!config.ok() || config->monitor.listen.empty()) return "-";
+  return (config->monitor.key.empty() ? "http://" : "https://") + config->monitor.listen;
 }
 
 void PrintTable(const Cluster& cluster, const std::vector<Sighting>& sightings) {

@@ -105,8 +105,8 @@ NodeConfig ConfigOf(const Placed& placed, const ClusterShape& shape, std::uint64
   config.submit_certificates = {up / kClientDirectory / kTlsCertificateFile};
   config.admin_certificates = config.submit_certificates;
   config.grpc_address = fmt::format("{}:{}", ListenHost(placed.host), placed.port);
-  config.monitor_address = fmt::format(
-      "{}:{}", HostAndPort{placed.host}.IsLoopback() ? placed.host : kLoopback, placed.port + 1);
+  config.monitor.listen = fmt::format(
+      "{}:{}", placed.host.starts_with("127.") ? placed.host : kLoopback, placed.port + 1);
   config.memory_bytes = shape.memory_bytes == 0 ? kDefaultMemoryBytes : shape.memory_bytes;
   // A stub checks the votes of every validator, so it keeps its threads on a crowded machine.
   if (member.role != Role::kStub) config.threads = shape.threads;

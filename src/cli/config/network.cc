@@ -201,11 +201,6 @@ Status CheckMemberName(std::string_view name) {
                Quote(name), kMaxMemberNameBytes);
 }
 
-bool HostAndPort::IsLoopback() const {
-  return host == "localhost" || host == "[::1]" ||
-         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
-}
-
 Result<HostAndPort> ParseAddress(std::string_view address) {
   if (const std::size_t colon = address.rfind(':'); colon != std::string_view::npos) {
     const std::string_view host = address.substr(0, colon);

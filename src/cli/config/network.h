@@ -51,8 +51,6 @@ Status CheckMemberName(std::string_view name);
 struct HostAndPort {
   std::string host;  // An IPv6 address keeps its brackets.
   std::uint16_t port = 0;
-
-  bool IsLoopback() const;
 };
 Result<HostAndPort> ParseAddress(std::string_view address);
 

@@ -45,17 +45,15 @@ void ReadChoice(TomlTable& table, std::string_view key, std::span<const std::str
   }
 }
 
-void ReadMonitor(TomlTable table, NodeConfig& config) {
-  table.Read("listen", config.monitor_address);
-  const Result<HostAndPort> address = ParseAddress(config.monitor_address);
-  table.Check("listen", address.status());
-  if (table.Has("certificate") || table.Has("key")) {
-    table.Require("certificate", config.monitor_certificate);
-    table.Require("key", config.monitor_key);
-  } else if (address.ok() && !address->IsLoopback()) {
-    table.Check("listen",
-                Error(Code::kInvalid, "a listener beyond loopback needs a certificate and a key"));
-  }
+void ReadMonitor(TomlTable table, MonitorOptions& monitor) {
+  Path certificate;
+  Path key;
+  table.Read("listen", monitor.listen);
+  table.Read("certificate", certificate);
+  table.Read("key", key);
+  monitor.certificate = certificate;
+  monitor.key = key;
+  table.Check("listen", CheckMonitorOptions(monitor));
 }
 
 void ReadStorage(TomlTable table, NodeConfig& config) {
@@ -204,7 +202,7 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   resources.Read("threads", config.threads);
   resources.Check("threads", CheckRange(config.threads.value_or(0), 1, 256));
 
-  ReadMonitor(file.Table("monitor"), config);
+  ReadMonitor(file.Table("monitor"), config.monitor);
   ReadStorage(file.Table("storage"), config);
   ReadOrdering(file.Table("ordering"), config);
   ReadTiming(file.Table("timing"), config.timing);
@@ -274,8 +272,8 @@ format = "{format}"  # text or json
       fmt::arg("tls_key", Text(config.tls_key)),
       fmt::arg("tls_certificate", Text(config.tls_certificate)),
       fmt::arg("grpc", TomlString(config.grpc_address)),
-      fmt::arg("monitor", Line("listen", !config.monitor_address.empty(),
-                               TomlString(config.monitor_address), "\"127.0.0.1:7401\"")),
+      fmt::arg("monitor", Line("listen", !config.monitor.listen.empty(),
+                               TomlString(config.monitor.listen), "\"127.0.0.1:7401\"")),
       fmt::arg("submit", Text(config.submit_certificates)),
       fmt::arg("admin", Text(config.admin_certificates)),
       fmt::arg("memory", SizeText(config.memory_bytes)),

@@ -11,6 +11,7 @@
 #include "cli/config/keys.h"
 #include "cli/console.h"
 #include "cli/local_files.h"
+#include "cli/monitor/monitor.h"
 #include "orderer/orderer.h"
 #include "replica/replica.h"
 
@@ -33,10 +34,7 @@ struct NodeConfig {
   Path tls_certificate;
 
   std::string grpc_address = "127.0.0.1:7400";
-
-  std::string monitor_address;  // Empty turns it off.
-  Path monitor_certificate;
-  Path monitor_key;
+  MonitorOptions monitor;  // An empty address turns it off.
 
   std::vector<Path> submit_certificates;
   std::vector<Path> admin_certificates;

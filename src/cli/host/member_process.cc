@@ -77,6 +77,9 @@ class MemberProcess {
       TF_TRY(WaitUntilOpen());
       return listening;
     }
+    if (!setup_.config.monitor.listen.empty()) {
+      TF_ASSIGN(monitor_, StartMonitor(setup_.config.monitor, context.status));
+    }
     runtime_.Log(
         Severity::kInfo,
         fmt::format("{} {} listens on {}{}", RoleName(setup_.member().role), setup_.config.name,
@@ -168,6 +171,7 @@ class MemberProcess {
   // One of these two is set.
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Orderer> orderer_;
+  std::unique_ptr<Monitor> monitor_;
 };
 
 }  // namespace

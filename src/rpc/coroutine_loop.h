@@ -17,12 +17,12 @@
 
 namespace tallyfold {
 
-class EventLoop {
+class CoroutineLoop {
  public:
   // A coroutine that does nothing until it is given to Start, and frees itself when it ends.
   struct [[nodiscard]] Task {
     struct promise_type {
-      EventLoop* loop = nullptr;
+      CoroutineLoop* loop = nullptr;
 
       ~promise_type() {
         if (loop != nullptr) loop->TaskEnded();
@@ -45,8 +45,8 @@ class EventLoop {
     bool succeeded = false;
   };
 
-  EventLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime);
-  ~EventLoop() { Stop(); }
+  CoroutineLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime);
+  ~CoroutineLoop() { Stop(); }
 
   grpc::ServerCompletionQueue* queue() const { return queue_.get(); }
 
@@ -86,7 +86,7 @@ class Operation {
 
  private:
   StartOperation start_;
-  EventLoop::Waiter waiter_;
+  CoroutineLoop::Waiter waiter_;
 };
 
 }  // namespace tallyfold

@@ -1,8 +1,8 @@
-#include "rpc/event_loop.h"
+#include "rpc/coroutine_loop.h"
 
 namespace tallyfold {
 
-EventLoop::EventLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime)
+CoroutineLoop::CoroutineLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime)
     : queue_(std::move(queue)) {
   thread_ = runtime.Spawn("links", [this] {
     void* tag = nullptr;
@@ -15,7 +15,7 @@ EventLoop::EventLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime
   });
 }
 
-void EventLoop::Start(Task task) {
+void CoroutineLoop::Start(Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (!stopping_) {
@@ -30,7 +30,7 @@ void EventLoop::Start(Task task) {
   }
 }
 
-void EventLoop::Stop() {
+void CoroutineLoop::Stop() {
   {
     std::unique_lock lock(mutex_);
     if (std::exchange(stopping_, true)) return;
@@ -40,7 +40,7 @@ void EventLoop::Stop() {
   thread_.reset();
 }
 
-void EventLoop::TaskEnded() {
+void CoroutineLoop::TaskEnded() {
   const std::lock_guard lock(mutex_);
   if (--running_tasks_ == 0) idle_.notify_all();
 }

@@ -1,0 +1,147 @@
+"""What the gRPC port allows and refuses, seen by a plain gRPC client."""
+
+import tomllib
+
+import grpc
+import harness
+import pytest
+from harness import block_lines, open_account, tallyfold
+from tallyfold.v1 import ledger_pb2
+
+Code = grpc.StatusCode
+ADMIN_CALLS = ["Admin/ClearHalt", "Admin/Resync", "Admin/Export", "Admin/InjectFault"]
+
+
+def entry_of(cluster, index=0):
+    return tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][index]
+
+
+def connect(cluster, identity=None, trusted=0):
+    """A channel to v0, as the owner of the keys in the directory `identity`."""
+    keys = [(identity / name).read_bytes() for name in ("tls.key", "tls.crt")] if identity else []
+    credentials = grpc.ssl_channel_credentials(
+        entry_of(cluster, trusted)["certificate"].encode(), *keys
+    )
+    options = [("grpc.ssl_target_name_override", "tallyfold"), ("grpc.enable_http_proxy", 0)]
+    return grpc.secure_channel(entry_of(cluster)["address"], credentials, options)
+
+
+def call(channel, method, request=b""):
+    path = method if method.startswith("/") else f"/tallyfold.v1.{method}"
+    data = request if isinstance(request, bytes) else request.SerializeToString()
+    return channel.unary_unary(path)(data, timeout=harness.PATIENCE_SECONDS)
+
+
+def refusal(channel, method, request=b""):
+    with pytest.raises(grpc.RpcError) as raised:
+        call(channel, method, request)
+    return raised.value
+
+
+def submission(**fields):
+    return ledger_pb2.SubmitRequest(transactions=[fields])
+
+
+def test_each_certificate_gets_only_its_own_rights(cluster, tmp_path):
+    # The stranger's certificate has the same subject as the operator's.
+    tallyfold("keygen", "--dir", tmp_path / "stranger", "--name", "operator", "--role", "client")
+    writes = ["Ledger/Submit", *ADMIN_CALLS]
+    for identity, refused in [
+        (None, [*writes, "Peer/Call", "Peer/Link"]),
+        (tmp_path / "stranger", [*writes, "Peer/Call", "Peer/Link"]),
+        (cluster.directory / "v1", writes),
+        (cluster.directory / "client", ["Peer/Call", "Peer/Link"]),
+    ]:
+        with connect(cluster, identity) as channel:
+            call(channel, "Ledger/GetAccount", ledger_pb2.GetAccountRequest(account="a"))
+            for method in refused:
+                assert refusal(channel, method).code() == Code.PERMISSION_DENIED, method
+
+    lines = block_lines([[open_account("a", 1)]])
+    cluster.run("submit", "-", "--identity", tmp_path / "stranger", input=lines, code=harness.DENIED)
+    assert cluster.converge()["version"] == 0
+
+
+def test_both_ends_insist_on_tls(cluster):
+    options = [("grpc.enable_http_proxy", 0)]
+    with grpc.insecure_channel(entry_of(cluster)["address"], options) as channel:
+        assert refusal(channel, "Ledger/GetStatus").code() == Code.UNAVAILABLE
+
+    # A client that is given v1's certificate for v0's address gets no answer from v0.
+    genesis = cluster.directory / "genesis.toml"
+    first, second = (f'"{entry_of(cluster, index)["address"]}"' for index in (0, 1))
+    swapped = genesis.read_text().replace(first, "@").replace(second, first).replace("@", second)
+    genesis.write_text(swapped)
+    cluster.run("get", "account", "a", "--node", "v1", code=harness.UNAVAILABLE)
+
+
+def test_a_proof_is_checked_against_the_clients_own_genesis(cluster, tmp_path):
+    genesis = (cluster.directory / "genesis.toml").read_text()
+    (tmp_path / "genesis.toml").write_text(genesis.replace("accounts = 0", "accounts = 1"))
+    result = tallyfold("get", "--cluster", tmp_path, "--prove", "account", "a", code=None)
+    assert result.returncode == 10 and result.stdout == ""
+
+    cluster.submit([[open_account("a", 1)]])
+    first, second = (entry_of(cluster, index)["public_key"] for index in (0, 1))
+    swapped = genesis.replace(first, "@").replace(second, first).replace("@", second)
+    (tmp_path / "genesis.toml").write_text(swapped)
+    result = tallyfold("get", "--cluster", tmp_path, "--prove", "account", "a", code=None)
+    assert result.returncode == 10 and result.stdout == ""
+
+
+def test_faults_need_the_flag(make_cluster):
+    cluster = make_cluster(validators=1)
+    assert "--allow-faults" in cluster.fault("v0", "kill", code=harness.DENIED).stderr
+
+
+def test_bad_requests_are_refused_by_name(cluster):
+    good = {"account": "a", "balance": 1}
+    too_large = {"puts": [{"key": "k", "value": bytes((4 << 20) + 1)}]}
+    invalid = [
+        ("Submit", ledger_pb2.SubmitRequest()),
+        ("Submit", submission()),
+        ("Submit", submission(open={"account": ""})),
+        ("Submit", submission(open=good, client="c")),
+        ("Submit", submission(write=too_large)),
+        ("Submit", ledger_pb2.SubmitRequest(transactions=[{"open": good}] * 100_001)),
+        ("GetAccount", ledger_pb2.GetAccountRequest(account="a" * 4097)),
+        ("GetBatch", ledger_pb2.GetBatchRequest(keys=[{}])),
+        ("GetBatch", ledger_pb2.GetBatchRequest(keys=[{"account": "a"}] * 10_001)),
+        ("GetStatement", ledger_pb2.GetStatementRequest(key={"account": "a"}, limit=10_001)),
+        ("GetReceipt", ledger_pb2.GetReceiptRequest()),
+    ]
+    with connect(cluster, cluster.directory / "client") as channel:
+        for method, request in invalid:
+            error = refusal(channel, f"Ledger/{method}", request)
+            assert error.code() == Code.INVALID_ARGUMENT, method
+            assert error.details().startswith("invalid: ")
+        refusal(channel, "Ledger/Submit", b"\xff" * 100)
+        assert refusal(channel, "Admin/Export", b"\x0a\x01\x01").code() == Code.INVALID_ARGUMENT
+
+        future = ledger_pb2.GetAccountRequest(account="a", version=2**64 - 1)
+        assert refusal(channel, "Ledger/GetAccount", future).code() == Code.OUT_OF_RANGE
+        missing = ledger_pb2.GetTransactionRequest(version=0, index=0)
+        assert refusal(channel, "Ledger/GetTransaction", missing).code() == Code.NOT_FOUND
+        assert cluster.converge()["version"] == 0
+
+        largest = {"puts": [{"key": "k", "value": bytes(4 << 20)}]}
+        call(channel, "Ledger/Submit", submission(write=largest))
+        greedy = ledger_pb2.GetBatchRequest(keys=[{"record": "k"}] * 10_000)
+        assert "fewer keys" in refusal(channel, "Ledger/GetBatch", greedy).details()
+
+
+def test_health_and_reflection(cluster):
+    serving, not_serving = b"\x08\x01", b"\x08\x02"
+    with connect(cluster) as channel:
+        assert call(channel, "/grpc.health.v1.Health/Check") == serving
+        list_services = b"\x3a\x00"
+        path = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
+        assert b"tallyfold.v1.Ledger" in next(channel.stream_stream(path)(iter([list_services])))
+
+    # Alone, a node cannot hear a quorum, and so never starts to serve.
+    cluster.down()
+    cluster.start("v0")
+    cluster.wait_for_state("v0", "starting")
+    with connect(cluster) as channel:
+        assert call(channel, "/grpc.health.v1.Health/Check") == not_serving
+    cluster.run("get", "account", "a", "--node", "v0", "--version", 0, code=harness.NOT_READY)
