@@ -158,6 +158,24 @@ TEST_P(FaultDiskTest, SyncedFilesGoWithTheirUnsyncedDirectory) {
               UnorderedElementsAre("-", "oo"));
 }
 
+TEST_P(FaultDiskTest, DirectoriesAreDurableWhateverAKilledRunLeft) {
+  for (int point = 0; point < 8; ++point) {
+    for (std::uint64_t seed = 0; seed < 8; ++seed) {
+      Fresh(seed);
+      Do(fmt::format("kill after={} effect=full", point));
+      static_cast<void>(CreateDirectories(*disk_, root_ + "/a/b/c"));
+      disk_->Restart();
+      ASSERT_OK(CreateDirectories(*disk_, root_ + "/a/b/c"));
+      disk_->CutPower();
+      EXPECT_OK(base_->List(root_ + "/a/b/c"));
+    }
+  }
+}
+
+TEST_P(FaultDiskTest, ARemovedTreeStaysRemoved) {
+  EXPECT_THAT(Outcomes([&] { ASSERT_OK(RemoveAll(*disk_, root_)); }), UnorderedElementsAre("-"));
+}
+
 TEST_P(FaultDiskTest, ACheckedFileIsOldOrNewAfterAnyInterruption) {
   std::set<std::string> seen;
   for (std::uint64_t seed = 0; seed < 240; ++seed) {

@@ -45,15 +45,16 @@ std::string ParentOf(std::string_view path) {
   return std::string(WithoutTrailingSlashes(path.substr(0, slash + 1)));
 }
 
+// A directory is made only once its parent's name is durable, so at most the last name is in doubt.
 Status CreateDirectories(Disk& disk, const std::string& path) {
   const std::string parent = ParentOf(path);
-  Status created = disk.CreateDirectory(path);
-  if (created.code() == Code::kNotFound && parent != path) {
-    TF_TRY(CreateDirectories(disk, parent));
-    created = disk.CreateDirectory(path);
-  }
-  TF_TRY(created);
-  return disk.SyncDirectory(parent);
+  const Status listed = disk.List(path).status();
+  const bool missing = listed.code() == Code::kNotFound && parent != path;
+  if (missing) TF_TRY(CreateDirectories(disk, parent));
+  TF_TRY(missing ? disk.CreateDirectory(path) : listed);
+  const Status synced = disk.SyncDirectory(parent);
+  // A parent that may not be opened was set up by someone else, and this directory with it.
+  return !missing && synced.code() == Code::kDenied ? Status() : synced;
 }
 
 Status RemoveAll(Disk& disk, const std::string& path) {

@@ -110,6 +110,9 @@ class Log {
   // in cache, so a caller that relies on them stages their contents again, and records elsewhere
   // that its live frames start there.
   Result<std::optional<Progress>> FindEnd(const std::optional<Progress>& after);
+  // Whether a later frame starts past the one at which FindEnd stopped. If each frame was flushed
+  // before the next was staged, then that one was damaged after its sync, and not torn.
+  Result<bool> HasFramePastEnd();
 
   // Durably drops everything after `keep`, or everything, staged frames included. It creates the
   // directory if need be, and otherwise needs no free space (C6).
@@ -179,6 +182,9 @@ class Log {
   // the one after it names another payload.
   Result<Progress> Rewrite(const std::optional<Progress>& before, Version version,
                            std::string_view payload);
+  // Durably rewrites every damaged segment label, which a scrub reports at the segment's first
+  // position. Rewrite does the same for the segments that it touches.
+  Status MendLabels();
 
  private:
   friend class LogScanner;

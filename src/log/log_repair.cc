@@ -95,6 +95,20 @@ Result<Log::Damage> Log::Surround(std::uint64_t damaged_position) const {
   return damage;
 }
 
+Status Log::MendLabels() {
+  Segments& segments = parts_->segments;
+  segments.CloseAll();
+  logs::SegmentWriter writer(segments);
+  const std::uint64_t end = parts_->FlushedSector();
+  for (auto index = segments.IndexOf(segments.begin()); segments.StartOf(index) < end; ++index) {
+    // A segment that is missing altogether must go on looking so.
+    if (segments.OpenForReading(index).ok() && !HasWholeLabel(segments, index)) {
+      TF_TRY(writer.WriteLabel(index));
+    }
+  }
+  return writer.Sync();
+}
+
 Result<Progress> Log::Rewrite(const std::optional<Progress>& before, Version version,
                               std::string_view payload) {
   Segments& segments = parts_->segments;

@@ -216,6 +216,26 @@ TEST_P(LogTest, AMissingSegmentIsDamageAndIsMadeAgain) {
   }
 }
 
+TEST_P(LogTest, DamageBeforeTheLastFrameIsNoTornTail) {
+  options_.segment_bytes = kDefaultSegmentBytes;
+  Fill(3);
+  for (const std::size_t damaged : {2, 1, 0}) {
+    Flip(Files().front(), kPageBytes + frames_[damaged].position / 500 * 512);
+    EXPECT_EQ(*log_->FindEnd(std::nullopt), frames_[damaged].previous());
+    EXPECT_EQ(*log_->HasFramePastEnd(), damaged < 2);
+    Flip(Files().front(), kPageBytes + frames_[damaged].position / 500 * 512);
+  }
+}
+
+TEST_P(LogTest, LabelsAreMendedWithNoPayload) {
+  Fill(12);
+  const auto image = Image();
+  for (const std::string& path : Files()) Flip(path, 20);
+  ASSERT_EQ(Examine().standing, Standing::kAtMarker);
+  ASSERT_OK(log_->MendLabels());
+  EXPECT_EQ(Image(), image);
+}
+
 TEST_P(LogTest, ARepairWithOtherContentsWritesNothing) {
   Fill(4);
   Flip(Files().front(), kPageBytes + 1);

@@ -25,8 +25,8 @@ std::string NameOf(Range range) {
 std::optional<Range> ParseName(std::string_view name) {
   if (name.size() <= 2 * kNameDigits) return std::nullopt;
   Range range;
-  const char* const second = name.data() + kNameDigits + 1;
-  std::from_chars(name.data(), name.data() + kNameDigits, range.first, 16);
+  const char* const second = &name[kNameDigits + 1];
+  std::from_chars(&name.front(), second, range.first, 16);
   std::from_chars(second, second + kNameDigits, range.end, 16);
   if (range.end <= range.first || name != NameOf(range)) return std::nullopt;
   return range;
@@ -126,7 +126,7 @@ Result<std::shared_ptr<File>> Segments::OpenForReading(std::uint64_t index) {
     return open_.back().second;
   }
   lock.unlock();
-  TF_ASSIGN(const std::shared_ptr<File> file, disk_.Open(PathOf(index), OpenMode::kRead));
+  TF_ASSIGN(std::shared_ptr<File> file, disk_.Open(PathOf(index), OpenMode::kRead));
   lock.lock();
   // A handle that outlived its dropped segment would keep the space in use.
   if (StartOf(index) >= begin_) open_.emplace_back(index, file);

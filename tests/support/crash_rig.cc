@@ -253,6 +253,8 @@ void CrashRig::CheckContents() {
     }
     return;
   }
+  // A version that is pruned while it is being read is refused.
+  if (options_.retained_versions) Settle();
   ExpectEngineMatches(*engine_, model_);
   Settle();
   EXPECT_OK(VerifyDirectory(engine_options_, *files_, runtime_));
@@ -265,6 +267,7 @@ void CrashRig::CheckLogs() {
   auto& expected = twins[{EncodeHeader(model_.header(model_.tip())), options_.sector_bytes}];
   if (expected.empty()) {
     CrashRig twin(runtime_, options_);
+    twin.engine_options().ledger = engine_options_.ledger;
     twin.SetGenesis(model_.StateAt(Version{0}));
     ASSERT_OK(twin.Boot());
     while (twin.model().tip() < model_.tip()) {

@@ -1,0 +1,2 @@
+tallyfold_tests(faults tallyfold_engine)
+target_sources(faults_test PRIVATE scenarios.cc)
