@@ -1,8 +1,22 @@
 #include "cli/program.h"
 
+#include <sys/resource.h>
+
 namespace tallyfold {
+namespace {
+
+// A large state keeps hundreds of files open, and a validator has sockets to hundreds of peers.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
+  RaiseOpenFileLimit();
   return ParseAndRun(argc, argv, [&](Command program) {
     // The help lists the commands in this order.
     AddClusterCommands(program);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "rpc/library_log.h"
+#include "rpc/grpc_library.h"
 
 namespace tallyfold {
 

@@ -16,7 +16,7 @@
 #include "cli/cluster/survey.h"
 #include "cli/config/member_setup.h"
 #include "cli/program.h"
-#include "rpc/library_log.h"
+#include "rpc/grpc_library.h"
 
 namespace tallyfold {
 namespace {

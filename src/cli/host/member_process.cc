@@ -1,6 +1,5 @@
 #include "cli/host/member_process.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -11,7 +10,7 @@
 #include "cli/config/member_setup.h"
 #include "cli/host/fault_seams.h"
 #include "cli/process.h"
-#include "rpc/library_log.h"
+#include "rpc/grpc_library.h"
 #include "rpc/node_status.h"
 #include "rpc/services.h"
 
@@ -27,14 +26,6 @@ sigset_t BlockStopSignals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   return signals;
-}
-
-// A validator has a socket or two for each of hundreds of peers.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // Owns the parts of one member, and starts and stops them in order.
@@ -178,7 +169,6 @@ class MemberProcess {
 
 Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t stop_signals = BlockStopSignals();
-  RaiseOpenFileLimit();
   TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   const LogSink log = NewLogSink(setup.config.log_level,

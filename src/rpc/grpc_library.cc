@@ -1,9 +1,19 @@
-#include "rpc/library_log.h"
+#include "rpc/grpc_library.h"
 
 #include <google/protobuf/stubs/logging.h>
+#include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
+#include <sched.h>
 
 #include "base/text.h"
+
+// gRPC keeps an idle thread for each core of the machine, up to 32, and has no setting for that.
+// Hundreds of nodes on one machine would run out of process ids. These two take the place of its
+// own functions, and show it a small machine. The threads that serve calls are not affected.
+extern "C" unsigned gpr_cpu_num_cores() { return 2; }
+extern "C" unsigned gpr_cpu_current_cpu() {
+  return static_cast<unsigned>(sched_getcpu()) % gpr_cpu_num_cores();
+}
 
 namespace tallyfold {
 namespace {

@@ -1,5 +1,7 @@
 #pragma once
 
+// Settings of the gRPC library that hold for the whole process.
+
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
