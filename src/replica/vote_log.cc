@@ -122,9 +122,11 @@ Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generati
   const Status read = [&]() -> Status {
     TF_ASSIGN(const std::optional<Progress> end, log.FindEnd(std::nullopt));
     if (!end) return {};
+    // Each frame is synced before the next is written, so only the last can be torn.
+    TF_ASSIGN(const bool damaged, log.HasFramePastEnd());
     for (LogScanner scanner(log, 0);;) {
       TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
-      if (!frame) return {};
+      if (!frame) return damaged ? Error(Code::kCorrupt, "a frame is damaged") : Status();
       TF_ASSIGN(const VoteRecord addition, DecodeVoteRecord(frame->payload));
       if (!record) record.emplace();
       record->Merge(addition);

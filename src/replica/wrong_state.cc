@@ -1,0 +1,89 @@
+#include "replica/wrong_state.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/paged_state.h"
+
+namespace tallyfold {
+namespace {
+
+class MisreadingState final : public State {
+ public:
+  MisreadingState(std::unique_ptr<State> real, const std::atomic<bool>& armed)
+      : real_(std::move(real)), armed_(armed) {}
+
+  Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
+    TF_ASSIGN(std::vector<Value> values, real_->ReadTip(key_hashes));
+    for (Value& value : values) {
+      if (armed_ && value) value->front() ^= 1;
+    }
+    return values;
+  }
+
+  std::vector<Store*> stores() override { return real_->stores(); }
+  Result<Hash> Resume(Version floor, Version version) override {
+    return real_->Resume(floor, version);
+  }
+  Result<std::vector<Prefix>> BeginLoad(Version version) override {
+    return real_->BeginLoad(version);
+  }
+  Status LoadChunk(const Prefix& prefix, const EntryList& entries) override {
+    return real_->LoadChunk(prefix, entries);
+  }
+  Result<Hash> FinishLoad() override { return real_->FinishLoad(); }
+  Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
+    return real_->Prefetch(key_hashes);
+  }
+  Result<Hash> Apply(Version version, std::span<const Update> updates) override {
+    return real_->Apply(version, updates);
+  }
+  void OnCommitted(Version version) override { real_->OnCommitted(version); }
+  Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) override {
+    return real_->Get(version, key_hashes);
+  }
+  Result<std::vector<StateProof>> Prove(Version version,
+                                        std::span<const Hash> key_hashes) override {
+    return real_->Prove(version, key_hashes);
+  }
+  Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
+                                                std::size_t limit) override {
+    return real_->Changes(version, key_hash, limit);
+  }
+  Result<std::unique_ptr<Pin>> Lease(Version version) override { return real_->Lease(version); }
+  Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
+                                      std::size_t limit_bytes) override {
+    return real_->Export(version, prefix, limit_bytes);
+  }
+  std::uint64_t key_count() const override { return real_->key_count(); }
+  Result<Version> PrepareFloor(Version wanted) override { return real_->PrepareFloor(wanted); }
+  Status DropBelow(Version floor) override { return real_->DropBelow(floor); }
+  void Interrupt() override { real_->Interrupt(); }
+  Result<Hash> Verify(Version version) override { return real_->Verify(version); }
+  Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
+    return real_->Scrub(budget_bytes);
+  }
+  Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
+    return real_->Repair(repair);
+  }
+  std::uint64_t replayed_versions(std::string_view store_name) const override {
+    return real_->replayed_versions(store_name);
+  }
+
+ private:
+  const std::unique_ptr<State> real_;
+  const std::atomic<bool>& armed_;
+};
+
+}  // namespace
+
+StateOpener WrongState(StateOpener inner, const std::atomic<bool>& armed) {
+  if (!inner) inner = OpenPagedState;
+  return [inner = std::move(inner),
+          &armed](const StateOptions& options) -> Result<std::unique_ptr<State>> {
+    TF_ASSIGN(std::unique_ptr<State> real, inner(options));
+    return std::make_unique<MisreadingState>(std::move(real), armed);
+  };
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,152 @@
+#include "sim/clients.h"
+
+#include <optional>
+
+namespace tallyfold::sim {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::milliseconds(1500);
+constexpr std::size_t kAccounts = kOpeningAccounts + 6;
+constexpr std::size_t kRecords = 24;
+
+std::string RecordName(std::size_t index) { return fmt::format("record-{}", index); }
+
+// Some of each kind fail.
+std::string RandomTransaction(std::mt19937_64& random, const Sender& sender) {
+  const std::string from = AccountName(random() % kAccounts);
+  const std::string to = AccountName(random() % kAccounts);
+  const std::string put = RecordName(random() % kRecords);
+  const std::string deleted = RecordName(random() % kRecords);
+  const std::string value(random() % 16 == 0 ? random() % 3000 : random() % 40, 'v');
+  switch (random() % 8) {
+    case 0:
+      return EncodeTransaction({OpenAccount{from, random() % kOpeningBalance}, sender});
+    case 1:
+      return EncodeTransaction({WriteRecords{{{put, value}}, {}}, sender});
+    case 2:
+      return EncodeTransaction({WriteRecords{{{put, value}}, {deleted}}, sender});
+    default:
+      return EncodeTransaction({Transfer{from, to, random() % (kOpeningBalance / 2)}, sender});
+  }
+}
+
+}  // namespace
+
+Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause)
+    : cluster_(cluster), pause_(pause) {
+  Random seeds(seed);
+  const auto start = [&](std::function<void(Random)> client) {
+    threads_.push_back(cluster.runtime().Spawn(
+        "client", [client = std::move(client), own = seeds()] { client(Random(own)); }));
+  };
+  for (const char* const name : {"first", "second", "third"}) {
+    start([this, name](Random random) { SubmitNumbered(random, name); });
+  }
+  start([this](Random random) { SubmitWholeBlocks(random); });
+  start([this](Random random) { SubmitUnnumbered(random); });
+  start([this](Random random) { Read(random); });
+  start([this](Random random) { Read(random); });
+}
+
+void Clients::Stop() {
+  stopping_ = true;
+  threads_.clear();
+  const std::lock_guard lock(mutex_);
+  for (const std::string& sent : unique_) cluster_.oracle().CheckOrderedAtMostOnce(sent);
+}
+
+void Clients::SubmitNumbered(Random random, const std::string& client) {
+  for (std::uint64_t sequence = 0; Rest(random);) {
+    Submission submission;
+    for (std::size_t count = 1 + random() % 4; count > 0; --count) {
+      submission.transactions.Add(RandomTransaction(random, {client, ++sequence}));
+    }
+    Result<Acknowledgement> answer = Submit(random, submission);
+    while (!answer.ok() && Rest(random)) answer = Submit(random, submission);
+    if (!answer.ok()) return;
+    for (const Receipt& receipt : answer->receipts) {
+      if (receipt.outcome == Outcome::kOutOfOrder) {
+        cluster_.oracle().Report("A6: client {} lost a transaction before {}", client, sequence);
+      }
+    }
+    if (answer->receipts.front().version < answer->version) ++retried_;
+  }
+}
+
+void Clients::SubmitWholeBlocks(Random random) {
+  while (Rest(random) && Rest(random)) {
+    const Result<Version> fresh = ReadOnce(random);
+    if (!fresh.ok()) continue;
+    Submission submission{.whole_block_after = *fresh};
+    for (std::size_t count = random() % 3; count > 0; --count) {
+      submission.transactions.Add(UniqueTransaction());
+    }
+    // Where history is pruned no node may be able to say, so the client gives up in the end.
+    for (int attempt = 0; attempt < 20 && !Submit(random, submission).ok() && Rest(random);) {
+      ++attempt;
+    }
+  }
+}
+
+void Clients::SubmitUnnumbered(Random random) {
+  while (Rest(random)) {
+    Submission submission;
+    submission.transactions.Add(UniqueTransaction());
+    std::ignore = Submit(random, submission);
+  }
+}
+
+void Clients::Read(Random random) {
+  while (Rest(random)) std::ignore = ReadOnce(random);
+}
+
+Result<Acknowledgement> Clients::Submit(Random& random, const Submission& submission) {
+  const std::shared_ptr<Replica> replica = cluster_.replica(AnyReplica(random));
+  if (replica == nullptr) return Error(Code::kUnavailable, "the node is down");
+  // An impatient client sends again while its first attempt is still under way.
+  const Duration timeout = random() % 8 == 0 ? Duration(std::chrono::milliseconds(1)) : kTimeout;
+  TF_ASSIGN(Acknowledgement acknowledgement, replica->Submit(submission, timeout));
+  cluster_.oracle().CheckAcknowledged(submission, acknowledgement);
+  ++acknowledged_;
+  return acknowledgement;
+}
+
+Result<Version> Clients::ReadOnce(Random& random) {
+  Oracle& oracle = cluster_.oracle();
+  const NodeId node = AnyReplica(random);
+  const std::shared_ptr<Replica> replica = cluster_.replica(node);
+  if (replica == nullptr) return Error(Code::kUnavailable, "the node is down");
+
+  const Version acknowledged = oracle.acknowledged();
+  TF_ASSIGN(std::shared_ptr<const Snapshot> snapshot, replica->ReadFresh(kTimeout));
+  const Version fresh = snapshot->header().version;
+  if (fresh < acknowledged) {
+    oracle.Report("A7: {} read version {} after version {} was acknowledged",
+                  cluster_.genesis().Describe(node), Number(fresh), Number(acknowledged));
+  }
+  if (random() % 2 == 0) {
+    TF_ASSIGN(snapshot, replica->ReadAt(Version{random() % (Number(fresh) + 1)}));
+  }
+  TF_TRY(oracle.CheckSnapshot(
+      node, *snapshot,
+      {"a/" + AccountName(random() % kAccounts), "r/" + RecordName(random() % kRecords)}));
+  ++reads_;
+  return fresh;
+}
+
+std::string Clients::UniqueTransaction() {
+  const std::lock_guard lock(mutex_);
+  const std::string value = std::to_string(unique_.size());
+  return unique_.emplace_back(EncodeTransaction({WriteRecords{{{"unique", value}}, {}}}));
+}
+
+NodeId Clients::AnyReplica(Random& random) const {
+  return cluster_.replicas()[random() % cluster_.replicas().size()];
+}
+
+bool Clients::Rest(Random& random) {
+  cluster_.runtime().Sleep(Duration(random() % pause_.count()));
+  return !stopping_;
+}
+
+}  // namespace tallyfold::sim

@@ -1,0 +1,57 @@
+#pragma once
+
+// Clients that submit and read at random replicas, and show the oracle all that they are told.
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tallyfold::sim {
+
+// Runs from its construction until Stop, on threads of its own.
+class Clients {
+ public:
+  // Each client rests for up to `pause` between requests.
+  Clients(Cluster& cluster, std::uint64_t seed, Duration pause);
+  ~Clients() { Stop(); }
+  void Stop();
+
+  std::uint64_t acknowledged() const { return acknowledged_; }
+  std::uint64_t retried() const { return retried_; }  // And given an earlier version's receipt.
+  std::uint64_t reads() const { return reads_; }
+
+ private:
+  using Random = std::mt19937_64;
+
+  // Sends each submission until it is acknowledged, wherever it can.
+  void SubmitNumbered(Random random, const std::string& client);
+  void SubmitWholeBlocks(Random random);
+  // Sends each once, since nothing would stop it from running twice.
+  void SubmitUnnumbered(Random random);
+  void Read(Random random);
+
+  Result<Acknowledgement> Submit(Random& random, const Submission& submission);
+  Result<Version> ReadOnce(Random& random);
+  // A transaction that is like no other.
+  std::string UniqueTransaction();
+  NodeId AnyReplica(Random& random) const;
+  bool Rest(Random& random);
+
+  Cluster& cluster_;
+  const Duration pause_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<std::uint64_t> acknowledged_ = 0;
+  std::atomic<std::uint64_t> retried_ = 0;
+  std::atomic<std::uint64_t> reads_ = 0;
+  std::mutex mutex_;
+  std::vector<std::string> unique_;  // Guarded by mutex_.
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tallyfold::sim

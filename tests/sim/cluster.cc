@@ -1,0 +1,274 @@
+#include "sim/cluster.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "disk/files.h"
+#include "disk/memory_disk.h"
+#include "replica/wrong_state.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::string_view kLedgerId = "simulated";
+
+KeyValues OpeningState() {
+  KeyValues state{{"m/ledger", std::string(kLedgerId)}};
+  for (std::size_t i = 0; i < kOpeningAccounts; ++i) {
+    state["a/" + AccountName(i)] = LedgerModel::Number64(kOpeningBalance);
+  }
+  return state;
+}
+
+Genesis GenesisOf(const ClusterOptions& options) {
+  Genesis genesis{.ledger_id = std::string(kLedgerId)};
+  for (std::uint32_t i = 0; i < options.validators + options.stubs; ++i) {
+    (i < options.validators ? genesis.validators : genesis.stubs)
+        .push_back(Cluster::KeyOf(NodeId{i}).public_key());
+  }
+  genesis.state.read = [state = OpeningState()](const Prefix& prefix) -> Result<EntryList> {
+    return ModelEntries(state, prefix);
+  };
+  return genesis;
+}
+
+void Add(ReplicaCounters& total, const ReplicaCounters& more) {
+  total.versions_committed += more.versions_committed;
+  total.rollbacks += more.rollbacks;
+  total.blocks_replaced += more.blocks_replaced;
+  total.repairs += more.repairs;
+  total.snapshot_syncs += more.snapshot_syncs;
+  total.versions_fetched += more.versions_fetched;
+}
+
+}  // namespace
+
+std::string AccountName(std::size_t index) { return fmt::format("account-{}", index); }
+
+// Puts the member's name before what it logs.
+class Cluster::NamedRuntime final : public Runtime {
+ public:
+  NamedRuntime(Runtime& base, std::string name, LogSink log)
+      : base_(base), name_(std::move(name)), log_(std::move(log)), began_(base.Now()) {}
+
+  Time Now() override { return base_.Now(); }
+  void Sleep(Duration duration) override { base_.Sleep(duration); }
+  std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
+    return base_.Spawn(name, std::move(body));
+  }
+  std::unique_ptr<Condition> NewCondition() override { return base_.NewCondition(); }
+  std::uint64_t Random() override { return base_.Random(); }
+  void Log(Severity severity, std::string_view message) override {
+    if (!log_) return;
+    const std::chrono::duration<double> elapsed = Now() - began_;
+    log_(severity, fmt::format("{:8.4f} {}: {}", elapsed.count(), name_, message));
+  }
+
+ private:
+  Runtime& base_;
+  const std::string name_;
+  const LogSink log_;
+  const Time began_;
+};
+
+Cluster::Cluster(Runtime& runtime, ClusterOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      genesis_(GenesisOf(options_)),
+      oracle_(genesis_, OpeningState()),
+      network_(runtime, genesis_, Number(genesis_.Follower(options_.followers)), options_.seed,
+               [this](NodeId from, NodeId to, const wire::Message& message) {
+                 oracle_.Observe(from, message);
+                 if (options_.observer) options_.observer(from, to, message);
+               }),
+      members_(Number(genesis_.Follower(options_.followers))) {
+  for (std::uint32_t i = 0; i < members_.size(); ++i) {
+    const NodeId id{i};
+    Member& member = members_[i];
+    member.runtime = std::make_unique<NamedRuntime>(runtime, genesis_.Describe(id), options_.log);
+    (genesis_.IsStub(id) ? stubs_ : replicas_).push_back(id);
+    if (genesis_.IsStub(id)) continue;
+    member.base_disk = NewMemoryDisk();
+    member.disk = NewFaultDisk(*member.base_disk, runtime,
+                               {.seed = options_.seed * members_.size() + i,
+                                .max_latency = options_.disk_latency,
+                                .on_crash = [this, id] { network_.Unplug(id); }});
+  }
+}
+
+Cluster::~Cluster() { StopAll(Ending::kKill); }
+
+SigningKey Cluster::KeyOf(NodeId member) {
+  return SigningKey::Insecure(fmt::format("member {}", Number(member)));
+}
+
+void Cluster::Start(NodeId id) {
+  if (IsRunning(id)) return;
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo, "[started]");
+  network_.PlugIn(id);
+  if (genesis_.IsStub(id)) {
+    OrdererOptions options{
+        .genesis = genesis_, .self = id, .key = KeyOf(id), .timing = options_.timing, .threads = 1};
+    if (options_.adjust_stub) options_.adjust_stub(options);
+    std::shared_ptr<Orderer> orderer =
+        *Orderer::Start(std::move(options), *member.runtime, network_.TransportOf(id));
+    network_.SetReceiver(id, *orderer);
+    const std::lock_guard lock(mutex_);
+    member.orderer = std::move(orderer);
+    return;
+  }
+  std::shared_ptr<Replica> replica =
+      *Replica::Start(OptionsOf(id), *member.disk, *member.runtime, network_.TransportOf(id));
+  network_.SetReceiver(id, *replica);
+  const std::lock_guard lock(mutex_);
+  member.replica = std::move(replica);
+}
+
+void Cluster::StartAll() {
+  for (std::uint32_t i = 0; i < members_.size(); ++i) Start(NodeId{i});
+}
+
+void Cluster::Stop(NodeId id, Ending ending) {
+  if (!IsRunning(id)) return;
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo, ending == Ending::kPowerCut ? "[power cut]" : "[stopped]");
+  network_.Unplug(id);
+  if (member.disk != nullptr && !member.disk->down()) {
+    if (ending == Ending::kPowerCut) member.disk->CutPower();
+    if (ending == Ending::kKill) member.disk->Kill();
+    if (ending == Ending::kClean) member.disk->Release();
+  }
+  network_.Drain(id);
+
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Orderer> orderer = std::move(member.orderer);
+  std::shared_ptr<Replica> replica = std::move(member.replica);
+  if (replica != nullptr) Add(past_counters_, replica->status().counters);
+  lock.unlock();
+  if (replica != nullptr) replica->Stop();
+  while (replica.use_count() > 1 || orderer.use_count() > 1) runtime_.Sleep(milliseconds(1));
+  orderer.reset();
+  replica.reset();
+
+  if (member.disk == nullptr) return;
+  if (member.disk->down()) member.disk->Restart();
+  if (genesis_.IsValidator(id)) {
+    replica::VoteLog log(*member.base_disk, std::string(kDataDirectory), genesis_.LedgerHash());
+    oracle_.CheckVoteLog(id, *log.Recover());
+  }
+}
+
+void Cluster::CutPower(NodeId id) {
+  network_.Unplug(id);
+  Member& member = members_.at(Number(id));
+  if (member.disk != nullptr && !member.disk->down()) member.disk->CutPower();
+}
+
+void Cluster::StopAll(Ending ending) {
+  for (std::uint32_t i = 0; i < members_.size() && ending == Ending::kPowerCut; ++i) {
+    if (IsRunning(NodeId{i})) CutPower(NodeId{i});
+  }
+  for (std::uint32_t i = 0; i < members_.size(); ++i) Stop(NodeId{i}, ending);
+}
+
+bool Cluster::IsRunning(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Member& member = members_.at(Number(id));
+  return member.replica != nullptr || member.orderer != nullptr;
+}
+
+void Cluster::Wipe(NodeId id) { Replace(id, nullptr); }
+
+void Cluster::RestoreImage(NodeId id) { Replace(id, members_.at(Number(id)).image.get()); }
+
+void Cluster::SaveImage(NodeId id) {
+  TF_CHECK(!IsRunning(id));
+  Member& member = members_.at(Number(id));
+  member.image = NewMemoryDisk();
+  const std::string directory(kDataDirectory);
+  if (!CopyAll(*member.base_disk, directory, *member.image, directory).ok()) member.image.reset();
+}
+
+void Cluster::SetWrongExecution(NodeId id, bool wrong) {
+  if (wrong && genesis_.IsValidator(id)) oracle_.NoteWrongExecution(id);
+  members_.at(Number(id)).wrong = wrong;
+}
+
+std::shared_ptr<Replica> Cluster::replica(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  return members_.at(Number(id)).replica;
+}
+
+ReplicaStatus Cluster::StatusOf(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Member& member = members_.at(Number(id));
+  return member.replica != nullptr ? member.replica->status() : ReplicaStatus{};
+}
+
+OrdererStatus Cluster::StubStatusOf(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Member& member = members_.at(Number(id));
+  return member.orderer != nullptr ? member.orderer->status() : OrdererStatus{};
+}
+
+ReplicaCounters Cluster::past_counters() const {
+  const std::lock_guard lock(mutex_);
+  return past_counters_;
+}
+
+bool Cluster::WaitFor(Duration limit, const std::function<bool()>& done) {
+  const Time began = runtime_.Now();
+  while (oracle_.verdict().ok() && !done()) {
+    const Duration waited = runtime_.Now() - began;
+    if (waited > limit) return false;
+    runtime_.Sleep(std::clamp<Duration>(waited / 100, milliseconds(1), milliseconds(20)));
+  }
+  return oracle_.verdict().ok();
+}
+
+bool Cluster::Serve(const std::vector<NodeId>& members, Version version) const {
+  return std::ranges::all_of(members, [&](NodeId id) {
+    const ReplicaStatus status = StatusOf(id);
+    return status.state == ReplicaState::kServing && status.committed->version >= version;
+  });
+}
+
+Status Cluster::Verify(NodeId id) {
+  TF_ASSIGN(const Verification verification,
+            VerifyDirectory(OptionsOf(id).engine, *members_.at(Number(id)).base_disk, runtime_));
+  if (verification.committed) oracle_.CheckCommitted(id, verification.committed->header);
+  return {};
+}
+
+ReplicaOptions Cluster::OptionsOf(NodeId id) const {
+  ReplicaOptions options{.genesis = genesis_, .self = id, .timing = options_.timing};
+  if (genesis_.IsValidator(id)) options.key = KeyOf(id);
+  options.engine.directory = kDataDirectory;
+  options.engine.memory_bytes = 8 << 20;
+  options.engine.threads = 2;
+  options.engine.scrub_bytes_per_second = 0;
+  options.engine.tuning = Tuning::Tiny();
+  options.engine.open_state = WrongState({}, members_.at(Number(id)).wrong);
+  options.vote_log_bytes = 16 << 10;
+  if (options_.adjust_replica) options_.adjust_replica(options);
+  return options;
+}
+
+void Cluster::Replace(NodeId id, Disk* contents) {
+  TF_CHECK(!IsRunning(id));
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo, contents != nullptr ? "[old disk]" : "[empty disk]");
+  // Settles what is unsynced, so that the disk underneath may be changed directly.
+  member.disk->CutPower();
+  const std::string directory(kDataDirectory);
+  TF_CHECK(RemoveAll(*member.base_disk, directory).ok());
+  TF_CHECK(contents == nullptr || CopyAll(*contents, directory, *member.base_disk, directory).ok());
+  member.disk->Restart();
+  if (genesis_.IsValidator(id)) oracle_.NoteLoss(id);
+}
+
+}  // namespace tallyfold::sim

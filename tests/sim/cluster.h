@@ -1,0 +1,119 @@
+#pragma once
+
+// A whole network of real replicas and stubs in one process, each on its own fault disk, watched by
+// an oracle. It runs on the simulated runtime or on real threads.
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "disk/fault_disk.h"
+#include "orderer/orderer.h"
+#include "replica/replica.h"
+#include "sim/network.h"
+#include "sim/oracle.h"
+
+namespace tallyfold::sim {
+
+struct ClusterOptions {
+  std::uint64_t seed = 1;
+  std::size_t validators = 4;
+  std::size_t stubs = 1;
+  std::size_t followers = 0;
+  Duration disk_latency = std::chrono::microseconds(300);
+  Timing timing;
+  std::function<void(ReplicaOptions&)> adjust_replica;
+  std::function<void(OrdererOptions&)> adjust_stub;
+  // Hears what members log, and sees what they send, after the oracle has.
+  LogSink log;
+  Network::Observer observer;
+};
+
+// The genesis opens this many accounts, each with kOpeningBalance.
+inline constexpr std::size_t kOpeningAccounts = 12;
+inline constexpr std::uint64_t kOpeningBalance = 1000;
+std::string AccountName(std::size_t index);
+
+inline constexpr std::string_view kDataDirectory = "/data";
+
+// One thread at a time may start, stop or damage a given member. Any may call the rest.
+class Cluster {
+ public:
+  Cluster(Runtime& runtime, ClusterOptions options);
+  ~Cluster();
+
+  const Genesis& genesis() const { return genesis_; }
+  Runtime& runtime() const { return runtime_; }
+  Network& network() { return network_; }
+  Oracle& oracle() { return oracle_; }
+  const std::vector<NodeId>& replicas() const { return replicas_; }
+  const std::vector<NodeId>& stubs() const { return stubs_; }
+  static SigningKey KeyOf(NodeId member);
+
+  void Start(NodeId member);
+  void StartAll();
+  enum class Ending : std::uint8_t { kClean, kKill, kPowerCut };
+  // Does nothing to a member that is not running.
+  void Stop(NodeId member, Ending ending);
+  // The first half of a power cut, which does not block: the member can do nothing more.
+  void CutPower(NodeId member);
+  void StopAll(Ending ending);
+  bool IsRunning(NodeId member) const;
+
+  // These need a stopped replica, and tell the oracle of the loss.
+  void Wipe(NodeId member);
+  void RestoreImage(NodeId member);
+  // Copies a stopped replica's disk for RestoreImage.
+  void SaveImage(NodeId member);
+
+  void SetWrongExecution(NodeId member, bool wrong);
+  FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
+  // Null while it is stopped. Let go of it promptly, since Stop waits for that.
+  std::shared_ptr<Replica> replica(NodeId member) const;
+  // The defaults for one that is stopped.
+  ReplicaStatus StatusOf(NodeId member) const;
+  OrdererStatus StubStatusOf(NodeId member) const;
+  // Summed over every replica that has stopped.
+  ReplicaCounters past_counters() const;
+
+  // Returns false if `done` is still false after `limit`, or once the oracle has found a violation.
+  bool WaitFor(Duration limit, const std::function<bool()>& done);
+  // Whether each of them serves, and has committed `version`.
+  bool Serve(const std::vector<NodeId>& members, Version version = {}) const;
+  // Reads every committed byte of a stopped replica.
+  Status Verify(NodeId member);
+
+ private:
+  class NamedRuntime;
+  struct Member {
+    std::unique_ptr<NamedRuntime> runtime;
+    std::unique_ptr<Disk> base_disk;
+    std::unique_ptr<FaultDisk> disk;
+    std::unique_ptr<Disk> image;
+    std::atomic<bool> wrong = false;
+    std::shared_ptr<Replica> replica;  // Guarded by mutex_.
+    std::shared_ptr<Orderer> orderer;  // Guarded by mutex_.
+  };
+
+  ReplicaOptions OptionsOf(NodeId member) const;
+  void Replace(NodeId member, Disk* contents);
+
+  Runtime& runtime_;
+  const ClusterOptions options_;
+  const Genesis genesis_;
+  Oracle oracle_;
+  Network network_;
+  std::vector<NodeId> replicas_;
+  std::vector<NodeId> stubs_;
+
+  mutable std::mutex mutex_;
+  std::vector<Member> members_;
+  ReplicaCounters past_counters_;  // Guarded by mutex_.
+};
+
+}  // namespace tallyfold::sim

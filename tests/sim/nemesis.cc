@@ -1,0 +1,265 @@
+#include "sim/nemesis.h"
+
+#include <utility>
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using Ending = Cluster::Ending;
+
+}  // namespace
+
+Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {
+  const std::vector<Harm> all = {
+      {"replica crashes", 6, &Nemesis::CrashReplica},
+      {"stub crashes", 3, &Nemesis::CrashStub},
+      {"power cuts everywhere", 1, &Nemesis::CutAllPower},
+      {"crashes aimed at an I/O", 6, &Nemesis::CrashDuringIo},
+      {"failures aimed at an I/O", 12, &Nemesis::FailIo},
+      {"full disks", 3, &Nemesis::FillDisk},
+      {"slow disks", 3, &Nemesis::SlowDisk},
+      {"partitions", 5, &Nemesis::Partition},
+      {"changes of weather", 3, &Nemesis::ChangeWeather},
+      {"empty disks", 2, &Nemesis::EmptyDisk},
+      {"old disks", 2, &Nemesis::OldDisk},
+      {"flipped bits", 2, &Nemesis::Corrupt},
+      {"wrong executions", 1, &Nemesis::ExecuteWrongly},
+      {"resyncs", 1, &Nemesis::Resync},
+  };
+  while (harms_.empty()) {
+    for (const Harm& harm : all) {
+      if (Below(3) != 0) harms_.insert(harms_.end(), harm.weight, harm);
+    }
+  }
+}
+
+void Nemesis::Strike() {
+  const Harm& harm = harms_[Below(harms_.size())];
+  if ((this->*harm.inflict)()) ++tallies_[harm.name];
+}
+
+void Nemesis::Tend() {
+  const Time now = cluster_.runtime().Now();
+  while (!undos_.empty() && undos_.begin()->first <= now) undos_.extract(undos_.begin()).mapped()();
+  for (const NodeId id : cluster_.replicas()) TendReplica(id);
+  for (auto due = restart_at_.begin(); due != restart_at_.end();) {
+    if (due->second > now) {
+      ++due;
+      continue;
+    }
+    must_reach_[due->first] = cluster_.oracle().acknowledged();
+    cluster_.Start(due->first);
+    due = restart_at_.erase(due);
+  }
+}
+
+void Nemesis::Relent() {
+  for (const auto& [time, undo] : std::exchange(undos_, {})) undo();
+  for (const NodeId id : cluster_.replicas()) cluster_.disk(id).ClearFaults();
+  for (auto& [id, time] : restart_at_) time = Time::min();
+  cluster_.network().SetWeather({});
+}
+
+bool Nemesis::CrashReplica() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!cluster_.IsRunning(id)) return false;
+  Stop(id, static_cast<Ending>(Below(3)));
+  if (Below(4) == 0) cluster_.SaveImage(id);
+  return true;
+}
+
+bool Nemesis::CrashStub() {
+  const NodeId id = AnyOf(cluster_.stubs());
+  if (!cluster_.IsRunning(id)) return false;
+  Stop(id, Ending::kKill);
+  return true;
+}
+
+bool Nemesis::CutAllPower() {
+  std::vector<NodeId> running = cluster_.replicas();
+  running.insert(running.end(), cluster_.stubs().begin(), cluster_.stubs().end());
+  std::erase_if(running, [this](NodeId id) { return !cluster_.IsRunning(id); });
+  for (const NodeId id : running) cluster_.CutPower(id);
+  for (const NodeId id : running) Stop(id, Ending::kPowerCut);
+  return !running.empty();
+}
+
+bool Nemesis::CrashDuringIo() {
+  const Fault::Kind kind = Below(3) == 0 ? Fault::Kind::kKill : Fault::Kind::kPowerCut;
+  cluster_.disk(AnyOf(cluster_.replicas())).Inject(AimedFault(kind));
+  return true;
+}
+
+bool Nemesis::FailIo() {
+  Fault fault = AimedFault(Fault::Kind::kFail);
+  fault.times = 1 + Below(4);
+  if (Below(4) == 0) fault.error = Code::kDiskFull;
+  if (Below(8) == 0) {
+    fault.operations = Operations::kRead;
+    fault.error = Code::kIo;
+  }
+  cluster_.disk(AnyOf(cluster_.replicas())).Inject(fault);
+  return true;
+}
+
+bool Nemesis::FillDisk() {
+  FaultDisk& disk = cluster_.disk(AnyOf(cluster_.replicas()));
+  Result<Quota> quota = disk.Usage();
+  if (!quota.ok()) return false;
+  *quota->bytes += Below(2) * Below(40'000);
+  if (Below(4) != 0) quota->inodes.reset();
+  if (!disk.SetQuota(*quota).ok()) return false;
+  UndoLater([&disk] { TF_CHECK(disk.SetQuota({}).ok()); });
+  return true;
+}
+
+bool Nemesis::SlowDisk() {
+  FaultDisk& disk = cluster_.disk(AnyOf(cluster_.replicas()));
+  Fault fault = AimedFault(Below(2) == 0 ? Fault::Kind::kSlow : Fault::Kind::kHold);
+  fault.times = 1 + Below(20);
+  fault.delay = milliseconds(Below(100));
+  disk.Inject(fault);
+  UndoLater([&disk] { disk.Release(); });
+  return true;
+}
+
+bool Nemesis::Partition() {
+  // Either two sides, or any set of links.
+  const std::uint64_t sides = random_();
+  const std::uint64_t links = Below(3) == 0 ? random_() | random_() : 0;
+  const bool one_way = Below(3) == 0;
+  cluster_.network().SetFilter([=](NodeId from, NodeId to, const wire::Message* /*message*/) {
+    if (links != 0) return (links >> (Number(from) * 11 + Number(to)) % 64 & 1) != 0;
+    const std::uint64_t from_side = sides >> Number(from) & 1;
+    return from_side == (sides >> Number(to) & 1) || (one_way && from_side == 0);
+  });
+  UndoLater([this] { cluster_.network().SetFilter({}); });
+  return true;
+}
+
+bool Nemesis::ChangeWeather() {
+  cluster_.network().SetWeather({.delay = microseconds(50 + Below(2000)),
+                                 .jitter = milliseconds(Below(2) * Below(60)),
+                                 .loss = static_cast<double>(Below(2) * Below(25)) / 100,
+                                 .repeats = static_cast<double>(Below(2) * Below(20)) / 100,
+                                 .sites = 1 + Below(3),
+                                 .site_delay = milliseconds(Below(40))});
+  return true;
+}
+
+bool Nemesis::EmptyDisk() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!MayLose(id)) return false;
+  Stop(id, Ending::kPowerCut);
+  cluster_.Wipe(id);
+  return true;
+}
+
+bool Nemesis::OldDisk() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!MayLose(id)) return false;
+  Stop(id, Ending::kPowerCut);
+  cluster_.RestoreImage(id);
+  return true;
+}
+
+bool Nemesis::Corrupt() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!MayLose(id)) return false;
+  // A flip may stay hidden for long, so the validator counts as lost for the rest of the run.
+  if (!cluster_.disk(id).FlipStoredBit(kDataDirectory).ok()) return false;
+  corrupted_.insert(id);
+  if (cluster_.genesis().IsValidator(id)) cluster_.oracle().Excuse(id);
+  return true;
+}
+
+bool Nemesis::ExecuteWrongly() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!MayLose(id)) return false;
+  wrong_.insert(id);
+  cluster_.SetWrongExecution(id, true);
+  UndoLater([this, id] { cluster_.SetWrongExecution(id, false); });
+  return true;
+}
+
+// It keeps the vote log, but drops the blocks that are committed, so it stays within the limit too.
+bool Nemesis::Resync() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!cluster_.IsRunning(id) || !MayLose(id)) return false;
+  if (cluster_.genesis().IsValidator(id)) cluster_.oracle().NoteLoss(id);
+  cluster_.disk(id).Release();
+  return cluster_.replica(id)->Resync().ok();
+}
+
+void Nemesis::TendReplica(NodeId id) {
+  if (!cluster_.IsRunning(id)) return;
+  if (cluster_.disk(id).down()) return Stop(id, Ending::kKill);
+
+  const ReplicaStatus status = cluster_.StatusOf(id);
+  if (status.committed) cluster_.oracle().CheckCommitted(id, *status.committed);
+  if (status.state == ReplicaState::kServing && status.committed->version < must_reach_[id]) {
+    cluster_.oracle().Report("A5: {} serves version {}, though {} was acknowledged before it began",
+                             cluster_.genesis().Describe(id), Number(status.committed->version),
+                             Number(must_reach_[id]));
+  }
+  if (status.halt) AttendHalt(id, *status.halt);
+}
+
+void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
+  const bool disagreed =
+      halt.reason == HaltReason::kRootMismatch || halt.reason == HaltReason::kOutvoted;
+  const bool damaged = halt.reason == HaltReason::kDamaged && corrupted_.contains(id);
+  if (!(disagreed && wrong_.contains(id)) && !damaged &&
+      halt.reason != HaltReason::kRecurringFault) {
+    return cluster_.oracle().Report("{} halted without cause: {}", cluster_.genesis().Describe(id),
+                                    halt.message);
+  }
+  if (Below(8) != 0) return;
+  cluster_.disk(id).Release();
+  const std::shared_ptr<Replica> replica = cluster_.replica(id);
+  if ((damaged ? replica->Resync() : replica->ClearHalt()).ok()) {
+    ++tallies_[fmt::format("halts: {}", HaltReasonName(halt.reason))];
+  }
+}
+
+void Nemesis::Stop(NodeId id, Ending ending) {
+  cluster_.Stop(id, ending);
+  restart_at_.emplace(id, cluster_.runtime().Now() + AnyPause());
+}
+
+bool Nemesis::MayLose(NodeId id) const {
+  const Genesis& genesis = cluster_.genesis();
+  if (!genesis.IsValidator(id)) return true;
+  std::set<NodeId> faulty = cluster_.oracle().lost();
+  faulty.insert(corrupted_.begin(), corrupted_.end());
+  faulty.insert(wrong_.begin(), wrong_.end());
+  faulty.insert(id);
+  std::erase_if(faulty, [&](NodeId member) { return !genesis.IsValidator(member); });
+  return 3 * faulty.size() < genesis.validators.size();
+}
+
+Fault Nemesis::AimedFault(Fault::Kind kind) {
+  Fault fault{.kind = kind, .after = Below(4)};
+  switch (Below(4)) {
+    case 0:
+      fault.path = "/" + StoreNames()[Below(kStoreCount)];
+      break;
+    case 1:
+      fault.path = Below(2) == 0 ? "/votes" : "/marker";
+      break;
+    default:
+      fault.after = Below(200);
+  }
+  if (Below(3) == 0) fault.operations = Operations::kSync;
+  return fault;
+}
+
+void Nemesis::UndoLater(std::function<void()> undo) {
+  undos_.emplace(cluster_.runtime().Now() + AnyPause(), std::move(undo));
+}
+
+Duration Nemesis::AnyPause() { return milliseconds(Below(Below(6) == 0 ? 3000 : 300)); }
+
+}  // namespace tallyfold::sim

@@ -1,0 +1,82 @@
+#pragma once
+
+// Does seeded harm to a cluster, within the limit on lost validators, and plays the operator who
+// restarts what died and looks into what halted.
+
+#include <cstdint>
+#include <map>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tallyfold::sim {
+
+// How often each kind of thing happened.
+using Tallies = std::map<std::string, std::uint64_t>;
+
+// One thread at a time may call it.
+class Nemesis {
+ public:
+  // Each run leaves out some kinds of harm, so that the others go deeper.
+  Nemesis(Cluster& cluster, std::uint64_t seed);
+
+  void Strike();
+  // Restarts members whose time has come, undoes harm that has run its course, and checks each
+  // replica's status against the oracle.
+  void Tend();
+  // Undoes all harm. Tend then brings everything back.
+  void Relent();
+
+  // Whether a stored bit of this replica may still be wrong.
+  bool MayBeCorrupt(NodeId replica) const { return corrupted_.contains(replica); }
+  const Tallies& tallies() const { return tallies_; }
+
+ private:
+  struct Harm {
+    const char* name;
+    std::size_t weight;
+    bool (Nemesis::*inflict)();  // Returns false if it cannot be done now.
+  };
+
+  bool CrashReplica();
+  bool CrashStub();
+  bool CutAllPower();
+  bool CrashDuringIo();
+  bool FailIo();
+  bool FillDisk();
+  bool SlowDisk();
+  bool Partition();
+  bool ChangeWeather();
+  bool EmptyDisk();
+  bool OldDisk();
+  bool Corrupt();
+  bool ExecuteWrongly();
+  bool Resync();
+
+  void TendReplica(NodeId id);
+  void AttendHalt(NodeId id, const HaltRecord& halt);
+  void Stop(NodeId id, Cluster::Ending ending);
+  bool MayLose(NodeId id) const;
+  Fault AimedFault(Fault::Kind kind);
+  void UndoLater(std::function<void()> undo);
+
+  std::size_t Below(std::size_t bound) { return random_() % bound; }
+  NodeId AnyOf(const std::vector<NodeId>& members) { return members[Below(members.size())]; }
+  // Mostly short, and sometimes seconds.
+  Duration AnyPause();
+
+  Cluster& cluster_;
+  std::mt19937_64 random_;
+  std::vector<Harm> harms_;
+  std::multimap<Time, std::function<void()>> undos_;
+  std::map<NodeId, Time> restart_at_;
+  std::map<NodeId, Version> must_reach_;  // What was acknowledged before each started.
+  std::set<NodeId> corrupted_;
+  std::set<NodeId> wrong_;
+  Tallies tallies_;
+};
+
+}  // namespace tallyfold::sim

@@ -1,0 +1,195 @@
+#include "sim/network.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sim {
+namespace {
+
+constexpr std::size_t kRememberedBulletins = 32;
+
+}  // namespace
+
+class Network::Port final : public Transport {
+ public:
+  Port(Network& network, NodeId self) : network_(network), self_(self) {}
+
+  void Send(NodeId to, wire::Bytes message) override {
+    network_.Send(self_, to, std::move(message));
+  }
+  Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override {
+    return network_.Call(self_, to, request, timeout);
+  }
+
+ private:
+  Network& network_;
+  const NodeId self_;
+};
+
+Network::Network(Runtime& runtime, const Genesis& genesis, std::size_t members, std::uint64_t seed,
+                 Observer observer)
+    : runtime_(runtime),
+      genesis_(genesis),
+      observer_(std::move(observer)),
+      posted_(runtime.NewCondition()),
+      left_(runtime.NewCondition()),
+      random_(seed),
+      members_(members) {
+  for (std::uint32_t i = 0; i < members; ++i) {
+    members_[i].port = std::make_unique<Port>(*this, NodeId{i});
+  }
+  courier_ = runtime.Spawn("network", [this] { Deliver(); });
+}
+
+Network::~Network() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    posted_->NotifyOne();
+  }
+  courier_.reset();
+}
+
+Transport& Network::TransportOf(NodeId member) { return *members_.at(Number(member)).port; }
+
+void Network::PlugIn(NodeId member) {
+  const std::lock_guard lock(mutex_);
+  members_.at(Number(member)).plugged_in = true;
+}
+
+void Network::SetReceiver(NodeId member, Receiver& receiver) {
+  const std::lock_guard lock(mutex_);
+  members_.at(Number(member)).receiver = &receiver;
+}
+
+void Network::Unplug(NodeId member) {
+  const std::lock_guard lock(mutex_);
+  members_.at(Number(member)).plugged_in = false;
+}
+
+void Network::Drain(NodeId member) {
+  std::unique_lock lock(mutex_);
+  Member& drained = members_.at(Number(member));
+  drained.receiver = nullptr;
+  left_->Wait(lock, [&] { return drained.inside == 0; });
+}
+
+void Network::SetWeather(const Weather& weather) {
+  const std::lock_guard lock(mutex_);
+  weather_ = weather;
+}
+
+void Network::SetFilter(Filter filter) {
+  const std::lock_guard lock(mutex_);
+  filter_ = std::move(filter);
+}
+
+void Network::Inject(NodeId from, NodeId to, wire::Bytes bytes) {
+  const std::lock_guard lock(mutex_);
+  Enqueue({from, to, std::move(bytes)});
+}
+
+std::uint64_t Network::mishaps() const {
+  const std::lock_guard lock(mutex_);
+  return mishaps_;
+}
+
+void Network::Send(NodeId from, NodeId to, wire::Bytes bytes) {
+  TF_CHECK(from != to);
+  std::unique_lock lock(mutex_);
+  if (!members_.at(Number(from)).plugged_in) return;
+  const auto known = std::ranges::find(decoded_, bytes, &Decoded::first);
+  const bool is_new = known == decoded_.end();
+  const std::shared_ptr<const wire::Message> message =
+      is_new ? std::make_shared<wire::Message>(*wire::Decode(genesis_, *bytes)) : known->second;
+  if (is_new && std::holds_alternative<wire::Bulletin>(*message)) {
+    decoded_.emplace_front(bytes, message);
+    if (decoded_.size() > kRememberedBulletins) decoded_.pop_back();
+  }
+  lock.unlock();
+  if (is_new) observer_(from, to, *message);
+
+  lock.lock();
+  if (!Passes(from, to, message.get())) return;
+  const Parcel parcel{from, to, std::move(bytes)};
+  Enqueue(parcel);
+  if (Happens(weather_.repeats)) {
+    ++mishaps_;
+    Enqueue(parcel);
+  }
+}
+
+Result<std::string> Network::Call(NodeId from, NodeId to, std::string_view request,
+                                  Duration timeout) {
+  const Time deadline = runtime_.Now() + timeout;
+  Result<std::string> reply = Error(Code::kUnavailable, "member {} is down", Number(to));
+  const Status silence = Error(Code::kUnavailable, "member {} did not answer", Number(to));
+  std::unique_lock lock(mutex_);
+  const auto travel = [&](NodeId start, NodeId end) {
+    const bool passes = Passes(start, end, nullptr);
+    const Time arrival =
+        passes ? std::min(deadline, runtime_.Now() + DelayOf(start, end)) : deadline;
+    // A caller that has crashed must not wait out its timeout, since a dead process does not.
+    while (members_[Number(from)].plugged_in && runtime_.Now() < arrival) {
+      lock.unlock();
+      runtime_.Sleep(std::min<Duration>(arrival - runtime_.Now(), std::chrono::milliseconds(50)));
+      lock.lock();
+    }
+    return members_[Number(from)].plugged_in && arrival < deadline;
+  };
+
+  if (!travel(from, to)) return silence;
+  Visit(lock, to, [&](Receiver& receiver) { reply = receiver.OnCall(from, request); });
+  if (!members_[Number(to)].plugged_in) reply = silence;
+  if (!travel(to, from)) return silence;
+  return reply;
+}
+
+void Network::Deliver() {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    if (in_flight_.empty()) {
+      posted_->Block(lock);
+    } else if (const Time due = in_flight_.begin()->first; runtime_.Now() < due) {
+      posted_->BlockUntil(lock, due);
+    } else {
+      const Parcel parcel = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+      Visit(lock, parcel.to,
+            [&](Receiver& receiver) { receiver.OnMessage(parcel.from, parcel.bytes); });
+    }
+  }
+}
+
+bool Network::Passes(NodeId from, NodeId to, const wire::Message* message) {
+  if (filter_ && !filter_(from, to, message)) return false;
+  if (!Happens(weather_.loss)) return true;
+  ++mishaps_;
+  return false;
+}
+
+Duration Network::DelayOf(NodeId from, NodeId to) {
+  Duration delay = weather_.delay + Duration(random_() % (weather_.jitter.count() + 1));
+  if (Number(from) % weather_.sites != Number(to) % weather_.sites) delay += weather_.site_delay;
+  return delay;
+}
+
+void Network::Enqueue(const Parcel& parcel) {
+  const auto queued = in_flight_.emplace(runtime_.Now() + DelayOf(parcel.from, parcel.to), parcel);
+  if (queued == in_flight_.begin()) posted_->NotifyOne();
+}
+
+void Network::Visit(std::unique_lock<std::mutex>& lock, NodeId member,
+                    const std::function<void(Receiver&)>& visit) {
+  Member& visited = members_.at(Number(member));
+  if (!visited.plugged_in || visited.receiver == nullptr) return;
+  Receiver& receiver = *visited.receiver;
+  ++visited.inside;
+  lock.unlock();
+  visit(receiver);
+  lock.lock();
+  if (--visited.inside == 0) left_->NotifyAll();
+}
+
+}  // namespace tallyfold::sim

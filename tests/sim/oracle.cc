@@ -1,0 +1,275 @@
+#include "sim/oracle.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace tallyfold::sim {
+
+Oracle::Oracle(const Genesis& genesis, const KeyValues& opening_state)
+    : genesis_(genesis),
+      model_(opening_state, ModelSha256(genesis.ledger_id), genesis.ValidatorsHash()),
+      validators_(genesis.validators.size()) {}
+
+void Oracle::Observe(NodeId from, const wire::Message& message) {
+  const std::lock_guard lock(mutex_);
+  if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+    ObserveBulletin(*bulletin);
+  } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
+    claims_[claim->nonce] = claim->term;
+    highest_term_ = std::max(highest_term_, claim->term);
+  } else if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
+    ObserveBallot(from, *ballot);
+  } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
+    ObserveGrant(from, *grant);
+  } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
+    const Validator& known = validators_.at(Number(from));
+    if (answer->committed.value_or(Version{0}) < known.reported && !known.excused) {
+      Violate(fmt::format("A2: the commit point of {} fell", genesis_.Describe(from)));
+    }
+    NoteReport(from, answer->committed);
+  }
+}
+
+void Oracle::NoteLoss(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  Validator& known = validators_.at(Number(validator));
+  known = {.ever_reported = known.ever_reported,
+           .lost_in = highest_term_,
+           .wrong = known.wrong,
+           .excused = known.excused};
+}
+
+void Oracle::Excuse(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  validators_.at(Number(validator)).excused = true;
+}
+
+void Oracle::NoteWrongExecution(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  validators_.at(Number(validator)).wrong = true;
+}
+
+void Oracle::CheckVoteLog(NodeId validator, const replica::VoteRecord& found) {
+  const std::lock_guard lock(mutex_);
+  const Validator& known = validators_.at(Number(validator));
+  if (known.excused) return;
+  const std::string name = genesis_.Describe(validator);
+  if (found.term < known.granted) {
+    Violate(fmt::format("A3: {} forgot that it granted term {}", name, Number(known.granted)));
+  }
+  const Version committed = found.committed ? found.committed->header.version : Version{0};
+  for (const auto& [key, header] : known.votes) {
+    const auto [version, term] = key;
+    const auto logged = found.voted.find(version);
+    const bool kept = logged != found.voted.end() &&
+                      (logged->second.term > term ||
+                       (logged->second.term == term && logged->second.block->hash == header.block));
+    if (version > committed && (!kept || found.term < term)) {
+      Violate(fmt::format("A2: {} forgot its vote for version {} in term {}", name, Number(version),
+                          Number(term)));
+    }
+  }
+}
+
+void Oracle::CheckCommitted(NodeId node, const Header& header) {
+  const std::lock_guard lock(mutex_);
+  if (!IsOnChain(header)) {
+    Violate(fmt::format("A4: {} committed a version {} that is not the certified one",
+                        genesis_.Describe(node), Number(header.version)));
+  }
+}
+
+void Oracle::CheckAcknowledged(const Submission& submission,
+                               const Acknowledgement& acknowledgement) {
+  const std::lock_guard lock(mutex_);
+  const Version version = acknowledgement.version;
+  acknowledged_ = std::max(acknowledged_, version);
+  const std::size_t holders = std::ranges::count_if(
+      validators_, [&](const Validator& known) { return known.ever_reported >= version; });
+  if (holders < genesis_.quorum() || version > model_.history().tip()) {
+    return Violate(fmt::format("A6: version {} was acknowledged when {} validators held it",
+                               Number(version), holders));
+  }
+  if (acknowledgement.receipts.size() != submission.transactions.size() ||
+      (submission.whole_block_after &&
+       model_.history().block(version).records.transactions != submission.transactions)) {
+    return Violate(fmt::format("A6: version {} is not what was submitted", Number(version)));
+  }
+  for (std::size_t i = 0; i < submission.transactions.size(); ++i) {
+    const Receipt& receipt = acknowledgement.receipts[i];
+    const BlockRecords& records =
+        model_.history().block(std::min(receipt.version, version)).records;
+    if (receipt.version > version || receipt.index >= records.transactions.size() ||
+        records.transactions[receipt.index] != submission.transactions[i] ||
+        records.outcomes[receipt.index][0] != static_cast<char>(receipt.outcome)) {
+      Violate(fmt::format("A6: a false receipt for index {} of version {}", receipt.index,
+                          Number(receipt.version)));
+    }
+  }
+}
+
+Status Oracle::CheckSnapshot(NodeId node, const Snapshot& snapshot,
+                             const std::vector<std::string>& keys) {
+  const Version version = snapshot.header().version;
+  CheckCommitted(node, snapshot.header());
+  const std::vector<std::string_view> views(keys.begin(), keys.end());
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Get(views));
+  TF_ASSIGN(const std::vector<StateProof> proofs, snapshot.Prove(views));
+  const Result<BlockRecords> records = snapshot.Records();
+
+  const std::lock_guard lock(mutex_);
+  if (!verdict_.ok()) return verdict_;
+  const Model& history = model_.history();
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (values[i] != history.Get(version, keys[i]) ||
+        proofs[i] != history.Prove(version, keys[i])) {
+      Violate(fmt::format("P4: {} gave a wrong value or proof of {} at version {}",
+                          genesis_.Describe(node), Quote(keys[i]), Number(version)));
+    }
+  }
+  if (records.ok() && *records != history.block(version).records) {
+    Violate(fmt::format("P4: {} gave wrong records of version {}", genesis_.Describe(node),
+                        Number(version)));
+  }
+  // A floor's own records may be gone.
+  return records.status().code() == Code::kPruned ? Status() : records.status();
+}
+
+void Oracle::CheckOrderedAtMostOnce(std::string_view transaction) {
+  const std::lock_guard lock(mutex_);
+  const auto found = times_ordered_.find(transaction);
+  if (found != times_ordered_.end() && found->second > 1) {
+    Violate(fmt::format("{} was ordered {} times", Quote(transaction), found->second));
+  }
+}
+
+Status Oracle::verdict() const {
+  const std::lock_guard lock(mutex_);
+  return verdict_;
+}
+
+Version Oracle::certified() const {
+  const std::lock_guard lock(mutex_);
+  return model_.history().tip();
+}
+
+Version Oracle::acknowledged() const {
+  const std::lock_guard lock(mutex_);
+  return acknowledged_;
+}
+
+Header Oracle::HeaderAt(Version version) const {
+  const std::lock_guard lock(mutex_);
+  return model_.history().header(version);
+}
+
+std::vector<std::string> Oracle::Keys() const {
+  const std::lock_guard lock(mutex_);
+  return model_.history().Keys();
+}
+
+Term Oracle::highest_term() const {
+  const std::lock_guard lock(mutex_);
+  return highest_term_;
+}
+
+std::set<NodeId> Oracle::lost() const {
+  const std::lock_guard lock(mutex_);
+  std::set<NodeId> lost;
+  for (std::size_t i = 0; i < validators_.size(); ++i) {
+    if (validators_[i].lost_in) lost.insert(Genesis::Validator(i));
+  }
+  return lost;
+}
+
+void Oracle::Violate(std::string what) {
+  if (verdict_.ok()) verdict_ = {Code::kInternal, std::move(what)};
+}
+
+void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
+  if (bulletin.block != nullptr) {
+    blocks_.emplace(bulletin.head.hash, bulletin.block);
+    first_ordered_in_.emplace(bulletin.head.hash, bulletin.term);
+  }
+  const auto order =
+      orders_.emplace(std::pair{bulletin.term, bulletin.head.version}, bulletin.head.hash);
+  if (order.first->second != bulletin.head.hash) {
+    Violate(fmt::format("A3: term {} ordered two blocks for version {}", Number(bulletin.term),
+                        Number(bulletin.head.version)));
+  }
+  if (bulletin.certificate) ObserveCertificate(*bulletin.certificate);
+}
+
+void Oracle::ObserveCertificate(const Certificate& certificate) {
+  const Model& history = model_.history();
+  std::vector<BlockPointer> path;
+  for (wire::BlockId id = wire::IdOf(certificate.header); id.version > history.tip();) {
+    path.push_back(blocks_.at(id.hash));
+    id = wire::ParentOf(*path.back());
+  }
+  for (; !path.empty() && path.back()->parent == history.header(history.tip()).block;
+       path.pop_back()) {
+    model_.Apply(*path.back());
+    const ByteList& transactions = path.back()->transactions;
+    for (std::size_t i = 0; i < transactions.size(); ++i) {
+      if (!SenderOf(transactions[i])) ++times_ordered_[std::string(transactions[i])];
+    }
+  }
+  if (certificate.votes.size() < genesis_.quorum() || !IsOnChain(certificate.header)) {
+    Violate(fmt::format("P2: term {} certified a version {} that is not the model's",
+                        Number(certificate.term), Number(certificate.header.version)));
+  }
+}
+
+void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
+  Validator& known = validators_.at(Number(from));
+  highest_term_ = std::max(highest_term_, ballot.term);
+  NoteReport(from, ballot.committed);
+  for (const auto& [header, signature] : ballot.votes) {
+    const Header& first =
+        known.votes.emplace(std::pair{header.version, ballot.term}, header).first->second;
+    if (first.block != header.block || (first != header && !known.wrong)) {
+      Violate(fmt::format("A1: {} voted twice for version {} in term {}", genesis_.Describe(from),
+                          Number(header.version), Number(ballot.term)));
+    }
+    if (ballot.term < known.granted && !known.excused) {
+      Violate(fmt::format("A3: {} voted in term {} after granting term {}", genesis_.Describe(from),
+                          Number(ballot.term), Number(known.granted)));
+    }
+  }
+}
+
+void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
+  Validator& known = validators_.at(Number(from));
+  if (!grant.granted || grant.nonce == known.granted_nonce) return;
+  const Term term = claims_.at(grant.nonce);
+  if (term <= known.granted && !known.excused) {
+    Violate(fmt::format("A3: {} granted term {} after term {}", genesis_.Describe(from),
+                        Number(term), Number(known.granted)));
+  }
+  known.granted = term;
+  known.granted_nonce = grant.nonce;
+}
+
+void Oracle::NoteReport(NodeId from, CommitPoint committed) {
+  if (committed <= Version{0}) return;
+  if (*committed > model_.history().tip()) {
+    return Violate(fmt::format("A4: {} reported version {}, which has no certificate",
+                               genesis_.Describe(from), Number(*committed)));
+  }
+  Validator& known = validators_.at(Number(from));
+  known.reported = std::max(known.reported, *committed);
+  known.ever_reported = std::max(known.ever_reported, *committed);
+  if (known.lost_in &&
+      first_ordered_in_.at(model_.history().header(*committed).block) > *known.lost_in) {
+    known.lost_in.reset();
+  }
+}
+
+bool Oracle::IsOnChain(const Header& header) const {
+  return header.version <= model_.history().tip() &&
+         model_.history().header(header.version) == header;
+}
+
+}  // namespace tallyfold::sim

@@ -1,0 +1,99 @@
+#pragma once
+
+// Watches every message and every answer to a client, and keeps the first broken promise.
+//
+//   A1  A validator signs one header for each version and term.
+//   A2  Whatever it has voted, granted or reported is on its disk after any crash.
+//   A3  It grants each term once. A stub orders one block for each version and term.
+//   P2  All certificates lie on one chain, and every header on it is the model's.
+//   A4  A node commits only what is certified.
+//   A6  An acknowledged transaction is where its receipt says, and a quorum had committed it.
+//   A7  A fresh read is no older than any acknowledgement before it, and equals the model.
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "replica/replica.h"
+#include "replica/vote_log.h"
+#include "replica/wire.h"
+#include "sim/ledger_model.h"
+
+namespace tallyfold::sim {
+
+// Any thread may call it.
+class Oracle {
+ public:
+  Oracle(const Genesis& genesis, const KeyValues& opening_state);
+
+  void Observe(NodeId from, const wire::Message& message);
+  // The validator has lost durable data, so its earlier promises no longer bind it.
+  void NoteLoss(NodeId validator);
+  // Its disk may lose data at any time from now on.
+  void Excuse(NodeId validator);
+  // It executes wrongly from now on, so it may vote again for another header once it is mended.
+  void NoteWrongExecution(NodeId validator);
+
+  void CheckVoteLog(NodeId validator, const replica::VoteRecord& found);
+  void CheckCommitted(NodeId node, const Header& header);
+  void CheckAcknowledged(const Submission& submission, const Acknowledgement& acknowledgement);
+  // Reads `keys`, with their proofs, and the version's transactions. Errors are passed on.
+  Status CheckSnapshot(NodeId node, const Snapshot& snapshot, const std::vector<std::string>& keys);
+  // Unnumbered transactions and whole blocks, which no sequence protects.
+  void CheckOrderedAtMostOnce(std::string_view transaction);
+
+  template <typename... Arguments>
+  void Report(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    const std::lock_guard lock(mutex_);
+    Violate(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+  Status verdict() const;
+
+  Version certified() const;
+  Version acknowledged() const;
+  Header HeaderAt(Version version) const;
+  std::vector<std::string> Keys() const;
+  Term highest_term() const;
+  // Those that have lost data, and have not since committed a block first ordered in a later term.
+  std::set<NodeId> lost() const;
+
+ private:
+  struct Validator {
+    std::map<std::pair<Version, Term>, Header> votes;
+    Term granted{};
+    std::uint64_t granted_nonce = 0;
+    Version reported{};       // The highest commit point since its last loss.
+    Version ever_reported{};  // Before it too.
+    std::optional<Term> lost_in;
+    bool wrong = false;
+    bool excused = false;
+  };
+
+  // These need mutex_.
+  void Violate(std::string what);
+  void ObserveBulletin(const wire::Bulletin& bulletin);
+  void ObserveCertificate(const Certificate& certificate);
+  void ObserveBallot(NodeId from, const wire::Ballot& ballot);
+  void ObserveGrant(NodeId from, const wire::Grant& grant);
+  void NoteReport(NodeId from, CommitPoint committed);
+  bool IsOnChain(const Header& header) const;
+
+  const Genesis& genesis_;
+  mutable std::mutex mutex_;  // Guards everything below.
+  LedgerModel model_;
+  std::map<Hash, BlockPointer> blocks_;
+  std::map<Hash, Term> first_ordered_in_;
+  std::map<std::pair<Term, Version>, Hash> orders_;
+  std::map<std::uint64_t, Term> claims_;  // By nonce.
+  std::map<std::string, std::size_t, std::less<>> times_ordered_;
+  std::vector<Validator> validators_;
+  Term highest_term_{};
+  Version acknowledged_{};
+  Status verdict_;
+};
+
+}  // namespace tallyfold::sim

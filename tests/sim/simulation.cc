@@ -1,0 +1,145 @@
+#include "sim/simulation.h"
+
+#include <array>
+#include <random>
+
+#include "sim/clients.h"
+#include "support/sim_runtime.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kTimeToConverge = seconds(120);
+
+ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& random) {
+  constexpr std::array<std::size_t, 8> kValidators = {1, 2, 4, 4, 4, 4, 5, 7};
+  ClusterOptions options{.seed = random(),
+                         .validators = kValidators[random() % kValidators.size()],
+                         .stubs = 1 + random() % 2,
+                         .followers = random() % 3,
+                         .disk_latency = microseconds(1 + random() % 1500),
+                         .log = simulation.log};
+  options.adjust_stub = [fan_out = 2 + random() % 4,
+                         full = 2 + random() % 20](OrdererOptions& stub) {
+    stub.fan_out = fan_out;
+    stub.block_transactions = full;
+  };
+  options.adjust_replica = [retained = random() % 4 == 0 ? 5 + random() % 40 : 0,
+                            replay_limit = random() % 3 == 0 ? 8 + random() % 30 : 0,
+                            scrubs = random() % 2 == 0](ReplicaOptions& replica) {
+    if (retained != 0) replica.engine.retained_versions = retained;
+    if (replay_limit != 0) replica.replay_limit_versions = replay_limit;
+    if (scrubs) replica.engine.scrub_bytes_per_second = 256 << 10;
+  };
+  return options;
+}
+
+std::string DescribeReplicas(Cluster& cluster) {
+  std::string text = fmt::format("version {} is certified", Number(cluster.oracle().certified()));
+  for (const NodeId id : cluster.replicas()) {
+    const ReplicaStatus status = cluster.StatusOf(id);
+    text += fmt::format(
+        "\n  {}: {} at {} in term {}. {}", cluster.genesis().Describe(id), StateName(status.state),
+        status.committed ? std::to_string(Number(status.committed->version)) : "none",
+        Number(status.term), status.reason);
+  }
+  return text;
+}
+
+Status Converge(Cluster& cluster, Nemesis& nemesis, Clients& clients) {
+  Oracle& oracle = cluster.oracle();
+  const auto all_reach = [&](const std::function<Version()>& version) -> Status {
+    const bool reached = cluster.WaitFor(kTimeToConverge, [&] {
+      nemesis.Tend();
+      return cluster.Serve(cluster.replicas(), version());
+    });
+    TF_TRY(oracle.verdict());
+    if (reached) return {};
+    return Error(Code::kInternal, "no convergence: {}", DescribeReplicas(cluster));
+  };
+  nemesis.Relent();
+  TF_TRY(all_reach([later = Version{Number(oracle.certified()) + 10}] { return later; }));
+  clients.Stop();
+  return all_reach([&] { return oracle.certified(); });
+}
+
+Status CheckFinalLedgers(Cluster& cluster, const Nemesis& nemesis) {
+  Oracle& oracle = cluster.oracle();
+  for (const NodeId id : cluster.replicas()) {
+    const Result<CertifiedSnapshot> last = cluster.replica(id)->ReadCertified();
+    const Status read =
+        last.ok() ? oracle.CheckSnapshot(id, *last->snapshot, oracle.Keys()) : last.status();
+    if (!nemesis.MayBeCorrupt(id)) TF_TRY(read.During(cluster.genesis().Describe(id)));
+  }
+  cluster.StopAll(Cluster::Ending::kPowerCut);
+  for (const NodeId id : cluster.replicas()) {
+    if (!nemesis.MayBeCorrupt(id))
+      TF_TRY(cluster.Verify(id).During(cluster.genesis().Describe(id)));
+  }
+  return oracle.verdict();
+}
+
+void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
+           SimulationResult& result) {
+  Tallies& tallies = result.tallies;
+  tallies = nemesis.tallies();
+  for (const NodeId id : cluster.replicas()) {
+    tallies["I/Os struck"] += cluster.disk(id).tally().struck;
+  }
+  // Harm that is aimed at an I/O counts when it strikes.
+  for (const auto& [name, count] : tallies) {
+    if (!name.ends_with("an I/O") && !name.starts_with("halts") && !name.starts_with("changes") &&
+        !name.ends_with(" disks")) {
+      result.faults += count;
+    }
+  }
+  const ReplicaCounters counters = cluster.past_counters();
+  tallies["messages lost or repeated"] = cluster.network().mishaps();
+  tallies["versions certified"] = Number(cluster.oracle().certified());
+  tallies["terms"] = Number(cluster.oracle().highest_term());
+  tallies["rollbacks"] = counters.rollbacks;
+  tallies["blocks replaced"] = counters.blocks_replaced;
+  tallies["repairs"] = counters.repairs;
+  tallies["snapshot syncs"] = counters.snapshot_syncs;
+  tallies["versions fetched"] = counters.versions_fetched;
+  tallies["submissions acknowledged"] = clients.acknowledged();
+  tallies["retries given their first receipt"] = clients.retried();
+  tallies["reads checked"] = clients.reads();
+}
+
+void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& result) {
+  std::mt19937_64 random(options.seed);
+  Cluster cluster(runtime, ShapeOf(options, random));
+  Nemesis nemesis(cluster, random());
+  cluster.StartAll();
+  Clients clients(cluster, random(), milliseconds(60 + random() % 300));
+
+  const std::uint64_t ticks_per_strike = 4 << random() % 4;
+  const Time end = runtime.Now() + options.faulty_time;
+  while (runtime.Now() < end && cluster.oracle().verdict().ok()) {
+    runtime.Sleep(microseconds(random() % 20'000));
+    if (random() % ticks_per_strike == 0) nemesis.Strike();
+    nemesis.Tend();
+  }
+
+  result.verdict = Converge(cluster, nemesis, clients);
+  clients.Stop();
+  if (result.verdict.ok()) result.verdict = CheckFinalLedgers(cluster, nemesis);
+  Count(cluster, nemesis, clients, result);
+}
+
+}  // namespace
+
+SimulationResult Simulate(const SimulationOptions& options) {
+  const std::unique_ptr<SimRuntime> runtime = SimRuntime::Create({.seed = options.seed});
+  SimulationResult result;
+  runtime->Run([&] { Run(*runtime, options, result); });
+  result.fingerprint = runtime->fingerprint();
+  return result;
+}
+
+}  // namespace tallyfold::sim
