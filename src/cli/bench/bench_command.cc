@@ -89,6 +89,11 @@ class Benchmark {
     const Duration startup = runtime_->Now() - start;
     TF_ASSIGN(const CertifiedSnapshot first, replica_->ReadCertified());
     TF_TRY(traffic_.Begin(*first.snapshot));
+    // A state that fits in memory is timed from memory, however short the run.
+    if (options_.accounts * (256 + traffic_options_.record_bytes) <= options_.memory_bytes) {
+      WorkerPool readers(*runtime_, "bench-read", options_.threads);
+      TF_TRY(traffic_.ReadAll(*first.snapshot, readers));
+    }
     if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0).status());
 
     const Usage before = Usage::Measure(*disk_, *replica_->engine());
@@ -108,7 +113,7 @@ class Benchmark {
 
     const double seconds = Seconds(load.elapsed).count();
     const auto each = [&](double total) { return Rounded(total / load.transactions); };
-    return Json{{"txns_per_second", std::round(load.transactions / seconds)},
+    return Json{{"txns_per_second", std::llround(load.transactions / seconds)},
                 {"p50_ms", QuantileMs(load.latencies, 0.5)},
                 {"p99_ms", QuantileMs(load.latencies, 0.99)},
                 {"state_bytes", StateBytes(*replica_->engine())},
@@ -118,7 +123,7 @@ class Benchmark {
                 {"max_ms", QuantileMs(load.latencies, 1)},
                 {"growth_bytes_per_txn", each(after.stored_bytes - before.stored_bytes)},
                 {"cpu_cores", Rounded((after.cpu_seconds - before.cpu_seconds) / seconds)},
-                {"proof_reads_per_second", std::round(load.proof_reads / seconds)},
+                {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
                 {"new_proof_p99_ms", new_proof_ms},
                 {"old_proof_p99_ms", old_proof_ms},
                 {"startup_seconds", Rounded(Seconds(startup).count())},

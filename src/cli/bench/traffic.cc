@@ -137,6 +137,16 @@ Status Traffic::Check(const Snapshot& snapshot) const {
   return {};
 }
 
+Status Traffic::ReadAll(const Snapshot& snapshot, WorkerPool& workers) const {
+  const std::uint64_t batch = 1 + kSampleBytes / (options_.record_bytes + 256);
+  return workers.TryEach((options_.keys + batch - 1) / batch, [&](std::size_t number) {
+    std::vector<std::string> keys;
+    const std::uint64_t end = std::min(options_.keys, (number + 1) * batch);
+    for (std::uint64_t item = number * batch; item < end; ++item) keys.push_back(KeyOf(item));
+    return snapshot.Get(std::vector<std::string_view>(keys.begin(), keys.end())).status();
+  });
+}
+
 Result<std::vector<Value>> ReadProved(const Snapshot& snapshot, std::span<const std::string> keys) {
   constexpr std::size_t kBatchKeys = 64;
   std::vector<Value> values;

@@ -43,6 +43,9 @@ class Traffic {
   // Proves the sample and the sequences, at the version of the last block that was made.
   Status Check(const Snapshot& snapshot) const;
 
+  // Reads every key once.
+  Status ReadAll(const Snapshot& snapshot, WorkerPool& workers) const;
+
   // The state key of an item, picked with the traffic's skew or evenly.
   std::string PickKey(std::mt19937_64& random) const { return KeyOf(picker_.Pick(random)); }
   std::string PickAnyKey(std::mt19937_64& random) const { return KeyOf(random() % options_.keys); }
