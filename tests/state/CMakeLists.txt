@@ -4,4 +4,4 @@ file(GLOB paged CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/stores/paged/paged_s
 if(paged)
   target_compile_definitions(state_test PRIVATE TALLYFOLD_PAGED)
 endif()
-target_sources(state_test PRIVATE layouts.cc model_checks.cc state_driver.cc)
+target_sources(state_test PRIVATE layouts.cc model_checks.cc paged_rig.cc state_driver.cc)

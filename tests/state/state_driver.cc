@@ -1,5 +1,9 @@
 #include "state/state_driver.h"
 
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
@@ -8,18 +12,28 @@ namespace tallyfold {
 
 StateDriver::StateDriver(const Layout& layout)
     : layout_(layout),
-      disk_(layout.needs_real_files ? NewRealDisk() : NewMemoryDisk()),
-      workers_(*runtime_, "state-test", 3) {
-  TF_CHECK(CreateDirectories(*disk_, directory_.path()).ok());
+      own_directory_(std::make_unique<TemporaryDirectory>()),
+      own_runtime_(NewRealRuntime()),
+      own_disk_(layout.needs_real_files ? NewRealDisk() : NewMemoryDisk()),
+      directory_(own_directory_->path()),
+      runtime_(*own_runtime_),
+      disk_(*own_disk_),
+      workers_(runtime_, "state-test", 3) {
+  TF_CHECK(CreateDirectories(disk_, directory_).ok());
 }
+
+StateDriver::StateDriver(const Layout& layout, Disk& disk, Runtime& runtime, std::string directory)
+    : layout_(layout),
+      directory_(std::move(directory)),
+      runtime_(runtime),
+      disk_(disk),
+      workers_(runtime_, "state-test", 3) {}
 
 Status StateDriver::Open(bool read_only) {
   state_.reset();
-  const auto directory_of = [this](std::string_view name) {
-    return JoinPath(directory_.path(), name);
-  };
-  TF_ASSIGN(state_, layout_.open({.disk = disk_.get(),
-                                  .runtime = runtime_.get(),
+  const auto directory_of = [this](std::string_view name) { return JoinPath(directory_, name); };
+  TF_ASSIGN(state_, layout_.open({.disk = &disk_,
+                                  .runtime = &runtime_,
                                   .workers = &workers_,
                                   .directory_of = directory_of,
                                   .ledger = ModelSha256("state-test"),
@@ -74,6 +88,35 @@ Status StateDriver::Commit(Version version) {
   for (Store* store : stores) store->Release(version);
   state_->OnCommitted(version);
   return {};
+}
+
+Status StateDriver::Prune(Version wanted) {
+  TF_ASSIGN(const Version reached, state_->PrepareFloor(wanted));
+  floor_ = std::max(floor_, reached);
+  return state_->DropBelow(floor_);
+}
+
+Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers) {
+  TF_TRY(Open());
+  std::atomic<std::size_t> fetched = 0;
+  const StateRepair repair{
+      .floor = floor_,
+      .version = marker_.front().version,
+      .marked = marker_,
+      .write_sets = [&](Version version) -> Result<ByteList> {
+        TF_CHECK(version > floor_);
+        return model.block(version).records.write_sets;
+      },
+      .root = [&](Version version) -> Result<Hash> { return model.header(version).state_root; },
+      .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
+        TF_CHECK(version >= floor_);
+        if (!with_peers) return Error(Code::kUnavailable, "there are no peers");
+        EntryList entries = ModelEntries(model.StateAt(version), prefix);
+        fetched += entries.size();
+        return entries;
+      }};
+  TF_ASSIGN(marker_, state_->Repair(repair));
+  return fetched.load();
 }
 
 Result<std::vector<Store::Standing>> StateDriver::Examine() {

@@ -16,14 +16,19 @@ namespace tallyfold {
 class StateDriver {
  public:
   explicit StateDriver(const Layout& layout);
+  // On the caller's disk, which already has the directory, and threads.
+  StateDriver(const Layout& layout, Disk& disk, Runtime& runtime, std::string directory);
 
   State& state() { return *state_; }
-  Disk& disk() { return *disk_; }
+  Disk& disk() { return disk_; }
+  const std::string& directory() const { return directory_; }
+  Version floor() const { return floor_; }
   // The newest applied version.
   Version tip() const { return tip_; }
 
   // Destroys the state and opens it again, with no recovery.
   Status Open(bool read_only = false);
+  void Close() { state_.reset(); }
   // Opens the state and cuts every store to nothing.
   Status OpenEmpty();
   // Ends a load of `version` and commits it.
@@ -37,6 +42,12 @@ class StateDriver {
   // Flushes all the stores and moves the marker.
   Status Commit(Version version);
 
+  // Raises the floor as far towards `wanted` as the state allows, and frees what is below it.
+  Status Prune(Version wanted);
+  // Opens the state and repairs it, with the model as its write sets and, if asked, its peers.
+  // Returns how many entries were fetched.
+  Result<std::size_t> Repair(const Model& model, bool with_peers);
+
   // How each store stands against the marker.
   Result<std::vector<Store::Standing>> Examine();
   // Opens the state again at the marker, and returns the root there.
@@ -44,9 +55,12 @@ class StateDriver {
 
  private:
   const Layout layout_;
-  const TemporaryDirectory directory_;
-  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
-  const std::unique_ptr<Disk> disk_;
+  const std::unique_ptr<TemporaryDirectory> own_directory_;
+  const std::unique_ptr<Runtime> own_runtime_;
+  const std::unique_ptr<Disk> own_disk_;
+  const std::string directory_;
+  Runtime& runtime_;
+  Disk& disk_;
   WorkerPool workers_;
   std::unique_ptr<State> state_;
   Version floor_{};

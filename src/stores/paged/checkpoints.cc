@@ -61,8 +61,12 @@ Result<bool> Checkpoints::Restore() {
   TF_ASSIGN(const std::string newest_bytes, family_.ReadWhole(newest));
   Reader newest_reader(newest_bytes);
   const CheckpointHeader last = ReadCheckpointHeader(newest_reader);
-  if (!newest_reader.ok() || last.earlier_files > newest) {
-    return Error(Code::kCorrupt, "{} is malformed", family_.PathOf(newest));
+  if (!newest_reader.ok() || last.earlier_files >= numbers.size() || last.earlier_files > newest) {
+    return Error(Code::kCorrupt, "{} is malformed, or lacks earlier files", family_.PathOf(newest));
+  }
+  // The count is allocated for, and every other node is a bucket with a page of its own.
+  if (last.node_count > 2 * pages_.total_bytes() / FileFamily::kSealBytes) {
+    return Error(Code::kCorrupt, "{} names pages that are missing", family_.PathOf(newest));
   }
 
   std::deque<Stored> files;

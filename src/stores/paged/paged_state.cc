@@ -243,7 +243,7 @@ class PagedState final : public State {
   Result<Hash> Verify(Version version) override {
     TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
     for (std::uint64_t position = 0, checked = 1; checked > 0;) {
-      TF_ASSIGN(checked, ScrubLog(merkle_.log(), position, 1 << 20));
+      TF_ASSIGN(checked, ScrubMerkleLog(position, 1 << 20));
     }
     TF_TRY(EachShard([&](std::size_t index) -> Status {
       TF_TRY(CheckShardFiles(*shards_[index], version, interrupted_));
@@ -268,7 +268,7 @@ class PagedState final : public State {
           ++scrubbed_shards_;
         }
       } else {
-        TF_ASSIGN(checked, ScrubLog(merkle_.log(), scrubbed_merkle_position_, left_bytes));
+        TF_ASSIGN(checked, ScrubMerkleLog(scrubbed_merkle_position_, left_bytes));
         step.pass_ended = checked == 0;
       }
       step.checked_bytes += checked;
@@ -347,6 +347,13 @@ class PagedState final : public State {
     }
     TF_ASSIGN(const Crown crown, ReadCrown(version));
     return std::make_shared<const Crown>(crown);
+  }
+
+  // The frames before the floor are about to go, and nothing reads them.
+  Result<std::uint64_t> ScrubMerkleLog(std::uint64_t& position, std::uint64_t budget_bytes) const {
+    TF_ASSIGN(const FrameInfo first, merkle_.log().Find(floor_));
+    position = std::max(position, first.position);
+    return ScrubLog(merkle_.log(), position, budget_bytes);
   }
 
   Status Prune(std::size_t index) {

@@ -15,6 +15,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -44,24 +45,36 @@ Status Examine(LogStore& store, const Progress& marked) {
   return Error(Code::kMismatch, "{} belongs to another ledger or store", store.name());
 }
 
-// The end of the frames that are whole from `position` on, and that do not contradict the marker.
-Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t position,
-                                            const Progress& marked) {
-  std::optional<Progress> first;
+// The end of the frames that are whole from `position` on, up to version `limit`.
+Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t position, Version limit) {
   std::optional<Progress> last;
   if (!log.tip()) return last;
   LogScanner scanner(log, position);
-  while (!last || last->version < marked.version) {
+  while (!last || last->version < limit) {
     const Result<std::optional<Frame>> frame = scanner.Next();
-    if (IsDamage(frame.status())) return last;
+    if (IsDamage(frame.status())) break;
     TF_TRY(frame.status());
-    if (!*frame) return last;
+    if (!*frame) break;
     last = (*frame)->info.progress;
-    if (!first) first = last;
   }
-  // Frames that chain to another checksum are of another history, and there is no telling since
-  // when.
-  return *last == marked ? last : first;
+  return last;
+}
+
+Result<Subtree> RootIn(const Frame& frame) {
+  return DecodeFrame(frame, [](const Record&) {});
+}
+
+// After a failed sync the frames would still read well, and the next try would take them for
+// durable, since no marker says otherwise. So they are cut.
+Status FlushRemade(LogStore& store, Version version) {
+  TF_ASSIGN(const FrameInfo first, store.log().FrameAt(store.log().flushed_position()));
+  const Status flushed = store.Flush(version);
+  if (flushed.ok()) {
+    store.Release(version);
+  } else {
+    TF_TRY(store.log().Cut(first.previous()));
+  }
+  return flushed;
 }
 
 class Repairer {
@@ -70,48 +83,76 @@ class Repairer {
       : options_(options), repair_(repair), shards_(kShardCount) {}
 
   Result<std::vector<Progress>> Run() {
-    TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
-      const Status mended = Mend(index);
-      return mended.During(shards_[index]->name());
-    }));
-    TF_TRY(CatchUp());
-
-    std::array<Subtree, kShardCount> roots;
-    for (std::size_t i = 0; i < kShardCount; ++i) roots[i] = shards_[i]->tree().summary().root;
-    TF_ASSIGN(const Hash wanted, repair_.root(repair_.version));
-    if (Crown(roots).root() != wanted) {
-      return Error(Code::kCorrupt, "the repaired state does not give the root of version {}",
-                   Number(repair_.version));
+    TF_TRY(MendShards());
+    TF_ASSIGN(Progress merkle, MendMerkleLog(/*keep_frames=*/true));
+    if (merkle != repair_.marked[0]) {
+      TF_ASSIGN(merkle, MendMerkleLog(/*keep_frames=*/false));
     }
-    TF_ASSIGN(const Progress merkle, MendMerkleLog());
     std::vector<Progress> ends{merkle};
     for (const auto& shard : shards_) ends.push_back(*shard->log().tip());
     return ends;
   }
 
  private:
-  // A shard recovers only once, so each try starts from a new one.
-  Status Reopen(std::size_t index) {
-    shards_[index] = std::make_unique<Shard>(options_, index);
-    return Examine(*shards_[index], repair_.marked[1 + index]);
+  // Whole frames may still be of an abandoned block or another history. A log that ends as the
+  // marker says has none. Any other is made again from the floor, and failing that from peers.
+  Status MendShards() {
+    TF_TRY(MendUnsettled([&](std::size_t index) { return Mend(index, repair_.version); }));
+    TF_TRY(MendUnsettled([&](std::size_t index) { return Mend(index, repair_.floor); }));
+    if (const Status roots = CheckRoots(); !IsDamage(roots)) return roots;
+    TF_TRY(MendUnsettled([&](std::size_t index) { return Refetch(index); }));
+    return CheckRoots();
   }
 
-  // Leaves the shard whole, and resumed at some version from the floor up to the marker's.
-  Status Mend(std::size_t index) {
-    TF_TRY(Reopen(index));
-    const Status local = MendFromOwnFiles(index);
+  Status MendUnsettled(const std::function<Status(std::size_t)>& mend) {
+    TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
+      if (shards_[index] && shards_[index]->log().tip() == repair_.marked[1 + index])
+        return Status();
+      const Status mended = mend(index);
+      return mended.During(shards_[index]->name());
+    }));
+    return CatchUp();
+  }
+
+  Status CheckRoots() const {
+    for (const Version version : {repair_.floor, repair_.version}) {
+      std::array<Subtree, kShardCount> roots;
+      for (std::size_t i = 0; i < kShardCount; ++i) {
+        TF_ASSIGN(const Frame frame, shards_[i]->log().ReadVersion(version));
+        TF_ASSIGN(roots[i], RootIn(frame));
+      }
+      TF_ASSIGN(const Hash wanted, repair_.root(version));
+      if (Crown(roots).root() != wanted) {
+        return Error(Code::kCorrupt, "the repaired state does not give the root of version {}",
+                     Number(version));
+      }
+    }
+    return {};
+  }
+
+  // A shard recovers only once, so each try starts from a new one.
+  Shard& Reopen(std::size_t index) {
+    shards_[index] = std::make_unique<Shard>(options_, index);
+    return *shards_[index];
+  }
+
+  // Leaves the shard whole, and resumed at some version from the floor up to `limit`.
+  Status Mend(std::size_t index, Version limit) {
+    const Progress end = shards_[index] ? *shards_[index]->log().tip() : repair_.marked[1 + index];
+    TF_TRY(Examine(Reopen(index), end));
+    const Status local = MendFromOwnFiles(index, limit);
     if (!IsDamage(local)) return local;
     options_.runtime->Log(Severity::kWarning, fmt::format("fetching all of {}: {}",
                                                           shards_[index]->name(), local.message()));
     return Refetch(index);
   }
 
-  Status MendFromOwnFiles(std::size_t index) {
+  Status MendFromOwnFiles(std::size_t index, Version limit) {
     TF_ASSIGN(const Base::Opened opened, Base::Open(shards_[index]->base_files()));
     const Base& base = *opened.base;
     TF_TRY(MendBase(base, shards_[index]->place()));
     TF_ASSIGN(const std::optional<Progress> keep,
-              WholeFrames(shards_[index]->log(), base.log_position(), repair_.marked[1 + index]));
+              WholeFrames(shards_[index]->log(), base.log_position(), limit));
     const Version version = keep ? keep->version : base.version();
     if (version < repair_.floor) {
       return Error(Code::kCorrupt, "its log is damaged below the history floor");
@@ -120,8 +161,7 @@ class Repairer {
 
     const Status resumed = ResumeAndCheck(index, *keep);
     if (!IsDamage(resumed)) return resumed;
-    shards_[index] = std::make_unique<Shard>(options_, index);
-    TF_TRY(shards_[index]->DiscardCheckpoint());
+    TF_TRY(Reopen(index).DiscardCheckpoint());
     return ResumeAndCheck(index, *keep);
   }
 
@@ -129,10 +169,11 @@ class Repairer {
     Shard& shard = *shards_[index];
     TF_TRY(Examine(shard, keep));
     TF_TRY(shard.Cut(keep));
+    TF_TRY(shard.log().MendLabels());
     TF_TRY(shard.Resume(keep.version));
     TF_ASSIGN(const Subtree root, RecomputeRoot(shard, keep.version, never_interrupted_));
     TF_ASSIGN(const Frame frame, shard.log().ReadVersion(keep.version));
-    TF_ASSIGN(const Subtree logged, DecodeFrame(frame, [](const Record&) {}));
+    TF_ASSIGN(const Subtree logged, RootIn(frame));
     if (root != logged) return Error(Code::kCorrupt, "its values do not give its root");
     return {};
   }
@@ -146,7 +187,7 @@ class Repairer {
     const Version version = opened.base->version();
     TF_TRY(shard.Resume(version));
     shard.StageBaseFrame();
-    return shard.Flush(version);
+    return FlushRemade(shard, version);
   }
 
   Status MendBase(const Base& base, const Place& shard) const {
@@ -190,8 +231,7 @@ class Repairer {
   }
 
   Status Refetch(std::size_t index) {
-    shards_[index] = std::make_unique<Shard>(options_, index);
-    Shard& shard = *shards_[index];
+    Shard& shard = Reopen(index);
     Place part = Place::Of(shard.place().bits, kFirstFetchBits);
     // Nothing is dropped until peers have shown that they can replace it.
     TF_ASSIGN(EntryList entries, repair_.fetch(repair_.floor, PrefixOf(part)));
@@ -207,7 +247,7 @@ class Repairer {
       TF_ASSIGN(entries, repair_.fetch(repair_.floor, PrefixOf(part)));
     }
     TF_TRY(shard.FinishLoad());
-    return shard.Flush(repair_.floor);
+    return FlushRemade(shard, repair_.floor);
   }
 
   static Prefix PrefixOf(const Place& place) {
@@ -237,22 +277,22 @@ class Repairer {
     TF_TRY(shard.Apply(version, updates, version).status());
     const bool checkpoint = shard.Backlog() >= 1;
     if (checkpoint || version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
-      TF_TRY(shard.Flush(version));
-      shard.Release(version);
+      TF_TRY(FlushRemade(shard, version));
     }
     return checkpoint ? shard.checkpoints().WriteWhole() : Status();
   }
 
-  Result<Progress> MendMerkleLog() {
+  Result<Progress> MendMerkleLog(bool keep_frames) {
     LogStore merkle(options_, kMerkleStore);
     const Progress& marked = repair_.marked[0];
     TF_TRY(Examine(merkle, marked));
     std::optional<Progress> keep;
-    if (const Result<FrameInfo> floor = merkle.log().Find(repair_.floor); floor.ok()) {
-      TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked));
+    if (const Result<FrameInfo> floor = merkle.log().Find(repair_.floor);
+        keep_frames && floor.ok()) {
+      TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked.version));
     }
     TF_TRY(merkle.Cut(keep));
-    if (keep == marked) return marked;
+    TF_TRY(merkle.log().MendLabels());
 
     const Version first = keep ? Next(keep->version) : repair_.floor;
     std::vector<std::unique_ptr<LogScanner>> scanners;
@@ -265,12 +305,11 @@ class Repairer {
         }
         TF_ASSIGN(const std::optional<Frame> frame, scanners[i]->Next());
         TF_CHECK(frame.has_value());
-        TF_ASSIGN(roots[i], DecodeFrame(*frame, [](const Record&) {}));
+        TF_ASSIGN(roots[i], RootIn(*frame));
       }
       merkle.log().Stage(version, Crown(roots).Encode());
       if (version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
-        TF_TRY(merkle.Flush(version));
-        merkle.Release(version);
+        TF_TRY(FlushRemade(merkle, version));
       }
     }
     return *merkle.log().tip();

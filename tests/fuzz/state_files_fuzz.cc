@@ -1,0 +1,83 @@
+// The decoders of the paged state, on bytes whose checksums are taken to have passed.
+
+#include <string>
+#include <string_view>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "disk/memory_disk.h"
+#include "stores/paged/base_file.h"
+#include "stores/paged/bucket.h"
+#include "stores/paged/checkpoints.h"
+#include "stores/paged/crown.h"
+#include "stores/paged/record.h"
+
+namespace tallyfold::paged {
+namespace {
+
+void FuzzFrame(std::string_view bytes) {
+  const Frame frame{.info = {.progress = {Version{1}}, .position = 1 << 20},
+                    .payload = std::string(bytes)};
+  (void)DecodeFrame(frame, [](const Record& record) {
+    TF_CHECK(record.links.newest() < record.position);
+    if (record.kind == Record::Kind::kSplit) (void)PlacesOf(record.place, record.outline);
+  });
+}
+
+void FuzzBucket(Reader& reader) {
+  const std::string_view outline = reader.ReadBytes();
+  const BucketBody body{Place::OfShard(0), reader.rest()};
+  const auto buckets = MakeBuckets({&body, 1});
+  if (!buckets.ok()) return;
+  TF_CHECK(buckets->front()->cell_ends.back() == body.bytes.size());
+  (void)SplitBucket(*buckets->front(), body.place, outline);
+}
+
+void FuzzCheckpoint(const FileFamily& files, std::string_view bytes) {
+  TF_CHECK(files.WriteWhole(0, std::string(bytes)).ok());
+  PageFiles pages({files.disk(), "/", "pages_", ""}, {});
+  const PageFiles::Page page{kRootNode, {}};
+  TF_CHECK(pages.Write({&page, 1}).ok());
+  Tree tree(Place::OfShard(0), pages, 1 << 20);
+  (void)Checkpoints(files, tree, {}).Restore();
+}
+
+void FuzzBase(const BaseFiles& files, std::string_view bytes) {
+  EntryList entries;
+  (void)DecodeBaseBlock(bytes, entries);
+  TF_CHECK(files.index.WriteWhole(0, std::string(bytes)).ok());
+  TF_CHECK(WritePadded(**files.data.disk().Open(files.data.PathOf(0), OpenMode::kCreate), 0, bytes)
+               .ok());
+  if (const auto opened = Base::Open(files); opened.ok()) {
+    std::size_t next_block = 0;
+    (void)opened->base->Read(next_block, 1 << 20);
+  }
+  TF_CHECK(BaseWriter::Open(files, Version{0}).ok());
+}
+
+}  // namespace
+}  // namespace tallyfold::paged
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tallyfold;
+  using namespace tallyfold::paged;
+  Reader reader({reinterpret_cast<const char*>(data), size});
+  const auto disk = NewMemoryDisk();
+  switch (reader.ReadByte() % 5) {
+    case 0:
+      FuzzFrame(reader.rest());
+      break;
+    case 1:
+      FuzzBucket(reader);
+      break;
+    case 2:
+      FuzzCheckpoint({*disk, "/", "tree_", ""}, reader.rest());
+      break;
+    case 3:
+      FuzzBase({{*disk, "/", "base_", ""}, {*disk, "/", "index_", ""}}, reader.rest());
+      break;
+    default:
+      (void)Crown::Decode(reader.rest());
+  }
+  return 0;
+}
