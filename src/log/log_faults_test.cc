@@ -67,6 +67,13 @@ TEST_F(LogFaultsTest, ARepairIsDurable) {
   EXPECT_TRUE(IsWhole());
 }
 
+TEST_F(LogFaultsTest, ARepairWhoseSyncFailedStillLooksNeeded) {
+  ASSERT_OK(disk_->FlipStoredBit((*ListFiles(*files_, "/node"))[2]));
+  disk_->Inject({.operations = Operations::kSync, .effect = Fault::Effect::kNone});
+  ASSERT_FALSE(log_.Rewrite(frames_[0].progress, Version{1}, Payload()).ok());
+  EXPECT_FALSE(IsWhole());
+}
+
 TEST_F(LogFaultsTest, TheFirstErrorLatches) {
   log_.Stage(Version{10}, Payload());
   disk_->Inject({.operations = Operations::kSync});

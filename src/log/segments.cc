@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <ranges>
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
@@ -167,10 +166,9 @@ Result<std::string> Segments::ReadLabel(std::uint64_t index) {
 
 Status SegmentWriter::MoveTo(std::uint64_t index) {
   if (file_ && index_ == index) return {};
-  if (unsynced_bytes_) TF_TRY(file_->Sync());
+  TF_TRY(SyncFile());
   TF_ASSIGN(file_, segments_.disk().Open(segments_.PathOf(index), OpenMode::kCreate));
   index_ = index;
-  unsynced_bytes_ = false;
   // A file that exists may be one that an interrupted repair made and never synced.
   unsynced_name_ = true;
   TF_ASSIGN(const std::uint64_t size, file_->Size());
@@ -181,8 +179,8 @@ Status SegmentWriter::WriteLabel(std::uint64_t index) {
   TF_TRY(MoveTo(index));
   const AlignedBuffer label(kLabelBytes);
   segments_.format().EncodeLabel(segments_.StartOf(index)).copy(label.data(), label.size());
-  unsynced_bytes_ = true;
-  return file_->Write(0, label.span());
+  unsynced_.emplace_back(0, label.size());
+  return WriteAt(0, label.span());
 }
 
 Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
@@ -191,17 +189,16 @@ Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
     const std::uint64_t room = (segments_.StartOf(index + 1) - first) * kSectorBytes;
     const auto piece = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
     TF_TRY(MoveTo(index));
-    unsynced_bytes_ = true;
-    TF_TRY(WriteWithinSegment(first, piece));
+    unsynced_.emplace_back(segments_.OffsetOf(first), piece.size());
+    TF_TRY(WriteAt(segments_.OffsetOf(first), piece));
     first += piece.size() / kSectorBytes;
     bytes = bytes.subspan(piece.size());
   }
   return {};
 }
 
-Status SegmentWriter::WriteWithinSegment(std::uint64_t first, std::span<const char> bytes) {
+Status SegmentWriter::WriteAt(std::uint64_t offset, std::span<const char> bytes) {
   const std::uint64_t unit = file_->sector_bytes();
-  const std::uint64_t offset = segments_.OffsetOf(first);
   const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
   if ((offset | bytes.size() | address) % unit == 0) return file_->Write(offset, bytes);
 
@@ -213,9 +210,23 @@ Status SegmentWriter::WriteWithinSegment(std::uint64_t first, std::span<const ch
   return file_->Write(start, merged.span());
 }
 
+// What a failed sync dropped may go on reading back whole. Above the overall marker it is cut in
+// any case, but a repair writes below it, so those bytes are spoiled before anything can trust
+// them.
+Status SegmentWriter::SyncFile() {
+  if (unsynced_.empty()) return {};
+  Status synced = file_->Sync();
+  for (const auto& [offset, length] : std::exchange(unsynced_, {})) {
+    if (synced.ok()) break;
+    const AlignedBuffer zeros(length);
+    std::ranges::fill(zeros.span(), 0);
+    if (!WriteAt(offset, zeros.span()).ok()) break;
+  }
+  return synced;
+}
+
 Status SegmentWriter::Sync() {
-  if (unsynced_bytes_) TF_TRY(file_->Sync());
-  unsynced_bytes_ = false;
+  TF_TRY(SyncFile());
   if (unsynced_name_) TF_TRY(segments_.disk().SyncDirectory(ParentOf(file_->path())));
   unsynced_name_ = false;
   return {};

@@ -71,17 +71,19 @@ class SegmentWriter {
   // `bytes` are whole sectors in an aligned buffer.
   Status Write(std::uint64_t first, std::span<const char> bytes);
   Status WriteLabel(std::uint64_t index);
-  // Makes everything written durable, with the names of new segments.
+  // Makes everything written durable, with the names of new segments. After an error the writer
+  // must not be used again.
   Status Sync();
 
  private:
   Status MoveTo(std::uint64_t index);
-  Status WriteWithinSegment(std::uint64_t first, std::span<const char> bytes);
+  Status WriteAt(std::uint64_t offset, std::span<const char> bytes);
+  Status SyncFile();
 
   Segments& segments_;
   std::unique_ptr<File> file_;
   std::uint64_t index_ = 0;
-  bool unsynced_bytes_ = false;
+  std::vector<std::pair<std::uint64_t, std::size_t>> unsynced_;  // Offsets and lengths in file_.
   bool unsynced_name_ = false;
 };
 

@@ -101,7 +101,10 @@ TEST_P(ReadError, ColdCommit) {
     TF_TRY(Crashed(8)(rig));
     return rig.Recover();
   };
-  Run({.before = reopened, .during = SplitAndMerge}, Kind::kFail, Operations::kRead);
+  Run({.rig = {.history = {.key_count = 400, .genesis_keys = 400}},
+       .before = reopened,
+       .during = SplitAndMerge},
+      Kind::kFail, Operations::kRead);
 }
 
 }  // namespace
