@@ -45,7 +45,8 @@ struct Verification {
 };
 
 // Checks every committed byte and recomputes the roots. Fails, naming the store, unless all is
-// whole. An uncommitted tail is no damage.
+// whole. An uncommitted tail is no damage. A running node may replace files under the check, so a
+// failure while the directory is in use is kLocked, and not taken for damage.
 Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
 
 // Leaves the directory of an empty engine with the options' identity, even if no engine can open

@@ -139,7 +139,8 @@ class Engine {
   // Always recovers. The disk and the runtime must outlive the engine.
   static Result<std::unique_ptr<Engine>> Open(EngineOptions options, Disk& disk, Runtime& runtime);
   // Shows the commit point at the time of the call, and writes nothing. It takes no lock, and
-  // needs only `directory` in the options. Every writing call fails with kDenied.
+  // needs only `directory` in the options. Every writing call fails with kDenied. If another engine
+  // is writing to the directory, reads may fail once it has replaced the files that they need.
   static Result<std::unique_ptr<Engine>> OpenReadOnly(EngineOptions options, Disk& disk,
                                                       Runtime& runtime);
   // Snapshots and leases may outlive the engine, and reads then fail. Prefetch pins may not.

@@ -68,6 +68,32 @@ Result<std::uint64_t> VerifyStores(StoreSet& stores) {
   return transactions;
 }
 
+Result<Verification> Verify(const Visit& visit) {
+  const OverallMarker& marker = visit.marker;
+  if (marker.phase != Phase::kLive) {
+    TF_TRY(SurveyStores(*visit.site, marker, Access::kReadOnly).status());
+    return Verification{};
+  }
+  Verification verification{.committed = marker.committed,
+                            .floor = marker.floor,
+                            .marker_copy_lost = visit.marker_copy_lost};
+  TF_ASSIGN(Survey opened, OpenCommitted(*visit.site, marker));
+  TF_ASSIGN(verification.transactions, VerifyStores(*opened.stores));
+
+  if (marker.archive == ArchiveState::kAttached) {
+    TF_ASSIGN(const VersionSummary seam, opened.stores->ledger().Summary(marker.floor));
+    opened.stores.reset();
+    const std::unique_ptr<Site> archive_site = visit.site->Archive();
+    const Result<std::shared_ptr<StoreSet>> archive = OpenArchive(*archive_site, seam.header);
+    const Result<std::uint64_t> older = archive.ok() ? VerifyStores(**archive) : archive.status();
+    TF_TRY(older.status().During("in the archive"));
+    verification.transactions += *older - seam.transaction_count;
+    verification.floor = (*archive)->opened_at().floor;
+  }
+  verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
+  return verification;
+}
+
 }  // namespace
 
 Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime) {
@@ -101,30 +127,19 @@ Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Ru
 }
 
 Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
-  TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
-  const OverallMarker& marker = visit.marker;
-  if (marker.phase != Phase::kLive) {
-    TF_TRY(SurveyStores(*visit.site, marker, Access::kReadOnly).status());
-    return Verification{};
+  for (int look = 1;; ++look) {
+    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    Result<Verification> verification = Verify(visit);
+    if (verification.ok() || disk.Lock(options.directory).status().code() != Code::kLocked) {
+      return verification;
+    }
+    if (look == kLooks) {
+      return Error(Code::kLocked,
+                   "a running node may have replaced files during the check, so stop it and check "
+                   "again: {}",
+                   verification.status().message());
+    }
   }
-  Verification verification{.committed = marker.committed,
-                            .floor = marker.floor,
-                            .marker_copy_lost = visit.marker_copy_lost};
-  TF_ASSIGN(Survey opened, OpenCommitted(*visit.site, marker));
-  TF_ASSIGN(verification.transactions, VerifyStores(*opened.stores));
-
-  if (marker.archive == ArchiveState::kAttached) {
-    TF_ASSIGN(const VersionSummary seam, opened.stores->ledger().Summary(marker.floor));
-    opened.stores.reset();
-    const std::unique_ptr<Site> archive_site = visit.site->Archive();
-    const Result<std::shared_ptr<StoreSet>> archive = OpenArchive(*archive_site, seam.header);
-    const Result<std::uint64_t> older = archive.ok() ? VerifyStores(**archive) : archive.status();
-    TF_TRY(older.status().During("in the archive"));
-    verification.transactions += *older - seam.transaction_count;
-    verification.floor = (*archive)->opened_at().floor;
-  }
-  verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
-  return verification;
 }
 
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {

@@ -14,7 +14,8 @@ class Directory : public testing::Test {
   Result<Verification> Verify() { return VerifyDirectory(bare, *ledger.disk, *ledger.runtime); }
 
   TestLedger ledger;
-  const EngineOptions bare{.directory = ledger.options.directory};
+  const EngineOptions bare{.directory = ledger.options.directory,
+                           .open_state = ledger.options.open_state};
 };
 
 TEST_F(Directory, MissingOrNew) {

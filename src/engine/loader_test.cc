@@ -19,6 +19,13 @@ class Restore : public testing::Test {
     node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
   }
 
+  Result<Verification> Verify() {
+    node.reset();
+    Result<Verification> verification = VerifyDirectory(options, *ledger.disk, *ledger.runtime);
+    Reopen();
+    return verification;
+  }
+
   Engine::RestoreTarget Target(Version version = kTarget) const {
     return {{ledger.model.header(version), "restored"},
             *(*ledger.engine->ReadAt(version))->Frontier()};
@@ -49,7 +56,7 @@ TEST_F(Restore, GivesAWhollyReadableFloorAndGoesOn) {
   ledger.CatchUp(*node, Version{20});
   ledger.ExpectMatchesModel(*node);
   EXPECT_TRUE(HasCode((*node->ReadAt(Version{20}))->ProveInclusion(0), Code::kPruned));
-  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
+  EXPECT_OK(Verify());
 }
 
 TEST_F(Restore, ServesNothingEarlyAndResumesAfterARestart) {
@@ -107,7 +114,7 @@ TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
   ledger.RestoreInto(*node, kTarget, /*with_records=*/false);
   EXPECT_TRUE(HasCode((*node->ReadAt(kTarget))->Records(), Code::kPruned));
   ledger.CatchUp(*node, Version{18});
-  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
+  EXPECT_OK(Verify());
   BuildArchive(Previous(kTarget));
   EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kMismatch));
   BuildArchive(kTarget);
@@ -120,7 +127,7 @@ TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
   Reopen();
   EXPECT_EQ(node->floor(), Version{0});
   ledger.ExpectMatchesModel(*node);
-  const Result<Verification> verified = VerifyDirectory(options, *ledger.disk, *ledger.runtime);
+  const Result<Verification> verified = Verify();
   ASSERT_OK(verified);
   EXPECT_EQ(verified->versions, 21);
   EXPECT_EQ(verified->transactions, ledger.model.header(Version{20}).accumulator_size - 20);

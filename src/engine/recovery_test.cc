@@ -134,7 +134,7 @@ TEST_F(Opening, NeverTakesAMissingVolumeForANewNode) {
   ExpectRefused(Code::kNotFound, "mounted");
   ledger.options.create_directory = true;
 
-  const std::string volume = ledger.root.path() + "/volume";
+  const std::string volume = "/volume";
   ledger.options.store_directories = {{"events", volume}, {"state_03", volume}};
   ExpectRefused(Code::kNotFound, "mounted");
   ASSERT_OK(ledger.disk->CreateDirectory(volume));
@@ -152,8 +152,10 @@ TEST_F(Opening, NeverTakesAMissingVolumeForANewNode) {
   ledger.options.store_directories = {{"events", volume + ".away"}, {"state_03", volume + ".away"}};
   ledger.Reopen();
   ledger.ExpectMatchesModel();
-  EXPECT_OK(
-      VerifyDirectory({.directory = ledger.options.directory}, *ledger.disk, *ledger.runtime));
+  ledger.Close();
+  EXPECT_OK(VerifyDirectory(
+      {.directory = ledger.options.directory, .open_state = ledger.options.open_state},
+      *ledger.disk, *ledger.runtime));
 }
 
 TEST_F(Opening, RefusesBadOptions) {
@@ -169,6 +171,7 @@ TEST_F(Opening, RefusesBadOptions) {
 
 TEST(FullDisk, StopsCommitsAndNotRecoveryOrReads) {
   TestLedger ledger;
+  ledger.options.tuning = {};  // So that a commit meets the full disk before a checkpoint does.
   ledger.Start();
   ledger.CommitBlocks(3);
   ASSERT_OK(ledger.disk->SetQuota(*ledger.disk->Usage()));

@@ -71,11 +71,12 @@ class Repair : public testing::Test {
     ledger.CommitBlocks(1);
     ledger.Reopen();
     ledger.ExpectMatchesModel();
+    ledger.Close();
     EXPECT_OK(VerifyDirectory(ledger.options, *ledger.disk, *ledger.runtime));
   }
 
   TestLedger ledger;
-  const std::string old_copy = ledger.root.path() + "/old";
+  const std::string old_copy = "/old";
 };
 
 enum class Harm : std::uint8_t { kOlderCopy, kMissing, kFirstSegment, kMiddleSegment, kLastFrame };
@@ -148,6 +149,64 @@ TEST_F(Repair, RebuildsAllFiveOnceAnHonestPeerAnswers) {
   peer.lying = false;
   ASSERT_OK(ledger.engine->Repair(&peer));
   ExpectWhole();
+}
+
+TEST_F(Repair, ReplaysTheStateFromTheWriteSetsOrTakesItFromPeers) {
+  ledger.options.await_repair = true;
+  Peer peer(ledger);
+  for (const char* store : {"merkle", "state_00", "state_07", "state_15"}) {
+    SCOPED_TRACE(store);
+    for (const bool missing : {false, true}) {
+      ledger.Close();
+      missing ? Remove(store) : UseOldCopyOf(store);
+      ledger.Reopen();
+      if (ledger.engine->phase() == Phase::kDamaged) {
+        ASSERT_OK(ledger.engine->Repair(&peer));
+      }
+      EXPECT_THAT(ledger.engine->recovery_report().ToString(), testing::HasSubstr("repaired"));
+      ledger.ExpectMatchesModel();
+    }
+  }
+  EXPECT_EQ(peer.fetched, 0);
+  ExpectWhole();
+}
+
+TEST_F(Repair, RebuildsAPrunedStoreFromItsFloor) {
+  Peer peer(ledger);
+  ledger.options.retained_versions = 20;
+  ledger.options.await_repair = true;
+  ledger.Reopen();
+  ASSERT_TRUE(ledger.Eventually([&] { return ledger.engine->floor() > Version{5}; }));
+  ledger.options.retained_versions.reset();
+  for (const LedgerPart part : kLedgerParts) {
+    ledger.Close();
+    Remove(StoreNames()[IndexOf(part)]);
+    ledger.Reopen();
+    ASSERT_OK(ledger.engine->Repair(&peer));
+  }
+  ExpectWhole();
+}
+
+TEST_F(Repair, MendsTheArchiveInPlace) {
+  ledger.Reopen();
+  Peer peer(ledger);
+  EngineOptions options = ledger.OptionsFor("restored");
+  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.RestoreInto(*node, Version{30});
+  const EngineOptions archive = ArchiveOptions(options);
+  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{30});
+  ledger.FlipByte((*ListFiles(*ledger.disk, archive.directory + "/events"))[2], 6000);
+  ASSERT_OK(node->AttachArchive());
+  ASSERT_TRUE(ledger.Eventually([&] { return !node->statistics().damage.empty(); }));
+  EXPECT_EQ(node->statistics().damage.front().store, "archive/events");
+
+  ASSERT_OK(node->Repair(&peer));
+  EXPECT_EQ(peer.fetched, 1);
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+  node.reset();
+  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
 }
 
 TEST_F(Repair, TheScrubFindsOneBadSectorAndOneVersionMendsIt) {

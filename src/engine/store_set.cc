@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
-#include "stores/rocksdb/rocks_state.h"
+#include "stores/built_in_state.h"
 
 namespace tallyfold {
 namespace {
@@ -33,7 +33,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                                                  Access access) {
   const EngineOptions& options = site.options;
   std::unique_ptr<StoreSet> set(new StoreSet(site, marker));
-  const StateOpener open_state = options.open_state ? options.open_state : OpenRocksState;
+  const StateOpener open_state = options.open_state ? options.open_state : OpenBuiltInState;
   TF_ASSIGN(set->state_,
             open_state({.disk = &site.disk,
                         .runtime = &site.runtime,

@@ -41,6 +41,7 @@ Upkeep::~Upkeep() {
     stopping_ = true;
   }
   woken_->NotifyAll();
+  stores_.state().Interrupt();
   thread_.reset();
 }
 
@@ -88,8 +89,8 @@ Time Upkeep::Prune() {
   const bool due = held > retained && held - retained >= stride;
   if (!due && !files_to_drop_) return kNever;
 
-  Status status = files_to_drop_ ? DropFiles() : Status();
-  if (status.ok() && due) status = RaiseFloor(Version{Number(marker->floor) + held - retained});
+  Status status = due ? RaiseFloor(Version{Number(marker->floor) + held - retained}) : Status();
+  if (status.ok() && files_to_drop_) status = DropFiles();
   const Time ended = site_.runtime.Now();
   if (!status.ok()) {
     Report("pruning", status);
@@ -117,10 +118,9 @@ Status Upkeep::RaiseFloor(Version wanted) {
     in_a_hurry_ = false;
     return {};
   };
-  const Status raised = raise(gate_.ClaimFloor(wanted));
+  Status raised = raise(gate_.ClaimFloor(wanted));
   gate_.ClaimFloor(Version{0});
-  TF_TRY(raised);
-  return files_to_drop_ ? DropFiles() : Status();
+  return raised;
 }
 
 Status Upkeep::DropFiles() {
@@ -167,7 +167,7 @@ Time Upkeep::Scrub() {
 
 void Upkeep::Report(std::string_view doing, const Status& status) {
   // Damage has been logged once already, where it was noted.
-  if (status.ok() || status.code() == Code::kCorrupt) return;
+  if (status.ok() || status.code() == Code::kCorrupt || status.code() == Code::kCancelled) return;
   site_.runtime.Log(Severity::kWarning, status.During(doing).ToString());
 }
 

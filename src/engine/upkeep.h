@@ -29,7 +29,7 @@ class Upkeep {
  public:
   Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
          ScrubCounters& counters, bool disk_full);
-  // Waits for the step that is under way.
+  // Cuts short the step that is under way, and waits for it.
   ~Upkeep();
 
   void OnCommitted();

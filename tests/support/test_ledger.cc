@@ -1,23 +1,24 @@
 #include "support/test_ledger.h"
 
-#include <fstream>
-
 #include "disk/files.h"
+#include "disk/memory_disk.h"
 #include "merkle/accumulator.h"
+#include "stores/paged/paged_state.h"
 
 namespace tallyfold {
 
 TestLedger::TestLedger(HistoryOptions history_options)
     : runtime(NewRealRuntime()),
-      base_disk(NewRealDisk()),
-      disk(NewFaultDisk(*base_disk, *runtime, {.root = root.path()})),
-      options{.directory = root.path() + "/node",
+      base_disk(NewMemoryDisk(kPageBytes)),
+      disk(NewFaultDisk(*base_disk, *runtime, {})),
+      options{.directory = "/node",
               .ledger = ModelSha256("ledger"),
               .validators = ModelSha256("validators"),
               .memory_bytes = 32 << 20,
               .threads = 3,
               .scrub_bytes_per_second = 0,
-              .tuning = Tuning::Tiny()},
+              .tuning = Tuning::Tiny(),
+              .open_state = OpenPagedState},
       history(std::move(history_options)),
       model(history.genesis(), options.ledger, options.validators) {}
 
@@ -80,23 +81,22 @@ void TestLedger::RestoreInto(Engine& target, Version version, bool with_records)
 
 EngineOptions TestLedger::OptionsFor(const std::string& name) const {
   EngineOptions other = options;
-  other.directory = root.path() + "/" + name;
+  other.directory = "/" + name;
   other.store_directories.clear();
   return other;
 }
 
 std::map<std::string, std::string> TestLedger::Files() const {
   std::map<std::string, std::string> files;
-  const std::vector<std::string> paths = *ListFiles(*base_disk, root.path());
+  const std::vector<std::string> paths = *ListFiles(*base_disk, "/");
   for (const std::string& path : paths) files[path] = *ReadRawFile(*base_disk, path);
   return files;
 }
 
 void TestLedger::FlipByte(const std::string& path, std::uint64_t offset) const {
-  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
-  const auto position = static_cast<std::streamoff>(offset);
-  const int byte = file.seekg(position).get();
-  ASSERT_TRUE(file.seekp(position).put(static_cast<char>(~byte)).flush()) << path;
+  std::string bytes = *ReadRawFile(*base_disk, path);
+  bytes.at(offset) ^= 1;
+  ASSERT_OK(WriteRawFile(*base_disk, path, bytes));
 }
 
 bool TestLedger::Eventually(const std::function<bool()>& condition) const {

@@ -8,13 +8,12 @@
 #include "disk/fault_disk.h"
 #include "support/expect.h"
 #include "support/history.h"
-#include "support/temporary_directory.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
 
-// An engine on real threads and a fault disk, beside the model that it must match. Failures are
-// reported to the running test.
+// An engine on real threads and a fault disk in memory, beside the model that it must match.
+// Failures are reported to the running test.
 class TestLedger {
  public:
   explicit TestLedger(HistoryOptions history_options = {});
@@ -40,14 +39,13 @@ class TestLedger {
   // The options of another engine of the same ledger on the same disk.
   EngineOptions OptionsFor(const std::string& name) const;
   std::string PathOf(const std::string& name) const { return options.directory + "/" + name; }
-  // Every file under the root with its bytes, to show that nothing was written.
+  // Every file on the disk with its bytes, to show that nothing was written.
   std::map<std::string, std::string> Files() const;
   // Changes one stored byte, as a bad sector would.
   void FlipByte(const std::string& path, std::uint64_t offset) const;
   // Polls for what a background thread should bring about. False after a minute.
   bool Eventually(const std::function<bool()>& condition) const;
 
-  const TemporaryDirectory root;
   const std::unique_ptr<Runtime> runtime;
   const std::unique_ptr<Disk> base_disk;
   const std::unique_ptr<FaultDisk> disk;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "stores/rocksdb/rocks_state.h"
+
+namespace tallyfold {
+
+// The layout that an engine uses unless its options name another.
+inline Result<std::unique_ptr<State>> OpenBuiltInState(const StateOptions& options) {
+  return OpenRocksState(options);
+}
+
+}  // namespace tallyfold
