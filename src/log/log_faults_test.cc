@@ -74,6 +74,46 @@ TEST_F(LogFaultsTest, ARepairWhoseSyncFailedStillLooksNeeded) {
   EXPECT_FALSE(IsWhole());
 }
 
+TEST_F(LogFaultsTest, MendedLabelsAreDurable) {
+  const std::string path = (*ListFiles(*files_, "/node"))[2];
+  ASSERT_OK(WriteRawFile(*files_, path, "noise" + ReadRawFile(*files_, path)->substr(5)));
+  ASSERT_FALSE(IsWhole());
+  ASSERT_OK(log_.MendLabels());
+  EXPECT_EQ(StandingAfterPowerCut(frames_[9].progress), Log::Standing::kAtMarker);
+  EXPECT_TRUE(IsWhole());
+}
+
+// On real threads, for the thread sanitizer.
+TEST_F(LogFaultsTest, ReadsAndUpkeepRunBesideStagingAndFlushing) {
+  constexpr Version kLast{300};
+  const auto flusher = runtime_->Spawn("flusher", [&] {
+    for (Version version{}; version < kLast;) {
+      version = log_.tip()->version;
+      ASSERT_OK(log_.Flush(version));
+      log_.Release(version);
+    }
+  });
+  const auto upkeep = runtime_->Spawn("upkeep", [&] {
+    while (log_.tip()->version < kLast) {
+      EXPECT_TRUE(IsWhole());
+      ASSERT_OK(log_.DropBelow(log_.flushed_position() / 2));
+    }
+  });
+  const auto reader = runtime_->Spawn("reader", [&] {
+    while (log_.tip()->version < kLast) {
+      const Result<Frame> frame =
+          log_.ReadVersion(Version{runtime_->Random() % (Number(log_.tip()->version) + 1)});
+      EXPECT_TRUE(frame.ok() ? frame->payload == Payload() : frame.status().code() == Code::kPruned)
+          << frame.status().ToString();
+    }
+  });
+  for (Version version{10}; version <= kLast; version = Next(version)) {
+    const FrameInfo frame = log_.Stage(version, Payload());
+    EXPECT_EQ(*log_.Read(frame.payload_position(), Payload().size()), Payload());
+    runtime_->Sleep(std::chrono::microseconds(100));
+  }
+}
+
 TEST_F(LogFaultsTest, TheFirstErrorLatches) {
   log_.Stage(Version{10}, Payload());
   disk_->Inject({.operations = Operations::kSync});

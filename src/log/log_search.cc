@@ -72,6 +72,7 @@ Result<FrameInfo> Log::Find(Version version) const {
     Result<FrameInfo> frame = reader.HeaderAround(probe);
     if (frame.status().code() == Code::kPruned) {
       bounds.low = probe + 1;
+      bounds.low_version.reset();
       continue;
     }
     if (frame.status().code() == Code::kCorrupt) {

@@ -43,6 +43,15 @@ Status FailOneStore(CrashRig& rig) {
 }
 
 Sweep FirstBoot() { return {.during = Booted(0)}; }
+Sweep SeparateVolumes() {
+  const auto mount = [](CrashRig& rig) -> Status {
+    rig.engine_options().store_directories = {
+        {"events", "/a"}, {"merkle", "/a"}, {"state_07", "/b"}};
+    TF_TRY(rig.files().CreateDirectory("/a"));
+    return rig.files().CreateDirectory("/b");
+  };
+  return {.rig = {.seed = 4}, .before = mount, .during = Booted(1)};
+}
 Sweep Commit() {
   return {.rig = {.sector_bytes = 4096}, .before = Booted(1), .during = Commits(2)};
 }
@@ -66,6 +75,7 @@ struct Interrupted : SweepTest {
 struct PowerCut : Interrupted {};
 INSTANTIATE_TEST_SUITE_P(Sweep, PowerCut, AllSlices());
 TEST_P(PowerCut, FirstBoot) { Run(FirstBoot(), Kind::kPowerCut); }
+TEST_P(PowerCut, SeparateVolumes) { Run(SeparateVolumes(), Kind::kPowerCut); }
 TEST_P(PowerCut, Commit) { Run(Commit(), Kind::kPowerCut); }
 TEST_P(PowerCut, PipelinedCommit) { Run(PipelinedCommit(), Kind::kPowerCut); }
 TEST_P(PowerCut, Checkpoint) { Run(Checkpoint(), Kind::kPowerCut); }

@@ -34,11 +34,14 @@ EngineOptions SmallEngine(const RigOptions& rig) {
 }
 
 // Where each of the 22 logs ends. A chained checksum covers every payload before it.
-std::vector<std::optional<Progress>> ScanLogs(Disk& files, const Hash& ledger) {
+std::vector<std::optional<Progress>> ScanLogs(Disk& files, const EngineOptions& options) {
   std::vector<std::optional<Progress>> ends;
   for (const std::string& store : StoreNames()) {
+    const auto outside = options.store_directories.find(store);
+    const std::string& parent =
+        outside == options.store_directories.end() ? options.directory : outside->second;
     Log log(files,
-            {.directory = JoinPath(CrashRig::kDirectory, store), .ledger = ledger, .store = store});
+            {.directory = JoinPath(parent, store), .ledger = options.ledger, .store = store});
     const Result<std::optional<Progress>> end = log.FindEnd(std::nullopt);
     EXPECT_OK(end);
     ends.push_back(end.ok() ? *end : std::nullopt);
@@ -273,9 +276,9 @@ void CrashRig::CheckLogs() {
     while (twin.model().tip() < model_.tip()) {
       ASSERT_OK(twin.Commit(model_.block(Next(twin.model().tip()))));
     }
-    expected = ScanLogs(twin.files(), engine_options_.ledger);
+    expected = ScanLogs(twin.files(), twin.engine_options());
   }
-  const std::vector<std::optional<Progress>> ends = ScanLogs(*files_, engine_options_.ledger);
+  const std::vector<std::optional<Progress>> ends = ScanLogs(*files_, engine_options_);
   for (std::size_t i = 0; i < kStoreCount; ++i) {
     EXPECT_TRUE(ends[i] && ends[i]->version == model_.tip() && ends[i] == expected[i])
         << StoreNames()[i] << " differs from a node that never failed";
