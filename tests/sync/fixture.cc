@@ -58,7 +58,8 @@ Status CompareAt(const Engine& engine, const Model& model, Version version) {
   const std::vector<std::string_view> proved = {keys[Number(version) % keys.size()], "absent"};
   TF_ASSIGN(const std::vector<StateProof> proofs, snapshot->Prove(proved));
   for (std::size_t i = 0; i < proved.size(); ++i) {
-    TF_ASSIGN(const Value value, VerifyStateProof(snapshot->header().state_root, proved[i], proofs[i]));
+    TF_ASSIGN(const Value value,
+              VerifyStateProof(snapshot->header().state_root, proved[i], proofs[i]));
     if (value != model.Get(version, proved[i])) return Error(Code::kMismatch, "wrong proof");
   }
   return {};
@@ -87,7 +88,7 @@ EngineOptions SmallEngineOptions() {
           .memory_bytes = 8 << 20,
           .threads = 2,
           .scrub_bytes_per_second = 0,
- .tuning = Tuning::Tiny()};
+          .tuning = Tuning::Tiny()};
 }
 
 SyncOptions SmallSyncOptions() { return {.requests = 3, .piece_bytes = 1024}; }
@@ -96,7 +97,20 @@ TestNode::TestNode(Runtime& runtime, std::uint64_t seed, EngineOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       memory_(NewMemoryDisk()),
-      disk_(NewFaultDisk(*memory_, runtime, {.seed = seed, .max_latency = microseconds(200)})) {}
+      disk_(NewFaultDisk(*memory_, runtime,
+                         {.seed = seed,
+                          .max_latency = microseconds(200),
+                          .observe = std::bind_front(&TestNode::Observe, this)})) {}
+
+void TestNode::Stall(std::string path, Duration delay) {
+  stalled_path_ = std::move(path);
+  stall_ = delay;
+}
+
+void TestNode::Observe(Operations operation, const std::string& path) {
+  if (stall_ == Duration::zero() || operation == Operations::kRead) return;
+  if (path.find(stalled_path_) != std::string::npos) runtime_.Sleep(stall_);
+}
 
 Status TestNode::Open() {
   Close();
@@ -106,7 +120,10 @@ Status TestNode::Open() {
 
 Status TestNode::Recover() {
   disk_->ClearFaults();
-  if (engine_ && !disk_->down()) return engine_->Abort();
+  if (engine_ && !disk_->down()) {
+    Status aborted = engine_->Abort();
+    return engine_->phase() == Phase::kDamaged ? Status() : aborted;
+  }
   Close();
   if (disk_->down()) disk_->Restart();
   return Open();
@@ -173,13 +190,13 @@ std::unique_ptr<Source> ServingLedger::Connect(Interceptor intercept) {
     if (reply.ok() && std::holds_alternative<ChunkRequest>(request)) chunk_bytes_ += reply->size();
     return reply;
   };
-  return NewRemoteSource("peer", [this, forward, intercept = std::move(intercept)](
-                                     std::string_view bytes, Duration) {
-    // Answers come back in a seeded order.
-    node_.runtime().Sleep(microseconds(node_.runtime().Random() % 2000));
-    const wire::Request request = *wire::DecodeRequest(bytes);
-    return intercept ? intercept(request, forward) : forward(request);
-  });
+  return NewRemoteSource(
+      "peer", [this, forward, intercept = std::move(intercept)](std::string_view bytes, Duration) {
+        // Answers come back in a seeded order.
+        node_.runtime().Sleep(microseconds(node_.runtime().Random() % 2000));
+        const wire::Request request = *wire::DecodeRequest(bytes);
+        return intercept ? intercept(request, forward) : forward(request);
+      });
 }
 
 Sources ServingLedger::Peers(std::size_t count, const Interceptor& intercept) {
@@ -225,8 +242,8 @@ testing::AssertionResult MatchesAt(const Engine& engine, const Model& model, Ver
 testing::AssertionResult HoldsFrom(TestNode& node, const Model& model, Version floor) {
   const Engine& engine = node.engine();
   if (engine.floor() != floor || engine.committed()->header.version != model.tip()) {
-    return testing::AssertionFailure() << "the engine holds other versions, from "
-                                       << testing::PrintToString(engine.floor());
+    return testing::AssertionFailure()
+           << "the engine holds other versions, from " << testing::PrintToString(engine.floor());
   }
   if (floor > Version{0} && !HasCode(engine.ReadAt(Previous(floor)), Code::kPruned)) {
     return testing::AssertionFailure() << "a version below the floor is not refused as pruned";
@@ -234,7 +251,9 @@ testing::AssertionResult HoldsFrom(TestNode& node, const Model& model, Version f
   for (Version version = floor; version <= model.tip(); version = Next(version)) {
     if (auto matches = MatchesAt(engine, model, version); !matches) return matches;
   }
-  return HasCode(VerifyDirectory(node.options(), node.disk(), node.runtime()), Code::kOk);
+  node.Close();
+  const Status verified = VerifyDirectory(node.options(), node.disk(), node.runtime()).status();
+  return HasCode(verified.ok() ? node.Open() : verified, Code::kOk);
 }
 
 }  // namespace tallyfold

@@ -42,6 +42,8 @@ class TestNode {
   Status Recover();
   // Cuts the power and restarts.
   Status PowerCycle();
+  // Delays every change to the files whose paths contain `path`, through restarts too.
+  void Stall(std::string path, Duration delay);
 
   Engine& engine() { return *engine_; }
   FaultDisk& disk() { return *disk_; }
@@ -49,8 +51,12 @@ class TestNode {
   Runtime& runtime() { return runtime_; }
 
  private:
+  void Observe(Operations operation, const std::string& path);
+
   Runtime& runtime_;
   EngineOptions options_;
+  std::string stalled_path_;
+  Duration stall_{};
   const std::unique_ptr<Disk> memory_;
   const std::unique_ptr<FaultDisk> disk_;
   std::unique_ptr<Engine> engine_;
@@ -116,6 +122,7 @@ Status SyncUpTo(TestNode& node, Sources sources, const Header& anchor,
 // The engine has the model's header, records and every key at the version, and proves some keys.
 testing::AssertionResult MatchesAt(const Engine& engine, const Model& model, Version version);
 // The same from `floor` to the model's tip. Older versions are refused, and every byte verifies.
+// It restarts the node.
 testing::AssertionResult HoldsFrom(TestNode& node, const Model& model, Version floor);
 
 }  // namespace tallyfold

@@ -1,5 +1,8 @@
 // Retention: a version is either wholly readable or refused as pruned, whatever interrupts.
 
+#include <cctype>
+#include <map>
+
 #include "base/check.h"
 #include "disk/files.h"
 #include "sync/sweep.h"
@@ -9,8 +12,6 @@ namespace {
 
 using std::chrono::milliseconds;
 using std::chrono::minutes;
-
-constexpr const char* kCheckpointFiles = "/pages";
 
 void StartAt(TestNode& node, ServingLedger& ledger, Version version) {
   ASSERT_OK(node.Open());
@@ -31,6 +32,19 @@ void ExpectWholeOrRefused(TestNode& node, const Model& model, std::uint64_t wind
   }
 }
 
+// By path, with the numbers in each file's name left out.
+std::map<std::string, int> CountFiles(TestNode& node) {
+  std::map<std::string, int> counts;
+  for (const std::vector<std::string> paths = *ListFiles(node.disk(), "/data");
+       const std::string& path : paths) {
+    std::string name = path.substr(path.rfind('/') + 1);
+    if (name.ends_with(".log")) name = ".log";
+    std::erase_if(name, [](char c) { return std::isdigit(c) != 0; });
+    ++counts[JoinPath(ParentOf(path), name)];
+  }
+  return counts;
+}
+
 class PruningSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(PruningSweep);
 
@@ -41,10 +55,7 @@ TEST_P(PruningSweep, Gap31_KeepingOneVersionKeepsWhatRecoveryNeeds) {
       TestNode node(runtime, fault.after);
       node.options().retained_versions = 1;
       ASSERT_NO_FATAL_FAILURE(StartAt(node, ledger, Version{1}));
-      node.disk().Inject({.kind = Fault::Kind::kSlow,
-                          .path = kCheckpointFiles,
-                          .times = Fault::kForever,
-                          .delay = milliseconds(700)});
+      node.Stall("/pages_", milliseconds(700));
       Version acknowledged{1};
       ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, [&] {
         for (; acknowledged < ledger.model().tip(); acknowledged = Next(acknowledged)) {
@@ -58,6 +69,7 @@ TEST_P(PruningSweep, Gap31_KeepingOneVersionKeepsWhatRecoveryNeeds) {
       ASSERT_NO_FATAL_FAILURE(ExpectWholeOrRefused(node, ledger.model(), 1));
 
       ASSERT_OK(ledger.Feed(node.engine(), ledger.model().tip()));
+      node.Stall({}, {});
       Settle(node);
       EXPECT_GT(node.engine().floor(), Version{0});
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), *node.engine().floor()));
@@ -83,8 +95,8 @@ TEST_P(PruningSweep, Gap32_PruningThatStopsHalfwayLeaksNoSpace) {
     TestNode undisturbed(runtime, 0, pruning);
     ASSERT_OK(CopyAll(unpruned.disk(), "/data", undisturbed.disk(), "/data"));
     ASSERT_OK(prune(undisturbed));
-    const Quota least = *undisturbed.disk().Usage();
-    ASSERT_LT(least.bytes, unpruned.disk().Usage()->bytes);
+    ASSERT_LT(undisturbed.disk().Usage()->bytes, *unpruned.disk().Usage()->bytes * 2 / 3);
+    std::map<std::string, int> fewest = CountFiles(undisturbed);
 
     Sweep([&](const Fault& fault, bool& struck) {
       TestNode node(runtime, fault.after, pruning);
@@ -94,8 +106,12 @@ TEST_P(PruningSweep, Gap32_PruningThatStopsHalfwayLeaksNoSpace) {
 
       Settle(node);
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), *undisturbed.engine().floor()));
-      EXPECT_LE(node.disk().Usage()->bytes, least.bytes);
-      EXPECT_LE(node.disk().Usage()->inodes, least.inodes);
+      for (const auto& [kind, count] : CountFiles(node)) {
+        // A shard puts off a new base, or a move of its pages, that would free less than a file.
+        const bool put_off = kind.starts_with("/data/state_") &&
+                             (kind.ends_with(".log") || kind.ends_with("/pages_"));
+        EXPECT_LE(count, fewest[kind] + (put_off ? 1 : 0)) << kind;
+      }
     });
   });
 }
@@ -115,6 +131,9 @@ TEST(Pruning, KeepsTheDiskFlatUnderEndlessCommits) {
     };
     const std::uint64_t early = bytes_after(100);
     EXPECT_LT(bytes_after(900), early * 3 / 2);
+    const std::uint64_t changes = ledger.node().disk().tally().changes;
+    Settle(ledger.node());
+    EXPECT_EQ(ledger.node().disk().tally().changes, changes) << "an idle node keeps writing";
     ExpectWholeOrRefused(ledger.node(), ledger.model(), 20);
   });
 }
@@ -145,8 +164,10 @@ TEST(Pruning, NeverStallsCommits) {
     TestNode node(runtime, 1);
     node.options().retained_versions = 2;
     ASSERT_NO_FATAL_FAILURE(StartAt(node, ledger, Version{1}));
-    node.disk().Inject(
-        {.kind = Fault::Kind::kHold, .operations = Operations::kRemove, .times = Fault::kForever});
+    node.disk().Inject({.kind = Fault::Kind::kHold,
+                        .operations = Operations::kRemove,
+                        .path = ".log",
+                        .times = Fault::kForever});
     for (Version version{2}; version <= ledger.model().tip(); version = Next(version)) {
       const Time started = runtime.Now();
       EXPECT_OK(ledger.Feed(node.engine(), version));

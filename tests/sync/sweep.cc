@@ -41,7 +41,8 @@ void FaultSweep::Sweep(const std::function<void(const Fault&, bool&)>& trial) {
     ++points;
   }
   RecordProperty("points", points);
-  EXPECT_GT(points, 0);
+  // Work with very few points leaves the later slices none.
+  EXPECT_TRUE(points > 0 || GetParam().fault.after > 0) << "the sweep struck nothing";
 }
 
 void RunStruck(TestNode& node, const Fault& fault, bool& struck,
