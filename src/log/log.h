@@ -175,11 +175,11 @@ class Log {
     std::optional<FrameInfo> after;  // Empty if it reaches the end of the flushed frames.
   };
   Result<Damage> Surround(std::uint64_t damaged_position) const;
-  // Repairs in place, durably, the frame that follows `before`, or the log's first. The caller has
-  // encoded the payload again from data that it has proved. Only sectors that differ are written,
-  // and missing segments are made again. Returns the frame's end, which is the next call's
-  // `before`. Fails with kMismatch, having written nothing, if what survives of the frame or of
-  // the one after it names another payload.
+  // Writes again in place, durably, the frame that follows `before`, or the log's first. The caller
+  // has encoded the payload from data that it has proved, and must know to repeat the call after a
+  // crash, which may tear the frame. Missing segments are made again. Returns the frame's end,
+  // which is the next call's `before`. Fails with kMismatch, having written nothing, if what
+  // survives of the frame or of the one after it names another payload.
   Result<Progress> Rewrite(const std::optional<Progress>& before, Version version,
                            std::string_view payload);
   // Durably rewrites every damaged segment label, which a scrub reports at the segment's first

@@ -1,7 +1,6 @@
 // Scrubbing, and repair in place. Here a sector that the device cannot read counts as damage.
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/check.h"
 #include "log/log.h"
@@ -47,23 +46,6 @@ Result<bool> Reconcile(FrameInfo& frame, FrameReader& reader, const Progress& fl
   if (!following) return true;
   const std::optional<FrameInfo> next = Format::DecodeHeader(EndSector(frame), *following);
   return next && next->previous() == frame.progress;
-}
-
-// Writes the runs of the device's sectors in which `wanted` differs from the disk.
-Status WriteDifferences(std::uint64_t first, std::span<const char> wanted, std::uint64_t unit,
-                        FrameReader& reader, logs::SegmentWriter& writer) {
-  const std::uint64_t count = wanted.size() / kSectorBytes;
-  std::vector<bool> differs(count / unit + 1);
-  for (std::uint64_t i = 0; i < count; ++i) {
-    TF_ASSIGN(const char* const stored, reader.Raw(first + i, count - i));
-    if (std::memcmp(stored, &wanted[i * kSectorBytes], kSectorBytes) != 0) differs[i / unit] = true;
-  }
-  for (std::uint64_t begin = 0, end = 0; begin < count; begin = end + unit) {
-    for (end = begin; end < count && differs[end / unit];) end = std::min(count, end + unit);
-    TF_TRY(writer.Write(first + begin,
-                        wanted.subspan(begin * kSectorBytes, (end - begin) * kSectorBytes)));
-  }
-  return {};
 }
 
 }  // namespace
@@ -123,19 +105,19 @@ Result<Progress> Log::Rewrite(const std::optional<Progress>& before, Version ver
                  Number(version), options().store);
   }
 
+  // Sectors that read back right are written too, since they may be only in cache.
   logs::SegmentWriter writer(segments);
   const std::uint64_t end = EndSector(frame);
   const AlignedBuffer buffer(std::min(end - FirstSector(frame), kRewriteSectors) * kSectorBytes);
-  for (std::uint64_t first = FirstSector(frame); first < end; first += kRewriteSectors) {
-    const std::uint64_t count = std::min(end - first, kRewriteSectors);
+  for (std::uint64_t first = FirstSector(frame), count = 0; first < end; first += count) {
+    const std::uint64_t index = segments.IndexOf(first);
+    if (first == FirstSector(frame) || first == segments.StartOf(index))
+      TF_TRY(writer.WriteLabel(index));
+    count = std::min({end, segments.StartOf(index + 1), first + kRewriteSectors}) - first;
     for (std::uint64_t i = 0; i < count; ++i) {
       parts_->format.EncodeSector(frame, payload, first + i, buffer.data() + i * kSectorBytes);
     }
-    TF_TRY(WriteDifferences(first, buffer.span().first(count * kSectorBytes),
-                            segments.unit_sectors(), reader, writer));
-  }
-  for (auto index = segments.IndexOf(FirstSector(frame)); segments.StartOf(index) < end; ++index) {
-    if (!HasWholeLabel(segments, index)) TF_TRY(writer.WriteLabel(index));
+    TF_TRY(writer.Write(first, buffer.span().first(count * kSectorBytes)));
   }
   TF_TRY(writer.Sync());
   return frame.progress;

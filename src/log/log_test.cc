@@ -197,9 +197,10 @@ TEST_P(LogTest, AFlippedBitAnywhereIsFoundNeverServedAndRepaired) {
                               : read.status().code() == Code::kCorrupt);
       }
       EXPECT_LE(refused, 1);
-      const std::uint64_t before = disk_->counters().writes;
+      const std::uint64_t before = disk_->counters().written_bytes;
       ScrubAndRepair();
-      EXPECT_EQ(disk_->counters().writes - before, 1);
+      // One frame and the labels of its segments.
+      EXPECT_LE(disk_->counters().written_bytes - before, 64 << 10);
       ASSERT_EQ(Image(), image);
     }
   }
