@@ -62,7 +62,7 @@ Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& o
 }
 
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                   v1::GetBatchReply& reply) {
+                   Turnstile::Pass& memory, v1::GetBatchReply& reply) {
   ByteList state_keys;
   bool small = !request.prove();
   for (const v1::Key& key : request.keys()) {
@@ -80,9 +80,12 @@ Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
       slice.push_back(state_keys[next++]);
     }
     TF_TRY(ReadSlice(snapshot, request, slice, reply));
+    std::size_t slice_bytes = 0;
     for (int index = first; index < reply.entries_size(); ++index) {
-      reply_bytes += reply.entries(index).value().size() + reply.entries(index).proof().size();
+      slice_bytes += reply.entries(index).ByteSizeLong();
     }
+    TF_TRY(memory.Take(slice_bytes));
+    reply_bytes += slice_bytes;
     if (reply_bytes > kMaxBatchReplyBytes) {
       return Error(Code::kInvalid, "the reply would pass {}: ask for fewer keys at a time",
                    FormatSize(kMaxBatchReplyBytes));
@@ -137,21 +140,25 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
   return Confirm(replica, header, *reply.mutable_confirmation());
 }
 
-Status StreamVersion(const Replica& replica, const Snapshot& snapshot,
+Status StreamVersion(const Replica& replica, std::shared_ptr<const Snapshot> snapshot,
                      const v1::SubscribeRequest& request, std::size_t first_index,
                      const std::function<Status(const v1::VersionPart&)>& send) {
   BlockRecords records;
   if (!request.headers_only()) {
-    TF_ASSIGN(records, snapshot.Records());
+    TF_ASSIGN(records, snapshot->Records());
   }
+  const Header header = snapshot->header();
+  const auto transaction_count = static_cast<std::uint32_t>(snapshot->transaction_count());
+  snapshot.reset();
+
   const std::size_t count = records.transactions.size();
   std::size_t next = std::min(first_index, count);
   do {
     google::protobuf::Arena arena;
     auto& part = *google::protobuf::Arena::CreateMessage<v1::VersionPart>(&arena);
-    part.set_version(Number(snapshot.header().version));
-    ToMessage(snapshot.header(), *part.mutable_header());
-    part.set_transaction_count(static_cast<std::uint32_t>(snapshot.transaction_count()));
+    part.set_version(Number(header.version));
+    ToMessage(header, *part.mutable_header());
+    part.set_transaction_count(transaction_count);
     part.set_first_index(static_cast<std::uint32_t>(next));
     for (std::size_t bytes = 0; next < count && bytes < kPartBytes; ++next) {
       const TransactionRecords one = RecordsAt(records, next);
@@ -160,7 +167,7 @@ Status StreamVersion(const Replica& replica, const Snapshot& snapshot,
     }
     part.set_last(next == count);
     if (part.last() && request.prove()) {
-      TF_TRY(Confirm(replica, snapshot.header(), *part.mutable_confirmation()));
+      TF_TRY(Confirm(replica, header, *part.mutable_confirmation()));
     }
     TF_TRY(send(part));
   } while (next < count);

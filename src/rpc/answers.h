@@ -4,8 +4,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <memory>
 
 #include "replica/replica.h"
+#include "rpc/turnstile.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 namespace tallyfold {
@@ -17,9 +20,10 @@ inline constexpr std::uint32_t kMaxStatementLimit = 10'000;
 // Ties a committed header to the replica's newest certificate.
 Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& out);
 
-// Fills in the entries. A reply that would pass kMaxBatchReplyBytes is kInvalid.
+// Fills in the entries, charging their bytes to `memory`. A reply that would pass
+// kMaxBatchReplyBytes is kInvalid.
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                   v1::GetBatchReply& reply);
+                   Turnstile::Pass& memory, v1::GetBatchReply& reply);
 
 // Fills in the changes and the next version.
 Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
@@ -28,8 +32,9 @@ Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
 Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
                          const v1::GetTransactionRequest& request, v1::GetTransactionReply& reply);
 
-// Calls `send` with each part of the snapshot's version, from transaction `first_index` on.
-Status StreamVersion(const Replica& replica, const Snapshot& snapshot,
+// Calls `send` with each part of the snapshot's version, from transaction `first_index` on. It lets
+// go of the snapshot first, so a slow reader pins nothing.
+Status StreamVersion(const Replica& replica, std::shared_ptr<const Snapshot> snapshot,
                      const v1::SubscribeRequest& request, std::size_t first_index,
                      const std::function<Status(const v1::VersionPart&)>& send);
 

@@ -52,13 +52,15 @@ Client::Client(ClientOptions options) : options_(std::move(options)) {
 
 Status Client::FailOver(const Attempt& attempt) {
   const Clock::time_point give_up = Clock::now() + options_.patience;
+  const bool patient = options_.patience > 0s;
   Duration timeout = options_.attempt_timeout;
   for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 250ms)) {
     Status verdict;
     bool worth_waiting = false;
     for (std::size_t tried = 0; tried < options_.nodes.size(); ++tried) {
       const Clock::time_point began = Clock::now();
-      Status status = TryCurrentNode(attempt, timeout);
+      const Duration left = std::max<Duration>(give_up - began, options_.attempt_timeout / 4);
+      Status status = TryCurrentNode(attempt, patient ? std::min(timeout, left) : timeout);
       const Prospect prospect = ProspectOf(status.code());
       if (prospect == Prospect::kFinal) return status;
       worth_waiting = worth_waiting || prospect == Prospect::kLater;
@@ -68,7 +70,7 @@ Status Client::FailOver(const Attempt& attempt) {
       ++retries_;
       current_ = (current_ + 1) % options_.nodes.size();
       channel_.reset();
-      if (options_.patience > 0s && Clock::now() > give_up) return verdict;
+      if (patient && Clock::now() > give_up) return verdict;
     }
     if (!worth_waiting || IsAboutTheLedger(verdict.code()) || Clock::now() + pause > give_up) {
       return verdict;

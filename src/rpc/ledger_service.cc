@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <chrono>
-#include <limits>
 #include <optional>
 
 #include "base/check.h"
@@ -75,7 +74,10 @@ class StatusService : public v1::Ledger::Service {
 class LedgerService final : public StatusService {
  public:
   explicit LedgerService(const ServiceContext& context)
-      : StatusService(context), access_(*context.access), replica_(*context.replica) {}
+      : StatusService(context),
+        access_(*context.access),
+        replica_(*context.replica),
+        reply_bytes_("bytes of replies", context.reply_bytes) {}
 
   grpc::Status Submit(ServerContext* context, const v1::SubmitRequest* request,
                       v1::SubmitReply* reply) override {
@@ -100,7 +102,8 @@ class LedgerService final : public StatusService {
                         v1::GetBatchReply* reply) override {
     return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& snapshot) -> Status {
       TF_TRY(CheckKeys(*request));
-      TF_TRY(AnswerBatch(snapshot, *request, *reply));
+      Turnstile::Pass memory(reply_bytes_);
+      TF_TRY(AnswerBatch(snapshot, *request, memory, *reply));
       if (!request->prove()) return {};
       return Confirm(replica_, snapshot.header(), *reply->mutable_confirmation());
     });
@@ -234,14 +237,15 @@ class LedgerService final : public StatusService {
     std::size_t first_index = request.from_index();
     while (!request.has_to_version() || Number(next) <= request.to_version()) {
       if (context.IsCancelled()) return Error(Code::kCancelled, "the stream was cancelled");
-      const Result<SnapshotPointer> snapshot = replica_.ReadAt(next);
+      Result<SnapshotPointer> snapshot = replica_.ReadAt(next);
       if (snapshot.status().code() == Code::kNotYetCommitted) {
         const Status waited = replica_.WaitForVersion(next, kStreamStep).status();
         if (waited.code() != Code::kNotYetCommitted) TF_TRY(waited);
         continue;
       }
       TF_TRY(snapshot.status());
-      TF_TRY(StreamVersion(replica_, **snapshot, request, std::exchange(first_index, 0), send));
+      TF_TRY(StreamVersion(replica_, *std::move(snapshot), request, std::exchange(first_index, 0),
+                           send));
       next = Next(next);
     }
     return {};
@@ -249,6 +253,7 @@ class LedgerService final : public StatusService {
 
   const AccessList& access_;
   Replica& replica_;
+  Turnstile reply_bytes_;
   Turnstile submissions_{"submissions", 512};
   Turnstile reads_{"reads", 256};
   Turnstile streams_{"streams", 64};

@@ -1,6 +1,7 @@
 #include "rpc/server.h"
 
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
 
 #include "base/check.h"
@@ -11,6 +12,8 @@ namespace tallyfold {
 namespace {
 
 constexpr int kFramingBytes = 1 << 20;
+// More than all the services let in together. It bounds callers that never take their replies.
+constexpr int kMaxThreads = 1'200;
 
 grpc::ServerBuilder NewBuilder() {
   // A builder picks up the plugins that are registered when it is made.
@@ -46,6 +49,7 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
   builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
   // Threads beyond this many end when their call does, and are started again for the next.
   builder_.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder_.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads));
 
   services_ = std::move(services);
   for (const auto& service : services_) builder_.RegisterService(service.get());

@@ -2,38 +2,53 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 #include <string_view>
+#include <utility>
 
 #include "base/check.h"
 
 namespace tallyfold {
 
-// Bounds how much of one kind of work is under way. Each call holds a server thread, so a turnstile
-// for each kind keeps a flood of one from starving the others. Any thread may call it.
+// Bounds how much of one kind of work is under way, in calls or in bytes. One for each kind keeps a
+// flood of it from starving the others. It never waits: when it is full, the caller is refused with
+// kOverloaded. Any thread may call it.
 class Turnstile {
-  struct Leave {
-    void operator()(Turnstile* turnstile) const { --turnstile->inside_; }
+ public:
+  // Gives back what it holds when it is destroyed.
+  class Pass {
+   public:
+    explicit Pass(Turnstile& turnstile) : turnstile_(turnstile) {}
+    Pass(Pass&& other) noexcept
+        : turnstile_(other.turnstile_), held_(std::exchange(other.held_, 0)) {}
+    ~Pass() { turnstile_.inside_ -= held_; }
+
+    // A pass that is alone may hold any amount.
+    Status Take(std::uint64_t amount) {
+      held_ += amount;
+      const std::uint64_t inside = turnstile_.inside_ += amount;
+      if (inside <= turnstile_.limit_ || inside == held_) return {};
+      return Error(Code::kOverloaded, "{} {} are already under way", turnstile_.limit_,
+                   turnstile_.work_);
+    }
+
+   private:
+    Turnstile& turnstile_;
+    std::uint64_t held_ = 0;
   };
 
- public:
-  using Pass = std::unique_ptr<Turnstile, Leave>;
-
   // `work` is a plural, such as "reads", and must outlive the turnstile.
-  Turnstile(std::string_view work, std::uint32_t limit) : work_(work), limit_(limit) {}
+  Turnstile(std::string_view work, std::uint64_t limit) : work_(work), limit_(limit) {}
 
-  // Never waits. A full turnstile is kOverloaded.
   Result<Pass> Enter() {
-    const std::uint32_t inside = ++inside_;
-    Pass pass(this);
-    if (inside <= limit_) return pass;
-    return Error(Code::kOverloaded, "{} {} are already under way", limit_, work_);
+    Pass pass(*this);
+    TF_TRY(pass.Take(1));
+    return pass;
   }
 
  private:
   const std::string_view work_;
-  const std::uint32_t limit_;
-  std::atomic<std::uint32_t> inside_ = 0;
+  const std::uint64_t limit_;
+  std::atomic<std::uint64_t> inside_ = 0;
 };
 
 }  // namespace tallyfold

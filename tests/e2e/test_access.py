@@ -1,10 +1,9 @@
 """What the gRPC port allows and refuses, seen by a plain gRPC client."""
 
-import tomllib
-
 import grpc
 import harness
 import pytest
+import tomllib
 from harness import block_lines, open_account, tallyfold
 from tallyfold.v1 import ledger_pb2
 
@@ -58,7 +57,9 @@ def test_each_certificate_gets_only_its_own_rights(cluster, tmp_path):
                 assert refusal(channel, method).code() == Code.PERMISSION_DENIED, method
 
     lines = block_lines([[open_account("a", 1)]])
-    cluster.run("submit", "-", "--identity", tmp_path / "stranger", input=lines, code=harness.DENIED)
+    cluster.run(
+        "submit", "-", "--identity", tmp_path / "stranger", input=lines, code=harness.DENIED
+    )
     assert cluster.converge()["version"] == 0
 
 

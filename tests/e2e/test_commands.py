@@ -90,7 +90,9 @@ def test_statement_transaction_and_receipt(cluster):
 
     changes = [(line["version"], line["balance"]) for line in statement("account", "b")]
     assert changes == [(n + 1, n) for n in range(40, -1, -1)]
-    assert [line["version"] for line in statement("account", "b", "--version", 9, "--limit", 2)] == [
+    assert [
+        line["version"] for line in statement("account", "b", "--version", 9, "--limit", 2)
+    ] == [
         9,
         8,
     ]
@@ -162,6 +164,15 @@ def test_a_bad_line_is_named_and_nothing_is_ordered(cluster):
     assert cluster.get("account", "a") == {"version": 0, "found": False}
 
 
+def test_a_name_stays_a_name(cluster):
+    names = ["status", "-1", "--json", "a\nb\x1b[2J", "$(id)", "e\u0301", "\u00e9"]
+    cluster.submit([[open_account(name, index) for index, name in enumerate(names)]])
+    for index, name in enumerate(names):
+        shown = tallyfold("get", "--cluster", cluster.directory, "--", "account", name).stdout
+        assert shown.endswith(f"balance {index}\n") and shown[:-1].isprintable()
+    assert cluster.balance("status") == 0
+
+
 def test_a_block_file_as_windows_saves_it(cluster):
     text = "\ufeff" + block_lines(HISTORY).replace("\n", "\r\n\r\n").rstrip()
     cluster.run("submit", "-", "--as-blocks", input=text)
@@ -195,7 +206,7 @@ def test_a_node_whose_data_was_emptied_syncs_again(cluster, name):
 
 
 def test_one_validator_is_a_cluster(make_cluster):
-    cluster = make_cluster("--accounts", 1000, "--ledger", "lédger \"one\"", validators=1)
+    cluster = make_cluster("--accounts", 1000, "--ledger", 'lédger "one"', validators=1)
     assert cluster.balance("n0000000999") == 10**12
     summary = json.loads(
         cluster.run("load", "--json", "--rate", 2000, "--read-rate", 1000, "--seconds", 1).stdout
@@ -203,12 +214,12 @@ def test_one_validator_is_a_cluster(make_cluster):
     assert summary["transactions"] > 0 and summary["reads"] > 0 and summary["failed"] == 0
 
 
-def test_up_refuses_a_directory_that_holds_something_else(tmp_path):
-    (tmp_path / "precious").write_text("keep")
+def test_up_replaces_nothing_and_makes_nothing_from_bad_options(tmp_path):
+    (tmp_path / "v2").write_text("keep")
     tallyfold("cluster", "up", "--dir", tmp_path, code=harness.EXISTS)
     for bad in (("--validators", 0), ("--memory", "1MiB"), ("--memory", "lots")):
         tallyfold("cluster", "up", "--dir", tmp_path / "new", *bad, code=harness.INVALID)
-    assert os.listdir(tmp_path) == ["precious"]
+    assert os.listdir(tmp_path) == ["v2"]
 
 
 def test_a_planned_network_starts_one_host_at_a_time(tmp_path, base_port, adopt):

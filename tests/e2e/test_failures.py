@@ -24,7 +24,9 @@ def busy(make_cluster, cleanup):
         assert finish_load(load)["failed"] == 0
         version = cluster.converge()["version"]
         names = (f"n{number:010}" for number in range(ACCOUNTS))
-        assert sum(cluster.balance(name, "--version", version) for name in names) == ACCOUNTS * 10**12
+        assert (
+            sum(cluster.balance(name, "--version", version) for name in names) == ACCOUNTS * 10**12
+        )
         cluster.down()
         for node in cluster.nodes().values():
             tallyfold("verify", "--data", node["data_dir"])
@@ -60,7 +62,7 @@ def test_random_kills_lose_and_double_nothing(busy, seed):
 def test_everything_loses_power_at_once(busy):
     for _ in range(2):
         for name in busy.nodes():
-            busy.fault(name, "power-cut", code=harness.UNAVAILABLE)
+            busy.fault(name, "power-cut")
         busy.kill(*MEMBERS)
         busy.up()
         await_commits(busy)

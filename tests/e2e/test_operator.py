@@ -46,7 +46,9 @@ def edit(path, pattern, replacement):
 
 def await_answer(config, *question):
     def answer():
-        return tallyfold("get", "--config", config, "--json", "--prove", *question, code=None).stdout
+        return tallyfold(
+            "get", "--config", config, "--json", "--prove", *question, code=None
+        ).stdout
 
     return json.loads(wait_for(answer, f"{config} to answer"))
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <functional>
 #include <memory>
 
 #include "base/check.h"
@@ -24,58 +23,66 @@ struct AdminArguments {
   std::vector<std::string> words;
 };
 
-// A node that is reached through its files if it is stopped, and its admin service if it runs.
+// A node that is reached through its admin service if it answers, and otherwise through its files.
 class AdministeredNode {
  public:
   static Result<AdministeredNode> Reach(const TargetArguments& arguments) {
     AdministeredNode node;
     TF_ASSIGN(node.target_, ResolveMember(arguments));
-    if (!node.target_.config) return node;
-    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*node.target_.config));
-    if (config.data_dir.empty()) return Error(Code::kInvalid, "an ordering stub stores nothing");
-    node.data_dir_ = config.data_dir;
-    Result<std::unique_ptr<DirectoryLock>> lock = node.disk_->Lock(node.data_dir_);
-    if (lock.status().code() == Code::kLocked) return node;
-    TF_ASSIGN(node.lock_, std::move(lock));
+    const Network& network = node.network();
+    if (network.members[Number(*network.Find(node.name()))].role == Role::kStub) {
+      return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
+    }
+    if (node.target_.config) {
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*node.target_.config));
+      node.data_dir_ = config.data_dir;
+    }
+    const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+    if (status.ok()) {
+      if (status->has_halt()) node.halt_ = status->halt();
+      return node;
+    }
+    if (node.data_dir_.empty()) return status.status();
+    node.stopped_ = true;
+    TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
+    if (record) ToMessage(*record, node.halt_.emplace());
     return node;
   }
 
+  const Network& network() const { return target_.network; }
   const std::string& name() const { return target_.client.nodes[0].name; }
-  bool stopped() const { return lock_ != nullptr; }
+  const std::optional<v1::Halt>& halt() const { return halt_; }
   std::string where() const { return data_dir_.empty() ? "its data directory" : data_dir_; }
-
-  Result<std::optional<v1::Halt>> Halt() {
-    std::optional<v1::Halt> halt;
-    if (stopped()) {
-      TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*disk_, data_dir_));
-      if (record) ToMessage(*record, halt.emplace());
-    } else {
-      TF_ASSIGN(const v1::NodeStatus status,
-                Client(target_.client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()));
-      if (status.has_halt()) halt = status.halt();
-    }
-    return halt;
-  }
+  std::string_view when() const { return stopped_ ? "when it next starts" : "now"; }
 
   Status ClearHalt() {
-    if (stopped()) return ClearHaltRecord(*disk_, data_dir_);
-    return Client(target_.client)
-        .Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest())
-        .status();
+    if (stopped_) return ChangeFiles(ClearHaltRecord);
+    return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
   }
 
   Status Resync() {
-    if (stopped()) return RequestResync(*disk_, data_dir_);
-    return Client(target_.client).Call(&v1::Admin::Stub::Resync, v1::ResyncRequest()).status();
+    if (stopped_) return ChangeFiles(RequestResync);
+    return Call(&v1::Admin::Stub::Resync, v1::ResyncRequest()).status();
   }
 
-  const Network& network() const { return target_.network; }
-
  private:
+  template <typename Stub, typename Request, typename Reply>
+  Result<Reply> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+                     const Request& request) const {
+    return Client(target_.client).Call(method, request);
+  }
+
+  // The lock refuses a node that runs but does not answer.
+  Status ChangeFiles(Status (*change)(Disk&, const std::string&)) {
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_->Lock(data_dir_));
+    return change(*disk_, data_dir_);
+  }
+
   Target target_;
   std::unique_ptr<Disk> disk_ = NewRealDisk();
-  std::string data_dir_;
-  std::unique_ptr<DirectoryLock> lock_;
+  std::string data_dir_;  // Empty if it is on another machine.
+  bool stopped_ = false;
+  std::optional<v1::Halt> halt_;
 };
 
 Json ToJson(const v1::Header& header) {
@@ -103,7 +110,7 @@ std::vector<std::string> Signers(const Network& network, const v1::Certificate& 
 
 Status ShowHalt(const AdminArguments& arguments) {
   TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
-  TF_ASSIGN(const std::optional<v1::Halt> halt, node.Halt());
+  const std::optional<v1::Halt>& halt = node.halt();
   if (arguments.json) {
     Json json = {{"name", node.name()}, {"halted", halt.has_value()}};
     if (halt) json.update({{"reason", halt->reason()}, {"message", halt->message()}});
@@ -129,7 +136,7 @@ Status ShowHalt(const AdminArguments& arguments) {
 
 Status ClearHalt(const AdminArguments& arguments) {
   TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
-  TF_ASSIGN(const std::optional<v1::Halt> halt, node.Halt());
+  const std::optional<v1::Halt>& halt = node.halt();
   if (!halt) {
     PrintLine(fmt::format("{} is not halted", node.name()));
     return {};
@@ -141,7 +148,7 @@ Status ClearHalt(const AdminArguments& arguments) {
   PrintLine(fmt::format(
       "{} checks itself against the validators' certificates {}, and halts again if the cause "
       "remains",
-      node.name(), node.stopped() ? "when it next starts" : "now"));
+      node.name(), node.when()));
   return {};
 }
 
@@ -156,8 +163,7 @@ Status Resync(const AdminArguments& arguments) {
                              node.name(), node.where()),
                  arguments.yes));
   TF_TRY(node.Resync());
-  PrintLine(fmt::format("{} syncs afresh {}", node.name(),
-                        node.stopped() ? "when it next starts" : "now"));
+  PrintLine(fmt::format("{} syncs afresh {}", node.name(), node.when()));
   return {};
 }
 
@@ -166,8 +172,17 @@ Status InjectFault(const AdminArguments& arguments) {
   v1::InjectFaultRequest request;
   request.set_command(fmt::format("{}", fmt::join(arguments.words, " ")));
   TF_TRY(CheckName("the fault command", request.command()));
-  TF_ASSIGN(const auto reply, Client(target.client).Call(&v1::Admin::Stub::InjectFault, request));
-  PrintLine(reply.result());
+  Client client(target.client);
+  TF_TRY(client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status());
+  const auto reply = client.Call(&v1::Admin::Stub::InjectFault, request);
+  // These two end the process before it can reply.
+  const bool fatal = request.command() == "kill" || request.command() == "power-cut";
+  if (fatal && reply.status().code() == Code::kUnavailable) {
+    PrintLine(target.client.nodes[0].name + " has gone down");
+    return {};
+  }
+  TF_TRY(reply.status());
+  PrintLine(reply->result());
   return {};
 }
 

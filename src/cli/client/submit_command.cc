@@ -67,6 +67,7 @@ Status ForEachBlock(std::istream& input, std::string_view client, const BlockVis
   Rewind(input);
   BlockFileReader reader(input);
   std::uint64_t sequence = 0;
+  bool numbered_by_hand = false;
   for (;;) {
     TF_ASSIGN(const std::optional<ByteList> block, reader.Next());
     if (!block) return {};
@@ -80,7 +81,11 @@ Status ForEachBlock(std::istream& input, std::string_view client, const BlockVis
         transaction.sender = Sender{client, ++sequence};
         fit = CheckTransaction(transaction).status();
       } else if (transaction.sender->client == client) {
-        fit = Error(Code::kInvalid, "its client is the one that submit numbers the others under");
+        numbered_by_hand = true;
+      }
+      if (numbered_by_hand && sequence > 0) {
+        fit = Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
+                    Quote(client));
       }
       if (!fit.ok()) {
         return fit.During(fmt::format("line {}: transaction {}", reader.line_number(), index + 1));
@@ -154,17 +159,14 @@ class Submitter {
 };
 
 Status Submit(const SubmitArguments& arguments) {
-  if (arguments.as_blocks && !arguments.client.empty()) {
-    return Error(Code::kInvalid, "--as-blocks sends the lines as written, so it takes no --client");
-  }
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenRereadable(arguments.file));
-  std::string client = arguments.client;
+  std::string client;
   if (!arguments.as_blocks) {
-    if (client.empty()) {
-      TF_ASSIGN(client, HashOf(*input));
-    }
+    TF_ASSIGN(client, arguments.client.empty() ? HashOf(*input) : arguments.client);
     TF_TRY(CheckName("client", client));
+  } else if (!arguments.client.empty()) {
+    fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
   }
   const auto accept = [](const std::vector<Transaction>& /*block*/) { return Status(); };
   TF_TRY(ForEachBlock(*input, client, accept).During(arguments.file));

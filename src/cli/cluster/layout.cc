@@ -130,9 +130,6 @@ Status WriteSharedFiles(const Path& directory, const Network& network, const Tls
 Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape,
                                 const Hosts& hosts,
                                 const std::function<Path(const std::string&)>& directory_of_host) {
-  if (std::error_code error; Exists(directory) && !std::filesystem::is_empty(directory, error)) {
-    return Error(Code::kExists, "{} is not empty, so no cluster is made there", directory.string());
-  }
   if (shape.memory_bytes != 0) TF_TRY(EngineMemory(shape.memory_bytes).status());
   TF_ASSIGN(const std::vector<Placed> members, PlaceMembers(shape, hosts));
   Network network;
@@ -143,6 +140,15 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   for (const Placed& placed : members) network.members.push_back(placed.keys.member);
   TF_TRY(network.ToGenesis().status());
   TF_ASSIGN(const TlsIdentity client, GenerateTlsIdentity("operator"));
+
+  std::vector<Path> claimed = {directory / kGenesisFile, directory / kFollowersFile,
+                               directory / kClientDirectory};
+  for (const Placed& placed : members) {
+    claimed.push_back(directory_of_host(placed.host) / placed.keys.member.endpoint.name);
+  }
+  if (const auto taken = std::ranges::find_if(claimed, Exists); taken != claimed.end()) {
+    return Error(Code::kExists, "{} is in the way of a new cluster", taken->string());
+  }
 
   std::set<Path> shares;
   for (const Placed& placed : members) {

@@ -40,7 +40,7 @@ struct Hosts {
 
 bool IsCluster(const Path& directory);
 
-// Both need a directory that is missing or empty. The first puts every member on loopback. The
+// Neither replaces anything that is in the directory. The first puts every member on loopback. The
 // second makes a cluster directory for each host, named after it, with that host's members.
 Status CreateLocalCluster(const Path& directory, const ClusterShape& shape);
 // Returns the hosts' directories.

@@ -9,6 +9,8 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/fault_command.h"
+#include "replica/wrong_state.h"
+#include "stores/built_in_state.h"
 
 namespace tallyfold {
 namespace {
@@ -38,11 +40,11 @@ Result<std::vector<NodeId>> ParsePeers(const Network& network, const std::string
 }  // namespace
 
 std::string FaultHelp() {
-  return std::string(FaultCommandHelp()) + R"(
-On the network:
+  return std::string(FaultCommandHelp()) + R"(Beyond the disk:
   partition [peers=NAME,NAME|all] [direction=both|in|out]
-                Loses what this member exchanges with those peers. Clients still reach it.
-  heal          Ends every partition.
+                                      lose what passes to and from those members, but not clients
+  heal                                end every partition
+  execute-wrongly                     compute wrong roots, until clear or a restart
 )";
 }
 
@@ -52,6 +54,10 @@ FaultSeams::FaultSeams(const MemberSetup& setup, const Path& config_directory, D
       runtime_(runtime),
       disk_(NewFaultDisk(disk, runtime, DiskOptions(setup.config, config_directory, runtime))),
       partition_(transport, setup.network.members.size()) {}
+
+StateOpener FaultSeams::WrapState(StateOpener inner) const {
+  return WrongState(inner ? std::move(inner) : OpenBuiltInState, executes_wrongly_);
+}
 
 Result<std::string> FaultSeams::Run(std::string_view command) {
   runtime_.Log(Severity::kWarning, "fault command: " + Quote(command));
@@ -66,6 +72,11 @@ Result<std::string> FaultSeams::Run(std::string_view command) {
   if (setup_.member().role == Role::kStub) {
     return Error(Code::kInvalid, "a stub has no disk, and takes only partition and heal");
   }
+  if (words == std::vector<std::string>{"execute-wrongly"}) {
+    executes_wrongly_ = true;
+    return "every balance and sequence that execution reads is now wrong";
+  }
+  if (words == std::vector<std::string>{"clear"}) executes_wrongly_ = false;
   return RunFaultCommand(*disk_, command);
 }
 

@@ -15,8 +15,9 @@ namespace tallyfold {
 // What `tallyfold fault` understands.
 std::string FaultHelp();
 
-// A disk and a transport that fail on command. They stand in for the real ones only in a process
-// that was started with --allow-faults, so no other runs a line of this. Any thread may call it.
+// A disk, a transport and a state that fail on command. They stand in for the real ones only in a
+// process that was started with --allow-faults, so no other runs a line of this. Any thread may
+// call it.
 class FaultSeams {
  public:
   // Everything that it is given must outlive it.
@@ -25,6 +26,7 @@ class FaultSeams {
 
   Disk& disk() { return *disk_; }
   Partition& partition() { return partition_; }
+  StateOpener WrapState(StateOpener inner) const;
 
   // Returns one line that says what was done.
   Result<std::string> Run(std::string_view command);
@@ -38,6 +40,7 @@ class FaultSeams {
   Runtime& runtime_;
   const std::unique_ptr<FaultDisk> disk_;
   Partition partition_;
+  std::atomic<bool> executes_wrongly_ = false;
 };
 
 }  // namespace tallyfold

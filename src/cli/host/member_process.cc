@@ -51,6 +51,7 @@ class MemberProcess {
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.access = &server_.access(),
                            .replica = replica_.get(),
+                           .reply_bytes = setup_.config.memory_bytes / 16,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); }};
     if (faults_) {
@@ -102,7 +103,8 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
-    options.engine.open_state = options_.open_state;
+    options.engine.open_state =
+        faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =
