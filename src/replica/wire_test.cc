@@ -1,0 +1,66 @@
+#include "replica/wire.h"
+
+#include "support/expect.h"
+
+namespace tallyfold::wire {
+namespace {
+
+class Wire : public testing::Test {
+ protected:
+  Wire() { transactions_.Add("transaction"); }
+
+  const SigningKey stub_key_ = SigningKey::Insecure("stub");
+  const Genesis genesis_{
+      "test", {SigningKey::Insecure("a").public_key()}, {stub_key_.public_key()}};
+  const Certificate certificate_{{.version = Version{3}}, Term{2}, {{}}};
+  ByteList transactions_;
+};
+
+TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
+  const BlockPointer block = MakeBlock(Version{4}, {}, transactions_);
+  const Stream stream{Term{2}, 77, 5};
+  const std::vector<Message> messages = {
+      Ballot{Term{2}, Version{3}, {{certificate_.header}}, certificate_},
+      Ask{1, true, certificate_.header},
+      Answer{1, Term{2}, NodeId{1}, Version{3}, CommittedOf(certificate_)},
+      Claim{Term{3}, 9},
+      Grant{9, true, Term{3}, certificate_, {{Term{2}, IdOf(*block)}}},
+      Want{IdOf(*block), Version{1}, Version{2}},
+      Supply{{block}, certificate_},
+      Subscribe{},
+      Offer{stream, 6, Version{3}, transactions_},
+      Recall{stream},
+      Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1}}},
+  };
+  ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
+  for (const Message& message : messages) {
+    const std::string bytes = *Encode(message);
+    const Result<Message> decoded = Decode(genesis_, bytes);
+    ASSERT_OK(decoded);
+    EXPECT_EQ(*Encode(*decoded), bytes);
+    EXPECT_FALSE(Decode(genesis_, bytes + '\0').ok());
+    for (std::size_t size = 0; size < bytes.size(); ++size) {
+      EXPECT_FALSE(Decode(genesis_, bytes.substr(0, size)).ok());
+    }
+  }
+}
+
+TEST_F(Wire, NoByteOfABulletinCanBeChanged) {
+  const BlockPointer block = MakeBlock(Version{4}, {}, transactions_);
+  const Bulletin bulletin{.stub = genesis_.Stub(0),
+                          .term = Term{2},
+                          .head = IdOf(*block),
+                          .route = {NodeId{0}},
+                          .certificate = certificate_,
+                          .block = block};
+  const std::string bytes = *SignBulletin(bulletin, stub_key_);
+  EXPECT_EQ(std::get<Bulletin>(*Decode(genesis_, bytes)).block->transactions, transactions_);
+  for (std::size_t i = 0; i < bytes.size(); ++i) {
+    std::string changed = bytes;
+    changed[i] ^= 1;
+    EXPECT_FALSE(Decode(genesis_, changed).ok()) << "byte " << i;
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::wire

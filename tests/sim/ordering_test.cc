@@ -1,0 +1,210 @@
+// How blocks spread, and how long commits pause when members go. Times are simulated, so they
+// measure the protocol and not the machine.
+
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using Ending = Cluster::Ending;
+
+// A tree of two levels, as 120 validators have with the default fan-out.
+ClusterOptions TwoLevels(std::size_t followers = 0) {
+  return {.validators = 19, .followers = followers, .adjust_stub = [](OrdererOptions& options) {
+            options.fan_out = 4;
+            options.block_interval = milliseconds(24);
+          }};
+}
+
+// Offers a payment every 20 ms, and returns the longest that one waited.
+Duration SlowestPayment(Scenario& s, NodeId at, Duration length) {
+  Duration slowest{};
+  std::size_t waiting = 0;
+  for (const Time end = s.runtime().Now() + length; s.runtime().Now() < end; ++waiting) {
+    s.replica(at)->Submit(s.NextPayment(), kPatience,
+                          [&, sent = s.runtime().Now()](const auto& answer) {
+                            EXPECT_OK(answer);
+                            slowest = std::max(slowest, s.runtime().Now() - sent);
+                            --waiting;
+                          });
+    s.Sleep(milliseconds(20));
+  }
+  s.Await([&] { return waiting == 0; });
+  return slowest;
+}
+
+std::vector<NodeId> RouteOf(Scenario& s) {
+  std::vector<NodeId> route;
+  s.on_message = [&](NodeId, NodeId, const wire::Message& message) {
+    if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) route = bulletin->route;
+  };
+  s.Await([&] { return !route.empty(); });
+  s.on_message = nullptr;
+  return route;
+}
+
+TEST(Ordering, AStandbyTakesOverWithinTwoSeconds) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.network().SetWeather({.sites = 3, .site_delay = milliseconds(40)});
+    for (int round = 0; round < 4; ++round) {
+      SlowestPayment(s, kFollower, milliseconds(300));
+      const NodeId ordering = s.StubStatusOf(kStub).ordering ? kStub : kStandby;
+      s.PayLater(kFollower);
+      s.Sleep(milliseconds(30 * round));
+      s.Stop(ordering, Ending::kKill);
+      EXPECT_LT(SlowestPayment(s, kFollower, milliseconds(100)), seconds(2));
+      s.Start(ordering);
+    }
+  });
+}
+
+TEST(Ordering, AStandbyThatCannotHearTheStubDisturbsNobody) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const Term term = s.oracle().highest_term();
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message*) {
+      return from != kStub || to != kStandby;
+    });
+    EXPECT_LT(SlowestPayment(s, kA, seconds(4)), milliseconds(50));
+    EXPECT_EQ(s.oracle().highest_term(), term);
+  });
+}
+
+TEST(Ordering, TwoStubsAtOnceAreSafe) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    // The first stub hears everyone, so it goes on ordering, but only d hears it.
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      if (to == kStub) return !Is<wire::Ballot>(message) || from == kD;
+      return from == kStub ? to == kD : to != kD && from != kD;
+    });
+    ASSERT_OK(s.replica(kD)->ReadAt(Version{0}));
+    s.replica(kD)->Submit({s.BlockAfter(nullptr, "late")->transactions, Version{1}}, kPatience,
+                          [](const auto& answer) { EXPECT_OK(answer); });
+    s.Pay(kA, 3);
+    s.Heal();
+    s.AwaitServing(s.replicas(), Version{5});
+    s.Await([&] { return s.StatusOf(kD).pending_submissions == 0; });
+    // d had voted for its own block, and for the first payment, in the old term.
+    EXPECT_EQ(s.StatusOf(kD).counters.blocks_replaced, 2);
+  });
+}
+
+TEST(Ordering, WithoutAQuorumNothingCommitsAndHealingResumesWithinTwoSeconds) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    const Version version = s.Pay(kA);
+    const Term term = s.oracle().highest_term();
+    s.Isolate({kC, kD});
+    s.PayLater(kA);
+    s.Sleep(seconds(20));
+    EXPECT_EQ(s.oracle().certified(), version);
+    EXPECT_EQ(s.oracle().highest_term(), term);
+    s.Heal();
+    EXPECT_LT(SlowestPayment(s, kA, milliseconds(100)), seconds(2));
+  });
+}
+
+TEST(Ordering, ForgedAndRepeatedVotesCountForNothing) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    const Version version = s.Pay(kA);
+    s.Isolate({kC, kD});
+    s.on_message = [&](NodeId from, NodeId to, const wire::Message& message) {
+      const auto* ballot = std::get_if<wire::Ballot>(&message);
+      if (ballot == nullptr || from > kB) return;
+      for (const NodeId posing : {kA, kB, kC, kD, kFollower}) {
+        s.network().Inject(posing, to, wire::Encode(*ballot));
+      }
+    };
+    s.PayLater(kA);
+    s.Sleep(seconds(3));
+    EXPECT_EQ(s.StubStatusOf(kStub).ordered, Next(version));
+    EXPECT_EQ(s.oracle().certified(), version);
+  });
+}
+
+TEST(Ordering, ABulletinThatNoStubSignedIsDropped) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD});
+    const BlockPointer block = s.BlockAfter(nullptr, "forged");
+    const wire::Bulletin bulletin{
+        .stub = kStub, .term = Term{1}, .head = wire::IdOf(*block), .block = block};
+    s.network().Inject(kStub, kA, wire::SignBulletin(bulletin, Cluster::KeyOf(kB)));
+    s.Sleep(seconds(1));
+    EXPECT_EQ(s.StatusOf(kA).counters.messages_dropped, 1);
+    EXPECT_EQ(s.StatusOf(kA).ordered, Version{0});
+  });
+}
+
+TEST(Ordering, ASlowValidatorSlowsNobody) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.disk(kD).Inject(
+        {.kind = Fault::Kind::kSlow, .times = Fault::kForever, .delay = milliseconds(300)});
+    EXPECT_LT(SlowestPayment(s, kA, seconds(3)), milliseconds(30));
+    s.disk(kD).ClearFaults();
+    s.AwaitServing({kD}, s.oracle().certified());
+  });
+}
+
+TEST(Ordering, CommitsPauseUnderHalfASecondWhenAThirdLosePowerRelaysFirst) {
+  Scenario::Run(TwoLevels(), [](Scenario& s) {
+    s.BringAll();
+    SlowestPayment(s, kA, milliseconds(500));
+    const std::vector<NodeId> route = RouteOf(s);
+    const std::vector<NodeId> lost(route.begin(), route.begin() + 6);
+    for (const NodeId node : lost) s.CutPower(node);
+    EXPECT_LT(SlowestPayment(s, route.back(), seconds(1)), milliseconds(250));
+    // The tree has been redrawn, so nobody lives on reminders any longer.
+    EXPECT_LT(SlowestPayment(s, route.back(), milliseconds(500)), milliseconds(50));
+
+    for (const NodeId node : lost) {
+      s.Stop(node, Ending::kPowerCut);
+      s.Start(node);
+    }
+    EXPECT_LT(SlowestPayment(s, route.back(), seconds(1)), milliseconds(100));
+    s.AwaitServing(s.replicas(), s.oracle().certified());
+  });
+}
+
+TEST(Ordering, AcrossSitesRelaysGatherNearTheStub) {
+  Scenario::Run(TwoLevels(), [](Scenario& s) {
+    s.BringAll();
+    s.network().SetWeather({.sites = 3, .site_delay = milliseconds(40)});
+    SlowestPayment(s, kB, seconds(2));
+    // Two round trips are the floor: the block and its votes, the certificate and its markers.
+    EXPECT_LT(SlowestPayment(s, kB, seconds(1)), milliseconds(160 + 55));
+  });
+}
+
+TEST(Ordering, NobodySendsABlockToMoreThanAFewAndFollowersOutliveTheirRelays) {
+  ClusterOptions options{.followers = 40};
+  Scenario::Run(options, [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    s.Stop(kD, Ending::kPowerCut);
+    std::vector<NodeId> rest = s.replicas();
+    std::erase(rest, kD);
+    s.AwaitServing(rest, s.Pay(kA));
+    s.Sleep(seconds(3));
+
+    std::map<NodeId, std::size_t> copies;
+    s.network().SetFilter([&](NodeId from, NodeId, const wire::Message* message) {
+      if (Is<wire::Bulletin>(message) && std::get<wire::Bulletin>(*message).block) ++copies[from];
+      return true;
+    });
+    const Version version = s.Pay(kA);
+    EXPECT_TRUE(s.WaitFor(milliseconds(20), [&] { return s.Serve(rest, version); }));
+    s.Heal();
+    for (const auto& [sender, count] : copies) EXPECT_LE(count, 16);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
