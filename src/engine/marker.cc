@@ -45,6 +45,13 @@ std::string EncodeBody(const OverallMarker& marker) {
   TF_CHECK(marker.phase == Phase::kLive && marker.progress.size() == kStoreCount);
   PutFixed64(out, Number(marker.floor));
   PutByte(out, static_cast<std::uint8_t>(marker.archive));
+  PutVarint(out, marker.repairs.size());
+  for (const auto& [store, note] : marker.repairs) {
+    PutByte(out, static_cast<std::uint8_t>(store));
+    PutFixed64(out, Number(note.first));
+    PutFixed64(out, note.before.value_or(Progress{}).end_position);
+    PutFixed64(out, note.before.value_or(Progress{}).checksum);
+  }
   for (const Progress& progress : marker.progress) {
     TF_CHECK(progress.version == marker.version());
     PutFixed64(out, progress.end_position);
@@ -76,6 +83,12 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
     if (marker.floor > marker.version()) reader.Fail();
     marker.archive = static_cast<ArchiveState>(reader.ReadByte());
     if (marker.archive > ArchiveState::kDropped) reader.Fail();
+    for (std::size_t left = reader.ReadCount(); left > 0; --left) {
+      RepairNote& note = marker.repairs[reader.ReadByte()];
+      note.first = Version{reader.ReadFixed64()};
+      const Progress before{Previous(note.first), reader.ReadFixed64(), reader.ReadFixed64()};
+      if (before.end_position > 0) note.before = before;
+    }
     for (std::size_t store = 0; store < kStoreCount; ++store) {
       marker.progress.push_back({.version = marker.version(),
                                  .end_position = reader.ReadFixed64(),

@@ -33,6 +33,19 @@ enum class ArchiveState : std::uint8_t {
   kDropped,  // Its files are still to be removed.
 };
 
+// A repair writes below a store's progress, so one that stops halfway may leave a store that looks
+// whole and is not. It first notes here where it is writing.
+struct RepairNote {
+  static constexpr std::uint64_t kVersions = 64;
+
+  Version first{};  // Frames from this one are in doubt, up to kVersions of them.
+  std::optional<Progress> before;
+
+  bool Covers(Version version) const {
+    return version >= first && Number(version) - Number(first) < kVersions;
+  }
+};
+
 struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
@@ -46,6 +59,8 @@ struct OverallMarker {
   // Only when live.
   Version floor{};
   ArchiveState archive = ArchiveState::kNone;
+  // By store. A note on the Merkle store stands for the whole state, and says no more than that.
+  std::map<std::size_t, RepairNote> repairs;
   std::vector<Progress> progress;  // In the order of StoreNames().
 
   Version version() const { return committed.header.version; }

@@ -15,6 +15,7 @@ OverallMarker LiveAt(std::uint64_t number) {
           .committed = {.header = {.version = version}, .certificate = std::string(5000, 'c')},
           .floor = Version{1},
           .archive = ArchiveState::kAttached,
+          .repairs = {{1, {Version{3}, Progress{Version{2}, 500, 8}}}, {5, {}}},
           .progress = std::vector(kStoreCount, Progress{version, 100 * number, 7})};
 }
 

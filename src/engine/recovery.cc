@@ -94,18 +94,39 @@ class Recovery {
     if (plan_.needs_peers && !request_.repair && !site_.options.await_repair) return plan_.damage;
     TF_TRY(WriteMarker());
 
+    // Damage that reads have met waits for a call to Repair, but a restart takes up a repair.
+    const bool resumes_repair = site_.damage.known().empty() && !marker().repairs.empty();
+    NoteUnfinishedRepairs();
+    bool damaged =
+        !plan_.damage.ok() || resumes_repair || (request_.repair && !site_.damage.known().empty());
+
     // A repair of the ledger stores may be what first lets damage to the state show.
     constexpr int kMaxRepairs = 2;
-    bool damaged = !plan_.damage.ok() || (request_.repair && !site_.damage.known().empty());
     for (int repairs = 0;; ++repairs) {
       if (damaged) {
-        if (Status repaired = Repair(); !repaired.ok()) return Stop(std::move(repaired));
+        const Status repaired = Repair();
+        const bool can_wait = repairs == 0 && plan_.damage.ok() && !request_.repair &&
+                              repaired.code() == Code::kCorrupt;
+        if (!repaired.ok() && !can_wait) return Stop(repaired);
+        TF_TRY(Plan());
       }
       Status resumed = plan_.damage.ok() ? CutAndResume() : plan_.damage;
       if (resumed.code() != Code::kCorrupt) return resumed;
       if (repairs == kMaxRepairs) return Stop(std::move(resumed));
       damaged = true;
       TF_TRY(Plan());
+    }
+  }
+
+  void NoteUnfinishedRepairs() {
+    const std::string cause = "an earlier repair did not finish";
+    for (const auto& [store, note] : marker().repairs) {
+      if (store >= kFirstStateStore) {
+        site_.damage.AddState(cause);
+      } else {
+        const std::uint64_t position = note.before.value_or(Progress{}).end_position;
+        site_.damage.AddLedger({.part = kLedgerParts[store], .position = position, .cause = cause});
+      }
     }
   }
 
@@ -152,11 +173,16 @@ class Recovery {
 
   Status Repair() {
     TF_TRY(result_.stores->Claim());
-    TF_ASSIGN(marker().progress,
-              RepairStores(*result_.stores, plan_, site_.damage.known(), request_, result_.report));
+    const auto write_note = [this](std::size_t store, const RepairNote& note) {
+      marker().repairs[store] = note;
+      return WriteMarker();
+    };
+    const RepairJob job{plan_, site_.damage.known(), request_, write_note};
+    TF_ASSIGN(marker().progress, RepairStores(*result_.stores, job, result_.report));
+    marker().repairs.clear();
     TF_TRY(WriteMarker());
     site_.damage.Clear();
-    return Plan();
+    return {};
   }
 
   // The commit point stands, but the stores cannot be brought to it now.

@@ -14,33 +14,55 @@ constexpr std::uint64_t kBatchBytes = 4 << 20;
 // they were, which leaves only Rebuild.
 class LedgerStoreRepair {
  public:
-  LedgerStoreRepair(StoreSet& stores, LedgerPart part, FrameSource& source, StoreRecovery& outcome)
+  LedgerStoreRepair(StoreSet& stores, LedgerPart part, const RepairJob& job, FrameSource& source,
+                    StoreRecovery& outcome)
       : part_(part),
-        ledger_(stores.ledger()),
-        store_(ledger_.store(part)),
+        job_(job),
+        store_(stores.ledger().store(part)),
         log_(store_.log()),
         floor_(stores.opened_at().floor),
         marked_(stores.opened_at().progress[IndexOf(part)]),
         source_(source),
-        outcome_(outcome) {}
+        outcome_(outcome) {
+    const auto& repairs = stores.opened_at().repairs;
+    if (repairs.contains(IndexOf(part))) note_ = repairs.at(IndexOf(part));
+  }
 
-  // Rebuilding drops frames that are whole, so it takes `may_rebuild`.
-  Result<Progress> Run(std::span<const LedgerDamage> known, bool may_rebuild) {
+  Result<Progress> Run() {
     TF_ASSIGN(const Store::Found found, store_.Examine(marked_));
     if (found.standing == Store::Standing::kBehind && !found.whole) return Rebuild();
 
-    Status status = ReachMarker();
-    for (const LedgerDamage& damage : known) {
+    Status status = RedoNoted(found);
+    if (status.ok()) status = ReachMarker();
+    for (const LedgerDamage& damage : job_.known.ledger) {
       if (status.ok() && damage.part.value_or(part_) == part_) status = Mend(damage);
     }
     if (status.ok()) return marked_;
-    if (status.code() != Code::kMismatch) return status;
-    if (may_rebuild) return Rebuild();
+    if (status.code() != Code::kMismatch && status.code() != Code::kPruned) return status;
+    // Rebuilding drops frames that are whole, so a mere restart never does it.
+    if (job_.request.repair) return Rebuild();
     return Error(Code::kCorrupt, "the {} store cannot be mended in place: {}", store_.name(),
                  status.message());
   }
 
  private:
+  // Comes before each write. All that was written under the last note has been synced.
+  Status Note(const std::optional<Progress>& before, Version version) {
+    if (note_ && note_->Covers(version)) return {};
+    note_ = {.first = version, .before = before};
+    return job_.write_note(IndexOf(part_), *note_);
+  }
+
+  // What an earlier repair wrote last may read well and yet not be durable.
+  Status RedoNoted(const Store::Found& found) {
+    if (!note_ || note_->first < floor_) return {};
+    const Version end =
+        found.standing == Store::Standing::kBehind ? found.whole->version : marked_.version;
+    if (note_->first > end) return {};
+    const Version noted_end{Number(note_->first) + RepairNote::kVersions - 1};
+    return Rewrite(note_->before, note_->first, std::min(noted_end, end));
+  }
+
   Status ReachMarker() {
     std::optional<std::uint64_t> mended_at;
     while (true) {
@@ -55,7 +77,7 @@ class LedgerStoreRepair {
       if (mended_at >= position) return Error(Code::kMismatch, "its damage remains");
       mended_at = position;
       TF_ASSIGN(const Version first, VersionAfter(found.whole));
-      TF_TRY(Rewrite(found.whole, first));
+      TF_TRY(Rewrite(found.whole, first, first));
     }
   }
 
@@ -66,9 +88,14 @@ class LedgerStoreRepair {
     const Result<FrameInfo> frame = log_.Find(version);
     // The search may have tripped on any part of the log.
     if (!frame.ok()) return MendRange(0, marked_.end_position);
-    if (damage.part) return Rewrite(frame->previous(), version);
+    if (damage.part && !log_.ReadFrame(frame->position).ok()) {
+      return Rewrite(frame->previous(), version, version);
+    }
 
-    TF_ASSIGN(const std::string payload, source_.FrameFromPeers(part_, version));
+    // The checksums hold, so either the frame is wrong in itself or only the read failed.
+    TF_ASSIGN(const std::string payload,
+              damage.part ? source_.Frame(part_, version) : source_.FrameFromPeers(part_, version));
+    TF_TRY(Note(frame->previous(), version));
     return log_.Rewrite(frame->previous(), version, payload).status();
   }
 
@@ -82,7 +109,7 @@ class LedgerStoreRepair {
       mended_at = position;
       TF_ASSIGN(const Log::Damage around, log_.Surround(position));
       TF_ASSIGN(const Version first, VersionAfter(around.before));
-      TF_TRY(Rewrite(around.before, first));
+      TF_TRY(Rewrite(around.before, first, first));
     }
     return {};
   }
@@ -96,39 +123,44 @@ class LedgerStoreRepair {
     return Error(Code::kMismatch, "its damage lies outside the retained versions");
   }
 
-  // Puts frames back in place, from `version` until the next one is whole.
-  Status Rewrite(std::optional<Progress> before, Version version) {
+  // A frame that still reads whole is its own source.
+  Result<std::string> PayloadAfter(const std::optional<Progress>& before, Version version) {
+    Result<Frame> stored = log_.ReadFrame(before ? before->end_position : 0);
+    if (stored.ok() && stored->info.version() == version) return std::move(stored->payload);
+    return source_.Frame(part_, version);
+  }
+
+  // Puts frames back in place, from `version` to `last` and then until the next one is whole.
+  Status Rewrite(std::optional<Progress> before, Version version, Version last) {
     while (true) {
-      const Result<std::string> payload = source_.Frame(part_, version);
-      const Result<Progress> end =
-          payload.ok() ? log_.Rewrite(before, version, *payload) : payload.status();
-      if (!end.ok()) {
-        // A segment that is half back no longer looks missing, so the rest must be remembered.
-        ledger_.Report({.part = part_,
-                        .position = before ? before->end_position : 0,
-                        .cause = fmt::format("its repair stopped at version {}", Number(version))});
-        return end.status();
-      }
-      before = *end;
+      TF_ASSIGN(const std::string payload, PayloadAfter(before, version));
+      TF_TRY(Note(before, version));
+      TF_ASSIGN(before, log_.Rewrite(before, version, payload));
       ++outcome_.repaired_versions;
-      if (version == marked_.version || log_.ReadFrame(before->end_position).ok()) return {};
+      if (before == log_.tip()) return {};
+      if (version >= last && log_.ReadFrame(before->end_position).ok()) return {};
       version = Next(version);
     }
   }
 
-  Result<Progress> Append(const std::optional<Progress>& keep, Version first) {
+  Result<Progress> Append(std::optional<Progress> before, Version first) {
+    if (!before) note_.reset();
     std::uint64_t unflushed_bytes = 0;
     for (Version version = first;; version = Next(version)) {
       TF_ASSIGN(std::string payload, source_.Frame(part_, version));
-      if (version == first) TF_TRY(log_.Cut(keep));
+      TF_TRY(Note(before, version));
+      if (version == first) TF_TRY(log_.Cut(before));
       unflushed_bytes += payload.size() + kPageBytes;
-      const FrameInfo frame = log_.Stage(version, std::move(payload));
+      before = log_.Stage(version, std::move(payload)).progress;
       ++outcome_.repaired_versions;
-      if (unflushed_bytes < kBatchBytes && version < marked_.version) continue;
+      if (unflushed_bytes < kBatchBytes && version < marked_.version &&
+          note_->Covers(Next(version))) {
+        continue;
+      }
       TF_TRY(log_.Flush(version));
       log_.Release(version);
       unflushed_bytes = 0;
-      if (version == marked_.version) return frame.progress;
+      if (version == marked_.version) return *before;
     }
   }
 
@@ -141,13 +173,14 @@ class LedgerStoreRepair {
   }
 
   const LedgerPart part_;
-  Ledger& ledger_;
+  const RepairJob& job_;
   LedgerStore& store_;
   Log& log_;
   const Version floor_;
   const Progress marked_;
   FrameSource& source_;
   StoreRecovery& outcome_;
+  std::optional<RepairNote> note_;
 };
 
 Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers) {
@@ -179,11 +212,11 @@ Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers)
 
 }  // namespace
 
-Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RecoveryPlan& plan,
-                                           const KnownDamage& known, const RecoveryRequest& request,
+Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& job,
                                            RecoveryReport& report) {
+  const auto& [plan, known, request, write_note] = job;
   const auto planned = [&](std::size_t index) {
-    return plan.stores[index].action == StorePlan::Action::kRepair;
+    return job.plan.stores[index].action == StorePlan::Action::kRepair;
   };
   const OverallMarker& marker = stores.opened_at();
   std::vector<Progress> progress = marker.progress;
@@ -195,8 +228,8 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RecoveryPlan&
       return damage.part.value_or(part) == part;
     });
     if (!planned(index) && !suspect) continue;
-    TF_ASSIGN(progress[index], LedgerStoreRepair(stores, part, source, report.stores[index])
-                                   .Run(known.ledger, request.repair));
+    TF_ASSIGN(progress[index],
+              LedgerStoreRepair(stores, part, job, source, report.stores[index]).Run());
   }
 
   std::string what = known.state.value_or("");
@@ -205,6 +238,7 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RecoveryPlan&
     if (planned(index)) what = fmt::format("the {} store {}", found.name, found.damage);
   }
   if (what.empty()) return progress;
+  TF_TRY(write_note(kFirstStateStore, {}));
   const Result<std::vector<Progress>> repaired = RepairState(stores, request.peers);
   TF_TRY(repaired.status().During(what));
   TF_CHECK(repaired->size() == kStoreCount - kFirstStateStore);

@@ -11,19 +11,27 @@
 // A ledger store's frames depend only on the blocks (C5), so a damaged frame is encoded again and
 // written where it was, and a store that is behind is appended to until it has the checksum that
 // the marker holds. If the frames come out differently, say from another release of zstd, the
-// store is written again from the floor. A crash at any point leaves a store that is still behind
-// or damaged, and the next recovery takes it up.
+// store is written again from the floor. The overall marker says where a repair is writing, so that
+// after a crash or an error the next one writes those frames again and goes on from them.
 
+#include <functional>
 #include <vector>
 
 #include "engine/recovery.h"
 
 namespace tallyfold {
 
+struct RepairJob {
+  const RecoveryPlan& plan;
+  KnownDamage known;
+  RecoveryRequest request;
+  // Makes a note durable in the overall marker.
+  std::function<Status(std::size_t store, const RepairNote&)> write_note;
+};
+
 // The stores have been examined and not cut. Returns the progress that the overall marker must now
 // hold, after which they must be opened again. kCorrupt means that what is lost cannot be had.
-Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RecoveryPlan& plan,
-                                           const KnownDamage& known, const RecoveryRequest& request,
+Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& job,
                                            RecoveryReport& report);
 
 }  // namespace tallyfold

@@ -148,10 +148,10 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
       std::max({scrub_position_, floor_positions_[scrub_part_], log.begin_position()});
   TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(from, budget_bytes));
   if (scrubbed.damaged_position) {
-    Report({.part = part,
-            .position = scrubbed.damaged_position,
-            .cause = fmt::format("the scrub found bad bytes at position {}",
-                                 *scrubbed.damaged_position)});
+    options_.on_damage({.part = part,
+                        .position = scrubbed.damaged_position,
+                        .cause = fmt::format("the scrub found bad bytes at position {}",
+                                             *scrubbed.damaged_position)});
   }
   State::ScrubStep step{.checked_bytes = std::max(scrubbed.next_position, from) - from};
   scrub_position_ = scrubbed.next_position;
@@ -165,7 +165,7 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
 
 Status Ledger::Disagreement(Version version, std::string_view what) {
   Status error = Error(Code::kCorrupt, "at version {} {}", Number(version), what);
-  Report({.version = version, .cause = error.message()});
+  options_.on_damage({.version = version, .cause = error.message()});
   return error;
 }
 
@@ -195,7 +195,7 @@ Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {
   const Code code = status.code();
   const bool damaged = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound;
   if (damaged) {
-    Report({.part = part, .version = version, .cause = status.message()});
+    options_.on_damage({.part = part, .version = version, .cause = status.message()});
   }
   return Error(damaged ? Code::kCorrupt : code, "reading version {} of {}: {}", Number(version),
                store(part).name(), status.message());

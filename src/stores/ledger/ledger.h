@@ -75,7 +75,6 @@ class Ledger {
   // time may call this and DropBelow.
   Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes);
 
-  void Report(LedgerDamage damage) const { options_.on_damage(std::move(damage)); }
   // Reports that the stores' contents, though whole, contradict the version's header.
   Status Disagreement(Version version, std::string_view what);
 
