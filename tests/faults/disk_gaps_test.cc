@@ -123,7 +123,7 @@ void ExpectDamageIsContained(CrashRig& rig, CrashRig& peer) {
 }
 
 TEST_P(DiskSweep, Gap22_AFlippedBitInAnyFileIsNeverServedOrCut) {
-  CrashRig::Run({.seed = 22 + ExtraSeed()}, [](CrashRig& rig) {
+  CrashRig::Run({.seed = 22 + ExtraSeed(), .damages_files = true}, [](CrashRig& rig) {
     ASSERT_OK(rig.Boot(10));
     rig.Stop();
     CrashRig peer(rig.runtime(), rig.options());
@@ -154,7 +154,7 @@ TEST_P(DiskSweep, Gap22_AFlippedBitInAnyFileIsNeverServedOrCut) {
 
 // One write in a run goes wrong with no error.
 void SweepSilently(Kind kind, const std::function<void(Sweep)>& run) {
-  run({.rig = {.seed = 22},
+  run({.rig = {.seed = 22, .damages_files = true},
        .fault = {.kind = kind},
        .before = Booted(4),
        .during = Commits(3),
@@ -173,7 +173,7 @@ TEST_P(DiskSweep, Gap22_AMisdirectedWriteIsFoundAndRepaired) {
 }
 
 TEST_P(DiskSweep, Gap22_ABitFlippedOnItsWayInIsNeverServed) {
-  RunSweep({.rig = {.seed = 22},
+  RunSweep({.rig = {.seed = 22, .damages_files = true},
             .fault = {.kind = Kind::kFlipBit, .operations = Operations::kRead},
             .before = Crashed(3),
             .during = [](CrashRig& rig) -> Status {

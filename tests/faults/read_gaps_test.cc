@@ -73,24 +73,33 @@ void ForgeStore(CrashRig& rig, CrashRig& donor, const std::string& store) {
   ASSERT_OK(files.Write(marker));
 }
 
-// Two nodes differ in one write at version 2, and agree on the `later` blocks after it. One of the
-// honest node's stores is then replaced with the other's.
-void ExpectForgeryIsNeverServed(const std::string& store, const Write& forged, std::size_t later) {
-  SCOPED_TRACE(fmt::format("{} in {}, {} versions ago", forged.key, store, later));
-  CrashRig::Run({.seed = 34 + ExtraSeed()}, [&](CrashRig& rig) {
+struct Forgery {
+  std::vector<std::string> stores;
+  Write write{"victim", "900"};  // In place of setting the victim to 200 at version 2.
+  bool overwritten = false;      // Whether version 3 sets it again, so that the tips agree.
+};
+
+// Two nodes differ in one write, and agree on the `later` blocks after it. Some of the honest
+// node's stores are then replaced with the other's.
+void ExpectNeverServedAfter(const Forgery& forgery, std::size_t later) {
+  SCOPED_TRACE(fmt::format("{} in {}, then {} versions", forgery.write.key,
+                           testing::PrintToString(forgery.stores), later));
+  CrashRig::Run({.seed = 34 + ExtraSeed(), .damages_files = true}, [&](CrashRig& rig) {
     CrashRig donor(rig.runtime(), rig.options());
     for (CrashRig* node : {&rig, &donor}) {
       ASSERT_OK(node->Boot());
-      TestBlock block{.hash = ModelSha256("first")};
-      block.AddTransaction({{"victim", "100"}});
-      ASSERT_OK(node->Commit(block));
-      block = {.hash = ModelSha256("second")};
-      block.AddTransaction({node == &rig ? Write{"victim", "200"} : forged});
-      ASSERT_OK(node->Commit(block));
+      std::vector<Write> writes = {{"victim", "100"},
+                                   node == &rig ? Write{"victim", "200"} : forgery.write};
+      if (forgery.overwritten) writes.push_back({"victim", "300"});
+      for (const Write& write : writes) {
+        TestBlock block;
+        block.AddTransaction({write});
+        ASSERT_OK(node->Commit(block));
+      }
       ASSERT_OK(node->CommitBlocks(later));
       node->Stop();
     }
-    ForgeStore(rig, donor, store);
+    for (const std::string& store : forgery.stores) ForgeStore(rig, donor, store);
     EXPECT_FALSE(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()).ok());
     if (const Status opened = rig.Open(); !opened.ok()) {
       EXPECT_TRUE(HasCode(opened, Code::kCorrupt));
@@ -100,28 +109,36 @@ void ExpectForgeryIsNeverServed(const std::string& store, const Write& forged, s
   });
 }
 
+// The forged version is the tip, is still replayed, or lies behind the checkpoints.
+void ExpectNeverServed(const Forgery& forgery) {
+  for (const std::size_t later : {0, 1, 120}) ExpectNeverServedAfter(forgery, later);
+}
+
 std::string ShardOfKey(std::string_view key) { return ShardName(ShardOf(ModelSha256(key))); }
 
 TEST(ReadGaps, Gap34_AWrongValueWithGoodChecksumsIsNeverServed) {
-  for (const std::size_t later : {0, 1, 40}) {
-    ExpectForgeryIsNeverServed(ShardOfKey("victim"), {"victim", "900"}, later);
-    ExpectForgeryIsNeverServed(ShardOfKey("victim"), {"victim", {}}, later);
-    ExpectForgeryIsNeverServed(ShardOfKey("intruder"), {"intruder", "900"}, later);
-    ExpectForgeryIsNeverServed("merkle", {"victim", "900"}, later);
-  }
+  ExpectNeverServed({.stores = {ShardOfKey("victim")}});
+  ExpectNeverServed({.stores = {ShardOfKey("victim")}, .write = {"victim", {}}});
+  ExpectNeverServed({.stores = {ShardOfKey("intruder")}, .write = {"intruder", "900"}});
+  ExpectNeverServed({.stores = {"merkle"}});
+  ExpectNeverServed({.stores = {ShardOfKey("victim"), "merkle"}});
+}
+
+TEST(ReadGaps, Gap34_AWrongOldValueUnderARightRootIsNeverServed) {
+  ExpectNeverServed({.stores = {ShardOfKey("victim")}, .overwritten = true});
+  ExpectNeverServed({.stores = {"merkle"}, .overwritten = true});
+  ExpectNeverServed({.stores = {ShardOfKey("victim"), "merkle"}, .overwritten = true});
 }
 
 TEST(ReadGaps, Gap15_AnAlteredWriteSetWithGoodChecksumsIsNeverServed) {
-  for (const std::size_t later : {0, 1, 40}) {
-    for (const char* store : {"write_sets", "accumulator", "metadata"}) {
-      ExpectForgeryIsNeverServed(store, {"victim", "900"}, later);
-    }
+  for (const char* store : {"write_sets", "accumulator", "metadata"}) {
+    ExpectNeverServed({.stores = {store}});
   }
 }
 
 // The shard's log is honest, and its pages, checkpoints and base are the other node's.
 TEST(ReadGaps, Gap34_WrongPagesUnderAnHonestLogAreNeverServed) {
-  CrashRig::Run({.seed = 34 + ExtraSeed()}, [](CrashRig& rig) {
+  CrashRig::Run({.seed = 34 + ExtraSeed(), .damages_files = true}, [](CrashRig& rig) {
     CrashRig donor(rig.runtime(), rig.options());
     for (CrashRig* node : {&rig, &donor}) {
       ASSERT_OK(node->Boot());

@@ -90,6 +90,23 @@ TEST(RecoveryGaps, Gap08_OneDamagedMarkerCopyCostsNothing) {
   });
 }
 
+// Recovery must not touch the one good copy until the other is durable again, name and all.
+TEST(RecoveryGaps, Gap08_TheLastGoodCopySurvivesACrashInRecovery) {
+  CrashRig::Run({.seed = 8 + ExtraSeed()}, [](CrashRig& rig) {
+    ASSERT_OK(rig.Boot(2));
+    for (int round = 0; round < 400; ++round) {
+      rig.CutPower();
+      const std::string path = PathOf(fmt::format("marker.{}", round % 2));
+      ASSERT_OK(round / 2 % 2 == 0 ? rig.files().Remove(path)
+                                   : WriteRawFile(rig.files(), path, "x"));
+      Inject(rig, fmt::format("power-cut path=marker op=write,sync after={}", round / 4 % 4));
+      ASSERT_FALSE(rig.Recover().ok());
+      ASSERT_OK(rig.Recover());
+    }
+    rig.RecoverAndCheck();
+  });
+}
+
 TEST(RecoveryGaps, Gap08_WithNoMarkerTheDataIsLeftUntouched) {
   CrashRig::Run({}, [](CrashRig& rig) {
     ASSERT_OK(rig.Boot(2));

@@ -28,7 +28,7 @@ Status RepairFromPeer(CrashRig& rig) {
 
 struct RepairSweep : SweepTest {
   static void Run(Fault::Kind kind, const std::function<void(CrashRig&)>& harm) {
-    RunSweep({.rig = {.seed = 5},
+    RunSweep({.rig = {.seed = 5, .damages_files = true},
               .fault = {.kind = kind},
               .before = [&](CrashRig& rig) -> Status {
                 TF_TRY(rig.Boot(kVersions));

@@ -20,7 +20,7 @@ class EachStore : public testing::TestWithParam<std::string> {
 
   // Alone, the node repairs the store or halts with its name. With a peer it always repairs.
   static void ExpectRepair(const Harm& harm) {
-    CrashRig::Run({.seed = 13 + ExtraSeed()}, [&](CrashRig& rig) {
+    CrashRig::Run({.seed = 13 + ExtraSeed(), .damages_files = true}, [&](CrashRig& rig) {
       ASSERT_OK(rig.Boot(40));
       rig.Stop();
       CrashRig peer(rig.runtime(), rig.options());

@@ -62,6 +62,23 @@ Sweep Checkpoint() {
   return {.rig = {.seed = 3}, .before = Booted(4), .during = WithCheckpoints(PipelinedCommits(6))};
 }
 Sweep PageSplit() { return {.before = Booted(0), .during = WithCheckpoints(SplitAndMerge)}; }
+// Rewriting the same keys soon makes each shard's log outweigh its base, which is then replaced.
+Sweep Pruning() {
+  const auto rewrite = [](CrashRig& rig) -> Status {
+    for (int i = 0; i < 2; ++i) {
+      const auto fill = static_cast<char>('a' + Number(rig.model().tip()));
+      TF_TRY(rig.Commit(WideBlock(std::string(3000, fill), 6)));
+      rig.Settle();
+    }
+    return {};
+  };
+  return {.rig = {.history = {.key_count = 6, .genesis_keys = 6}, .retained_versions = 1},
+          .before = [=](CrashRig& rig) -> Status {
+            TF_TRY(rig.Boot());
+            return rewrite(rig);
+          },
+          .during = WithCheckpoints(rewrite)};
+}
 Sweep Rollback() { return {.before = FailOneStore, .during = &CrashRig::Recover}; }
 Sweep Recovery() { return {.before = Crashed(8), .during = &CrashRig::Recover}; }
 
@@ -80,6 +97,7 @@ TEST_P(PowerCut, Commit) { Run(Commit(), Kind::kPowerCut); }
 TEST_P(PowerCut, PipelinedCommit) { Run(PipelinedCommit(), Kind::kPowerCut); }
 TEST_P(PowerCut, Checkpoint) { Run(Checkpoint(), Kind::kPowerCut); }
 TEST_P(PowerCut, PageSplit) { Run(PageSplit(), Kind::kPowerCut); }
+TEST_P(PowerCut, Pruning) { Run(Pruning(), Kind::kPowerCut); }
 TEST_P(PowerCut, Rollback) { Run(Rollback(), Kind::kPowerCut); }
 TEST_P(PowerCut, Recovery) { Run(Recovery(), Kind::kPowerCut); }
 
@@ -90,6 +108,7 @@ TEST_P(Kill, Commit) { Run(Commit(), Kind::kKill); }
 TEST_P(Kill, PipelinedCommit) { Run(PipelinedCommit(), Kind::kKill); }
 TEST_P(Kill, Checkpoint) { Run(Checkpoint(), Kind::kKill); }
 TEST_P(Kill, PageSplit) { Run(PageSplit(), Kind::kKill); }
+TEST_P(Kill, Pruning) { Run(Pruning(), Kind::kKill); }
 TEST_P(Kill, Rollback) { Run(Rollback(), Kind::kKill); }
 TEST_P(Kill, Recovery) { Run(Recovery(), Kind::kKill); }
 
@@ -100,6 +119,7 @@ TEST_P(Failure, Commit) { Run(Commit(), Kind::kFail); }
 TEST_P(Failure, PipelinedCommit) { Run(PipelinedCommit(), Kind::kFail); }
 TEST_P(Failure, Checkpoint) { Run(Checkpoint(), Kind::kFail); }
 TEST_P(Failure, PageSplit) { Run(PageSplit(), Kind::kFail); }
+TEST_P(Failure, Pruning) { Run(Pruning(), Kind::kFail); }
 TEST_P(Failure, Rollback) { Run(Rollback(), Kind::kFail); }
 TEST_P(Failure, Recovery) { Run(Recovery(), Kind::kFail); }
 

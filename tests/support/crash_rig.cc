@@ -14,6 +14,28 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// An engine logs an error only when it finds damage.
+class ErrorWatcher final : public Runtime {
+ public:
+  ErrorWatcher(Runtime& runtime, bool allowed) : runtime_(runtime), allowed_(allowed) {}
+
+  Time Now() override { return runtime_.Now(); }
+  void Sleep(Duration duration) override { runtime_.Sleep(duration); }
+  std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
+    return runtime_.Spawn(name, std::move(body));
+  }
+  std::unique_ptr<Condition> NewCondition() override { return runtime_.NewCondition(); }
+  std::uint64_t Random() override { return runtime_.Random(); }
+  void Log(Severity severity, std::string_view message) override {
+    EXPECT_TRUE(allowed_ || severity != Severity::kError) << message;
+    runtime_.Log(severity, message);
+  }
+
+ private:
+  Runtime& runtime_;
+  const bool allowed_;
+};
+
 HistoryOptions Seeded(HistoryOptions history, std::uint64_t seed) {
   history.seed = seed;
   return history;
@@ -59,6 +81,7 @@ DiskImage LogsOf(DiskImage image) {
 
 CrashRig::CrashRig(SimRuntime& runtime, RigOptions options)
     : runtime_(runtime),
+      engine_runtime_(std::make_unique<ErrorWatcher>(runtime, options.damages_files)),
       options_(std::move(options)),
       files_(NewMemoryDisk(options_.sector_bytes)),
       disk_(NewFaultDisk(*files_, runtime,
@@ -97,7 +120,7 @@ DiskImage CrashRig::Image(const std::string& path) const {
 
 Status CrashRig::Open() {
   TF_CHECK(!engine_);
-  TF_ASSIGN(engine_, Engine::Open(engine_options_, *disk_, runtime_));
+  TF_ASSIGN(engine_, Engine::Open(engine_options_, *disk_, *engine_runtime_));
   return {};
 }
 
@@ -191,6 +214,10 @@ Status CrashRig::Recover() {
   committing_.reset();
   TF_TRY(engine_ ? engine_->Abort() : Open());
 
+  for (const StoreRecovery& store : engine_->recovery_report().stores) {
+    EXPECT_TRUE(options_.damages_files || store.damage.empty())
+        << store.name << " " << store.damage;
+  }
   const bool live = engine_->phase() == Phase::kLive;
   const CommitPoint found = live ? CommitPoint(engine_->committed()->header.version) : std::nullopt;
   if (found < acknowledged_ || found > marker_begun_) {

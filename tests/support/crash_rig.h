@@ -10,7 +10,7 @@
 //      the very frames of a node that never failed, and nothing more.
 //   3. A different next block leaves no trace of the abandoned one.
 //   4. Recovering again, after a power cut, changes nothing.
-//   5. The engine comes back.
+//   5. The engine comes back, and unless the test has damaged its files it finds nothing to repair.
 
 #include <cstdint>
 #include <functional>
@@ -36,6 +36,8 @@ struct RigOptions {
   HistoryOptions history{
       .key_count = 80, .genesis_keys = 24, .max_transactions = 10, .large_value_bytes = 6000};
   std::optional<std::uint64_t> retained_versions;
+  // Without this, a repair is a failure: it would hide a missing sync.
+  bool damages_files = false;
 };
 
 // The paths and contents of a tree of files.
@@ -111,6 +113,7 @@ class CrashRig {
   void CheckAnotherBlock();
 
   SimRuntime& runtime_;
+  const std::unique_ptr<Runtime> engine_runtime_;
   const RigOptions options_;
   const std::unique_ptr<Disk> files_;
   const std::unique_ptr<FaultDisk> disk_;
