@@ -18,7 +18,7 @@ namespace tallyfold::orderer {
 
 class Roster {
  public:
-  // Those that granted the term were the quickest to answer, so they relay first.
+  // Those that granted the term are known to be up, so they relay first.
   Roster(const StubContext& context, std::span<const NodeId> granters, Time now);
 
   void NoteBallot(NodeId validator, CommitPoint committed, Time now);

@@ -223,7 +223,7 @@ void Sequencer::Review(Time now) {
   const Timing& timing = context_.timing;
   review_at_ = now + timing.retry / 4;
   const Duration transfer = kTimePerByte * window_bytes_;
-  context_.status.validators_heard = roster_.HeardSince(now - timing.takeover - transfer);
+  context_.status.validators_heard = roster_.HeardSince(now - 2 * timing.takeover - transfer);
   if (context_.status.validators_heard < context_.genesis.quorum()) {
     ended_ = fmt::format("it hears only {} validators", context_.status.validators_heard);
     return;

@@ -7,6 +7,10 @@
 namespace tallyfold::replica {
 namespace {
 
+// These count takeover times.
+constexpr int kRepairRest = 30;
+constexpr int kFailuresForgotten = 60;
+
 // Whether the process was started wrongly, so that trying again cannot help.
 bool IsFatalAtOpen(Code code) {
   return code == Code::kLocked || code == Code::kNotFound || code == Code::kNewerFormat ||
@@ -100,6 +104,11 @@ bool Lifecycle::HasReachedTarget() const {
   return startup_ && startup_->target() && committer_.chain().base().version >= *startup_->target();
 }
 
+std::uint64_t Lifecycle::lag() const {
+  const Version committed = committer_.chain().base().version;
+  return Number(std::max(committer_.certified(), committed)) - Number(committed);
+}
+
 void Lifecycle::Watch(Time now) {
   const Chain& chain = committer_.chain();
   if (committer_.has_synced() || chain.tip() == chain.base() || chain.base().version > failed_at_) {
@@ -120,8 +129,8 @@ void Lifecycle::Watch(Time now) {
     inspect_at_ = now + context_.timing.takeover / 2;
   }
 
-  const std::uint64_t lag = Number(committer_.certified()) - Number(chain.base().version);
-  const bool outrun = may_outrun_replay_ && lag > context_.options.replay_limit_versions;
+  const bool outrun =
+      far_behind_ && may_outrun_replay_ && lag() > context_.options.replay_limit_versions;
   if (!failure.ok()) {
     ++context_.counters.rollbacks;
     NoteFailure(failure);
@@ -136,13 +145,11 @@ void Lifecycle::Watch(Time now) {
 
 // A node stops serving well behind the point where it starts, so that it does not flap.
 void Lifecycle::TrackLag() {
-  const std::uint64_t lag =
-      Number(committer_.certified()) - Number(committer_.chain().base().version);
-  if (!HasReachedTarget() || !committer_.directly_certified() || lag > 4 * kWindowVersions) {
+  if (!HasReachedTarget() || !committer_.directly_certified() || lag() > 4 * kWindowVersions) {
     far_behind_ = true;
-  } else if (lag <= kWindowVersions && committer_.attached()) {
+  } else if (lag() <= kWindowVersions && committer_.attached()) {
     far_behind_ = false;
-    may_outrun_replay_ = true;
+    if (lag() <= context_.options.replay_limit_versions / 2) may_outrun_replay_ = true;
   }
 }
 
@@ -243,6 +250,13 @@ void Lifecycle::Recover() {
         needs_recovery_ = !status.ok() && !beyond_repair;
         if (status.ok()) {
           context_.counters.repairs += repairs ? 1 : 0;
+        } else if (status.code() == Code::kUnavailable &&
+                   storage_.engine()->phase() == Phase::kLive) {
+          // The peers may need this node's votes before they can help, and the engine refuses
+          // only the reads that touch the damage.
+          NoteFailure(status);
+          needs_recovery_ = false;
+          inspect_at_ = context_.runtime.Now() + kRepairRest * context_.timing.takeover;
         } else if (beyond_repair && !alone && storage_.engine()->phase() != Phase::kEmpty) {
           needs_snapshot_ = true;
           NoteFailure(status);
@@ -311,14 +325,16 @@ void Lifecycle::Suspend() {
 }
 
 void Lifecycle::NoteFailure(const Status& error) {
+  const Time now = context_.runtime.Now();
   const Version committed = committer_.chain().base().version;
-  if (std::exchange(failed_at_, committed) != committed) failures_ = 0;
+  if (committed != failed_at_ || now > forget_failures_at_) failures_ = 0;
+  failed_at_ = committed;
+  forget_failures_at_ = now + kFailuresForgotten * context_.timing.takeover;
   if (error.code() != Code::kDiskFull || trouble_.code() != Code::kDiskFull) {
     context_.Log(Severity::kWarning, "at version {}: {}", Number(committed), error.ToString());
   }
   trouble_ = error;
 
-  const Time now = context_.runtime.Now();
   if (IsWorthWaitingOut(error.code())) {
     next_job_at_ = now + context_.timing.Backoff(waits_++);
   } else if (++failures_ < context_.options.rollback_limit) {

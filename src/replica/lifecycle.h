@@ -55,6 +55,7 @@ class Lifecycle {
 
  private:
   bool HasReachedTarget() const;
+  std::uint64_t lag() const;  // In versions.
   void Watch(Time now);
   void TrackLag();
   void StartNextJob();
@@ -97,6 +98,7 @@ class Lifecycle {
   std::size_t failures_ = 0;
   std::size_t waits_ = 0;  // For space or for peers, in a row.
   Version failed_at_{};    // The commit point at the last failure.
+  Time forget_failures_at_ = Time::min();
 
   EventLoop jobs_;
 };

@@ -84,9 +84,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   }
   wire::Ballot ballot;
   if (reminded && !refused && voting_term_ == record_.term) ballot.votes = votes_;
-  if (reminded && committer_.certified() > bulletin.certified) {
-    ballot.certificate = *committer_.newest();
-  }
+  if (committer_.certified() > bulletin.certified) ballot.certificate = *committer_.newest();
   SendBallot(bulletin.stub, std::move(ballot));
 }
 

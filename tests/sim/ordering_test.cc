@@ -110,6 +110,28 @@ TEST(Ordering, WithoutAQuorumNothingCommitsAndHealingResumesWithinTwoSeconds) {
   });
 }
 
+TEST(Ordering, AValidatorThatCommittedInsteadOfVotingHandsOverItsCertificate) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD});
+    const BlockPointer block = s.BlockAfter(nullptr, "x");
+    s.Claim(kStub, Term{1}, {kA, kB, kC, kD});
+    s.Order(Term{1}, block, {kA, kB, kC});
+    s.Stop(kD, Ending::kKill);
+
+    // The old term's certificate reaches a after its grant, and before the new term's block.
+    s.network().SetFilter(
+        [](NodeId, NodeId, const wire::Message* message) { return !Is<wire::Supply>(message); });
+    s.Start(kStandby);
+    s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+    s.Announce(
+        {.term = Term{1}, .head = wire::IdOf(*block), .certificate = s.VotesFor(block, Term{1})},
+        {kA});
+    ASSERT_EQ(s.CommittedAt(kA), Version{1});
+    s.Heal();
+    s.AwaitServing({kB, kC}, Version{1});
+  });
+}
+
 TEST(Ordering, ForgedAndRepeatedVotesCountForNothing) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
