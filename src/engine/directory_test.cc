@@ -14,8 +14,7 @@ class Directory : public testing::Test {
   Result<Verification> Verify() { return VerifyDirectory(bare, *ledger.disk, *ledger.runtime); }
 
   TestLedger ledger;
-  const EngineOptions bare{.directory = ledger.options.directory,
-                           .open_state = ledger.options.open_state};
+  const EngineOptions bare{.directory = ledger.options.directory};
 };
 
 TEST_F(Directory, MissingOrNew) {

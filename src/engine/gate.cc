@@ -147,6 +147,7 @@ void Gate::Close() {
   closed_ = true;
   refusal_ = {};
   changed_->Wait(lock, [this] { return passes_[0] + passes_[1] == 0; });
+  state_pins.reserve(leases_.size());
   for (auto& [id, lease] : leases_) state_pins.push_back(std::move(lease.state_pin));
   view_.stores = nullptr;
   claimed_floor_ = {};

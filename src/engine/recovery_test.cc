@@ -153,9 +153,8 @@ TEST_F(Opening, NeverTakesAMissingVolumeForANewNode) {
   ledger.Reopen();
   ledger.ExpectMatchesModel();
   ledger.Close();
-  EXPECT_OK(VerifyDirectory(
-      {.directory = ledger.options.directory, .open_state = ledger.options.open_state},
-      *ledger.disk, *ledger.runtime));
+  EXPECT_OK(
+      VerifyDirectory({.directory = ledger.options.directory}, *ledger.disk, *ledger.runtime));
 }
 
 TEST_F(Opening, RefusesBadOptions) {

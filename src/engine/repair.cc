@@ -233,6 +233,9 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& jo
   }
 
   std::string what = known.state.value_or("");
+  if (known.state && report.stores[kFirstStateStore].damage.empty()) {
+    report.stores[kFirstStateStore].damage = "the state was checked and mended, after: " + what;
+  }
   for (std::size_t index = kFirstStateStore; index < kStoreCount; ++index) {
     const StoreRecovery& found = plan.report.stores[index];
     if (planned(index)) what = fmt::format("the {} store {}", found.name, found.damage);

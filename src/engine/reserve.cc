@@ -36,7 +36,7 @@ Status Reserve::Take() {
     return Error(Code::kDiskFull, "the disk of {} is full: commits resume when {} is free",
                  site_.options.directory, FormatSize(2 * size_bytes_));
   }
-  const Status written = Write();
+  Status written = Write();
   held_ = written.ok();
   if (written.code() == Code::kDiskFull) TF_TRY(Release());
   return written;

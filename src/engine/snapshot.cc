@@ -4,6 +4,7 @@
 #include "engine/accumulator_nodes.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
+#include "merkle/verify.h"
 
 namespace tallyfold {
 namespace {
@@ -27,7 +28,14 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
-    return ReadState([&](State& state) { return state.Prove(version(), HashesOf(keys)); });
+    return ReadState([&](State& state) -> Result<std::vector<StateProof>> {
+      TF_ASSIGN(std::vector<StateProof> proofs, state.Prove(version(), HashesOf(keys)));
+      // Recovery checks only the newest root, and a whole store may still hold a wrong older one.
+      for (std::size_t index = 0; index < keys.size(); ++index) {
+        TF_TRY(VerifyStateProof(header().state_root, keys[index], proofs[index]).status());
+      }
+      return proofs;
+    });
   }
 
   Result<std::optional<Chunk>> Export(const Prefix& prefix,

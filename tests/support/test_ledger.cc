@@ -3,7 +3,6 @@
 #include "disk/files.h"
 #include "disk/memory_disk.h"
 #include "merkle/accumulator.h"
-#include "stores/paged/paged_state.h"
 
 namespace tallyfold {
 
@@ -17,8 +16,7 @@ TestLedger::TestLedger(HistoryOptions history_options)
               .memory_bytes = 32 << 20,
               .threads = 3,
               .scrub_bytes_per_second = 0,
-              .tuning = Tuning::Tiny(),
-              .open_state = OpenPagedState},
+              .tuning = Tuning::Tiny()},
       history(std::move(history_options)),
       model(history.genesis(), options.ledger, options.validators) {}
 
