@@ -10,6 +10,8 @@ namespace tallyfold::replica {
 namespace {
 
 constexpr std::size_t kMostProofs = 2 * kWindowVersions;
+// An executed transfer holds about 3 KB until it commits, and may have a fifth of the memory.
+constexpr std::uint64_t kMemoryPerTransactionBytes = 16 << 10;
 
 }  // namespace
 
@@ -119,10 +121,7 @@ void Committer::Drive(Term lowest_term) {
   if (order_.term >= lowest_term) FollowStub(order_.head);
   if (outdated_ || verdict_) return;
 
-  while (pushed_ < chain_.tip().version) {
-    pushed_ = Next(pushed_);
-    pipeline_->Push(chain_.At(pushed_)->block);
-  }
+  FeedPipeline();
   if (marking_ <= chain_.base().version) CommitHighestReady();
 }
 
@@ -220,6 +219,23 @@ void Committer::FollowStub(const BlockId& head) {
   NoteReplacements(reached);
   if (reached.through) order_.followed = std::max(order_.followed, *reached.through);
   if (!missing_) missing_ = reached.missing;
+}
+
+void Committer::FeedPipeline() {
+  if (pushed_ == chain_.tip().version) return;
+  std::uint64_t uncommitted = 0;
+  for (Version version = pushed_; version > chain_.base().version; version = Previous(version)) {
+    uncommitted += chain_.At(version)->block->transactions.size();
+  }
+  const std::uint64_t limit = context_.options.engine.memory_bytes / kMemoryPerTransactionBytes;
+  // Nothing commits, and so no memory is freed, until the first certified version has executed.
+  const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;
+  while (pushed_ < chain_.tip().version && (uncommitted <= limit || pushed_ < needed)) {
+    pushed_ = Next(pushed_);
+    const BlockPointer& block = chain_.At(pushed_)->block;
+    uncommitted += block->transactions.size();
+    pipeline_->Push(block);
+  }
 }
 
 void Committer::CommitHighestReady() {

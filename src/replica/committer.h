@@ -90,6 +90,7 @@ class Committer {
   void NoteReplacements(const Chain::Reached& reached);
   void FollowCertificate();
   void FollowStub(const BlockId& head);
+  void FeedPipeline();
   void CommitHighestReady();
   void OnSynced(AppliedBlock applied);
   void OnCommitted(const Committed& committed);
