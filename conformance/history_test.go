@@ -36,10 +36,11 @@ const (
 
 var (
 	node *grpc.ClientConn
-	// The state keys and values that each version must hold.
-	states = []map[string][]byte{{"m/ledger": []byte("tallyfold-dev")}}
+	// The accounts and records that each version must hold.
+	states = []map[string][]byte{{}}
 	// The number of transactions in each version.
 	transactionCounts = []int{0}
+	lastSequence      uint64
 )
 
 func TestMain(m *testing.M) {
@@ -106,7 +107,11 @@ func commitBlock(random *rand.Rand) error {
 	count := random.Intn(version + 1)
 	request := &api.SubmitRequest{AsBlock: true}
 	for len(request.Transactions) < count {
-		request.Transactions = append(request.Transactions, randomTransaction(random, state))
+		// Numbering keeps the leaves distinct. Two equal ones could rightly swap their proofs.
+		lastSequence++
+		transaction := randomTransaction(random, state)
+		transaction.Client, transaction.Sequence = proto.String("go"), proto.Uint64(lastSequence)
+		request.Transactions = append(request.Transactions, transaction)
 	}
 	reply := &api.SubmitReply{}
 	if err := invoke("Submit", request, reply); err != nil {

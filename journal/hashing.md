@@ -34,8 +34,9 @@ processor already overlaps neighbouring nodes by itself.
 
 The first vector kernel took 32 ns. Its assembly showed that g++ had regrouped each round's sum so that
 the term which arrives last went in first, making six dependent steps of a round that needs four. An
-empty `asm` statement after each partial sum keeps the order. I expected 20 ns from that and got 28,
-so something else limits it too; the machine has no performance counters to say what.
+empty `asm` statement after each partial sum keeps the order. I expected 20 ns from that and got 28.
+Spending one more addition to cut the chain to three steps made it slower, at 29 to 34 ns in three
+arrangements, so the number of instructions now matters more than their order.
 
 Words get into lanes by 16-byte loads and a 4 by 4 transpose. Gather instructions were not tried.
 A pass costs about 470 ns however few lanes are busy, so fewer than five nodes go one by one.

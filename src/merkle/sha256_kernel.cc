@@ -135,7 +135,7 @@ HWY_INLINE void Start(Words* state) {
 }
 
 // Mixes the 16 words of `block` into the 8 of `state`, and uses `block` up. It is unrolled whole,
-// so that the 24 vectors stay in registers and the compiler folds constant words away.
+// so that the 24 vectors stay in registers.
 HWY_INLINE void Compress(Words* state, Words* block) {
   Words a = state[0], b = state[1], c = state[2], d = state[3];
   Words e = state[4], f = state[5], g = state[6], h = state[7];

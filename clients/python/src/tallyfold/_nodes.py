@@ -135,13 +135,20 @@ class Nodes:
             if self.all[self._current] is node:
                 self._current = (self._current + 1) % len(self.all)
 
-    def ask(self, attempt: Callable[[Node, float], T], *, committed: bool = False) -> T:
+    def ask(
+        self,
+        attempt: Callable[[Node, float], T],
+        *,
+        committed: bool = False,
+        work_seconds: float = 0,
+    ) -> T:
         """Calls attempt(node, seconds) on one node after another, until one succeeds.
 
         `committed` says that the version asked for exists, so a node without it is only behind.
+        `work_seconds` is allowed on top of the usual limits, for a request that is large.
         """
-        deadline = time.monotonic() + self._timeout_seconds
-        attempt_seconds = self._attempt_seconds
+        deadline = time.monotonic() + self._timeout_seconds + work_seconds
+        attempt_seconds = self._attempt_seconds + work_seconds
         pause_seconds = 0.02
         failures: dict[str, errors.TallyfoldError] = {}
         while True:
@@ -156,7 +163,9 @@ class Nodes:
                     behind = committed and isinstance(error, errors.NotYetCommittedError)
                     if isinstance(error, _FINAL) and not behind:
                         raise
-                    failures[node.name] = error
+                    # An attempt that the deadline cut short says less than the one before it.
+                    if time.monotonic() < deadline or node.name not in failures:
+                        failures[node.name] = error
                     lied = isinstance(error, errors.VerificationError)
                     _log.log(logging.WARNING if lied else logging.INFO, "%s: %s", node.name, error)
                     self.leave(node)
@@ -164,7 +173,7 @@ class Nodes:
             refusals = [error for error in failures.values() if isinstance(error, _REFUSALS)]
             if 2 * len(refusals) > len(self.all):
                 raise refusals[0]
-            # A large request may simply need longer.
+            # The nodes may simply be slow.
             if any(isinstance(error, SilenceError) for error in failures.values()):
                 attempt_seconds *= 2
             time.sleep(pause_seconds * random.uniform(0.5, 1))

@@ -22,6 +22,7 @@ from tallyfold.v1 import ledger_pb2 as pb
 
 _MAX_TRANSACTIONS = 100_000
 _MAX_BYTES = 64 << 20
+_FULL_SUBMISSION_SECONDS = 20
 # For more receipts than this in one version, it is quicker to fetch the version whole.
 _MAX_SINGLE_PROOFS = 4
 
@@ -70,8 +71,13 @@ class Submitter:
             return [] if self._unsettled is None else self._settle(self._unsettled)
 
     def _settle(self, request: pb.SubmitRequest) -> list[Receipt]:
+        # Giving up on a large submission too soon would send all of it to every node in turn.
+        fullness = request.ByteSize() / _MAX_BYTES + len(request.transactions) / _MAX_TRANSACTIONS
+        attempt = partial(self._attempt, request)
         try:
-            receipts = self._nodes.ask(partial(self._attempt, request), committed=True)
+            receipts = self._nodes.ask(
+                attempt, committed=True, work_seconds=fullness * _FULL_SUBMISSION_SECONDS
+            )
         except errors.TallyfoldError as error:
             if self._maybe_ordered:
                 raise errors.UnsettledError(f"the outcome is not known: {error}") from error
@@ -119,8 +125,10 @@ class Submitter:
         try:
             if len(indexes) <= _MAX_SINGLE_PROOFS:
                 return [self._reads.transaction(node, seconds, version, i) for i in indexes]
+            # Once the version is known to exist, any node can send it, or carry on sending it.
+            self._reads.header(node, seconds, version)
             with closing(Stream(self._nodes, self._reads.verifier, version, version)) as stream:
-                _, transactions = stream.read_from(node, seconds)
+                _, transactions = self._nodes.ask(stream.read_from, committed=True)
             return [transactions[index] for index in indexes]
         except (errors.NotFoundError, errors.InvalidError, IndexError):
             raise errors.VerificationError("a receipt points at no transaction") from None

@@ -23,6 +23,7 @@ from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.confirmation_pb2 import Certificate, Confirmation
 
 _VOTE_DOMAIN = b"tallyfold-vote-1"
+_FIRST_HEADER_SECONDS = 5.0
 
 
 def tree_of(header: Header) -> TreeHead:
@@ -32,10 +33,9 @@ def tree_of(header: Header) -> TreeHead:
 class Verifier:
     """Any thread may call it."""
 
-    def __init__(self, genesis: Genesis, attempt_seconds: float) -> None:
+    def __init__(self, genesis: Genesis) -> None:
         keys = [validator.public_key for validator in genesis.validators]
         self._genesis = genesis
-        self._attempt_seconds = attempt_seconds
         self._keys = [Ed25519PublicKey.from_public_bytes(key) for key in keys]
         self._ledger = sha256(genesis.ledger_id.encode()), sha256(b"".join(keys))
         self._first_header: Header | None = None
@@ -80,7 +80,7 @@ class Verifier:
             try:
                 with closing(Node(validator.endpoint, None)) as node:
                     reply = node.call(
-                        "GetHeader", request, pb.GetHeaderReply, self._attempt_seconds
+                        "GetHeader", request, pb.GetHeaderReply, _FIRST_HEADER_SECONDS
                     )
             except TallyfoldError:
                 return None

@@ -68,7 +68,7 @@ class Client:
             raise InvalidError("the network has no nodes")
         self.name = f"python-{uuid.uuid4()}" if name is None else name
         self._attempt_seconds = attempt_seconds
-        self._reads = Reads(Verifier(network.genesis, attempt_seconds) if verify else None)
+        self._reads = Reads(Verifier(network.genesis) if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, self.name, self.last_sequence)

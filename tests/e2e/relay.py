@@ -1,0 +1,58 @@
+"""A stand-in for a node, which passes calls on to a real one and may tamper with its replies."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+from google.protobuf.message_factory import GetMessageClass
+from tallyfold import Endpoint
+from tallyfold.v1 import ledger_pb2
+
+ANY_SIZE = ("grpc.max_receive_message_length", -1)
+
+
+class Relay(grpc.GenericRpcHandler):
+    """Set `tamper` to a function of the method's name and the reply. It may change the reply, or
+    raise to lose it. `rewrite` may change each request likewise."""
+
+    def __init__(self, endpoint, identity):
+        self.tamper = self.rewrite = lambda method, message: None
+        self._channel = grpc.secure_channel(
+            endpoint.address,
+            grpc.ssl_channel_credentials(
+                endpoint.certificate, identity.private_key, identity.certificate
+            ),
+            [
+                ("grpc.ssl_target_name_override", "tallyfold"),
+                ("grpc.enable_http_proxy", 0),
+                ANY_SIZE,
+            ],
+        )
+        self._server = grpc.server(ThreadPoolExecutor(8), [self], options=[ANY_SIZE])
+        keys = grpc.ssl_server_credentials([(identity.private_key, identity.certificate)])
+        port = self._server.add_secure_port("127.0.0.1:0", keys)
+        self._server.start()
+        self.endpoint = Endpoint(f"127.0.0.1:{port}", identity.certificate, f"relay-{port}")
+
+    def close(self):
+        self._server.stop(None)
+        self._channel.close()
+
+    def service(self, details):
+        name = details.method.rpartition("/")[2]
+        method = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"].methods_by_name[name]
+        # On the wire, a single reply is a stream of one.
+        send = self._channel.unary_stream(details.method)
+
+        def handle(request, context):
+            self.rewrite(name, request)
+            replies = send(request.SerializeToString(), timeout=context.time_remaining())
+            context.add_callback(replies.cancel)
+            try:
+                for reply in map(GetMessageClass(method.output_type).FromString, replies):
+                    self.tamper(name, reply)
+                    yield reply.SerializeToString()
+            except grpc.RpcError as error:
+                context.abort(error.code(), error.details())
+
+        parse = GetMessageClass(method.input_type).FromString
+        return grpc.unary_stream_rpc_method_handler(handle, parse)
