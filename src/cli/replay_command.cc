@@ -123,6 +123,8 @@ Status PushFile(std::istream& input, const Engine& engine, Committer& committer)
       TF_TRY(committer.Push(std::move(block)));
       continue;
     }
+    // Each block's hash covers those before it, so the check at the floor covers pruned ones.
+    if (version < engine.floor()) continue;
     TF_ASSIGN(const Header header, engine.HeaderAt(version));
     if (header.block != block->hash) {
       return Error(Code::kMismatch, "line {}: the block differs from the committed version {}",
