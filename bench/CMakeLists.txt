@@ -1,4 +1,5 @@
 if(TALLYFOLD_BASELINES)
   add_subdirectory(hashing)
   add_subdirectory(rocksdb)
+  add_subdirectory(state)
 endif()

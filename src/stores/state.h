@@ -27,6 +27,8 @@ struct StateOptions {
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
   Tuning tuning;
+  // The state root in a committed version's header. If set, old versions are checked against it.
+  std::function<Result<Hash>(Version)> committed_root;
 };
 
 // What a repair of the state may draw on.

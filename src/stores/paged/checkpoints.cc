@@ -89,6 +89,22 @@ Result<bool> Checkpoints::Restore() {
   return true;
 }
 
+Status Checkpoints::RemoveLeftovers() {
+  TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
+  // An older checkpoint is not spare while the name of the newest may be only in cache.
+  if (!files_.empty() && (numbers.size() > files_.size() || !pages_.Unused().empty())) {
+    TF_TRY(family_.SyncNames());
+  }
+  return RemoveUnneeded();
+}
+
+Status Checkpoints::RemoveUnneeded() {
+  TF_TRY(pages_.RemoveUnused());
+  return family_.RemoveIf([&](std::uint64_t number) {
+    return files_.empty() || number < files_.front().number || number > files_.back().number;
+  });
+}
+
 void Checkpoints::StartAt(const Tip& tip) {
   const std::lock_guard lock(mutex_);
   durable_ = tip;
@@ -174,8 +190,7 @@ Status Checkpoints::Publish(Draft draft) {
   }
 
   for (const PageAddress address : capture.freed) pages_.Free(address);
-  TF_TRY(pages_.RemoveUnused());
-  return family_.RemoveIf([&](std::uint64_t other) { return other < oldest; });
+  return RemoveUnneeded();
 }
 
 Status Checkpoints::WriteWhole() {

@@ -7,7 +7,7 @@
 //   crash during         recovery
 //   pages, or the wait   takes the checkpoint before, whose pages are all still there
 //   the file of nodes    takes either, since the file is named only once it is whole
-//   removing old files   takes this one; the next removes what is left
+//   removing old files   takes this one, and removes what is left
 
 #include <atomic>
 #include <cstddef>
@@ -30,6 +30,8 @@ class Checkpoints {
 
   // Fills an untouched tree from the newest checkpoint. Returns false if there is none.
   Result<bool> Restore();
+  // Removes what a crash left of older checkpoints, or of an unfinished one. Needs no free space.
+  Status RemoveLeftovers();
   // Says that the tree was built from a base, and needs no checkpoint to get back to `tip`.
   void StartAt(const Tip& tip);
 
@@ -67,6 +69,7 @@ class Checkpoints {
   };
 
   Result<Draft> WriteSlice(std::size_t least_nodes);
+  Status RemoveUnneeded();
   Status Clean(std::uint64_t budget_bytes);
 
   const FileFamily family_;

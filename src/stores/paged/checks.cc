@@ -1,6 +1,7 @@
 #include "stores/paged/checks.h"
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 #include "base/check.h"
@@ -11,6 +12,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::uint64_t kStepBytes = 1 << 20;
+constexpr std::size_t kVersionsPerRun = 256;
 
 Status Interrupted() { return Error(Code::kCancelled, "checking was interrupted"); }
 
@@ -100,19 +102,48 @@ Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<b
   return fold.result();
 }
 
-Status CheckShardFiles(Shard& shard, Version version, const std::atomic<bool>& interrupted) {
+Status CheckShardFiles(Shard& shard, const std::atomic<bool>& interrupted) {
   for (ShardScrubber scrubber(shard); !scrubber.done();) {
     if (interrupted) return Interrupted();
     TF_TRY(scrubber.Step(kStepBytes).status());
   }
-  LogScanner scanner(shard.log(), shard.base()->log_position());
-  while (true) {
+  return {};
+}
+
+Status CheckCrown(const StateOptions& options, Version version, const Crown& crown) {
+  if (!options.committed_root) return {};
+  TF_ASSIGN(const Hash root, options.committed_root(version));
+  if (root == crown.root()) return {};
+  return Error(Code::kCorrupt, "merkle and the header disagree at version {}", Number(version));
+}
+
+Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shards, Version first,
+                    Version last, const std::atomic<bool>& interrupted) {
+  FrameStream merkle_frames(merkle, first);
+  std::deque<FrameStream> shard_frames;
+  for (const auto& shard : shards) shard_frames.emplace_back(shard->log(), first);
+  // The shards go through a run of versions in parallel.
+  while (first <= last) {
     if (interrupted) return Interrupted();
-    TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
-    if (!frame) return Error(Code::kCorrupt, "the log ends before version {}", Number(version));
-    TF_TRY(DecodeFrame(*frame, [](const Record&) {}).status());
-    if (frame->info.version() >= version) return {};
+    std::vector<Crown> crowns;
+    for (; first <= last && crowns.size() < kVersionsPerRun; first = Next(first)) {
+      TF_ASSIGN(const Frame frame, merkle_frames.Next());
+      TF_ASSIGN(const Crown crown, Crown::Decode(frame.payload));
+      TF_TRY(CheckCrown(options, first, crown));
+      crowns.push_back(crown);
+    }
+    TF_TRY(options.workers->TryEach(shards.size(), [&](std::size_t index) -> Status {
+      for (const Crown& crown : crowns) {
+        TF_ASSIGN(const Frame frame, shard_frames[index].Next());
+        TF_ASSIGN(const Subtree root, RootIn(frame));
+        if (root == crown.shard(index)) continue;
+        return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shards[index]->name(),
+                     Number(frame.info.version()));
+      }
+      return {};
+    }));
   }
+  return {};
 }
 
 }  // namespace tallyfold::paged

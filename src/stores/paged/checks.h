@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "stores/paged/crown.h"
 #include "stores/paged/shard.h"
 
 namespace tallyfold::paged {
@@ -36,7 +37,15 @@ Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position, std::uin
 // The shard's root at `version`, from its stored keys and values and no stored hash.
 Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted);
 
-// Decodes every frame up to `version`, and checks every other committed byte of the shard.
-Status CheckShardFiles(Shard& shard, Version version, const std::atomic<bool>& interrupted);
+// One whole pass of a ShardScrubber.
+Status CheckShardFiles(Shard& shard, const std::atomic<bool>& interrupted);
+
+// Compares a crown from the Merkle store with its version's header.
+Status CheckCrown(const StateOptions& options, Version version, const Crown& crown);
+
+// Decodes every frame from `first` to `last`, and checks that the shards, the Merkle store and the
+// headers agree on each version's root.
+Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shards, Version first,
+                    Version last, const std::atomic<bool>& interrupted);
 
 }  // namespace tallyfold::paged

@@ -35,4 +35,18 @@ class LogStore : public Store {
   Log log_;
 };
 
+// A log's frames in order, from one version on. For one thread.
+class FrameStream {
+ public:
+  FrameStream(const Log& log, Version first) : log_(log), first_(first) {}
+
+  // The end of the log is kCorrupt.
+  Result<Frame> Next();
+
+ private:
+  const Log& log_;
+  const Version first_;
+  std::optional<LogScanner> scanner_;
+};
+
 }  // namespace tallyfold::paged

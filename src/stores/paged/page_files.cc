@@ -159,13 +159,17 @@ FileSet PageFiles::ChooseForCleaning(std::uint64_t budget_bytes) const {
   return chosen;
 }
 
-Status PageFiles::RemoveUnused() {
+std::vector<std::size_t> PageFiles::Unused() const {
   std::vector<std::size_t> unused;
   for (const auto& [number, held] : files_) {
     if (held.live_bytes == 0 && &held != current_) unused.push_back(number);
   }
+  return unused;
+}
+
+Status PageFiles::RemoveUnused() {
   // The names need no sync: a file that comes back holds no live page, and goes again.
-  for (const std::size_t number : unused) {
+  for (const std::size_t number : Unused()) {
     TF_TRY(family_.disk().Remove(family_.PathOf(number)));
     std::unique_lock lock(mutex_);
     const auto closing = files_.extract(number);

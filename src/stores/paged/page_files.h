@@ -80,6 +80,8 @@ class PageFiles {
   // The emptiest files, whose pages should be written again so that their space comes back. Stops
   // once they hold `budget_bytes` of live pages.
   FileSet ChooseForCleaning(std::uint64_t budget_bytes) const;
+  // The files that hold no live page.
+  std::vector<std::size_t> Unused() const;
   // Call only when the durable checkpoint names no page that has been freed.
   Status RemoveUnused();
 

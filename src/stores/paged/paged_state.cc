@@ -121,7 +121,7 @@ class PagedState final : public State {
     const auto starts = ShardStarts(key_hashes, std::identity());
     TF_TRY(EachShard(
         [&](std::size_t index) {
-          return Read(tip_, [&](StateView& view) {
+          return Settled(tip_, nullptr, nullptr, [&](StateView& view) {
             return view.ReadTip(ShardPart(key_hashes, starts, index),
                                 ShardPart(std::span(values), starts, index));
           });
@@ -164,19 +164,16 @@ class PagedState final : public State {
   }
 
   Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) override {
-    TF_TRY(CheckReadable(version));
     return Read(version, [&](StateView& view) { return view.Get(key_hashes); });
   }
 
   Result<std::vector<StateProof>> Prove(Version version,
                                         std::span<const Hash> key_hashes) override {
-    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
-    return Read(version, [&](StateView& view) { return view.Prove(*crown, key_hashes); });
+    return Read(version, [&](StateView& view) { return view.Prove(key_hashes); });
   }
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                 std::size_t limit) override {
-    TF_TRY(CheckReadable(version));
     return Read(version, [&](StateView& view) {
       return view.Changes(key_hash, std::min(floor_.load(), version), limit);
     });
@@ -200,15 +197,13 @@ class PagedState final : public State {
 
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                       std::size_t limit_bytes) override {
-    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
     std::shared_ptr<TierMemo> memo;
     {
       const std::lock_guard lock(mutex_);
       if (leases_.contains(version)) memo = leases_[version].lock();
     }
     return Read(
-        version, [&](StateView& view) { return view.Export(*crown, prefix, limit_bytes); },
-        memo.get());
+        version, [&](StateView& view) { return view.Export(prefix, limit_bytes); }, memo.get());
   }
 
   std::uint64_t key_count() const override {
@@ -245,8 +240,9 @@ class PagedState final : public State {
     for (std::uint64_t position = 0, checked = 1; checked > 0;) {
       TF_ASSIGN(checked, ScrubMerkleLog(position, 1 << 20));
     }
+    TF_TRY(CheckHistory(options_, merkle_.log(), shards_, floor_, version, interrupted_));
     TF_TRY(EachShard([&](std::size_t index) -> Status {
-      TF_TRY(CheckShardFiles(*shards_[index], version, interrupted_));
+      TF_TRY(CheckShardFiles(*shards_[index], interrupted_));
       TF_ASSIGN(const Subtree root, RecomputeRoot(*shards_[index], version, interrupted_));
       if (root == crown->shard(index)) return {};
       return Error(Code::kCorrupt, "its values do not give the root of version {}",
@@ -302,13 +298,22 @@ class PagedState final : public State {
   }
 
   template <typename Query>
-  auto Read(Version version, const Query& query, TierMemo* memo = nullptr)
-      -> std::invoke_result_t<Query, StateView&> {
+  using Answer = std::invoke_result_t<Query, StateView&>;
+
+  // Asks until pruning has not overtaken the answer.
+  template <typename Query>
+  Answer<Query> Settled(Version version, const Crown* crown, TierMemo* memo, const Query& query) {
     while (true) {
-      StateView view(shards_, version, memo);
+      StateView view(shards_, version, crown, memo);
       auto answer = query(view);
       if (!view.stale()) return answer;
     }
+  }
+
+  template <typename Query>
+  Answer<Query> Read(Version version, const Query& query, TierMemo* memo = nullptr) {
+    TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
+    return Settled(version, crown.get(), memo, query);
   }
 
   void Start(Version floor, Version version, const Crown& crown) {
@@ -338,15 +343,20 @@ class PagedState final : public State {
     return Crown::Decode(frame.payload);
   }
 
-  Result<std::shared_ptr<const Crown>> CrownAt(Version version) const {
+  Result<std::shared_ptr<const Crown>> CrownAt(Version version) {
     TF_TRY(CheckReadable(version));
+    auto& cached = old_crowns_[Number(version) % old_crowns_.size()];
     {
       const std::lock_guard lock(mutex_);
       const std::uint64_t age = Number(tip_) - Number(version);
       if (age < crowns_.size()) return crowns_[crowns_.size() - 1 - age];
+      if (cached.second != nullptr && cached.first == version) return cached.second;
     }
     TF_ASSIGN(const Crown crown, ReadCrown(version));
-    return std::make_shared<const Crown>(crown);
+    TF_TRY(CheckCrown(options_, version, crown));
+    const std::lock_guard lock(mutex_);
+    cached = {version, std::make_shared<const Crown>(crown)};
+    return cached.second;
   }
 
   // The frames before the floor are about to go, and nothing reads them.
@@ -389,8 +399,10 @@ class PagedState final : public State {
   std::uint64_t scrubbed_merkle_position_ = 0;
 
   mutable std::mutex mutex_;
-  std::atomic<Version> tip_{};                         // Changes under mutex_.
-  std::deque<std::shared_ptr<const Crown>> crowns_;    // Guarded by mutex_. The last is the tip's.
+  std::atomic<Version> tip_{};                       // Changes under mutex_.
+  std::deque<std::shared_ptr<const Crown>> crowns_;  // Guarded by mutex_. The last is the tip's.
+  // Guarded by mutex_. The old versions that were read last, by the low bits of their numbers.
+  std::array<std::pair<Version, std::shared_ptr<const Crown>>, kRecentCrowns> old_crowns_;
   std::map<Version, std::weak_ptr<TierMemo>> leases_;  // Guarded by mutex_.
   Version promised_floor_{};                           // Guarded by mutex_.
 

@@ -7,7 +7,6 @@
 namespace tallyfold::paged {
 namespace {
 
-constexpr std::size_t kSubtreeBytes = 1 + sizeof(Hash);
 // A record's tag holds its kind in two bits, then this flag, then the number of links.
 constexpr std::uint8_t kReplacesFlag = 1 << 2;
 constexpr int kLinkCountShift = 3;

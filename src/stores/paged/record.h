@@ -17,6 +17,7 @@
 
 namespace tallyfold::paged {
 
+inline constexpr std::size_t kSubtreeBytes = 1 + sizeof(Hash);
 void PutSubtree(std::string& out, const Subtree& subtree);
 Subtree ReadSubtree(Reader& reader);
 
@@ -58,6 +59,9 @@ Result<Record> DecodeRecord(std::string_view bytes, std::uint64_t position);
 
 // Visits each record in order, and returns the root.
 Result<Subtree> DecodeFrame(const Frame& frame, const std::function<void(const Record&)>& visit);
+inline Result<Subtree> RootIn(const Frame& frame) {
+  return DecodeFrame(frame, [](const Record&) {});
+}
 
 // Builds one frame. Each Add extends its owner's chain with the new record.
 class FrameWriter {

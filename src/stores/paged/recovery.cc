@@ -234,6 +234,7 @@ Status Shard::Resume(Version version) {
   SetBase(opened.base);
   TF_TRY(pages_.Open());
   TF_ASSIGN(const bool restored, checkpoints_.Restore());
+  if (!options_.read_only) TF_TRY(checkpoints_.RemoveLeftovers());
   if (!restored) TF_TRY(Build(opened.outline));
 
   const Tip start = checkpoints_.durable();

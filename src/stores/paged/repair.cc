@@ -15,6 +15,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -58,10 +59,6 @@ Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t positi
     last = (*frame)->info.progress;
   }
   return last;
-}
-
-Result<Subtree> RootIn(const Frame& frame) {
-  return DecodeFrame(frame, [](const Record&) {});
 }
 
 // After a failed sync the frames would still read well, and the next try would take them for
@@ -295,17 +292,13 @@ class Repairer {
     TF_TRY(merkle.log().MendLabels());
 
     const Version first = keep ? Next(keep->version) : repair_.floor;
-    std::vector<std::unique_ptr<LogScanner>> scanners;
+    std::deque<FrameStream> shard_frames;
+    for (const auto& shard : shards_) shard_frames.emplace_back(shard->log(), first);
     for (Version version = first; version <= repair_.version; version = Next(version)) {
       std::array<Subtree, kShardCount> roots;
       for (std::size_t i = 0; i < kShardCount; ++i) {
-        if (version == first) {
-          TF_ASSIGN(const FrameInfo start, shards_[i]->log().Find(first));
-          scanners.push_back(std::make_unique<LogScanner>(shards_[i]->log(), start.position));
-        }
-        TF_ASSIGN(const std::optional<Frame> frame, scanners[i]->Next());
-        TF_CHECK(frame.has_value());
-        TF_ASSIGN(roots[i], RootIn(*frame));
+        TF_ASSIGN(const Frame frame, shard_frames[i].Next());
+        TF_ASSIGN(roots[i], RootIn(frame));
       }
       merkle.log().Stage(version, Crown(roots).Encode());
       if (version == repair_.version || Number(version) % kVersionsPerFlush == 0) {

@@ -49,8 +49,8 @@ void SubtreeFold::Add(Place place, Subtree subtree) {
   stack_.emplace_back(place, subtree);
 }
 
-ShardView::ShardView(Shard& shard, Version version, TierMemo* memo)
-    : shard_(shard), version_(version), memo_(memo), base_(shard.base()) {}
+ShardView::ShardView(Shard& shard, Version version, const Subtree* root, TierMemo* memo)
+    : shard_(shard), version_(version), root_(root), memo_(memo), base_(shard.base()) {}
 
 Status ShardView::CheckRetained() const {
   if (version_ >= base_->version()) return {};
@@ -58,10 +58,16 @@ Status ShardView::CheckRetained() const {
 }
 
 Result<std::uint64_t> ShardView::Bound() {
-  if (!bound_) {
-    TF_ASSIGN(const FrameInfo frame, shard_.log().Find(version_));
-    bound_ = frame.progress.end_position;
+  if (bound_) return *bound_;
+  TF_ASSIGN(const FrameInfo frame, shard_.log().Find(version_));
+  if (root_ != nullptr) {
+    TF_ASSIGN(const std::string head, shard_.log().Read(frame.payload_position(), kSubtreeBytes));
+    if (Reader reader(head); ReadSubtree(reader) != *root_) {
+      return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shard_.name(),
+                   Number(version_));
+    }
   }
+  bound_ = frame.progress.end_position;
   return *bound_;
 }
 
@@ -167,7 +173,6 @@ Status ShardView::Rewind(std::span<Entry* const> entries) {
   std::vector<std::string_view> chains;
   chains.reserve(entries.size());
   for (const Entry* entry : entries) chains.push_back(entry->chain);
-  if (std::ranges::all_of(chains, &std::string_view::empty)) return {};
 
   std::vector<Entry*> replaced;
   std::vector<Digest> digests;

@@ -40,7 +40,8 @@ class TierMemo {
 // For one thread. The entries that it returns point into memory that it owns.
 class ShardView {
  public:
-  ShardView(Shard& shard, Version version, TierMemo* memo = nullptr);
+  // Before the view uses the log, it checks that the version's frame has `root`, if that is given.
+  ShardView(Shard& shard, Version version, const Subtree* root = nullptr, TierMemo* memo = nullptr);
 
   // kPruned if the version is older than the base.
   Status CheckRetained() const;
@@ -102,6 +103,7 @@ class ShardView {
 
   Shard& shard_;
   const Version version_;
+  const Subtree* const root_;
   TierMemo* const memo_;
   const std::shared_ptr<const Base> base_;
   std::optional<std::uint64_t> bound_;

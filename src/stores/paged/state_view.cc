@@ -68,7 +68,8 @@ bool StateView::stale() const {
 
 Result<ShardView*> StateView::ViewOf(std::size_t shard) {
   if (views_[shard] == nullptr) {
-    views_[shard] = std::make_unique<ShardView>(*shards_[shard], version_, memo_);
+    const Subtree* root = crown_ != nullptr ? &crown_->shard(shard) : nullptr;
+    views_[shard] = std::make_unique<ShardView>(*shards_[shard], version_, root, memo_);
   }
   TF_TRY(views_[shard]->CheckRetained());
   return views_[shard].get();
@@ -141,7 +142,7 @@ Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, V
   return view->Changes(FindEntries({&key_hash, 1}, {&pointer, 1})[0], floor, limit);
 }
 
-Status StateView::DescendOld(const Crown& crown, Path& path, std::size_t depth_limit) {
+Status StateView::DescendOld(Path& path, std::size_t depth_limit) {
   const std::size_t shard = ShardOf(path.target);
   TF_ASSIGN(ShardView::OldPath old, views_[shard]->DescendOld(path.target.top(), depth_limit));
   path.siblings.insert(path.siblings.end(), old.siblings.begin(), old.siblings.end());
@@ -153,13 +154,12 @@ Status StateView::DescendOld(const Crown& crown, Path& path, std::size_t depth_l
     const Subtree& sibling = path.siblings[depth - 1];
     node = path.target.Bit(depth - 1) ? Join(sibling, node) : Join(node, sibling);
   }
-  if (node == crown.shard(shard)) return {};
+  if (node == crown_->shard(shard)) return {};
   return Error(Code::kCorrupt, "the history in {} does not give the root of version {}",
                shards_[shard]->name(), Number(version_));
 }
 
-Result<std::vector<StateView::Path>> StateView::PathsTo(const Crown& crown,
-                                                        std::span<const Hash> targets,
+Result<std::vector<StateView::Path>> StateView::PathsTo(std::span<const Hash> targets,
                                                         std::size_t depth_limit) {
   std::vector<Path> paths;
   paths.reserve(targets.size());
@@ -171,12 +171,12 @@ Result<std::vector<StateView::Path>> StateView::PathsTo(const Crown& crown,
     Path& path = paths.emplace_back(Path{.target = target});
     path.siblings.reserve(40);
     for (std::size_t depth = 1; depth <= kShardBits; ++depth) {
-      path.siblings.push_back(crown.sibling(shard, depth));
+      path.siblings.push_back(crown_->sibling(shard, depth));
     }
     std::optional<BucketHandle> bucket;
     if (!shards_[shard]->tree().Descend(version_, target.top(), depth_limit, path.siblings,
                                         bucket)) {
-      TF_TRY(DescendOld(crown, path, depth_limit));
+      TF_TRY(DescendOld(path, depth_limit));
     } else if (bucket) {
       handles.push_back(*std::move(bucket));
       owners.push_back(paths.size() - 1);
@@ -191,8 +191,7 @@ Result<std::vector<StateView::Path>> StateView::PathsTo(const Crown& crown,
   return paths;
 }
 
-Result<std::optional<StateView::Path>> StateView::Neighbour(const Crown& crown, Path path,
-                                                            bool right) {
+Result<std::optional<StateView::Path>> StateView::Neighbour(Path path, bool right) {
   const Hash origin = path.target;
   while (true) {
     const std::size_t below =
@@ -208,14 +207,13 @@ Result<std::optional<StateView::Path>> StateView::Neighbour(const Crown& crown, 
     }
     if (depth == 0) return std::optional<Path>();
     const Hash edge = EdgeOfSibling(path.target, depth, /*last=*/!right);
-    TF_ASSIGN(std::vector<Path> next, PathsTo(crown, {&edge, 1}));
+    TF_ASSIGN(std::vector<Path> next, PathsTo({&edge, 1}));
     path = std::move(next[0]);
   }
 }
 
-Result<std::vector<StateProof>> StateView::Prove(const Crown& crown,
-                                                 std::span<const Hash> key_hashes) {
-  TF_ASSIGN(std::vector<Path> paths, PathsTo(crown, key_hashes));
+Result<std::vector<StateProof>> StateView::Prove(std::span<const Hash> key_hashes) {
+  TF_ASSIGN(std::vector<Path> paths, PathsTo(key_hashes));
   std::vector<StateProof> proofs(paths.size());
   std::vector<Entry> leaves;
   std::vector<LeafProof*> leaf_proofs;
@@ -235,7 +233,7 @@ Result<std::vector<StateProof>> StateView::Prove(const Crown& crown,
       continue;
     }
     for (const bool right : {false, true}) {
-      TF_ASSIGN(const std::optional<Path> neighbour, Neighbour(crown, path, right));
+      TF_ASSIGN(const std::optional<Path> neighbour, Neighbour(path, right));
       if (neighbour) add(*neighbour, right ? proofs[i].right : proofs[i].left);
     }
   }
@@ -274,13 +272,12 @@ Result<bool> StateView::Collect(const Prefix& prefix, std::size_t limit_bytes, E
   return fits;
 }
 
-Result<std::optional<Chunk>> StateView::Export(const Crown& crown, const Prefix& prefix,
-                                               std::size_t limit_bytes) {
+Result<std::optional<Chunk>> StateView::Export(const Prefix& prefix, std::size_t limit_bytes) {
   Chunk chunk{.prefix = prefix};
   TF_ASSIGN(const bool fits, Collect(prefix, limit_bytes, chunk.entries));
   if (!fits) return std::optional<Chunk>();
 
-  TF_ASSIGN(std::vector<Path> paths, PathsTo(crown, {&prefix.bits, 1}, prefix.length));
+  TF_ASSIGN(std::vector<Path> paths, PathsTo({&prefix.bits, 1}, prefix.length));
   Path& path = paths[0];
   while (path.siblings.size() < prefix.length) path.Narrow();
   path.siblings.resize(prefix.length);
@@ -297,9 +294,8 @@ Result<std::optional<Chunk>> StateView::Export(const Crown& crown, const Prefix&
   chunk.siblings = HashesOf(path.siblings);
   if (outside_depth > 0) {
     const Hash edge = EdgeOfSibling(prefix.bits, outside_depth, /*last=*/false);
-    TF_ASSIGN(paths, PathsTo(crown, {&edge, 1}));
-    TF_ASSIGN(const std::optional<Path> leaf,
-              Neighbour(crown, std::move(paths[0]), /*right=*/true));
+    TF_ASSIGN(paths, PathsTo({&edge, 1}));
+    TF_ASSIGN(const std::optional<Path> leaf, Neighbour(std::move(paths[0]), /*right=*/true));
     if (!leaf) return Error(Code::kCorrupt, "the Merkle tree has a leaf that no bucket holds");
     chunk.outside_leaf = {leaf->entries[0].key_hash, leaf->entries[0].value_hash};
   }

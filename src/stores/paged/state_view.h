@@ -18,8 +18,9 @@ namespace tallyfold::paged {
 // for each key that is not cached, and all of a call's pages are read together.
 class StateView {
  public:
-  StateView(Shards shards, Version version, TierMemo* memo = nullptr)
-      : shards_(shards), version_(version), memo_(memo) {}
+  // Only ReadTip does without the version's crown.
+  StateView(Shards shards, Version version, const Crown* crown, TierMemo* memo)
+      : shards_(shards), version_(version), crown_(crown), memo_(memo) {}
 
   // Whether pruning has overtaken the call, which must then be made again on a new view.
   bool stale() const;
@@ -29,9 +30,8 @@ class StateView {
   Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
   Result<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, Version floor,
                                                 std::size_t limit);
-  Result<std::vector<StateProof>> Prove(const Crown& crown, std::span<const Hash> key_hashes);
-  Result<std::optional<Chunk>> Export(const Crown& crown, const Prefix& prefix,
-                                      std::size_t limit_bytes);
+  Result<std::vector<StateProof>> Prove(std::span<const Hash> key_hashes);
+  Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
 
  private:
   // The way from the root towards a hash, and the present entries under where it has got to.
@@ -51,15 +51,16 @@ class StateView {
   Status ByShard(std::span<Entry* const> entries,
                  Status (ShardView::*step)(std::span<Entry* const>));
   // A path has no entries if it reaches `depth_limit` above its bucket.
-  Result<std::vector<Path>> PathsTo(const Crown& crown, std::span<const Hash> targets,
+  Result<std::vector<Path>> PathsTo(std::span<const Hash> targets,
                                     std::size_t depth_limit = kMaxTreeDepth);
-  Status DescendOld(const Crown& crown, Path& path, std::size_t depth_limit);
+  Status DescendOld(Path& path, std::size_t depth_limit);
   // The path to the nearest entry on one side of the path's target.
-  Result<std::optional<Path>> Neighbour(const Crown& crown, Path path, bool right);
+  Result<std::optional<Path>> Neighbour(Path path, bool right);
   Result<bool> Collect(const Prefix& prefix, std::size_t limit_bytes, EntryList& entries);
 
   const Shards shards_;
   const Version version_;
+  const Crown* const crown_;
   TierMemo* const memo_;
   std::array<std::unique_ptr<ShardView>, kShardCount> views_;
   std::vector<BucketRef> buckets_;
