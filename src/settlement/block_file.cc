@@ -145,7 +145,8 @@ Status SyntaxError(simdjson::error_code error) {
     case simdjson::NUMBER_ERROR:
       return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
     default:
-      return Error(Code::kInvalid, "not one whole JSON value: {}", simdjson::error_message(error));
+      return Error(Code::kInvalid, "each line must be one whole JSON object: {}",
+                   simdjson::error_message(error));
   }
 }
 

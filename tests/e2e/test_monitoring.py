@@ -45,7 +45,7 @@ def test_a_halted_node_is_live_and_not_ready_and_says_why(make_cluster, tmp_path
     assert "the same up to version 0" in compared and "gives the same results" in compared
 
     page = render(serving, tmp_path / "profile")
-    assert 'class="good">serving<' in page and page.count("at the commit point") == 22
+    assert 'class="good">serving<' in page and page.count(">committed<") == 22
     assert "&lt;img src=x&gt;" in page and ledger not in page
     assert 'class="bad">halted<' in render(halted, tmp_path / "profile")
 

@@ -115,7 +115,7 @@ function showSync(sync) {
 
 function storeTile(store, committed) {
   const ahead = Number(store.synced ?? -1) - Number(committed ?? -1);
-  let standing = ahead === 0 ? "at the commit point" : `${whole(Math.abs(ahead))} ${ahead > 0 ? "ahead" : "behind"}`;
+  let standing = ahead === 0 ? "committed" : `${whole(Math.abs(ahead))} ${ahead > 0 ? "ahead" : "behind"}`;
   if (store.synced === undefined) standing = "nothing synced";
   const tile = element("div", "", store.damage || ahead < 0 ? "bad" : "good");
   tile.append(
