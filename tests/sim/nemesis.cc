@@ -1,5 +1,6 @@
 #include "sim/nemesis.h"
 
+#include <array>
 #include <utility>
 
 namespace tallyfold::sim {
@@ -21,6 +22,8 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
       {"full disks", 3, &Nemesis::FillDisk},
       {"slow disks", 3, &Nemesis::SlowDisk},
       {"partitions", 5, &Nemesis::Partition},
+      {"censorships", 5, &Nemesis::Censor},
+      {"unfinished terms", 5, &Nemesis::EndTermEarly},
       {"changes of weather", 3, &Nemesis::ChangeWeather},
       {"empty disks", 2, &Nemesis::EmptyDisk},
       {"old disks", 2, &Nemesis::OldDisk},
@@ -56,7 +59,7 @@ void Nemesis::Tend() {
 }
 
 void Nemesis::Relent() {
-  for (const auto& [time, undo] : std::exchange(undos_, {})) undo();
+  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (const NodeId id : cluster_.replicas()) cluster_.disk(id).ClearFaults();
   for (auto& [id, time] : restart_at_) time = Time::min();
   cluster_.network().SetWeather({});
@@ -136,6 +139,40 @@ bool Nemesis::Partition() {
     return from_side == (sides >> Number(to) & 1) || (one_way && from_side == 0);
   });
   UndoLater([this] { cluster_.network().SetFilter({}); });
+  return true;
+}
+
+// Each kind of message misses its own set of members.
+bool Nemesis::Censor() {
+  std::array<std::uint64_t, std::variant_size_v<wire::Message> + 1> deaf{};
+  for (std::uint64_t& members : deaf) members = Below(3) == 0 ? random_() : 0;
+  cluster_.network().SetFilter([deaf](NodeId, NodeId to, const wire::Message* message) {
+    return (deaf[message != nullptr ? message->index() : deaf.size() - 1] >> Number(to) & 1) == 0;
+  });
+  UndoLater([this] { cluster_.network().SetFilter({}); });
+  return true;
+}
+
+// Only some members hear of new blocks, and fewer of their certificates. Then the stubs die, and
+// the next term begins without one of the validators.
+bool Nemesis::EndTermEarly() {
+  const std::uint64_t hear_blocks = random_() | Below(2) * random_();
+  const NodeId hears_certificates = AnyOf(cluster_.replicas());
+  const Version head = cluster_.oracle().certified();
+  cluster_.network().SetFilter([=](NodeId, NodeId to, const wire::Message* message) {
+    if (to == hears_certificates) return true;
+    if (message == nullptr || std::holds_alternative<wire::Supply>(*message)) return false;
+    const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+    return bulletin == nullptr || bulletin->head.version <= head ||
+           (!bulletin->certificate && (hear_blocks >> Number(to) & 1) != 0);
+  });
+  UndoLater([this, absent = Below(2) == 0 ? hears_certificates : AnyOf(cluster_.replicas())] {
+    for (const NodeId stub : cluster_.stubs()) Stop(stub, Ending::kKill);
+    cluster_.network().SetFilter([absent](NodeId from, NodeId to, const wire::Message*) {
+      return from != absent && to != absent;
+    });
+    UndoLater([this] { cluster_.network().SetFilter({}); });
+  });
   return true;
 }
 

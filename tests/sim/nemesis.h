@@ -49,6 +49,8 @@ class Nemesis {
   bool FillDisk();
   bool SlowDisk();
   bool Partition();
+  bool Censor();
+  bool EndTermEarly();
   bool ChangeWeather();
   bool EmptyDisk();
   bool OldDisk();
