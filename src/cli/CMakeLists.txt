@@ -5,6 +5,11 @@ tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json
                  tomlplusplus::tomlplusplus)
 set_source_files_properties(command.cc host/member_process.cc PROPERTIES
                             COMPILE_DEFINITIONS TALLYFOLD_VERSION="${PROJECT_VERSION}")
+# The sanitizers bring an allocator of their own. program.cc says why this one is used.
+if(NOT TALLYFOLD_SANITIZE)
+  pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(tallyfold_cli PUBLIC PkgConfig::JEMALLOC)
+endif()
 
 add_executable(tallyfold tallyfold_main.cc)
 target_link_libraries(tallyfold PRIVATE tallyfold_cli)

@@ -2,6 +2,16 @@
 
 #include <sys/resource.h>
 
+#include <cstdio>
+#include <cstdlib>
+
+// Settings for jemalloc. Blocks are allocated on one thread and freed on another, and an allocator
+// that gives each thread an arena strands so much memory that the process passes its bound. So
+// there are few arenas, and free pages go back to the kernel within a second.
+extern "C" {
+const char* malloc_conf = "narenas:4,dirty_decay_ms:1000,muzzy_decay_ms:0,lg_tcache_max:12";
+}
+
 namespace tallyfold {
 namespace {
 
@@ -17,7 +27,7 @@ void RaiseOpenFileLimit() {
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
   RaiseOpenFileLimit();
-  return ParseAndRun(argc, argv, [&](Command program) {
+  const int exit_code = ParseAndRun(argc, argv, [&](Command program) {
     // The help lists the commands in this order.
     AddClusterCommands(program);
     AddSubmitCommand(program);
@@ -32,6 +42,9 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddInspectCommands(program, context);
     AddBenchCommand(program, context);
   });
+  // gRPC's threads outlive every command, and would race with its libraries' exit handlers.
+  std::fflush(nullptr);
+  std::quick_exit(exit_code);
 }
 
 }  // namespace tallyfold

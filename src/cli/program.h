@@ -11,7 +11,7 @@ struct ProgramContext {
   StateOpener open_state;
 };
 
-// The whole `tallyfold` program. Returns its exit code.
+// The whole `tallyfold` program. It ends the process itself, with the command's exit code.
 int RunProgram(int argc, char** argv, const ProgramContext& context);
 
 // Each of these adds one group of commands. The context outlives their actions.

@@ -23,7 +23,7 @@ namespace tallyfold {
 namespace {
 
 // A request is sent once it reaches either.
-constexpr int kBatchTransactions = 10'000;
+constexpr int kBatchTransactions = 5'000;
 constexpr std::size_t kBatchBytes = 4 << 20;
 
 struct SubmitArguments {

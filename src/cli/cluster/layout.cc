@@ -25,6 +25,8 @@ constexpr std::uint64_t kStubs = 2;  // One orders, and one stands by.
 constexpr std::uint64_t kPortsPerMember = 2;
 constexpr std::uint64_t kDefaultPlanPort = 7400;
 constexpr std::uint64_t kDefaultMemoryBytes = 512 << 20;
+// Several blocks are under way at once, and each transaction in them takes a few KiB on every node.
+constexpr std::uint64_t kMemoryPerBlockTransaction = 128 << 10;
 
 struct Placed {
   MemberKeys keys;
@@ -115,7 +117,8 @@ NodeConfig ConfigOf(const Placed& placed, const ClusterShape& shape, std::uint64
   config.retained_versions = shape.retained_versions;
   config.replay_limit_versions = shape.replay_limit_versions.value_or(config.replay_limit_versions);
   if (shape.block_interval != Duration::zero()) config.block_interval = shape.block_interval;
-  config.block_transactions = shape.block_transactions.value_or(config.block_transactions);
+  config.block_transactions = shape.block_transactions.value_or(
+      std::min(config.block_transactions, config.memory_bytes / kMemoryPerBlockTransaction));
   return config;
 }
 

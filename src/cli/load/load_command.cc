@@ -146,7 +146,7 @@ class Run {
                {"failed", failed},
                {"retries", retries},
                {"version", version},
-               {"seconds", Milliseconds(paid.elapsed) / 1000},
+               {"seconds", std::round(Milliseconds(paid.elapsed)) / 1000},
                {"txns_per_second", PerSecond(paid.items, paid.elapsed)},
                {"p50_ms", QuantileMs(paid, 0.5)},
                {"p99_ms", QuantileMs(paid, 0.99)},
