@@ -26,7 +26,8 @@ void FuzzFrame(std::string_view bytes) {
 
 void FuzzBucket(Reader& reader) {
   const std::string_view outline = reader.ReadBytes();
-  const BucketBody body{Place::OfShard(0), reader.rest()};
+  BlockPool pool(0);
+  const BucketBody body{Place::OfShard(0), reader.rest(), &pool};
   const auto buckets = MakeBuckets({&body, 1});
   if (!buckets.ok()) return;
   TF_CHECK(buckets->front()->cell_ends.back() == body.bytes.size());

@@ -1,6 +1,7 @@
 #include "stores/paged/bucket.h"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 #include "base/check.h"
@@ -15,7 +16,7 @@ constexpr std::size_t kBucketsPerPlan = 32;
 
 std::vector<Entry> KeyedEntries(const Bucket& bucket) {
   std::vector<Entry> entries;
-  TF_CHECK(DecodeEntries(bucket.body, entries).ok());
+  TF_CHECK(DecodeEntries(bucket.body(), entries).ok());
   HashKeys(entries);
   return entries;
 }
@@ -47,9 +48,7 @@ bool InOrderAndPlace(std::span<const Entry> entries, const Place& place) {
 
 PlannedBucket Plan(const BucketBody& body, std::span<const Entry> entries, HashPlan& plan,
                    std::vector<HashPlan::Leaf>& leaves) {
-  PlannedBucket planned;
-  planned.bucket->body = body.bytes;
-  planned.bucket->entry_count = entries.size();
+  BucketParts parts{.entry_count = static_cast<std::uint32_t>(entries.size())};
   auto next = entries.begin();
   std::size_t end = 0;
   for (std::size_t cell = 0; cell < kCellCount; ++cell) {
@@ -58,28 +57,33 @@ PlannedBucket Plan(const BucketBody& body, std::span<const Entry> entries, HashP
       end += next->encoded.size();
       if (next->present()) leaves.push_back({&next->key_hash, &next->value_hash});
     }
-    planned.bucket->cell_ends[cell] = end;
-    planned.cells[cell] = plan.Over(leaves, body.place.depth + kCellBits);
+    parts.cell_ends[cell] = end;
+    parts.cell_roots[cell] = plan.Over(leaves, body.place.depth + kCellBits);
   }
-  planned.JoinCells(plan);
-  return planned;
+  return {*body.pool, body.bytes, parts, plan};
 }
 
 }  // namespace
 
-void PlannedBucket::JoinCells(HashPlan& plan) {
-  std::array<HashPlan::Future, kCellCount> level = cells;
+PlannedBucket::PlannedBucket(BlockPool& pool, std::string_view body, const BucketParts& parts,
+                             HashPlan& plan)
+    : bucket_(new(pool.Allocate(sizeof(Bucket) + body.size())) Bucket{
+          .entry_count = parts.entry_count, .pool = &pool, .cell_ends = parts.cell_ends}),
+      owner_(bucket_),
+      cell_roots_(parts.cell_roots) {
+  TF_CHECK(parts.cell_ends.back() == body.size());
+  std::ranges::copy(body, reinterpret_cast<char*>(bucket_ + 1));
+  std::array<HashPlan::Future, kCellCount> level = cell_roots_;
   for (std::size_t width = kCellCount / 2; width > 0; width /= 2) {
     for (std::size_t i = 0; i < width; ++i) level[i] = plan.Join(level[2 * i], level[2 * i + 1]);
   }
-  root = level[0];
+  root_ = level[0];
 }
 
-BucketRef PlannedBucket::Finish(const HashPlan& plan) && {
-  for (std::size_t cell = 0; cell < kCellCount; ++cell)
-    bucket->cell_roots[cell] = plan[cells[cell]];
-  bucket->root = plan[root];
-  return std::move(bucket);
+BucketRef PlannedBucket::Finish() && {
+  for (std::size_t i = 0; i < kCellCount; ++i) bucket_->cell_roots[i] = cell_roots_[i].Get();
+  bucket_->root = root_.Get();
+  return std::move(owner_);
 }
 
 Result<std::vector<BucketRef>> MakeBuckets(std::span<const BucketBody> bodies) {
@@ -109,7 +113,7 @@ Result<std::vector<BucketRef>> MakeBuckets(std::span<const BucketBody> bodies) {
       planned.push_back(Plan(group[i], own, plan, leaves));
     }
     plan.Run();
-    for (PlannedBucket& one : planned) buckets.push_back(std::move(one).Finish(plan));
+    for (PlannedBucket& one : planned) buckets.push_back(std::move(one).Finish());
     planned.clear();
     plan.Clear();
   }
@@ -132,9 +136,9 @@ Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place&
   for (const Place& part : places) {
     const std::size_t count = CountThrough(entries, part);
     const std::size_t end = count == entries.size()
-                                ? bucket.body.size()
-                                : entries[count].encoded.data() - bucket.body.data();
-    bodies.push_back({part, std::string_view(bucket.body).substr(begin, end - begin)});
+                                ? bucket.body().size()
+                                : entries[count].encoded.data() - bucket.body().data();
+    bodies.push_back({part, bucket.body().substr(begin, end - begin), bucket.pool});
     begin = end;
   }
   TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));

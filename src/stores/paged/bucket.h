@@ -8,15 +8,17 @@
 // and a checkpoint each keep the one that they need without a lock.
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "merkle/sparse_tree.h"
+#include "stores/paged/block_pool.h"
 #include "stores/paged/hash_plan.h"
 #include "stores/paged/place.h"
 #include "tallyfold/status.h"
@@ -30,35 +32,85 @@ inline std::size_t CellOf(const Place& bucket, std::uint64_t top) {
   return (top << bucket.depth) >> (64 - kCellBits);
 }
 
+// The body follows this header, in the same block of memory.
 struct Bucket {
-  std::string body;
-  std::array<std::uint32_t, kCellCount> cell_ends{};
+  mutable std::atomic<std::uint32_t> references = 1;
   std::uint32_t entry_count = 0;  // Deleted ones too.
-  std::array<Subtree, kCellCount> cell_roots;
+  BlockPool* pool = nullptr;
+  std::array<std::uint32_t, kCellCount> cell_ends{};
   Subtree root;
+  std::array<Subtree, kCellCount> cell_roots;
 
+  std::string_view body() const {
+    return {reinterpret_cast<const char*>(this + 1), cell_ends.back()};
+  }
   std::string_view cell(std::size_t index) const {
     const std::size_t begin = index == 0 ? 0 : cell_ends[index - 1];
-    return {body.data() + begin, cell_ends[index] - begin};
+    return {body().data() + begin, cell_ends[index] - begin};
   }
-  // With the shared count and the allocator's headers.
-  std::size_t memory_bytes() const { return sizeof(Bucket) + body.size() + 64; }
+  std::size_t block_bytes() const { return sizeof(Bucket) + body().size(); }
+  // With its slot in the cache.
+  std::size_t memory_bytes() const { return BlockPool::Footprint(block_bytes()) + 16; }
 };
-using BucketRef = std::shared_ptr<const Bucket>;
+
+// A counted reference, which may be null. It must not outlive the bucket's pool.
+class BucketRef {
+ public:
+  BucketRef() = default;
+  // Takes over the count of a new bucket.
+  explicit BucketRef(const Bucket* bucket) : bucket_(bucket) {}
+  BucketRef(const BucketRef& other) : bucket_(other.bucket_) {
+    if (bucket_ != nullptr) bucket_->references.fetch_add(1, std::memory_order_relaxed);
+  }
+  BucketRef(BucketRef&& other) noexcept : bucket_(std::exchange(other.bucket_, nullptr)) {}
+  BucketRef& operator=(BucketRef other) noexcept {
+    std::swap(bucket_, other.bucket_);
+    return *this;
+  }
+  ~BucketRef() {
+    if (bucket_ != nullptr && bucket_->references.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+      bucket_->pool->Free(const_cast<Bucket*>(bucket_), bucket_->block_bytes());
+    }
+  }
+
+  const Bucket* get() const { return bucket_; }
+  const Bucket& operator*() const { return *bucket_; }
+  const Bucket* operator->() const { return bucket_; }
+  bool shared() const { return bucket_->references.load(std::memory_order_relaxed) > 1; }
+
+  friend bool operator==(const BucketRef&, const BucketRef&) = default;
+  friend bool operator==(const BucketRef& bucket, std::nullptr_t) {
+    return bucket.get() == nullptr;
+  }
+
+ private:
+  const Bucket* bucket_ = nullptr;
+};
+
+// What a bucket needs beside its body.
+struct BucketParts {
+  std::uint32_t entry_count = 0;
+  std::array<std::uint32_t, kCellCount> cell_ends{};
+  std::array<HashPlan::Future, kCellCount> cell_roots;
+};
 
 // A new bucket whose hashes wait for a plan to run.
-struct PlannedBucket {
-  std::shared_ptr<Bucket> bucket = std::make_shared<Bucket>();
-  std::array<HashPlan::Future, kCellCount> cells;
-  HashPlan::Future root;
+class PlannedBucket {
+ public:
+  PlannedBucket(BlockPool& pool, std::string_view body, const BucketParts& parts, HashPlan& plan);
+  BucketRef Finish() &&;
 
-  void JoinCells(HashPlan& plan);
-  BucketRef Finish(const HashPlan& plan) &&;
+ private:
+  Bucket* bucket_;
+  BucketRef owner_;
+  std::array<HashPlan::Future, kCellCount> cell_roots_;
+  HashPlan::Future root_;
 };
 
 struct BucketBody {
   Place place;
   std::string_view bytes;
+  BlockPool* pool;
 };
 // Decodes and hashes the bodies together. Entries out of order or out of place are kCorrupt.
 Result<std::vector<BucketRef>> MakeBuckets(std::span<const BucketBody> bodies);

@@ -29,7 +29,7 @@ void BucketCache::Put(NodeId id, BucketRef bucket) {
 
 BucketRef BucketCache::Remove(NodeId id) {
   const std::uint32_t link = nodes_[id].link;
-  if (link == 0) return nullptr;
+  if (link == 0) return {};
   std::swap(slots_[link - 1], slots_.back());
   nodes_[slots_[link - 1].node].link = link;
   nodes_[id].link = 0;
@@ -55,7 +55,7 @@ void BucketCache::Shrink(std::size_t limit_bytes, std::vector<BucketRef>& evicte
       if (++next_slot_ >= slots_.size()) next_slot_ = 0;
       const Slot& slot = slots_[next_slot_];
       const Node& node = nodes_[slot.node];
-      if (node.heat >= least_heat || node.dirty() || slot.bucket.use_count() > 1) continue;
+      if (node.heat >= least_heat || node.dirty() || slot.bucket.shared()) continue;
       coldest = slot.node;
       least_heat = node.heat;
     }

@@ -16,14 +16,26 @@ class BucketCache {
  public:
   explicit BucketCache(Nodes& nodes) : nodes_(nodes) {}
 
+  std::size_t size() const { return slots_.size(); }
   std::size_t memory_bytes() const { return memory_bytes_; }
 
   // Null if the bucket is not in memory.
   BucketRef Find(const Node& node) const {
-    return node.link == 0 ? nullptr : slots_[node.link - 1].bucket;
+    return node.link == 0 ? BucketRef() : slots_[node.link - 1].bucket;
+  }
+  // Between them these make a later Find quick.
+  void PrefetchSlot(const Node& node) const {
+    if (node.link != 0) __builtin_prefetch(&slots_[node.link - 1]);
+  }
+  void PrefetchBucket(const Node& node) const {
+    if (node.link != 0) __builtin_prefetch(slots_[node.link - 1].bucket.get());
+  }
+  // The bucket must be in memory.
+  std::size_t MemoryOf(const Node& node) const {
+    return slots_[node.link - 1].bucket->memory_bytes();
   }
   bool Holds(const Node& node, const BucketRef& bucket) const {
-    return !node.inner && node.link != 0 && slots_[node.link - 1].bucket == bucket;
+    return !node.inner() && node.link != 0 && slots_[node.link - 1].bucket == bucket;
   }
   void Put(NodeId id, BucketRef bucket);
   BucketRef Remove(NodeId id);

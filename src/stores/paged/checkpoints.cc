@@ -156,7 +156,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   std::vector<PageFiles::Page> pages;
   pages.reserve(capture.dirty.size());
   for (const Capture::Dirty& dirty : capture.dirty) {
-    pages.push_back({dirty.node, dirty.bucket->body});
+    pages.push_back({dirty.node, dirty.bucket->body()});
   }
   TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(pages));
   tree_.Written(capture.dirty, addresses);

@@ -63,7 +63,6 @@ Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
     const std::uint64_t tag = reader.ReadVarint();
     entry.form = static_cast<Entry::Form>(tag % (1 << kFormBits));
     entry.chain = reader.ReadRaw(tag >> kFormBits);
-    entry.head = HeadOf(entry.chain);
     switch (entry.form) {
       case Entry::Form::kInline:
         entry.key = reader.ReadBytes();
@@ -74,6 +73,7 @@ Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
         entry.key_hash = reader.ReadHash();
         entry.value_hash = reader.ReadHash();
         entry.size_bytes = reader.ReadVarint();
+        entry.position = HeadOf(entry.chain);
         break;
       case Entry::Form::kDeleted:
         entry.key_hash = reader.ReadHash();

@@ -36,7 +36,7 @@ struct Entry {
   std::string_view value;
   std::string_view chain;
   std::string_view encoded;
-  std::uint64_t head = 0;        // The position of the key's newest record, or zero.
+  std::uint64_t position = 0;    // Of an outside value's record in the log, or zero.
   std::uint32_t size_bytes = 0;  // Of the key and value together.
   Form form = Form::kDeleted;
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -12,44 +14,42 @@
 namespace tallyfold::paged {
 
 // Lets plain recursive code describe many subtrees, and then hashes all their nodes of one height
-// together, which keeps the lanes full. For one thread.
+// together, which keeps the lanes full. Every hash that it is given must stay in place until its
+// futures have been read. For one thread.
 class HashPlan {
  public:
   // A subtree whose shape is known, and whose hash will be after Run. The default one is empty.
   struct Future {
-    std::uint32_t slot = 0;
-    std::uint16_t height = 0;
+    const Hash* hash = &kZero;
+    std::uint32_t height = 0;
     Subtree::Shape shape = Subtree::Shape::kEmpty;
+
+    Subtree Get() const { return {*hash, shape}; }
   };
-  // The hashes must stay in place until Run.
   struct Leaf {
     const Hash* key_hash;
     const Hash* value_hash;
   };
 
-  Future Known(const Subtree& subtree);
+  static Future Known(const Subtree& subtree) { return {&subtree.hash, 0, subtree.shape}; }
   Future Join(Future left, Future right);
   // The subtree `depth` levels down that holds these leaves, which are in order and distinct.
   Future Over(std::span<const Leaf> leaves, std::size_t depth);
 
   void Run();
-  Subtree operator[](Future future) const { return {slots_[future.slot], future.shape}; }
   // Forgets every future, and keeps the memory for the next plan.
-  void Clear() { slots_.resize(1); }
+  void Clear() { used_results_ = 0; }
 
  private:
-  struct Step {
-    std::uint32_t left;
-    std::uint32_t right;
-    std::uint32_t out;
-  };
+  static constexpr Hash kZero{};
+  static constexpr std::size_t kBlockResults = 128;
 
-  std::uint32_t AddSlot(const Hash& hash);
+  Hash* NewResult();
 
-  std::vector<Hash> slots_{1};  // The first is the empty subtree's.
-  std::vector<NodeJob> jobs_;   // Until Run, those of the leaves.
-  std::vector<std::uint32_t> leaf_slots_;
-  std::vector<std::vector<Step>> steps_by_height_;
+  std::vector<std::unique_ptr<std::array<Hash, kBlockResults>>> results_;
+  std::size_t used_results_ = 0;
+  std::vector<NodeJob> leaves_;
+  std::vector<std::vector<NodeJob>> joins_by_height_;
 };
 
 }  // namespace tallyfold::paged

@@ -1,7 +1,9 @@
 #include "stores/paged/nodes.h"
 
 #include <algorithm>
+#include <memory>
 #include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "stores/paged/record.h"
@@ -9,33 +11,41 @@
 namespace tallyfold::paged {
 namespace {
 
-constexpr std::size_t kChainMemoryBytes = 96;
+constexpr std::size_t kChainMemoryBytes = 64;
 constexpr std::size_t kJoinsPerBatch = 512;
 
 }  // namespace
 
+Nodes::~Nodes() {
+  for (Node* block : blocks_) pool_.Free(block, kBlockBytes);
+}
+
 std::size_t Nodes::memory_bytes() const {
-  return size_ * sizeof(Node) + chains_.size() * kChainMemoryBytes;
+  return blocks_.size() * BlockPool::Footprint(kBlockBytes) + chained_.size() * kChainMemoryBytes;
 }
 
 void Nodes::Grow(std::size_t size) {
   TF_CHECK(size <= UINT32_MAX);
   size_ = std::max(size_, size);
   while (blocks_.size() * kBlockNodes < size_) {
-    blocks_.push_back(std::make_unique<std::array<Node, kBlockNodes>>());
+    blocks_.push_back(static_cast<Node*>(pool_.Allocate(kBlockBytes)));
+    std::uninitialized_default_construct_n(blocks_.back(), kBlockNodes);
   }
 }
 
-std::string_view Nodes::chain(NodeId id) const {
-  const auto found = chains_.find(id);
-  return found == chains_.end() ? std::string_view() : found->second;
+std::string& Nodes::MutableChain(Node& tier) {
+  if (tier.kind == Node::Kind::kInner) {
+    chained_.push_back({.split_position = std::exchange(tier.location, chained_.size())});
+    tier.kind = Node::Kind::kChained;
+  }
+  return chained_[tier.location].chain;
 }
 
 Result<std::size_t> Nodes::Rehash(NodeId top) {
   Nodes& nodes = *this;
   std::vector<std::vector<NodeId>> inner_levels;
   std::vector<NodeId> level;
-  if (nodes[top].inner) level.push_back(top);
+  if (nodes[top].inner()) level.push_back(top);
   std::size_t count = 1;
   while (!level.empty()) {
     count += 2 * level.size();
@@ -45,7 +55,7 @@ Result<std::size_t> Nodes::Rehash(NodeId top) {
     std::vector<NodeId> below;
     for (const NodeId id : level) {
       for (const bool right : {false, true}) {
-        if (nodes[nodes[id].child(right)].inner) below.push_back(nodes[id].child(right));
+        if (nodes[nodes[id].child(right)].inner()) below.push_back(nodes[id].child(right));
       }
     }
     inner_levels.push_back(std::move(level));
@@ -71,11 +81,11 @@ Result<std::size_t> Nodes::Rehash(NodeId top) {
 
 void Nodes::Encode(NodeId id, std::string& out) const {
   const Node& node = (*this)[id];
-  if (!node.inner) return EncodeBucket(id, node.subtree, node.page(), out);
+  if (!node.inner()) return EncodeBucket(id, node.subtree, node.page(), out);
   PutVarint(out, id);
   PutVarint(out, node.link - id);
-  PutVarint(out, node.location);
-  PutBytes(out, chain(id));
+  PutVarint(out, SplitPosition(node));
+  PutBytes(out, ChainOf(node));
 }
 
 void Nodes::EncodeBucket(NodeId id, const Subtree& root, PageAddress page, std::string& out) {
@@ -96,10 +106,11 @@ void Nodes::Decode(Reader& reader) {
     return;
   }
   if (distance_to_children >= size_ - id - 1) return reader.Fail();
-  node = {.inner = true,
-          .link = static_cast<NodeId>(id + distance_to_children),
-          .location = reader.ReadVarint()};
-  if (const std::string_view chain = reader.ReadBytes(); !chain.empty()) chains_[id] = chain;
+  // A later file repeats a node, whose split never changes.
+  const std::uint64_t split_position = reader.ReadVarint();
+  if (!node.inner()) node = {.kind = Node::Kind::kInner, .location = split_position};
+  node.link = id + distance_to_children;
+  if (const std::string_view chain = reader.ReadBytes(); !chain.empty()) MutableChain(node) = chain;
 }
 
 }  // namespace tallyfold::paged

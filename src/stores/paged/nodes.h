@@ -3,17 +3,16 @@
 // The tree above a shard's buckets, which is all in memory: two nodes, 96 bytes, for each bucket.
 // Buckets split and never merge, so a node keeps its id for good.
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <deque>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "base/coding.h"
 #include "merkle/sparse_tree.h"
+#include "stores/paged/block_pool.h"
 #include "stores/paged/page_files.h"
 #include "stores/paged/place.h"
 
@@ -22,40 +21,59 @@ namespace tallyfold::paged {
 inline constexpr NodeId kRootNode = 0;
 
 struct Node {
+  // A tier node becomes kChained when its first record is logged.
+  enum class Kind : std::uint8_t { kBucket, kInner, kChained };
+
   Subtree subtree;
-  bool inner = false;
+  Kind kind = Kind::kBucket;
   bool changed = false;   // Since the last checkpoint was captured.
   std::uint8_t heat = 0;  // How often a bucket has been used lately, whether cached or not.
   // An inner node's left child, which the right one follows. For a bucket, one more than its slot
   // in the cache, or zero.
   std::uint32_t link = 0;
-  // The position of the record that split an inner node, or zero if the base has it split. For a
-  // bucket, the address of its page, or zero while it is dirty.
+  //   kBucket    the address of its page, or zero while it is dirty
+  //   kInner     the position of the record that split it, or zero if the base has it split
+  //   kChained   the index of where that position and its chain are kept
   std::uint64_t location = 0;
 
+  bool inner() const { return kind != Kind::kBucket; }
   NodeId child(bool right) const { return link + (right ? 1 : 0); }
   PageAddress page() const { return {location}; }
-  bool dirty() const { return !inner && location == 0; }
-  // Whether it was an inner node when the change log ended at `bound`.
-  bool InnerAt(std::uint64_t bound) const { return inner && location < bound; }
+  bool dirty() const { return !inner() && location == 0; }
 };
 static_assert(sizeof(Node) == 48);
 
 // Not thread-safe.
 class Nodes {
  public:
-  Nodes() { Grow(1); }
+  explicit Nodes(BlockPool& pool) : pool_(pool) { Grow(1); }
+  Nodes(const Nodes&) = delete;
+  Nodes& operator=(const Nodes&) = delete;
+  ~Nodes();
 
   std::size_t size() const { return size_; }
   std::size_t memory_bytes() const;
-  Node& operator[](NodeId id) { return (*blocks_[id / kBlockNodes])[id % kBlockNodes]; }
-  const Node& operator[](NodeId id) const { return (*blocks_[id / kBlockNodes])[id % kBlockNodes]; }
+  Node& operator[](NodeId id) { return blocks_[id / kBlockNodes][id % kBlockNodes]; }
+  const Node& operator[](NodeId id) const { return blocks_[id / kBlockNodes][id % kBlockNodes]; }
   // Never moves a node.
   void Grow(std::size_t size);
 
+  std::uint64_t SplitPosition(const Node& inner) const {
+    return inner.kind == Node::Kind::kChained ? chained_[inner.location].split_position
+                                              : inner.location;
+  }
+  // Whether it was an inner node when the change log ended at `bound`.
+  bool InnerAt(const Node& node, std::uint64_t bound) const {
+    return node.inner() && SplitPosition(node) < bound;
+  }
   // The chain of a tier node's records.
-  std::string_view chain(NodeId id) const;
-  std::string& MutableChain(NodeId id) { return chains_[id]; }
+  std::string_view ChainOf(const Node& tier) const {
+    return tier.kind == Node::Kind::kChained ? chained_[tier.location].chain : std::string_view();
+  }
+  void PrefetchChain(const Node& tier) const {
+    if (tier.kind == Node::Kind::kChained) __builtin_prefetch(&chained_[tier.location].chain);
+  }
+  std::string& MutableChain(Node& tier);
 
   // Computes every inner hash at or under `top`. Returns how many nodes that is, or kCorrupt if
   // they are not a tree.
@@ -67,11 +85,18 @@ class Nodes {
   void Decode(Reader& reader);
 
  private:
-  static constexpr std::size_t kBlockNodes = 256;
+  static constexpr std::size_t kBlockNodes = 128;
+  static constexpr std::size_t kBlockBytes = kBlockNodes * sizeof(Node);
 
-  std::vector<std::unique_ptr<std::array<Node, kBlockNodes>>> blocks_;
+  struct Chained {
+    std::string chain;
+    std::uint64_t split_position;
+  };
+
+  BlockPool& pool_;
+  std::vector<Node*> blocks_;
   std::size_t size_ = 0;
-  std::unordered_map<NodeId, std::string> chains_;  // Never iterated.
+  std::deque<Chained> chained_;
 };
 
 }  // namespace tallyfold::paged

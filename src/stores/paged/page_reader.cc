@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -21,7 +22,7 @@ Status Decode(std::span<BucketHandle* const> handles, std::span<const Extent> ex
     const BucketHandle& handle = *handles[i];
     TF_ASSIGN(const std::string_view body,
               handle.tree->pages().BodyOf(handle.page, extents[i].bytes));
-    bodies.push_back({handle.place, body});
+    bodies.push_back({handle.place, body, &handle.tree->pool()});
   }
   TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
   for (std::size_t i = 0; i < handles.size(); ++i) {
@@ -108,8 +109,7 @@ std::vector<Entry> FindEntries(std::span<const Hash> key_hashes,
     cells.clear();
     for (std::size_t i = begin; i < end; ++i) {
       cells.push_back(handles[i]->bucket->cell(CellOf(handles[i]->place, key_hashes[i].top())));
-      __builtin_prefetch(cells.back().data());
-      __builtin_prefetch(cells.back().data() + cells.back().size());
+      PrefetchMemory(cells.back().data(), cells.back().size());
     }
     entries.clear();
     starts.assign(1, 0);

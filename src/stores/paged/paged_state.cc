@@ -100,8 +100,9 @@ class PagedState final : public State {
     const auto starts = ShardStarts(key_hashes, std::identity());
     TF_TRY(EachShard(
         [&](std::size_t index) {
-          pin->shards[index] =
-              shards_[index]->tree().Locate(TopsOf(ShardPart(key_hashes, starts, index)));
+          Tree& tree = shards_[index]->tree();
+          if (tree.WhollyCached()) return Status();
+          pin->shards[index] = tree.Locate(TopsOf(ShardPart(key_hashes, starts, index)));
           return Status();
         },
         key_hashes.size() / kLookupsPerTask));

@@ -26,8 +26,13 @@ constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 class BucketCutter {
  public:
   // With no `places`, each bucket is as shallow as `bucket_keys` allows.
-  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys)
-      : shard_(shard), places_(std::move(places)), bucket_keys_(bucket_keys), widest_(shard) {}
+  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys,
+               BlockPool& pool)
+      : shard_(shard),
+        places_(std::move(places)),
+        bucket_keys_(bucket_keys),
+        pool_(pool),
+        widest_(shard) {}
 
   void Add(const EntryList& entries) {
     Compact();
@@ -56,8 +61,9 @@ class BucketCutter {
       // The last bucket takes any strays, which then fail its checks.
       while (end < pending_.size() && (done_ || pending_[end].top <= place.last())) ++end;
       if (!no_more_entries && (end == pending_.size() || place.last() == shard_.last())) break;
-      bodies.push_back({place, std::string_view(bytes_).substr(OffsetOf(next_),
-                                                               OffsetOf(end) - OffsetOf(next_))});
+      bodies.push_back(
+          {place, std::string_view(bytes_).substr(OffsetOf(next_), OffsetOf(end) - OffsetOf(next_)),
+           &pool_});
       next_ = end;
       ++cut_count_;
       if (done_) break;
@@ -99,6 +105,7 @@ class BucketCutter {
   const Place shard_;
   const std::vector<Place> places_;
   const std::size_t bucket_keys_;
+  BlockPool& pool_;
   Place widest_;  // The largest place that starts where the last bucket ended.
   std::size_t cut_count_ = 0;
   bool done_ = false;
@@ -194,7 +201,7 @@ Status Shard::Build(std::string& outline) {
   if (!outline.empty()) {
     TF_ASSIGN(places, PlacesOf(place_, std::exchange(outline, {})));
   }
-  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys);
+  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, tree_.pool());
   std::uint64_t key_count = 0;
   std::size_t next_block = 0;
   for (bool ended = false; !ended;) {

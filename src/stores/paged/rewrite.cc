@@ -9,19 +9,13 @@
 #include "merkle/sha256_lanes.h"
 #include "stores/paged/entry.h"
 #include "stores/paged/hash_plan.h"
+#include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 namespace {
 
 // Enough buckets to fill the lanes at every height, and few enough to stay in the cache.
 constexpr std::size_t kBucketsPerGroup = 96;
-constexpr std::size_t kCacheLineBytes = 64;
-
-void Prefetch(const void* start, std::size_t bytes) {
-  for (std::size_t offset = 0; offset < bytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(start) + offset);
-  }
-}
 
 // Works on a group of buckets at a time: decodes the touched cells, hashes all their keys and
 // values together, merges, and then hashes all the new subtrees together.
@@ -37,14 +31,14 @@ class Rewriter {
       DecodeCells(begin, end);
       for (std::size_t index = begin; index < end; ++index) {
         if (index + 1 < end) {
-          const std::string& next = located_.handles[index + 1].bucket->body;
-          Prefetch(next.data(), next.size());
+          const std::string_view next = located_.handles[index + 1].bucket->body();
+          PrefetchMemory(next.data(), next.size());
         }
         MergeBucket(index);
       }
       plan_.Run();
       for (PlannedBucket& planned : planned_) {
-        result_.buckets.push_back(std::move(planned).Finish(plan_));
+        result_.buckets.push_back(std::move(planned).Finish());
       }
       planned_.clear();
       plan_.Clear();
@@ -68,7 +62,7 @@ class Rewriter {
     values_.clear();
     for (std::size_t index = begin; index < end; ++index) {
       const BucketHandle& handle = located_.handles[index];
-      Prefetch(handle.bucket.get(), sizeof(Bucket));
+      PrefetchMemory(handle.bucket.get(), sizeof(Bucket));
       for (std::size_t i = located_.starts[index]; i < located_.starts[index + 1]; ++i) {
         const std::size_t cell = CellOf(handle.place, job_.updates[i].key_hash.top());
         if (i == located_.starts[index] || cells_.back().cell != cell) {
@@ -80,7 +74,7 @@ class Rewriter {
     }
     for (const TouchedCell& touched : cells_) {
       const std::string_view bytes = located_.handles[touched.handle].bucket->cell(touched.cell);
-      Prefetch(bytes.data(), bytes.size() + kCacheLineBytes);
+      PrefetchMemory(bytes.data(), bytes.size());
     }
     value_hashes_.resize(values_.size());
     Sha256Many(values_, value_hashes_);
@@ -97,23 +91,25 @@ class Rewriter {
   void MergeBucket(std::size_t index) {
     const BucketHandle& handle = located_.handles[index];
     const Bucket& old = *handle.bucket;
-    PlannedBucket& planned = planned_.emplace_back();
-    entry_count_ = old.entry_count;
+    parts_.entry_count = old.entry_count;
     body_.clear();
+    // The cells from here on are untouched so far, and are copied together.
+    const char* untouched = old.body().data();
     for (std::size_t cell = 0; cell < kCellCount; ++cell) {
+      const std::string_view bytes = old.cell(cell);
       if (next_cell_ < cells_.size() && cells_[next_cell_].handle == index &&
           cells_[next_cell_].cell == cell) {
+        body_.append(untouched, bytes.data() - untouched);
+        untouched = bytes.data() + bytes.size();
         MergeCell(cells_[next_cell_++]);
-        planned.cells[cell] = plan_.Over(leaves_, handle.place.depth + kCellBits);
+        parts_.cell_roots[cell] = plan_.Over(leaves_, handle.place.depth + kCellBits);
       } else {
-        body_.append(old.cell(cell));
-        planned.cells[cell] = plan_.Known(old.cell_roots[cell]);
+        parts_.cell_roots[cell] = HashPlan::Known(old.cell_roots[cell]);
       }
-      planned.bucket->cell_ends[cell] = body_.size();
+      parts_.cell_ends[cell] = body_.size() + (bytes.data() + bytes.size() - untouched);
     }
-    planned.bucket->body = body_;
-    planned.bucket->entry_count = entry_count_;
-    planned.JoinCells(plan_);
+    body_.append(untouched, parts_.cell_ends.back() - body_.size());
+    planned_.emplace_back(*old.pool, body_, parts_, plan_);
   }
 
   void MergeCell(const TouchedCell& touched) {
@@ -133,8 +129,8 @@ class Rewriter {
   void Keep(const Entry& entry) {
     if (entry.present()) {
       leaves_.push_back({&entry.key_hash, &entry.value_hash});
-    } else if (entry.head < job_.horizon) {
-      --entry_count_;
+    } else if (HeadOf(entry.chain) < job_.horizon) {
+      --parts_.entry_count;
       return;
     }
     body_.append(entry.encoded);
@@ -171,7 +167,7 @@ class Rewriter {
     } else {
       PutDeletedEntry(body_, chain_, key_hash);
     }
-    if (old == nullptr) ++entry_count_;
+    if (old == nullptr) ++parts_.entry_count;
   }
 
   const RewriteJob& job_;
@@ -193,7 +189,7 @@ class Rewriter {
 
   // The bucket, cell and key in hand.
   std::string body_;
-  std::uint32_t entry_count_ = 0;
+  BucketParts parts_;
   std::vector<HashPlan::Leaf> leaves_;
   std::string chain_;
 };

@@ -108,7 +108,7 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
     const std::string outline = OutlineOfSplit(bucket, old.place, options_.tuning.bucket_keys);
     TF_ASSIGN(std::vector<PlacedBucket> parts, SplitBucket(bucket, old.place, outline));
     splits.push_back(
-        {old.place, frame.AddSplit(old.place, outline, old.bucket->body), std::move(parts)});
+        {old.place, frame.AddSplit(old.place, outline, old.bucket->body()), std::move(parts)});
   }
 
   Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));

@@ -135,11 +135,11 @@ Status ShardView::ReadValues(std::span<Entry* const> entries, const ValueVisitor
   std::vector<Entry*> in_base;
   std::vector<Wanted> wanted;
   for (Entry* entry : entries) {
-    if (InBase(entry->head)) {
+    if (InBase(entry->position)) {
       in_base.push_back(entry);
     } else {
       in_log.push_back(entry);
-      wanted.push_back({entry->head, kRecordHeadBytes + entry->size_bytes});
+      wanted.push_back({entry->position, kRecordHeadBytes + entry->size_bytes});
     }
   }
   TF_TRY(ReadRecords(wanted, /*whole=*/true, [&](std::size_t index, const Record& record) {
@@ -179,8 +179,9 @@ Status ShardView::Rewind(std::span<Entry* const> entries) {
   TF_TRY(Seek(chains, [&](std::size_t index, const Record& change) {
     if (!change.is_change()) return WrongValue(shard_);
     Entry& entry = *entries[index];
-    entry = {
-        .key_hash = entry.key_hash, .head = change.links.newest(), .size_bytes = entry.size_bytes};
+    entry = {.key_hash = entry.key_hash,
+             .position = change.links.newest(),
+             .size_bytes = entry.size_bytes};
     if (change.replaced) {
       replaced.push_back(&entry);
       digests.push_back(*change.replaced);
@@ -242,7 +243,7 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
   floor = std::max(floor, base_->version());
   // Each step knows the position of the next older record, and the digest that its value must have.
   HashValues({&entry, 1});
-  std::uint64_t position = entry.head;
+  std::uint64_t position = HeadOf(entry.chain);
   std::optional<Digest> digest;
   if (entry.present()) digest = DigestOf(entry.value_hash);
   TF_TRY(Seek({&entry.chain, 1}, [&](std::size_t, const Record& later) {
@@ -301,8 +302,7 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
   auto image = images.begin();
   for (const OldPiece* piece : pieces) {
     if (piece->bucket) buckets_.push_back(piece->bucket->bucket);
-    TF_TRY(DecodeEntries(piece->bucket ? std::string_view(buckets_.back()->body) : *image++,
-                         buckets.entries));
+    TF_TRY(DecodeEntries(piece->bucket ? buckets_.back()->body() : *image++, buckets.entries));
     buckets.places.push_back(piece->place);
     buckets.starts.push_back(buckets.entries.size());
   }

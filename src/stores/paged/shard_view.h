@@ -95,7 +95,7 @@ class ShardView {
   Status ReadRecords(std::span<const Wanted> wanted, bool whole, const RecordVisitor& visit);
   // Visits the first record after this version of each chain that has one, without byte strings.
   Status Seek(std::span<const std::string_view> chains, const RecordVisitor& visit);
-  // Visits the key and value that each entry's head points to.
+  // Visits the key and value that each entry's position points to.
   Status ReadValues(std::span<Entry* const> entries, const ValueVisitor& visit);
   void Adopt(Entry& entry, std::string_view key, std::string_view value);
   Result<Buckets> ReadBuckets(std::span<OldPiece* const> pieces);

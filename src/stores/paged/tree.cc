@@ -3,6 +3,7 @@
 #include "stores/paged/tree.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -49,6 +50,11 @@ std::size_t Tree::CacheLimit() const {
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
 
+bool Tree::WhollyCached() const {
+  const std::lock_guard lock(mutex_);
+  return 2 * cache_.size() > nodes_.size() && cache_.memory_bytes() < CacheLimit() / 8 * 7;
+}
+
 BucketHandle Tree::HandleOf(NodeId id, const Place& place) {
   const Node& node = nodes_[id];
   BucketHandle handle{.tree = this, .place = place, .bucket = cache_.Find(node), .page = {id}};
@@ -72,12 +78,14 @@ Located Tree::Locate(std::span<const std::uint64_t> tops) {
     moved = false;
     for (std::size_t i = 0; i < tops.size(); ++i) {
       const Node& node = nodes_[ids[i]];
-      if (!node.inner) continue;
+      if (!node.inner()) continue;
       ids[i] = node.child(Place{.depth = depths[i]++}.GoesRight(tops[i]));
-      __builtin_prefetch(&nodes_[ids[i]].inner);
+      __builtin_prefetch(&nodes_[ids[i]].kind);
       moved = true;
     }
   }
+  for (const NodeId id : ids) cache_.PrefetchSlot(nodes_[id]);
+  for (const NodeId id : ids) cache_.PrefetchBucket(nodes_[id]);
   for (std::size_t i = 0; i < tops.size(); ++i) {
     if (i > 0 && ids[i] == ids[i - 1]) continue;
     located.handles.push_back(HandleOf(ids[i], Place::Of(tops[i], depths[i])));
@@ -93,7 +101,7 @@ void Tree::Admit(std::span<BucketHandle* const> handles) {
   for (BucketHandle* handle : handles) {
     const Node& node = nodes_[handle->page.node];
     // File numbers are used again, so an address alone may by now mean another page.
-    if (node.inner || node.page() != handle->page.address ||
+    if (node.inner() || node.page() != handle->page.address ||
         pages_.Hold(handle->page.node, node.page()).file != handle->page.file) {
       continue;
     }
@@ -114,24 +122,40 @@ class Tree::Planner {
       : nodes_(nodes), handles_(handles), revision_(revision) {}
 
   void Run(const Place& root) {
+    futures_.reserve(revision_.edits.capacity());
     Visit(kRootNode, root);
+    for (Revision::Tier& tier : revision_.tiers) tier.chain = nodes_.ChainOf(nodes_[tier.node]);
     plan_.Run();
     for (std::size_t i = 0; i < futures_.size(); ++i) {
-      revision_.edits[i].subtree = plan_[futures_[i]];
+      revision_.edits[i].subtree = futures_[i].Get();
     }
   }
 
  private:
+  static constexpr std::size_t kLookAhead = 6;
+
+  // Nodes are made top down, so a bucket's nearest ancestors tend to lie just before it.
+  void PrefetchAround(std::size_t index) const {
+    const NodeId id = handles_[index].page.node;
+    const NodeId last = std::min<NodeId>(id + 1, nodes_.size() - 1);
+    for (NodeId near = id - std::min<NodeId>(id, 7); near <= last; ++near) {
+      __builtin_prefetch(&nodes_[near].kind);
+    }
+    __builtin_prefetch(&revision_.buckets[index]->root.shape);
+  }
+
   // The next bucket lies under `place`. Returns the index of the node's edit.
   std::uint32_t Visit(NodeId id, const Place& place) {
     const Node& node = nodes_[id];
-    if (!node.inner) {
-      futures_.push_back(plan_.Known(revision_.buckets[next_]->root));
+    if (!node.inner()) {
+      if (next_ + kLookAhead < handles_.size()) PrefetchAround(next_ + kLookAhead);
+      futures_.push_back(HashPlan::Known(revision_.buckets[next_]->root));
       revision_.edits.push_back({.node = id, .old_bucket = std::move(handles_[next_++].bucket)});
       return revision_.edits.size() - 1;
     }
     if (IsTier(place)) {
-      revision_.tiers.push_back({id, place, node.subtree, std::string(nodes_.chain(id))});
+      nodes_.PrefetchChain(node);
+      revision_.tiers.push_back({id, place, node.subtree});
     }
     Revision::Edit edit{.node = id};
     std::array<HashPlan::Future, 2> children;
@@ -141,7 +165,7 @@ class Tree::Planner {
         edit.children[right] = Visit(node.child(right), below);
         children[right] = futures_.back();
       } else {
-        children[right] = plan_.Known(nodes_[node.child(right)].subtree);
+        children[right] = HashPlan::Known(nodes_[node.child(right)].subtree);
       }
     }
     futures_.push_back(plan_.Join(children[0], children[1]));
@@ -160,20 +184,26 @@ class Tree::Planner {
 Revision Tree::Plan(std::span<BucketHandle> handles, std::vector<BucketRef> buckets) const {
   Revision revision{.buckets = std::move(buckets), .root = nodes_[kRootNode].subtree};
   if (handles.empty()) return revision;
+  // Paths share their tops, and part ways where there are as many nodes as paths.
+  const std::size_t lone_levels = std::bit_width(nodes_.size() / handles.size());
+  revision.edits.reserve(handles.size() * (lone_levels + 1));
   Planner(nodes_, handles, revision).Run(place_);
   revision.root = revision.edits.back().subtree;
   return revision;
 }
 
 void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
-  // Declared before the lock, so that they are freed after it is released.
+  // These are freed after the lock is released.
   std::vector<Undo> expired;
   std::vector<BucketRef> evicted;
   Undo undo{
       .version = tip.version, .edits = std::move(revision.edits), .memory_bytes = sizeof(Undo)};
   undo.memory_bytes += undo.edits.capacity() * sizeof(Revision::Edit);
 
-  const std::lock_guard lock(mutex_);
+  for (const BucketRef& bucket : revision.buckets) __builtin_prefetch(bucket.get());
+  for (const Revision::Edit& edit : undo.edits) __builtin_prefetch(edit.old_bucket.get());
+
+  std::unique_lock lock(mutex_);
   auto next_bucket = revision.buckets.begin();
   for (Revision::Edit& edit : undo.edits) {
     Node& node = nodes_[edit.node];
@@ -185,7 +215,7 @@ void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
     cache_.CountUse(node);
   }
   for (Revision::Tier& tier : revision.tiers) {
-    nodes_.MutableChain(tier.node).swap(tier.chain);
+    nodes_.MutableChain(nodes_[tier.node]).swap(tier.chain);
     MarkChanged(tier.node);
   }
   for (Revision::Split& split : revision.splits) Graft(std::move(split));
@@ -203,6 +233,10 @@ void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
     recent_.pop_front();
   }
   cache_.Shrink(CacheLimit(), evicted);
+  lock.unlock();
+  for (const Undo& old : expired) {
+    for (const Revision::Edit& edit : old.edits) __builtin_prefetch(edit.old_bucket.get());
+  }
 }
 
 void Tree::MarkChanged(NodeId id) {
@@ -215,7 +249,7 @@ void Tree::Vacate(Node& node) {
     freed_.push_back(node.page());
   } else if (node.link != 0) {
     --dirty_buckets_;
-    dirty_bytes_ -= cache_.Find(node)->memory_bytes();
+    dirty_bytes_ -= cache_.MemoryOf(node);
   }
 }
 
@@ -230,7 +264,7 @@ void Tree::SetDirty(NodeId id, BucketRef bucket) {
 // The node at `place`, or the bucket above it.
 NodeId Tree::NodeAt(const Place& place) const {
   NodeId id = kRootNode;
-  for (Place at = place_; at.depth < place.depth && nodes_[id].inner; ++at.depth) {
+  for (Place at = place_; at.depth < place.depth && nodes_[id].inner(); ++at.depth) {
     id = nodes_[id].child(at.GoesRight(place.bits));
   }
   return id;
@@ -241,10 +275,10 @@ NodeId Tree::Reach(const Place& place, std::uint64_t split_position) {
   NodeId id = kRootNode;
   for (Place at = place_; at.depth < place.depth; ++at.depth) {
     Node& node = nodes_[id];
-    if (!node.inner) {
+    if (!node.inner()) {
       Vacate(node);
       cache_.Remove(id);
-      node.inner = true;
+      node.kind = Node::Kind::kInner;
       node.link = nodes_.size();
       node.location = split_position;
       nodes_.Grow(nodes_.size() + 2);
@@ -300,7 +334,7 @@ Status Tree::Seal(const Tip& tip, std::uint64_t key_count) {
 Status Tree::CountPages() {
   const std::lock_guard lock(mutex_);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    if (!nodes_[id].inner) TF_TRY(pages_.Count(nodes_[id].page()));
+    if (!nodes_[id].inner()) TF_TRY(pages_.Count(nodes_[id].page()));
   }
   return {};
 }
@@ -314,8 +348,8 @@ Status Tree::ExtendTier(const Place& place, Version version, std::uint64_t posit
                         std::uint64_t horizon) {
   const std::lock_guard lock(mutex_);
   const NodeId id = NodeAt(place);
-  if (!nodes_[id].inner) return Error(Code::kCorrupt, "a tier record names no inner node");
-  ExtendChain(nodes_.MutableChain(id), position, LevelOf(OwnerOf(place), version), horizon);
+  if (!nodes_[id].inner()) return Error(Code::kCorrupt, "a tier record names no inner node");
+  ExtendChain(nodes_.MutableChain(nodes_[id]), position, LevelOf(OwnerOf(place), version), horizon);
   MarkChanged(id);
   return {};
 }
@@ -370,7 +404,7 @@ std::vector<PageHandle> Tree::PagesIn(const FileSet& files, NodeId& next, std::s
     const std::size_t end = std::min(nodes_.size(), next + kNodesPerScan);
     for (; next < end && bytes < limit_bytes; ++next) {
       const Node& node = nodes_[next];
-      if (node.inner || node.dirty() || !files[node.page().file()]) continue;
+      if (node.inner() || node.dirty() || !files[node.page().file()]) continue;
       found.push_back(pages_.Hold(next, node.page()));
       bytes += node.page().length();
     }
@@ -382,7 +416,7 @@ void Tree::Moved(std::span<const PageHandle> from, std::span<const PageAddress> 
   const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < from.size(); ++i) {
     Node& node = nodes_[from[i].node];
-    if (node.inner || node.page() != from[i].address) {
+    if (node.inner() || node.page() != from[i].address) {
       freed_.push_back(to[i]);
       continue;
     }

@@ -107,6 +107,7 @@ class Tree {
   Tree(const Place& place, PageFiles& pages, std::size_t memory_bytes);
 
   PageFiles& pages() const { return pages_; }
+  BlockPool& pool() { return pool_; }
 
   // Any thread may call these.
 
@@ -124,6 +125,8 @@ class Tree {
   // Takes memory that the shard holds elsewhere out of the cache's share.
   void SetAside(std::size_t bytes);
 
+  // Whether every bucket is in memory, with room to spare.
+  bool WhollyCached() const;
   // At the tip.
   Located Locate(std::span<const std::uint64_t> tops);
   // Offers the cache buckets that were read from their pages.
@@ -207,9 +210,10 @@ class Tree {
   const Place place_;
   PageFiles& pages_;
   const std::size_t memory_bytes_;
+  BlockPool pool_{memory_bytes_};
 
   mutable std::mutex mutex_;  // Guards everything below.
-  Nodes nodes_;
+  Nodes nodes_{pool_};
   BucketCache cache_{nodes_};
   Tip tip_;
   std::uint64_t key_count_ = 0;

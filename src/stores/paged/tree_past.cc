@@ -21,7 +21,7 @@ class Tree::RecentCursor {
 
   const Place& place() const { return place_; }
   bool at_bucket() const {
-    return trails_.empty() ? !tree_.nodes_[id_].inner : trails_[0].edit->old_bucket != nullptr;
+    return trails_.empty() ? !tree_.nodes_[id_].inner() : trails_[0].edit->old_bucket != nullptr;
   }
 
   Subtree Child(bool right) const {
@@ -95,17 +95,18 @@ std::optional<BucketHandle> Tree::BucketAt(Version version, std::uint64_t top) {
 }
 
 OldPiece Tree::OldBucket(NodeId id, const Place& place) {
-  if (nodes_[id].inner) return {.place = place, .split_position = nodes_[id].location};
+  if (nodes_[id].inner())
+    return {.place = place, .split_position = nodes_.SplitPosition(nodes_[id])};
   return {.place = place, .bucket = HandleOf(id, place)};
 }
 
 void Tree::CoverOld(NodeId id, const Place& place, std::uint64_t bound,
                     std::vector<OldPiece>& pieces) {
   const Node& node = nodes_[id];
-  if (!node.InnerAt(bound)) {
+  if (!nodes_.InnerAt(node, bound)) {
     pieces.push_back(OldBucket(id, place));
   } else if (IsTier(place)) {
-    pieces.push_back({.place = place, .tier = {{node.subtree, std::string(nodes_.chain(id))}}});
+    pieces.push_back({.place = place, .tier = {{node.subtree, std::string(nodes_.ChainOf(node))}}});
   } else {
     for (const bool right : {false, true}) {
       CoverOld(node.child(right), place.Child(right), bound, pieces);
@@ -119,7 +120,7 @@ Tree::OldDescent Tree::DescendOld(std::uint64_t bound, std::uint64_t top, std::s
   NodeId id = kRootNode;
   for (Place place = place_; place.depth < depth_limit;) {
     const Node& node = nodes_[id];
-    if (!node.InnerAt(bound)) {
+    if (!nodes_.InnerAt(node, bound)) {
       descent.bucket = OldBucket(id, place);
       break;
     }
@@ -138,7 +139,7 @@ std::vector<OldPiece> Tree::OldBuckets(std::uint64_t bound, std::uint64_t first,
   for (std::uint64_t top = first; pieces.size() < limit;) {
     NodeId id = kRootNode;
     Place place = place_;
-    while (nodes_[id].InnerAt(bound)) {
+    while (nodes_.InnerAt(nodes_[id], bound)) {
       const bool right = place.GoesRight(top);
       id = nodes_[id].child(right);
       place = place.Child(right);

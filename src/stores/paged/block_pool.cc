@@ -1,0 +1,107 @@
+#include "stores/paged/block_pool.h"
+
+#include <sys/mman.h>
+
+#include <new>
+#include <utility>
+
+#include "base/aligned_buffer.h"
+#include "stores/paged/prefetch.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::size_t kRegionBytes = 2 << 20;  // One huge page.
+constexpr std::size_t kSlabBytes = 32 << 10;
+// Below this, partly used regions and slabs would be too much of the memory.
+constexpr std::size_t kLeastPooledBytes = 12 << 20;
+
+struct FreeBlock {
+  FreeBlock* next;
+};
+
+}  // namespace
+
+// Blocks of one size follow this header. A slab that empties may be given another size, since
+// buckets grow as their keys gain history.
+struct alignas(64) BlockPool::Slab {
+  Slab* previous = nullptr;
+  Slab* next = nullptr;
+  FreeBlock* free_blocks = nullptr;
+  std::uint32_t untouched_offset = sizeof(Slab);
+  std::uint32_t used_blocks = 0;
+
+  bool HasRoom(std::size_t block_bytes) const {
+    return free_blocks != nullptr || untouched_offset + block_bytes <= kSlabBytes;
+  }
+  void Link(Slab*& head) {
+    previous = nullptr;
+    next = std::exchange(head, this);
+    if (next != nullptr) next->previous = this;
+  }
+  void Unlink(Slab*& head) {
+    (previous != nullptr ? previous->next : head) = next;
+    if (next != nullptr) next->previous = previous;
+  }
+};
+
+BlockPool::BlockPool(std::size_t expected_bytes) : pooling_(expected_bytes >= kLeastPooledBytes) {}
+
+BlockPool::~BlockPool() {
+  for (void* region : regions_) ::operator delete(region, std::align_val_t{kRegionBytes});
+}
+
+BlockPool::Slab* BlockPool::TakeEmptySlab() {
+  if (empty_slabs_.empty()) {
+    void* const region = ::operator new(kRegionBytes, std::align_val_t{kRegionBytes});
+    // The first stays in small pages, so that a small state with much memory stays small. A
+    // refusal costs only speed.
+    if (!regions_.empty()) madvise(region, kRegionBytes, MADV_HUGEPAGE);
+    regions_.push_back(region);
+    for (std::size_t end = kRegionBytes; end > 0; end -= kSlabBytes) {
+      empty_slabs_.push_back(static_cast<char*>(region) + end - kSlabBytes);
+    }
+  }
+  Slab* const slab = new (empty_slabs_.back()) Slab;
+  empty_slabs_.pop_back();
+  return slab;
+}
+
+void* BlockPool::Allocate(std::size_t size_bytes) {
+  if (!Pools(size_bytes)) return ::operator new(size_bytes);
+  const std::size_t block_bytes = RoundUp(size_bytes, kStepBytes);
+  const std::lock_guard lock(mutex_);
+  Slab*& head = roomy_[block_bytes / kStepBytes];
+  if (head == nullptr) TakeEmptySlab()->Link(head);
+  Slab& slab = *head;
+  void* block = slab.free_blocks;
+  if (block != nullptr) {
+    slab.free_blocks = slab.free_blocks->next;
+  } else {
+    block = reinterpret_cast<char*>(&slab) + slab.untouched_offset;
+    slab.untouched_offset += block_bytes;
+  }
+  ++slab.used_blocks;
+  if (!slab.HasRoom(block_bytes)) slab.Unlink(head);
+  if (head != nullptr && head->free_blocks != nullptr) {
+    PrefetchMemory(head->free_blocks, block_bytes);
+    __builtin_prefetch(head->next);
+  }
+  return block;
+}
+
+void BlockPool::Free(void* block, std::size_t size_bytes) {
+  if (!Pools(size_bytes)) return ::operator delete(block);
+  const std::size_t block_bytes = RoundUp(size_bytes, kStepBytes);
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(block) % kSlabBytes;
+  Slab& slab = *reinterpret_cast<Slab*>(static_cast<char*>(block) - offset);
+  const std::lock_guard lock(mutex_);
+  Slab*& head = roomy_[block_bytes / kStepBytes];
+  if (!slab.HasRoom(block_bytes)) slab.Link(head);
+  slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
+  if (--slab.used_blocks > 0) return;
+  slab.Unlink(head);
+  empty_slabs_.push_back(&slab);
+}
+
+}  // namespace tallyfold::paged
