@@ -83,8 +83,8 @@ Status TrackedNames::Rename(const std::string& from, const std::string& to) {
 }
 
 Status TrackedNames::SyncDirectory(const std::string& path) {
-  const std::lock_guard lock(mutex_);
   TF_TRY(base_.SyncDirectory(path));
+  const std::lock_guard lock(mutex_);
   const std::string directory = ParentOf(JoinPath(path, "child"));
   std::vector<Change> durable;
   for (std::size_t i = changes_.size(); i-- > 0;) {

@@ -116,12 +116,8 @@ Status Log::Flush(Version version) {
   }
   if (due.empty()) return {};
 
-  if (const Status written = WriteFrames(due, log.format, log.write_buffer, *log.writer);
-      !written.ok()) {
-    log.first_error =
-        written.During(fmt::format("writing version {} to {}", Number(version), log.options.store));
-    return log.first_error;
-  }
+  log.first_error = WriteFrames(due, log.format, log.write_buffer, *log.writer);
+  if (!log.first_error.ok()) return log.first_error;
   const std::lock_guard lock(log.mutex);
   log.flushed = due.back()->info.progress;
   return {};

@@ -150,7 +150,7 @@ Result<bool> Log::HasFramePastEnd() {
 Status Log::Cut(const std::optional<Progress>& keep) {
   Parts& log = *parts_;
   log.Reset(keep);
-  TF_TRY(log.segments.Cut(EndSector(keep)).During("cutting " + log.options.store));
+  TF_TRY(log.segments.Cut(EndSector(keep)));
   log.writer.emplace(log.segments);
   log.first_error = {};
   const std::lock_guard lock(log.mutex);
