@@ -1,7 +1,10 @@
 // `backup create`, `backup list`, `backup verify` and `restore`.
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <random>
+#include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -76,7 +79,7 @@ class BackupCommand {
  public:
   BackupCommand(const Arguments& arguments, const ProgramContext& program)
       : arguments_(arguments), program_(program) {}
-  ~BackupCommand() { EndProgress(); }
+  ~BackupCommand() { EndBar(); }
 
   Status Create() {
     if (arguments_.data.empty() == !arguments_.names_a_network()) {
@@ -124,7 +127,7 @@ class BackupCommand {
       return Confirm(consequence, arguments_.yes);
     };
     TF_ASSIGN(const Header header, RestoreBackup(context_, options));
-    EndProgress();
+    EndBar();
     if (arguments_.json) {
       PrintJson({{"version", Number(header.version)}, {"state_root", ToHex(header.state_root)}});
     } else {
@@ -155,8 +158,28 @@ class BackupCommand {
                  .pool = {.patience = arguments_.target.timeout}},
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .confirm_earlier = ConfirmEarlier,
-        .show_progress = [](const SyncProgress& now) { ShowProgress(FormatProgress(now)); }};
+        .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
     return {};
+  }
+
+  // A terminal gets a bar that is redrawn, and a log gets a line now and then.
+  void Show(const SyncProgress& progress) {
+    constexpr std::size_t kBarWidth = 20;
+    constexpr Duration kLogEvery = std::chrono::seconds(5);
+    if (isatty(STDERR_FILENO) != 0) {
+      const std::size_t filled =
+          kBarWidth * progress.done / std::max<std::uint64_t>(progress.total, 1);
+      ShowProgress(
+          fmt::format("[{:{}}] {}", std::string(filled, '#'), kBarWidth, FormatProgress(progress)));
+      bar_shown_ = true;
+    } else if (runtime_->Now() >= logged_ + kLogEvery) {
+      ShowProgress(FormatProgress(progress));
+      logged_ = runtime_->Now();
+    }
+  }
+
+  void EndBar() {
+    if (std::exchange(bar_shown_, false)) EndProgress();
   }
 
   std::optional<Version> ChosenVersion() const {
@@ -176,7 +199,7 @@ class BackupCommand {
   Status CreateFrom(Sources sources) {
     const CreateOptions options{.full = arguments_.full, .since = ChosenVersion()};
     TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
-    EndProgress();
+    EndBar();
     PrintLine(arguments_.json ? ToJson(backup).dump() : Describe(backup));
     return {};
   }
@@ -209,8 +232,8 @@ class BackupCommand {
     return options;
   }
 
-  void Print(const std::vector<BackupSummary>& backups) const {
-    EndProgress();
+  void Print(const std::vector<BackupSummary>& backups) {
+    EndBar();
     Json list = Json::array();
     for (const BackupSummary& backup : backups) {
       list.push_back(ToJson(backup));
@@ -227,6 +250,8 @@ class BackupCommand {
   std::optional<Target> target_;
   std::optional<Genesis> genesis_;
   BackupContext context_;
+  bool bar_shown_ = false;
+  Time logged_ = runtime_->Now();
 };
 
 Arguments& Bind(Command& command, const ProgramContext& program, Status (BackupCommand::*run)()) {

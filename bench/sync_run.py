@@ -1,0 +1,331 @@
+#!/usr/bin/env python3
+"""Syncs a follower from two validators under load, and prints what it measured as JSON lines.
+
+The steps are: measure the disk, age the state, sync once undisturbed, catch up by replay, sync
+again through kills and power cuts, and back up and restore. It fails if the follower ever answers
+before it has verified its snapshot, or ends at another root than its sources.
+
+It needs fio, and room for three copies of the state and their history.
+"""
+
+import argparse
+import base64
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+SOURCES = ("v0", "v1")
+SYNCER = "f0"
+MEGA = 1e6
+NEVER = 10**12
+
+
+def report(step: str, **figures: object) -> None:
+    rounded = {k: round(v, 2) if isinstance(v, float) else v for k, v in figures.items()}
+    print(json.dumps({"step": step, **rounded}), flush=True)
+
+
+def wait_for(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + 1800
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"gave up waiting for {what}")
+        time.sleep(0.02)
+
+
+def disk_rate(directory: Path, mode: str) -> float:
+    """Bytes a second of large direct reads or writes."""
+    path = directory / "fio.data"
+    command = ["fio", "--name=limit", f"--filename={path}", f"--rw={mode}", "--size=2G", "--bs=1M"]
+    command += ["--direct=1", "--ioengine=io_uring", "--iodepth=32", "--end_fsync=1"]
+    output = subprocess.check_output([*command, "--output-format=json"])
+    if mode == "read":
+        path.unlink()
+    return float(json.loads(output)["jobs"][0][mode]["bw_bytes"])
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.directory: Path = options.dir / "cluster"
+        self.data = self.directory / SYNCER / "data"
+
+    def command(self, *arguments: object) -> list[str]:
+        return [str(part) for part in (self.options.binary, *arguments)]
+
+    def run(self, *arguments: object) -> str:
+        return subprocess.check_output(self.command(*arguments), text=True)
+
+    def manage(self, verb: str, *arguments: object) -> str:
+        return self.run("cluster", verb, "--dir", self.directory, *arguments)
+
+    def ask(self, node: str, *arguments: object) -> Json:
+        """The node's answer, which is empty if it refuses or is down."""
+        command = self.command(*arguments, "--cluster", self.directory, "--node", node)
+        output = subprocess.run(command, capture_output=True, text=True).stdout
+        return dict(json.loads(output)) if output.startswith("{") else {}
+
+    def status(self, node: str) -> Json:
+        return self.ask(node, "status", "--json")
+
+    def pid(self, node: str) -> int:
+        return int((self.directory / node / "node.pid").read_text())
+
+    def disk_bytes(self, node: str, kind: str) -> int:
+        lines = Path(f"/proc/{self.pid(node)}/io").read_text().splitlines()
+        return int(dict(line.split(": ") for line in lines)[f"{kind}_bytes"])
+
+    def up(self) -> None:
+        options = self.options
+        shape = ["--validators", len(SOURCES), "--followers", 1, "--base-port", options.base_port]
+        shape += ["--accounts", options.accounts, "--records", options.records]
+        shape += ["--memory", options.memory, "--threads", options.threads]
+        # Any retention window keeps the follower from building a second copy for older history.
+        shape += ["--retain", options.retain, "--replay-limit", NEVER]
+        self.manage("up", *shape, "--no-wait")
+        self.manage("stop", SYNCER)
+        for node in SOURCES:
+            self.wait_until_serving(node)
+
+    def wait_until_serving(self, node: str) -> None:
+        wait_for(lambda: self.status(node).get("state") == "serving", f"{node} to serve")
+
+    def wipe_syncer(self) -> None:
+        self.manage("stop", SYNCER)
+        shutil.rmtree(self.data)
+        self.data.mkdir()
+
+    @contextlib.contextmanager
+    def load(self, rate: int, skew: str = "zipf") -> Iterator[Json]:
+        """Runs transfers while the block does, and then fills in their summary."""
+        arguments = ("--rate", rate, "--skew", skew, "--seconds", 10**6, "--json", "--quiet")
+        command = self.command("load", "--cluster", self.directory, "--node", "v0", *arguments)
+        summary: Json = {}
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                yield summary
+            finally:
+                process.send_signal(signal.SIGINT)
+            summary.update(json.loads(process.communicate()[0]))
+
+    def check_roots(self) -> str:
+        def headers() -> list[Any]:
+            return [self.status(node).get("header") for node in (*SOURCES, SYNCER)]
+
+        wait_for(lambda: len({json.dumps(header) for header in headers()}) == 1, "one root")
+        return str(json.loads(self.manage("status", "--json"))["nodes"][0]["state_root"])
+
+
+def rewrite_records(cluster: Cluster, count: int) -> None:
+    command = cluster.command("submit", "--cluster", cluster.directory, "--as-blocks", "-")
+    for start in range(0, count, 200_000):
+        lines = []
+        for first in range(start, min(start + 200_000, count), 2000):
+            puts = [
+                {"key": f"n{index:010}", "value": base64.b64encode(os.urandom(512)).decode()}
+                for index in range(first, min(first + 2000, count))
+            ]
+            lines.append(json.dumps({"txns": [{"write": {"puts": puts}}]}))
+        subprocess.run(command, input="\n".join(lines), text=True, capture_output=True, check=True)
+
+
+def age(cluster: Cluster) -> None:
+    options = cluster.options
+    rewrite_records(cluster, int(options.records * options.age_records))
+    with cluster.load(rate=0, skew="uniform") as aging:
+        time.sleep(options.age_seconds)
+    with cluster.load(options.rate) as quiet:
+        time.sleep(10)
+    report("age", transfers=aging["transactions"], load_p99_ms=quiet["p99_ms"])
+
+
+def timed_sync(cluster: Cluster, read_rate: float, write_rate: float) -> None:
+    cluster.wipe_syncer()
+    began: dict[str, float] = {}
+    payload = 0
+    with cluster.load(cluster.options.rate) as load:
+        source_reads = -sum(cluster.disk_bytes(node, "read") for node in SOURCES)
+        started = time.monotonic()
+        cluster.manage("start", SYNCER)
+        while (status := cluster.status(SYNCER)).get("state") != "serving":
+            sync = status.get("sync", {})
+            began.setdefault(sync.get("phase", ""), time.monotonic() - started)
+            if "version" in status:
+                began.setdefault("live", time.monotonic() - started)
+            if sync.get("phase") == "snapshot":
+                payload = int(sync.get("total", 0))
+            time.sleep(0.02)
+        seconds = time.monotonic() - started
+        source_reads += sum(cluster.disk_bytes(node, "read") for node in SOURCES)
+        reads, writes = (cluster.disk_bytes(SYNCER, kind) for kind in ("read", "write"))
+    cluster.check_roots()
+    disk_seconds = (source_reads + reads) / read_rate + writes / write_rate
+    report(
+        "sync",
+        payload_mb=payload / MEGA,
+        seconds=seconds,
+        verifying_at=began.get("verifying"),
+        live_at=began.get("live"),
+        payload_mb_per_second=payload / seconds / MEGA,
+        source_read_mb=source_reads / MEGA,
+        written_mb=writes / MEGA,
+        read_back_mb=reads / MEGA,
+        share_of_disk_limit=disk_seconds / seconds,
+        peak_rss_mb=int(status["process"]["peak_resident_bytes"]) / MEGA,
+        load_per_second=load["txns_per_second"],
+        load_p99_ms=load["p99_ms"],
+    )
+
+
+def timed_catch_up(cluster: Cluster) -> None:
+    cluster.manage("stop", SYNCER)
+    with cluster.load(cluster.options.rate) as missed:
+        time.sleep(cluster.options.absent_seconds)
+    started = time.monotonic()
+    cluster.manage("start", SYNCER)
+    cluster.wait_until_serving(SYNCER)
+    seconds = time.monotonic() - started
+    cluster.check_roots()
+    count = missed["transactions"]
+    report("catch_up", transactions=count, seconds=seconds, per_second=count / seconds)
+
+
+def watch_until(cluster: Cluster, share: float) -> tuple[Json, Json]:
+    """Returns the first progress seen, and the first at `share` of the snapshot or beyond."""
+    first: Json = {}
+    while True:
+        answered = cluster.ask(SYNCER, "get", "--json", "account", "n0000000000")
+        status = cluster.status(SYNCER)
+        if "version" in status:
+            raise SystemExit("the snapshot ended between two looks: use a larger state")
+        if answered:
+            raise SystemExit(f"the follower answered while it was syncing: {answered}")
+        sync = status.get("sync", {})
+        if sync.get("phase") == "snapshot" and int(sync.get("total", 0)) > 0:
+            sync["share"] = int(sync.get("done", 0)) / int(sync["total"])
+            first = first or sync
+        if sync.get("phase") == "verifying" or sync.get("share", -1) >= share:
+            return first, sync
+
+
+def interrupted_sync(cluster: Cluster) -> None:
+    """The follower accepts fault commands here, so that its power cuts lose unsynced writes."""
+    count = cluster.options.interruptions
+    cluster.wipe_syncer()
+    config = cluster.directory / SYNCER / "node.toml"
+    command = cluster.command("node", "--config", config, "--allow-faults")
+    targets = set()
+    phases = []
+    written = 0
+    with cluster.load(cluster.options.rate) as load, open(config.with_name("node.log"), "a") as log:
+        for turn in range(count):
+            with subprocess.Popen(command, stdout=log, stderr=log) as process:
+                try:
+                    # The last interruption strikes the read-back.
+                    _, seen = watch_until(cluster, 2 if turn == count - 1 else 0.9 * turn / count)
+                    targets.add(seen["target"])
+                    phases.append(seen["phase"])
+                    counters = Path(f"/proc/{process.pid}/io").read_text().split()
+                    written += int(counters[counters.index("write_bytes:") + 1])
+                    if turn % 2 == 0:
+                        cluster.ask(SYNCER, "fault", "power-cut")
+                finally:
+                    process.kill()
+        cluster.manage("start", SYNCER)
+        cluster.wait_until_serving(SYNCER)
+    root = cluster.check_roots()
+    cluster.manage("stop", SYNCER)
+    cluster.run("verify", "--data", cluster.data)
+    kept = sum(path.stat().st_size for path in cluster.data.glob("state_*/base_*"))
+    report(
+        "interrupted_sync",
+        interruptions=count,
+        during_snapshot=phases.count("snapshot"),
+        targets=len(targets),
+        repeated_mb_per_interruption=max(written - kept, 0) / count / MEGA,
+        load_per_second=load["txns_per_second"],
+        load_p99_ms=load["p99_ms"],
+        state_root=root,
+    )
+
+
+def timed_command(cluster: Cluster, step: str, *arguments: object) -> None:
+    command = cluster.command(*arguments, "--memory", cluster.options.memory)
+    started = time.monotonic()
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+    _, outcome, usage = os.wait4(process.pid, 0)
+    if outcome != 0:
+        raise SystemExit(f"{step} failed")
+    report(step, seconds=time.monotonic() - started, peak_rss_mb=usage.ru_maxrss * 1024 / MEGA)
+
+
+def timed_backup(cluster: Cluster) -> None:
+    """The backup takes the follower's room, and the restore takes the second validator's."""
+    cluster.wipe_syncer()
+    backups = cluster.options.dir / "backups"
+    create = ("backup", "create", "--cluster", cluster.directory, "--to", backups)
+    timed_command(cluster, "backup", *create)
+    with cluster.load(cluster.options.rate):
+        time.sleep(10)
+    timed_command(cluster, "incremental_backup", *create)
+    cluster.manage("down")
+    shutil.rmtree(cluster.directory / "v1/data")
+    timed_command(cluster, "backup_verify", "backup", "verify", backups)
+    timed_command(cluster, "restore", "restore", "--from", backups, "--data", cluster.data)
+    listed = json.loads(cluster.run("backup", "list", backups, "--json"))["backups"]
+    report("backup_sizes", mb=[round(backup["bytes"] / MEGA) for backup in listed])
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--dir", type=Path, required=True, help="a new directory, which is removed afterwards")
+    add("--binary", type=Path, default=Path(__file__).parents[1] / "build/tallyfold")
+    add("--accounts", type=int, default=1_000_000)
+    add("--records", type=int, default=2_000_000, help="of 512 bytes each")
+    add("--memory", default="1GiB", help="for each process")
+    add("--threads", type=int, default=8)
+    add("--rate", type=int, default=15_000, help="transfers a second meanwhile")
+    add("--age-seconds", type=float, default=5, help="of uniform transfers, flat out")
+    add("--age-records", type=float, default=0, help="the share of the records to rewrite")
+    add("--absent-seconds", type=float, default=20, help="that the follower must catch up on")
+    add("--interruptions", type=int, default=20)
+    add("--retain", type=int, default=NEVER, help="versions, to bound the history")
+    add("--base-port", type=int, default=7400)
+    steps = ["sync", "catch-up", "interrupted", "backup"]
+    add("--steps", nargs="+", choices=steps, default=steps, help="catch-up needs sync")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    options.dir.mkdir()
+    cluster = Cluster(options)
+    try:
+        write_rate, read_rate = disk_rate(options.dir, "write"), disk_rate(options.dir, "read")
+        report("disk", read_mb_per_second=read_rate / MEGA, write_mb_per_second=write_rate / MEGA)
+        cluster.up()
+        age(cluster)
+        if "sync" in options.steps:
+            timed_sync(cluster, read_rate, write_rate)
+        if "catch-up" in options.steps:
+            timed_catch_up(cluster)
+        if "interrupted" in options.steps:
+            interrupted_sync(cluster)
+        if "backup" in options.steps:
+            timed_backup(cluster)
+    finally:
+        subprocess.run(cluster.command("cluster", "down", "--dir", cluster.directory))
+    shutil.rmtree(options.dir)
+
+
+if __name__ == "__main__":
+    main()
