@@ -175,9 +175,17 @@ class PagedState final : public State {
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                 std::size_t limit) override {
-    return Read(version, [&](StateView& view) {
-      return view.Changes(key_hash, std::min(floor_.load(), version), limit);
-    });
+    TF_ASSIGN(std::vector<Snapshot::Change> changes, Read(version, [&](StateView& view) {
+                return view.Changes(key_hash, std::min(floor_.load(), version), limit);
+              }));
+    // Frames that were there before this state opened are trusted only if their roots agree.
+    for (const Snapshot::Change& change : changes) {
+      if (change.version >= opened_at_) continue;
+      const Status agrees =
+          Read(change.version, [&](StateView& view) { return view.CheckFrame(key_hash); });
+      if (agrees.code() != Code::kPruned) TF_TRY(agrees);
+    }
+    return changes;
   }
 
   Result<std::unique_ptr<Pin>> Lease(Version version) override {
@@ -319,6 +327,7 @@ class PagedState final : public State {
 
   void Start(Version floor, Version version, const Crown& crown) {
     floor_ = floor;
+    opened_at_ = version;
     committed_ = version;
     {
       const std::lock_guard lock(mutex_);
@@ -386,6 +395,7 @@ class PagedState final : public State {
   const StateOptions options_;
   LogStore merkle_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  Version opened_at_{};
   std::atomic<Version> floor_{};
   std::atomic<Version> committed_{};
   std::atomic<bool> interrupted_ = false;

@@ -48,6 +48,8 @@ class ShardView {
   // Whether pruning has replaced the base. If so, nothing that the view gave can be trusted.
   bool stale() const { return shard_.base() != base_; }
 
+  // Where this version ends in the log.
+  Result<std::uint64_t> Bound();
   // Turns entries of the tip, or of any later version than this, into this version's.
   Status Rewind(std::span<Entry* const> entries);
   // Makes outside entries inline, by reading their keys and values.
@@ -89,8 +91,6 @@ class ShardView {
   using RecordVisitor = std::function<Status(std::size_t, const Record&)>;
   using ValueVisitor = std::function<void(Entry&, std::string_view, std::string_view)>;
 
-  // Where this version ends in the log.
-  Result<std::uint64_t> Bound();
   bool InBase(std::uint64_t position) const;
   Status ReadRecords(std::span<const Wanted> wanted, bool whole, const RecordVisitor& visit);
   // Visits the first record after this version of each chain that has one, without byte strings.

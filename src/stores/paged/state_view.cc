@@ -142,6 +142,11 @@ Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, V
   return view->Changes(FindEntries({&key_hash, 1}, {&pointer, 1})[0], floor, limit);
 }
 
+Status StateView::CheckFrame(const Hash& key_hash) {
+  TF_ASSIGN(ShardView* const view, ViewOf(ShardOf(key_hash)));
+  return view->Bound().status();
+}
+
 Status StateView::DescendOld(Path& path, std::size_t depth_limit) {
   const std::size_t shard = ShardOf(path.target);
   TF_ASSIGN(ShardView::OldPath old, views_[shard]->DescendOld(path.target.top(), depth_limit));

@@ -30,6 +30,8 @@ class StateView {
   Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
   Result<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, Version floor,
                                                 std::size_t limit);
+  // Checks that the version's frame in the key's shard has the root that the crown gives.
+  Status CheckFrame(const Hash& key_hash);
   Result<std::vector<StateProof>> Prove(std::span<const Hash> key_hashes);
   Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
 
