@@ -24,6 +24,11 @@ With the sequence there is one rule: the invalid copy is in doubt, or else the h
 first. The cost is that a recovery changes the marker's bytes even when it changes nothing else.
 `Marker.SurvivesAPowerCutWhileACachedCopyIsRewritten` runs the three-crash schedule.
 
+I first counted a copy that could not be read as invalid, judging the combination too unlikely. The
+cluster simulation found it: a failed marker write, a read error on the one durable copy, and a power
+cut while that copy was being overwritten. A read error says nothing about which copy is in doubt. So
+an unreadable copy is now replaced by a rename, with the lowest sequence, and the usual rule follows.
+
 ## Rounds
 
 One thread flushes all 22 stores up to the newest staged version, waits for them, and starts again.

@@ -108,6 +108,13 @@ Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
   return DecodeMarkerCopy(buffer.view().substr(0, length));
 }
 
+Status WriteAndSync(File& file, std::string_view pages) {
+  const AlignedBuffer buffer(pages.size());
+  std::memcpy(buffer.data(), pages.data(), pages.size());
+  TF_TRY(file.Write(0, buffer.span()));
+  return file.Sync();
+}
+
 }  // namespace
 
 std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
@@ -154,6 +161,8 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
   for (std::size_t index = 0; index < 2; ++index) {
     const std::string path = PathOf(directory, index);
     Result<MarkerCopy> copy = ReadCopy(disk, path);
+    // A read that fails by chance must not get the only durable copy overwritten.
+    if (!copy.ok()) copy = ReadCopy(disk, path);
     const Code code = copy.status().code();
     if (code == Code::kNewerFormat) return copy.status().During(path);
     if (!copy.ok()) {
@@ -166,15 +175,30 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
     }
   }
   if (!files.found_) TF_TRY(unreadable);
-  if (invalid) files.first_copy_ = *invalid;
+  files.second_copy_unreadable_ = !unreadable.ok();
+  if (invalid && unreadable.ok()) files.first_copy_ = *invalid;
   files.copy_lost_ = files.found_ && invalid;
   return files;
 }
 
 Status MarkerFiles::Write(const OverallMarker& marker) {
+  if (error_.ok() && found_ && files_[first_copy_] == nullptr) error_ = SettleDoubt();
   if (error_.ok()) error_ = WriteCopy(first_copy_, marker);
   if (error_.ok()) error_ = WriteCopy(1 - first_copy_, marker);
   return error_.During("writing the overall marker");
+}
+
+// Makes sure that the second copy is durable, before the first is overwritten.
+Status MarkerFiles::SettleDoubt() {
+  if (second_copy_unreadable_) {
+    const std::string path = PathOf(directory_, 1 - first_copy_);
+    TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(path + ".new", OpenMode::kCreate));
+    // The lower sequence tells any later recovery that the other copy is still the one in doubt.
+    TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, 0)));
+    TF_TRY(disk_->Rename(path + ".new", path));
+  }
+  // An earlier run may have been killed after that rename.
+  return disk_->SyncDirectory(directory_);
 }
 
 Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {
@@ -183,11 +207,7 @@ Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {
   if (first_write) {
     TF_ASSIGN(file, disk_->Open(PathOf(directory_, copy), OpenMode::kCreate));
   }
-  const std::string bytes = EncodeMarkerCopy(marker, ++sequence_);
-  const AlignedBuffer buffer(bytes.size());
-  std::memcpy(buffer.data(), bytes.data(), bytes.size());
-  TF_TRY(file->Write(0, buffer.span()));
-  TF_TRY(file->Sync());
+  TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(marker, ++sequence_)));
   // Even a file that was already there may have a name that is not yet durable.
   return first_write ? disk_->SyncDirectory(directory_) : Status();
 }

@@ -9,6 +9,7 @@
 //   copies found       adopt        in doubt, so rewritten first
 //   both valid         the higher   the higher, which may be only in a cache
 //   one valid          that one     the other
+//   one unreadable     the other    unknown, so the unreadable one is first replaced by a rename
 //   neither valid      nothing      (a new directory, or a halt if any store holds data)
 
 #include <array>
@@ -97,6 +98,7 @@ class MarkerFiles {
  private:
   MarkerFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {}
 
+  Status SettleDoubt();
   Status WriteCopy(std::size_t copy, const OverallMarker& marker);
 
   Disk* disk_;
@@ -104,6 +106,7 @@ class MarkerFiles {
   std::optional<OverallMarker> found_;
   bool copy_lost_ = false;
   std::size_t first_copy_ = 0;
+  bool second_copy_unreadable_ = false;
   std::uint64_t sequence_ = 0;
   std::array<std::unique_ptr<File>, 2> files_;
   Status error_;

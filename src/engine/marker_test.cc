@@ -44,31 +44,47 @@ TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
   EXPECT_TRUE(HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, 2)), Code::kNewerFormat));
 }
 
-// Each write is stopped by a kill or an error that leaves its bytes in the cache, and the rewrite
-// that follows by a power cut. Rewriting the durable copy first would lose both.
-TEST(Marker, SurvivesAPowerCutWhileACachedCopyIsRewritten) {
+// Each write is stopped by a kill or an error that leaves its bytes in the cache, and the last by a
+// power cut. Rewriting the durable copy first would lose both.
+void CrashThreeTimes(std::uint64_t seed, std::string_view unreadable) {
+  SCOPED_TRACE(seed);
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  for (std::uint64_t seed = 0; seed < 600; ++seed) {
-    SCOPED_TRACE(seed);
-    const std::unique_ptr<Disk> memory = NewMemoryDisk();
-    const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
-    ASSERT_OK(MarkerFiles::Read(*disk, "/")->Write(LiveAt(5)));
+  const std::unique_ptr<Disk> memory = NewMemoryDisk();
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
+  ASSERT_OK(MarkerFiles::Read(*disk, "/")->Write(LiveAt(5)));
 
-    const std::array kinds = {seed % 2 == 0 ? Fault::Kind::kKill : Fault::Kind::kFail,
-                              Fault::Kind::kKill, Fault::Kind::kPowerCut};
-    std::uint64_t steps = seed / 2;
-    for (const Fault::Kind kind : kinds) {
-      MarkerFiles files = *MarkerFiles::Read(*disk, "/");
-      ASSERT_TRUE(files.found());
-      disk->Inject({.kind = kind, .after = steps % 6});
-      steps /= 6;
-      EXPECT_FALSE(files.Write(&kind == kinds.data() ? LiveAt(6) : *files.found()).ok());
-      if (disk->down()) disk->Restart();
-      EXPECT_FALSE(files.Write(LiveAt(7)).ok());
+  const std::array kinds = {seed % 2 == 0 ? Fault::Kind::kKill : Fault::Kind::kFail,
+                            Fault::Kind::kKill, Fault::Kind::kPowerCut};
+  constexpr std::uint64_t kLeastSteps = 7;
+  std::uint64_t steps = seed / 2;
+  for (std::size_t round = 0; round < kinds.size(); ++round, steps /= kLeastSteps) {
+    if (round == 1 && !unreadable.empty()) {
+      disk->Inject({.operations = Operations::kRead,
+                    .path = std::string(unreadable),
+                    .times = Fault::kForever});
     }
-    const std::optional<OverallMarker> found = MarkerFiles::Read(*disk, "/")->found();
-    ASSERT_TRUE(found);
-    EXPECT_TRUE(found->version() == Version{5} || found->version() == Version{6});
+    Result<MarkerFiles> files = MarkerFiles::Read(*disk, "/");
+    disk->ClearFaults();
+    if (round == 1 && files.status().code() == Code::kIo) continue;  // The other copy is torn.
+    ASSERT_TRUE(files->found());
+    disk->Inject({.kind = kinds[round], .after = steps % kLeastSteps});
+    EXPECT_FALSE(files->Write(round == 0 ? LiveAt(6) : *files->found()).ok());
+    if (disk->down()) disk->Restart();
+    EXPECT_FALSE(files->Write(LiveAt(7)).ok());
+  }
+  const std::optional<OverallMarker> found = MarkerFiles::Read(*disk, "/")->found();
+  ASSERT_TRUE(found);
+  EXPECT_TRUE(found->version() == Version{5} || found->version() == Version{6});
+}
+
+TEST(Marker, SurvivesAPowerCutWhileACachedCopyIsRewritten) {
+  for (std::uint64_t seed = 0; seed < 1400; ++seed) CrashThreeTimes(seed, "");
+}
+
+TEST(Marker, SurvivesTheSameWhenOneRecoveryCannotReadACopy) {
+  for (std::uint64_t seed = 0; seed < 1400; ++seed) {
+    CrashThreeTimes(seed, "marker.0");
+    CrashThreeTimes(seed, "marker.1");
   }
 }
 

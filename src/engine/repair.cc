@@ -194,10 +194,7 @@ Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers)
         TF_ASSIGN(VersionRecords stored, ledger.Records(version));
         return std::move(stored.records.write_sets);
       },
-      .root = [&](Version version) -> Result<Hash> {
-        TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
-        return summary.header.state_root;
-      },
+      .root = std::bind_front(&Ledger::StateRoot, &ledger),
       .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
         if (peers == nullptr) return Error(Code::kUnavailable, "only peers have what is lost");
         TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));

@@ -57,6 +57,11 @@ Result<VersionSummary> Ledger::Summary(Version version) {
   return summary;
 }
 
+Result<Hash> Ledger::StateRoot(Version version) {
+  TF_ASSIGN(const VersionSummary summary, Summary(version));
+  return summary.header.state_root;
+}
+
 Result<AccumulatorFrame> Ledger::Accumulator(Version version) {
   if (const std::shared_ptr<const LedgerVersion> recent = Recent(version)) {
     return AccumulatorFrame::Open([recent](std::uint64_t offset, std::size_t length) {

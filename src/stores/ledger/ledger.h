@@ -55,6 +55,7 @@ class Ledger {
   void Stage(LedgerVersion version);
 
   Result<VersionSummary> Summary(Version version);
+  Result<Hash> StateRoot(Version version);
   // Valid while the ledger lives and the version is retained.
   Result<AccumulatorFrame> Accumulator(Version version);
   Result<VersionRecords> Records(Version version);
