@@ -34,8 +34,9 @@ struct ReplicaOptions {
   std::uint64_t replay_limit_versions = 1'000'000;
   // Submissions that are not yet acknowledged. One is always let in, whatever its size.
   std::size_t pending_submission_bytes = std::size_t{32} << 20;
-  // The vote log is trimmed whenever it has grown by about this much.
-  std::uint64_t vote_log_bytes = std::uint64_t{32} << 20;
+  // The vote log is trimmed whenever it has grown by about this much. By default that is a
+  // sixteenth of the node's memory, up to 256 MiB.
+  std::optional<std::uint64_t> vote_log_bytes;
   // The node halts once this many rollbacks in a row have not led to a commit.
   std::size_t rollback_limit = 10;
 };

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -73,10 +75,9 @@ Result<VoteRecord> VoteLog::Recover() {
 }
 
 Status VoteLog::Replace(const VoteRecord& everything) {
-  log_.reset();
-  TF_TRY(CreateDirectories(disk_, directory_));
+  if (log_ == nullptr) TF_TRY(CreateDirectories(disk_, directory_));
   // Attempts that failed would otherwise pile up on a full disk.
-  TF_TRY(RemoveAllBut(0, current_));
+  if (highest_ > current_) TF_TRY(RemoveAllBut(0, current_));
   log_ = std::make_unique<Log>(disk_, OptionsOf(++highest_));
   next_frame_ = Version{0};
   TF_TRY(log_->Cut(std::nullopt));
@@ -93,7 +94,9 @@ Status VoteLog::Append(const VoteRecord& addition) {
   return {};
 }
 
-Status VoteLog::RemoveOld() { return RemoveAllBut(current_, highest_); }
+Status VoteLog::RemoveBelow(std::uint64_t generation) const {
+  return RemoveAllBut(generation, std::numeric_limits<std::uint64_t>::max());
+}
 
 LogOptions VoteLog::OptionsOf(std::uint64_t generation) const {
   // The store's name is in every checksum, so no generation can read another's old sectors.
@@ -141,7 +144,7 @@ Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generati
   return record;
 }
 
-Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) {
+Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const {
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   for (const std::uint64_t generation : generations) {
     if (generation < lowest_kept || generation > highest_kept) {

@@ -17,6 +17,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/log.h"
 #include "replica/certificate.h"
@@ -54,9 +55,10 @@ class VoteLog {
   // Starts a new generation. It must come after Recover, and after any error, before Append does.
   Status Replace(const VoteRecord& everything);
   Status Append(const VoteRecord& addition);
-  // Frees the generations before the current one.
-  Status RemoveOld();
+  // Takes a value that generation() has had. It may run on another thread, beside the rest.
+  Status RemoveBelow(std::uint64_t generation) const;
 
+  std::uint64_t generation() const { return current_; }
   // What Append has added since the last Replace.
   std::uint64_t appended_bytes() const { return appended_bytes_; }
 
@@ -64,7 +66,7 @@ class VoteLog {
   LogOptions OptionsOf(std::uint64_t generation) const;
   Result<std::vector<std::uint64_t>> ListGenerations() const;
   Result<std::optional<VoteRecord>> ReadGeneration(std::uint64_t generation) const;
-  Status RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept);
+  Status RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const;
   Status Write(const VoteRecord& record);
 
   Disk& disk_;

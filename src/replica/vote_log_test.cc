@@ -36,7 +36,7 @@ class VoteLogTest : public testing::Test {
       everything.Merge(vote);
       TF_TRY(i % 3 == 0 ? log.Replace(everything) : log.Append(vote));
       promised_ = everything.term;
-      TF_TRY(log.RemoveOld());
+      TF_TRY(log.RemoveBelow(log.generation()));
     }
     return {};
   }

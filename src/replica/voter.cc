@@ -20,6 +20,11 @@ Voter::Voter(Context& context, const Committer& committer)
   if (context.is_validator()) writer_.Start("vote-log");
 }
 
+void Voter::Stop() {
+  writer_.Stop();
+  remover_.reset();
+}
+
 void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
   record_ = std::move(recovered);
@@ -148,8 +153,10 @@ void Voter::StartWrite() {
     must_replace_ = must_replace_ || is_long || !status.ok();
     if (!status.ok()) {
       must_write_ = true;
-      if (status.code() != Code::kDiskFull) ++failures_in_a_row_;
-      write_at_ = context_.runtime.Now() + context_.timing.Backoff(failures_in_a_row_ + 1);
+      const Timing& timing = context_.timing;
+      write_at_ = context_.runtime.Now() + (status.code() == Code::kDiskFull
+                                                ? 2 * timing.heartbeat
+                                                : timing.Backoff(++failures_in_a_row_));
       return;
     }
     failures_in_a_row_ = 0;
@@ -161,15 +168,23 @@ void Voter::StartWrite() {
     }
   };
   // Validators trim at different times, so that a quorum never pauses for it together.
-  const std::uint64_t usual_bytes = context_.options.vote_log_bytes;
+  const std::uint64_t usual_bytes =
+      context_.options.vote_log_bytes.value_or(context_.MemoryShare(16, 1 << 20, 256 << 20));
   const std::uint64_t limit_bytes = usual_bytes - context_.runtime.Random() % (usual_bytes / 2 + 1);
   writer_.Post([this, replace, limit_bytes, finish, frame = std::move(frame)] {
     const Status status =
         (replace ? log_.Replace(frame) : log_.Append(frame)).During("writing the vote log");
     const bool is_long = log_.appended_bytes() > limit_bytes;
     context_.loop.Post([finish, status, is_long] { finish(status, is_long); });
-    if (!replace || !status.ok()) return;
-    if (const Status removed = log_.RemoveOld(); !removed.ok()) {
+    if (replace && status.ok()) RemoveOldGenerations();
+  });
+}
+
+// Removing a large file can take tens of milliseconds, which no vote should wait for.
+void Voter::RemoveOldGenerations() {
+  remover_.reset();
+  remover_ = context_.runtime.Spawn("vote-log-trim", [this, current = log_.generation()] {
+    if (const Status removed = log_.RemoveBelow(current); !removed.ok()) {
       context_.Log(Severity::kWarning, "trimming the vote log: {}", removed.message());
     }
   });

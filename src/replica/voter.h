@@ -11,6 +11,7 @@
 // On a follower it keeps the term in memory, and does nothing else.
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -29,7 +30,7 @@ class Voter {
   Result<VoteRecord> Recover() { return log_.Recover(); }
   void Open(VoteRecord recovered);
   bool open() const { return open_; }
-  void Stop() { writer_.Stop(); }
+  void Stop();
 
   Term term() const { return record_.term; }
   // The highest commit point that this node has ever had.
@@ -66,6 +67,7 @@ class Voter {
   void TrackCommitPoint();
   void QueueBlocks();
   void StartWrite();
+  void RemoveOldGenerations();  // Runs on the writer.
   void SendGrant();
   std::vector<wire::Ballot::Signed> SignVotes();
   void SendBallot(NodeId stub, wire::Ballot ballot);
@@ -99,6 +101,7 @@ class Voter {
   CommitPoint told_committed_;
   Time told_at_ = Time::min();
 
+  std::unique_ptr<Thread> remover_;  // Only the writer uses it.
   EventLoop writer_;
 };
 

@@ -25,7 +25,8 @@ void Oracle::Observe(NodeId from, const wire::Message& message) {
   } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
     const Validator& known = validators_.at(Number(from));
     if (answer->committed.value_or(Version{0}) < known.reported && !known.excused) {
-      Violate(fmt::format("A2: the commit point of {} fell", genesis_.Describe(from)));
+      Violate(fmt::format("A2: the commit point of {} fell from {} to {}", genesis_.Describe(from),
+                          Number(known.reported), Number(answer->committed.value_or(Version{0}))));
     }
     NoteReport(from, answer->committed);
   }

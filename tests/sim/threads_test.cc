@@ -18,15 +18,21 @@ INSTANTIATE_TEST_SUITE_P(Cluster, RealThreads, testing::Range(1, 4));
 TEST_P(RealThreads, KeepEveryPromiseUnderFaults) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   const auto seed = static_cast<std::uint64_t>(GetParam());
+  // Real threads do not replay, so the log is all that a failure leaves.
+  const auto log = [](Severity, std::string_view line) {
+    fmt::print("{}\n", line.substr(0, line.find('\n')));
+  };
   Cluster cluster(*runtime, {.seed = seed,
                              .stubs = 2,
                              .followers = 1,
                              .disk_latency = {},
-                             .adjust_replica = [seed](ReplicaOptions& options) {
-                               options.replay_limit_versions = 20;
-                               options.engine.scrub_bytes_per_second = 256 << 10;
-                               if (seed % 2 == 0) options.engine.retained_versions = 30;
-                             }});
+                             .adjust_replica =
+                                 [seed](ReplicaOptions& options) {
+                                   options.replay_limit_versions = 20;
+                                   options.engine.scrub_bytes_per_second = 256 << 10;
+                                   if (seed % 2 == 0) options.engine.retained_versions = 30;
+                                 },
+                             .log = log});
   Nemesis nemesis(cluster, seed);
   cluster.StartAll();
   Clients clients(cluster, seed, milliseconds(40));

@@ -1,0 +1,84 @@
+# Agreement: terms, the vote log and retries
+
+Rules A1 to A7 were given. These are the choices made inside them. Unless a figure is quoted, an
+option was reasoned about and not built.
+
+## One loop, and level-triggered parts
+
+A replica has votes, terms, catch-up, rollback, sync, repair and halting, and any of them can
+interrupt any other. A lock for each part would have made their interleavings the hard problem.
+Instead every part runs on one loop that never waits for the disk or the network, and each has a
+`Drive` that looks at how things stand and does what is next. No part reacts to an edge, so a lost
+message or a failed job needs no handler of its own.
+
+The cost is that a certificate check, 3.6 ms of CPU at 120 validators spread over the engine's
+workers, holds the loop. A relay forwards before it checks, so only its own next vote can wait.
+
+## Blocks prove themselves
+
+The first plan signed each block, and had separate paths for a proposal, a re-proposal, a block from a
+peer's vote log and a block from history. But a block's hash covers its parent's, so one trusted
+(version, hash) proves everything behind it. Blocks now go into one pool, whoever sent them, and only
+the stub's newest head or a certificate pulls them onto the chain. A head in term T thereby orders its
+ancestors in T too, and the validator logs them all again under T before it votes. That is gap 37's
+parent rule with no code of its own.
+
+The same fact makes A4 stricter than written. Equal block hashes mean equal histories, so a header that
+differs in its parent alone is also a mismatch. Otherwise a node that went wrong at a version whose
+certificate it never saw could not halt.
+
+## The vote log is rewritten, not trusted
+
+No overall marker covers the vote log, so after a kill or a failed sync its last frames may read back
+and still not be on the disk (gaps 18 and 19).
+
+| Option | Why not |
+|---|---|
+| Sync again at start | A failed sync is never retried, since the second one lies |
+| Append a checkpoint, and record elsewhere where it starts | A second durable file, with the same problem |
+| **Write everything into a new generation, then remove the old** | Chosen. The same step trims the log and recovers from an error |
+
+It holds only uncommitted blocks, so a rewrite is small. The block's sync overlaps its execution.
+
+A flaw found in review: a rotten sector in a middle frame looked like a torn tail, and later votes
+were forgotten in silence. A frame beyond the break now marks the validator as lost. Damage to the very
+last frame, and an old disk image, still cannot be seen, and count against the limit of a third.
+
+Forcing a new term at every restart would cover those two. It was rejected because 39 validators
+coming back would cause 39 changes of term.
+
+## Asking before claiming
+
+With bare A3, a standby that is cut off from the first stub takes the term, the first is refused and
+takes it back, and so on every second. So a stub first asks whether a quorum hears another, and the
+stubs claim from disjoint sets of terms, so that two claims at once cannot split the validators.
+
+## Retries
+
+Within a term, a node numbers its offers and the stub takes each once, in order. Across terms the stub
+remembers nothing, by design.
+
+- **Numbered transactions** are offered again, and a `duplicate` is replaced by the original receipt.
+  Filtering them before ordering would keep duplicates out of the ledger, at the price of a state read
+  for each client of each submission. Retries are rare, so they pay instead.
+- **Whole blocks** must give the same roots as `replay`, so they cannot carry a nonce. The client names
+  a version that the block must follow. The node searches its history after that, and the stub its own
+  chain, which holds every block that can still commit.
+- **Unnumbered transactions** could be searched for in the same way, but two clients' equal transfers
+  would then be taken for one. When their fate is unknown they fail, and say so.
+
+## Fresh reads
+
+Taking the highest marker of the first quorum to answer lets one lying validator stall every fresh
+read. Any quorum will do for A7, so the target is the quorum-th lowest answer, and falls as more come.
+
+Having the stub ask on everyone's behalf would spare each reading node its 120 messages. But reads
+would then stop with the stub, or need both paths. Questions are instead spaced to 10,000 messages a
+second, and shared.
+
+## A stall that was found by reading
+
+A validator that gets an old term's certificate after granting a new term commits, and then has no
+reason to vote. If the quorum needs it, and the ledger is idle, the version is never certified again.
+It first handed over the certificate only when reminded, but it is not late, so it never was. It now
+does so whenever a bulletin shows the stub to be behind it.

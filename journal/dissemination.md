@@ -1,0 +1,57 @@
+# Spreading blocks to 300 nodes
+
+The hard case is 39 of 120 validators losing power. The quorum is then all 81 that are left, so the
+slowest one to notice sets the pause, and it must stay under 500 ms.
+
+## Options
+
+Only the last was built.
+
+| Option | Reasoning |
+|---|---|
+| The stub sends to everyone | Its traffic grows with the network |
+| A fixed tree, where orphans time out and try another parent | Each try fails one time in three. The unluckiest of 81 needs four or five timeouts |
+| Two parents each | Twice the traffic, and one in nine still loses both |
+| Gossip | Several copies of each block for each node, and a long tail |
+| **The stub draws the tree in each bulletin, and reminds whoever is late** | It already hears every vote, so it knows who is late without any new message |
+
+The stub cannot tell a dead relay from its orphans, and does not need to. It sends all of them a
+reminder of about 120 bytes, the living fetch what they missed, and a prompt validator takes the
+relay's place. Sending the block itself as the reminder would save a round trip, but would multiply
+the traffic just when an overloaded network makes everyone late.
+
+Followers are not needed for a commit, so the simple scheme of subscribing and timing out is enough
+for them, and the stub never hears of them.
+
+Relays are ranked by how soon their votes come. Across sites that puts them beside the stub, so a block
+crosses between sites once, with no site named in any configuration.
+
+## Votes
+
+Collecting votes up the tree would cut the stub's messages, but not its bytes, since Ed25519 signatures
+do not add up. It would also put two more relays in the path of each vote. So votes go straight to the
+stub, which checks none until a quorum has come, and then only for the highest version.
+
+## Measured in the simulation
+
+120 real replicas on the simulated clock, which charges nothing for CPU, with disk operations of up to
+0.3 ms and one transfer offered every 20 ms. Times are from submission to acknowledgement, and include
+up to 24 ms of waiting for a block. One run each.
+
+| Case | Mean | Worst |
+|---|---|---|
+| One site, 0.4 ms round trips | 15 ms | 27 ms |
+| As 39 lose power, every third by number | 25 ms | 79 ms |
+| Afterwards | 18 ms | 29 ms |
+| Three sites, 80 ms round trips, where the floor is 160 ms | 176 ms | 190 ms |
+| As 39 lose power, the first 39 by number | 218 ms | 383 ms |
+| Afterwards | 178 ms | 191 ms |
+
+For each block the stub sent 66 KB, nearly all of it 11 certificates, and received 34 KB. The busiest
+replica sent 24 messages.
+
+## Cadence
+
+A certificate costs each node 3.6 ms, so the default gap between blocks grows with the validators, to
+24 ms at 120. The stub also keeps it above a sixth of the time that blocks take to be acknowledged. A
+slow network or a shared disk thus gets fewer, larger blocks without being told.
