@@ -20,10 +20,9 @@ void ReadUntil(const bool& done, CrashRig& rig, std::size_t& whole_reads) {
     const Version version{Number(last) - rig.runtime().Random() % (Number(last) + 1) % 8};
     const auto snapshot = rig.engine().ReadAt(version);
     rig.runtime().Sleep(Duration(rig.runtime().Random() % 30'000'000));
-    // The rig's own model changes under a reader that blocks.
-    const Model model = rig.model();
-    if (snapshot.ok())
-      whole_reads += ExpectSnapshotMatches(**snapshot, model, Refusals::kAllowed) == 0;
+    if (!snapshot.ok()) continue;
+    const std::size_t refused = ExpectSnapshotMatches(**snapshot, rig.model(), Refusals::kAllowed);
+    whole_reads += refused == 0;
   }
 }
 
