@@ -1,5 +1,7 @@
 if(TALLYFOLD_BASELINES)
   add_subdirectory(hashing)
+  add_subdirectory(ledger)
+  add_subdirectory(log)
   add_subdirectory(rocksdb)
   add_subdirectory(state)
 endif()

@@ -1,4 +1,8 @@
+find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
+tallyfold_module(rocks_state tallyfold_stores ${ROCKSDB_LIBRARY})
+target_include_directories(tallyfold_rocks_state PUBLIC ${PROJECT_SOURCE_DIR})
+
 if(TALLYFOLD_NODE)
-  add_executable(tallyfold-rocksdb rocksdb_main.cc)
-  target_link_libraries(tallyfold-rocksdb PRIVATE tallyfold_cli)
+  add_executable(tallyfold-rocksdb tallyfold_rocksdb_main.cc)
+  target_link_libraries(tallyfold-rocksdb PRIVATE tallyfold_cli tallyfold_rocks_state)
 endif()

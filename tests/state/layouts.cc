@@ -2,7 +2,7 @@
 
 #include "stores/paged/paged_state.h"
 #ifdef TALLYFOLD_BASELINES
-#include "stores/rocksdb/rocks_state.h"
+#include "bench/rocksdb/rocks_state.h"
 #endif
 
 namespace tallyfold {
@@ -11,14 +11,12 @@ std::vector<Layout> AllLayouts() {
   // Too little to cache the states of these tests.
   constexpr std::uint64_t kScarceBytes = 64 << 10;
   return {
-#ifdef TALLYFOLD_PAGED
       {.name = "Paged", .open = OpenPagedState},
       {.name = "PagedTiny", .open = OpenPagedState, .tuning = Tuning::Tiny()},
       {.name = "PagedTinyUncached",
        .open = OpenPagedState,
        .tuning = Tuning::Tiny(),
        .memory_bytes = kScarceBytes},
-#endif
 #ifdef TALLYFOLD_BASELINES
       {.name = "Rocks", .open = OpenRocksState, .needs_real_files = true},
       {.name = "RocksUncached",

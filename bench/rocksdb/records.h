@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "stores/rocksdb/database.h"
-#include "stores/rocksdb/format.h"
-#include "stores/rocksdb/record_cache.h"
-#include "stores/rocksdb/settings.h"
+#include "bench/rocksdb/database.h"
+#include "bench/rocksdb/format.h"
+#include "bench/rocksdb/record_cache.h"
+#include "bench/rocksdb/settings.h"
 
 namespace tallyfold::rocks {
 

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <unordered_map>
 
-#include "stores/rocksdb/format.h"
+#include "bench/rocksdb/format.h"
 
 namespace tallyfold::rocks {
 

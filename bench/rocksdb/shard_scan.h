@@ -8,8 +8,8 @@
 #include <memory>
 #include <vector>
 
-#include "stores/rocksdb/database.h"
-#include "stores/rocksdb/format.h"
+#include "bench/rocksdb/database.h"
+#include "bench/rocksdb/format.h"
 
 namespace tallyfold::rocks {
 

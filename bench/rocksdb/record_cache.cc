@@ -1,4 +1,4 @@
-#include "stores/rocksdb/record_cache.h"
+#include "bench/rocksdb/record_cache.h"
 
 namespace tallyfold::rocks {
 namespace {

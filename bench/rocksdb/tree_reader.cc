@@ -1,4 +1,4 @@
-#include "stores/rocksdb/tree_reader.h"
+#include "bench/rocksdb/tree_reader.h"
 
 #include <optional>
 #include <utility>

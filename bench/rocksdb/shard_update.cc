@@ -1,4 +1,4 @@
-#include "stores/rocksdb/shard_update.h"
+#include "bench/rocksdb/shard_update.h"
 
 #include <utility>
 #include <vector>

@@ -1,5 +1,5 @@
+#include "bench/rocksdb/rocks_state.h"
 #include "cli/program.h"
-#include "stores/rocksdb/rocks_state.h"
 
 int main(int argc, char** argv) {
   return tallyfold::RunProgram(argc, argv, {.open_state = tallyfold::OpenRocksState});

@@ -1,4 +1,4 @@
-#include "stores/rocksdb/format.h"
+#include "bench/rocksdb/format.h"
 
 #include <span>
 

@@ -1,4 +1,4 @@
-#include "stores/rocksdb/shard_scan.h"
+#include "bench/rocksdb/shard_scan.h"
 
 #include <deque>
 #include <string>

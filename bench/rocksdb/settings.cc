@@ -1,4 +1,4 @@
-#include "stores/rocksdb/settings.h"
+#include "bench/rocksdb/settings.h"
 
 #include <rocksdb/cache.h>
 #include <rocksdb/env.h>

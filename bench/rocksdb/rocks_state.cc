@@ -1,4 +1,4 @@
-#include "stores/rocksdb/rocks_state.h"
+#include "bench/rocksdb/rocks_state.h"
 
 #include <algorithm>
 #include <array>
@@ -7,10 +7,10 @@
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "stores/rocksdb/records.h"
-#include "stores/rocksdb/shard_scan.h"
-#include "stores/rocksdb/shard_update.h"
-#include "stores/rocksdb/tree_reader.h"
+#include "bench/rocksdb/records.h"
+#include "bench/rocksdb/shard_scan.h"
+#include "bench/rocksdb/shard_update.h"
+#include "bench/rocksdb/tree_reader.h"
 
 namespace tallyfold {
 namespace rocks {

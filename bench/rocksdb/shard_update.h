@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "stores/rocksdb/records.h"
+#include "bench/rocksdb/records.h"
 #include "tallyfold/block.h"
 
 namespace tallyfold::rocks {

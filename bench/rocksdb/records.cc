@@ -1,4 +1,4 @@
-#include "stores/rocksdb/records.h"
+#include "bench/rocksdb/records.h"
 
 #include <utility>
 

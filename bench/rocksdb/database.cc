@@ -1,13 +1,13 @@
-#include "stores/rocksdb/database.h"
+#include "bench/rocksdb/database.h"
 
 #include <limits>
 #include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "bench/rocksdb/format.h"
 #include "disk/files.h"
 #include "merkle/sha256.h"
-#include "stores/rocksdb/format.h"
 
 namespace tallyfold::rocks {
 namespace {

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "stores/rocksdb/records.h"
+#include "bench/rocksdb/records.h"
 #include "tallyfold/proof.h"
 
 namespace tallyfold::rocks {
