@@ -136,7 +136,11 @@ fn load(options: &Options, store: &mut impl Store) -> Result<()> {
         ensure!(loaded == accounts, "the directory holds {loaded} accounts");
         return Ok(());
     }
-    for keys in sorted_keys(options.accounts) {
+    // Ascending keys load fastest. A thin spread goes first, because an ordered index that is
+    // empty ahead of a new key searches all of that emptiness for its successor.
+    let spread: Vec<Key> =
+        sorted_keys(options.accounts.min(KEYS_PER_LOAD as u64)).flatten().collect();
+    for keys in std::iter::once(spread).chain(sorted_keys(options.accounts)) {
         for keys in keys.chunks(KEYS_PER_LOAD) {
             store.insert(keys, OPENING_BALANCE).context("loading")?;
         }
