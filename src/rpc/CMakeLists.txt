@@ -1,3 +1,4 @@
+find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++)
@@ -26,4 +27,4 @@ target_include_directories(tallyfold_proto SYSTEM PUBLIC ${generated_root})
 target_link_libraries(tallyfold_proto PUBLIC protobuf::libprotobuf PkgConfig::GRPC)
 
 tallyfold_module(rpc tallyfold_replica tallyfold_orderer tallyfold_proto ${GRPC_REFLECTION}
-                 OpenSSL::Crypto)
+                 OpenSSL::Crypto absl::synchronization)

@@ -1,5 +1,6 @@
 #include "rpc/grpc_library.h"
 
+#include <absl/synchronization/mutex.h>
 #include <google/protobuf/stubs/logging.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
@@ -30,7 +31,9 @@ void LogFromLibrary(std::string_view message) {
 
 }  // namespace
 
-void RouteGrpcLog(LogSink sink) {
+void ConfigureGrpc(LogSink sink) {
+  // Debian builds Abseil with its deadlock detector on, which takes a global lock for every mutex.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   GrpcLogSink() = std::move(sink);
   gpr_set_log_function([](gpr_log_func_args* entry) { LogFromLibrary(entry->message); });
   google::protobuf::SetLogHandler([](google::protobuf::LogLevel /*level*/, const char* /*file*/,

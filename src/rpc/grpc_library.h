@@ -1,13 +1,12 @@
 #pragma once
 
-// Settings of the gRPC library that hold for the whole process.
-
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
 
-// Sends gRPC's own messages to the sink at debug severity, in place of standard error. This holds
-// for the whole process, so call it once, before any channel or server is made.
-void RouteGrpcLog(LogSink sink);
+// Applies the settings of the gRPC library that hold for the whole process, so call it before any
+// channel or server is made. gRPC's own messages go to the sink at debug severity, or nowhere, in
+// place of standard error.
+void ConfigureGrpc(LogSink sink = {});
 
 }  // namespace tallyfold

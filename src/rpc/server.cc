@@ -48,7 +48,7 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
   builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
   // Threads beyond this many end when their call does, and are started again for the next.
-  builder_.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder_.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 32);
   builder_.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads));
 
   services_ = std::move(services);

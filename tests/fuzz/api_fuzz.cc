@@ -10,7 +10,7 @@ using namespace tallyfold;
 // verify, since no key that could sign one is known here.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static const Genesis genesis = [] {
-    RouteGrpcLog({});
+    ConfigureGrpc();
     return Genesis{.ledger_id = "fuzz",
                    .validators = {SigningKey::Generate().public_key()},
                    .state = *MakeGenesisState("fuzz", {})};

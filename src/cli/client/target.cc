@@ -27,7 +27,7 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
   if (arguments.cluster.empty() == arguments.config.empty()) {
     return Error(Code::kInvalid, "give either --cluster DIR or --config FILE");
   }
-  RouteGrpcLog({});
+  ConfigureGrpc();
   Target target;
   Path directory = arguments.cluster;
   std::string node = arguments.node;

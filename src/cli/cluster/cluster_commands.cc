@@ -48,7 +48,7 @@ class Cluster {
       return Error(Code::kNotFound, "{} holds no cluster: `cluster up` makes one",
                    directory.string());
     }
-    RouteGrpcLog({});
+    ConfigureGrpc();
     Cluster cluster;
     cluster.directory = AbsolutePath(directory);
     TF_ASSIGN(cluster.network, LoadClusterNetwork(directory));

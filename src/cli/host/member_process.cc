@@ -175,7 +175,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   const LogSink log = NewLogSink(setup.config.log_level,
                                  options.json_logs ? LogFormat::kJson : setup.config.log_format);
-  RouteGrpcLog(log);
+  ConfigureGrpc(log);
   const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
 
   Status opened;
