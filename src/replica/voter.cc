@@ -87,6 +87,8 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   if (!reminded && !refused && context_.runtime.Now() < told_at_ + context_.timing.heartbeat / 2) {
     return;
   }
+  // No ballot may report more than a later answer will.
+  TrackCommitPoint();
   wire::Ballot ballot;
   if (reminded && !refused && voting_term_ == record_.term) ballot.votes = votes_;
   if (committer_.certified() > bulletin.certified) ballot.certificate = *committer_.newest();
