@@ -2,8 +2,8 @@
 """Syncs a follower from two validators under load, and prints what it measured as JSON lines.
 
 The steps are: measure the disk, age the state, sync once undisturbed, catch up by replay, sync
-again through kills and power cuts, and back up and restore. It fails if the follower ever answers
-before it has verified its snapshot, or ends at another root than its sources.
+again through kills and power cuts, prune, and back up and restore. It fails if the follower ever
+answers before it has verified its snapshot, or ends at another root than its sources.
 
 It needs fio, and room for three copies of the state and their history.
 """
@@ -13,10 +13,12 @@ import base64
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -41,15 +43,27 @@ def wait_for(condition: Callable[[], object], what: str) -> None:
         time.sleep(0.02)
 
 
-def disk_rate(directory: Path, mode: str) -> float:
-    """Bytes a second of large direct reads or writes."""
-    path = directory / "fio.data"
-    command = ["fio", "--name=limit", f"--filename={path}", f"--rw={mode}", "--size=2G", "--bs=1M"]
-    command += ["--direct=1", "--ioengine=io_uring", "--iodepth=32", "--end_fsync=1"]
-    output = subprocess.check_output([*command, "--output-format=json"])
-    if mode == "read":
+class DiskLimits:
+    """What the disk does with direct I/O and nothing else running."""
+
+    def __init__(self, directory: Path) -> None:
+        path = directory / "fio.data"
+
+        def measure(*job: str) -> Any:
+            command = ["fio", "--name=limit", f"--filename={path}", "--size=2G", "--direct=1"]
+            command += ["--ioengine=io_uring", "--end_fsync=1", "--output-format=json"]
+            return json.loads(subprocess.check_output([*command, *job]))["jobs"][0]
+
+        large = ("--bs=1M", "--iodepth=32")
+        self.write_bytes: float = measure("--rw=write", *large)["write"]["bw_bytes"]
+        self.read_bytes: float = measure("--rw=read", *large)["read"]["bw_bytes"]
+        small = ("--bs=4k", "--iodepth=128", "--runtime=3")
+        self.reads: float = measure("--rw=randread", *small)["read"]["iops"]
         path.unlink()
-    return float(json.loads(output)["jobs"][0][mode]["bw_bytes"])
+
+    def seconds_for(self, reads: int, read_bytes: int, written_bytes: int) -> float:
+        reading = max(reads / self.reads, read_bytes / self.read_bytes)
+        return reading + written_bytes / self.write_bytes
 
 
 class Cluster:
@@ -76,12 +90,11 @@ class Cluster:
     def status(self, node: str) -> Json:
         return self.ask(node, "status", "--json")
 
-    def pid(self, node: str) -> int:
-        return int((self.directory / node / "node.pid").read_text())
-
-    def disk_bytes(self, node: str, kind: str) -> int:
-        lines = Path(f"/proc/{self.pid(node)}/io").read_text().splitlines()
-        return int(dict(line.split(": ") for line in lines)[f"{kind}_bytes"])
+    def counters(self, *nodes: str) -> Counter[str]:
+        total: Counter[str] = Counter()
+        for node in nodes:
+            total.update({k: int(v) for k, v in self.status(node)["counters"].items()})
+        return total
 
     def up(self) -> None:
         options = self.options
@@ -147,12 +160,12 @@ def age(cluster: Cluster) -> None:
     report("age", transfers=aging["transactions"], load_p99_ms=quiet["p99_ms"])
 
 
-def timed_sync(cluster: Cluster, read_rate: float, write_rate: float) -> None:
+def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
     cluster.wipe_syncer()
     began: dict[str, float] = {}
     payload = 0
     with cluster.load(cluster.options.rate) as load:
-        source_reads = -sum(cluster.disk_bytes(node, "read") for node in SOURCES)
+        before = cluster.counters(*SOURCES)
         started = time.monotonic()
         cluster.manage("start", SYNCER)
         while (status := cluster.status(SYNCER)).get("state") != "serving":
@@ -164,10 +177,12 @@ def timed_sync(cluster: Cluster, read_rate: float, write_rate: float) -> None:
                 payload = int(sync.get("total", 0))
             time.sleep(0.02)
         seconds = time.monotonic() - started
-        source_reads += sum(cluster.disk_bytes(node, "read") for node in SOURCES)
-        reads, writes = (cluster.disk_bytes(SYNCER, kind) for kind in ("read", "write"))
+        theirs, ours = cluster.counters(*SOURCES) - before, cluster.counters(SYNCER)
     cluster.check_roots()
-    disk_seconds = (source_reads + reads) / read_rate + writes / write_rate
+    both = theirs + ours
+    disk_seconds = limits.seconds_for(
+        both["disk_reads"], both["disk_read_bytes"], ours["disk_written_bytes"]
+    )
     report(
         "sync",
         payload_mb=payload / MEGA,
@@ -175,9 +190,10 @@ def timed_sync(cluster: Cluster, read_rate: float, write_rate: float) -> None:
         verifying_at=began.get("verifying"),
         live_at=began.get("live"),
         payload_mb_per_second=payload / seconds / MEGA,
-        source_read_mb=source_reads / MEGA,
-        written_mb=writes / MEGA,
-        read_back_mb=reads / MEGA,
+        source_reads=theirs["disk_reads"],
+        source_read_mb=theirs["disk_read_bytes"] / MEGA,
+        written_mb=ours["disk_written_bytes"] / MEGA,
+        read_back_mb=ours["disk_read_bytes"] / MEGA,
         share_of_disk_limit=disk_seconds / seconds,
         peak_rss_mb=int(status["process"]["peak_resident_bytes"]) / MEGA,
         load_per_second=load["txns_per_second"],
@@ -257,14 +273,46 @@ def interrupted_sync(cluster: Cluster) -> None:
     )
 
 
+def timed_pruning(cluster: Cluster) -> None:
+    """Gives the second validator a short window, and watches until its disk use stops falling."""
+
+    def disk_bytes() -> int:
+        return int(cluster.status("v1")["storage"]["disk_bytes"])
+
+    before = last = disk_bytes()
+    config = cluster.directory / "v1/node.toml"
+    config.write_text(re.sub(r"(?m)^(retain_versions =).*", r"\1 500", config.read_text()))
+    cluster.manage("stop", "v1")
+    cluster.manage("start", "v1")
+    started = changed = time.monotonic()
+    cluster.wait_until_serving("v1")
+    with cluster.load(cluster.options.rate) as load:
+        while time.monotonic() < changed + 10:
+            time.sleep(0.2)
+            if (now := disk_bytes()) < last - 100 * MEGA:
+                changed = time.monotonic()
+            last = now
+    report(
+        "pruning",
+        before_mb=before / MEGA,
+        after_mb=last / MEGA,
+        seconds=changed - started,
+        load_p99_ms=load["p99_ms"],
+    )
+
+
 def timed_command(cluster: Cluster, step: str, *arguments: object) -> None:
     command = cluster.command(*arguments, "--memory", cluster.options.memory)
     started = time.monotonic()
-    process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-    _, outcome, usage = os.wait4(process.pid, 0)
-    if outcome != 0:
+    peak_kib = 0
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        while process.poll() is None:
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            peak_kib = max([peak_kib, *map(int, re.findall(r"VmHWM:\s*(\d+)", status))])
+            time.sleep(0.02)
+    if process.returncode != 0:
         raise SystemExit(f"{step} failed")
-    report(step, seconds=time.monotonic() - started, peak_rss_mb=usage.ru_maxrss * 1024 / MEGA)
+    report(step, seconds=time.monotonic() - started, peak_rss_mb=peak_kib * 1024 / MEGA)
 
 
 def timed_backup(cluster: Cluster) -> None:
@@ -300,7 +348,7 @@ def parse_options() -> argparse.Namespace:
     add("--interruptions", type=int, default=20)
     add("--retain", type=int, default=NEVER, help="versions, to bound the history")
     add("--base-port", type=int, default=7400)
-    steps = ["sync", "catch-up", "interrupted", "backup"]
+    steps = ["sync", "catch-up", "interrupted", "pruning", "backup"]
     add("--steps", nargs="+", choices=steps, default=steps, help="catch-up needs sync")
     return parser.parse_args()
 
@@ -310,16 +358,23 @@ def main() -> None:
     options.dir.mkdir()
     cluster = Cluster(options)
     try:
-        write_rate, read_rate = disk_rate(options.dir, "write"), disk_rate(options.dir, "read")
-        report("disk", read_mb_per_second=read_rate / MEGA, write_mb_per_second=write_rate / MEGA)
+        limits = DiskLimits(options.dir)
+        report(
+            "disk",
+            read_mb=limits.read_bytes / MEGA,
+            write_mb=limits.write_bytes / MEGA,
+            reads=limits.reads,
+        )
         cluster.up()
         age(cluster)
         if "sync" in options.steps:
-            timed_sync(cluster, read_rate, write_rate)
+            timed_sync(cluster, limits)
         if "catch-up" in options.steps:
             timed_catch_up(cluster)
         if "interrupted" in options.steps:
             interrupted_sync(cluster)
+        if "pruning" in options.steps:
+            timed_pruning(cluster)
         if "backup" in options.steps:
             timed_backup(cluster)
     finally:
