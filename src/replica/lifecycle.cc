@@ -209,33 +209,34 @@ void Lifecycle::Open() {
     }
     return Status();
   };
-  RunJob({ReplicaState::kStarting, "recovering its disk"}, open, [this, found](Status status) {
-    if (IsFatalAtOpen(status.code()) || status.code() == Code::kCorrupt ||
-        status.code() == Code::kMismatch) {
-      // Nothing is written, not even the reason: the next start finds it again (R2).
-      Halt({HaltReason::kDamaged, status.message()});
-      halt_saved_ = true;
-      opening_ = opening_.value_or(IsFatalAtOpen(status.code()) ? status : Status());
-      return;
-    }
-    opening_ = opening_.value_or(Status());
-    if (!status.ok()) return NoteFailure(status);
+  RunJob({ReplicaState::kStarting, "recovering its disk"}, open,
+         [this, found](const Status& status) {
+           if (IsFatalAtOpen(status.code()) || status.code() == Code::kCorrupt ||
+               status.code() == Code::kMismatch) {
+             // Nothing is written, not even the reason: the next start finds it again (R2).
+             Halt({HaltReason::kDamaged, status.message()});
+             halt_saved_ = true;
+             opening_ = opening_.value_or(IsFatalAtOpen(status.code()) ? status : Status());
+             return;
+           }
+           opening_ = opening_.value_or(Status());
+           if (!status.ok()) return NoteFailure(status);
 
-    open_ = true;
-    context_.workers = &storage_.engine()->workers();
-    if (!voter_.open()) voter_.Open(std::move(found->votes));
-    for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
+           open_ = true;
+           context_.workers = &storage_.engine()->workers();
+           if (!voter_.open()) voter_.Open(std::move(found->votes));
+           for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
 
-    const Phase phase = storage_.engine()->phase();
-    needs_discard_ = found->opened.resync_requested;
-    needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
-    if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
-    if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
-    if (found->opened.halt) {
-      Halt(*found->opened.halt);
-      halt_saved_ = true;
-    }
-  });
+           const Phase phase = storage_.engine()->phase();
+           needs_discard_ = found->opened.resync_requested;
+           needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
+           if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
+           if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
+           if (found->opened.halt) {
+             Halt(*found->opened.halt);
+             halt_saved_ = true;
+           }
+         });
 }
 
 void Lifecycle::Recover() {
