@@ -33,6 +33,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddSubmitCommand(program);
     AddReadCommands(program);
     AddLoadCommand(program);
+    AddChaosCommands(program);
     AddSetupCommands(program, context);
     AddStatusCommand(program);
     AddAdminCommands(program);

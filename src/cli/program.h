@@ -19,6 +19,7 @@ void AddClusterCommands(Command program);
 void AddSubmitCommand(Command program);
 void AddReadCommands(Command program);
 void AddLoadCommand(Command program);
+void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
 void AddAdminCommands(Command program);
 void AddBackupCommands(Command program, const ProgramContext& context);

@@ -1,0 +1,86 @@
+#include "cli/chaos/ending.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/worker_pool.h"
+#include "cli/cluster/launcher.h"
+#include "cli/process.h"
+
+namespace tallyfold::chaos {
+namespace {
+
+// The nodes share these, so that the ending of a large network takes no longer than a small one's.
+constexpr std::uint64_t kTransactionsToStream = 12'000'000;
+constexpr std::uint64_t kAccountsToRead = 1'500'000;
+constexpr int kKeysPerRead = 2'000;
+// The floor may still rise a little after the last commit.
+constexpr int kAttempts = 3;
+
+void ReadKeys(Session& session, MemberIndex node, std::uint64_t version,
+              const std::vector<v1::Key>& keys) {
+  v1::GetBatchRequest request;
+  request.set_version(version);
+  for (const v1::Key& key : keys) {
+    *request.add_keys() = key;
+    if (request.keys_size() < kKeysPerRead && &key != &keys.back()) continue;
+    if (!session.Call(node, &v1::Ledger::Stub::GetBatch, request, 30s).ok()) return;
+    request.clear_keys();
+  }
+}
+
+}  // namespace
+
+std::uint64_t AwaitConvergence(Session& session, Duration patience) {
+  std::vector<std::optional<std::uint64_t>> serving(session.network().members.size());
+  std::uint64_t highest = 0;
+  const auto level = [&] {
+    session.ForEach(session.nodes(), 32, [&](MemberIndex node) {
+      const Result<v1::NodeStatus> status = session.AskStatus(node);
+      serving[node].reset();
+      if (status.ok() && status->state() == "serving") serving[node] = status->version();
+    });
+    const std::uint64_t before = std::exchange(highest, std::ranges::max(serving).value_or(0));
+    return highest == before && std::ranges::all_of(session.nodes(), [&](MemberIndex node) {
+             return serving[node] == highest;
+           });
+  };
+  const bool converged = session.Await(patience, level, 500ms);
+  session.notes().Add(converged ? "converged" : "gave-up", "", {{"version", highest}});
+  return highest;
+}
+
+void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_t last,
+                        std::uint64_t transactions) {
+  const std::uint64_t nodes = session.nodes().size();
+  const std::uint64_t versions = kTransactionsToStream / nodes / (transactions / (last + 1) + 1);
+  session.ForEach(session.nodes(), 16, [&](MemberIndex node) {
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+      const Result<v1::NodeStatus> status = session.AskStatus(node);
+      if (!status.ok() || status->state() != "serving" || status->version() < last) return;
+      // The version at the floor of a synced node has a state, but no transactions.
+      const std::uint64_t floor = status->storage().floor();
+      const std::uint64_t first =
+          std::max(floor == 0 ? 0 : floor + 1, last - std::min(last, versions));
+      if (RecordDigests(session, node, first, last).ok()) break;
+    }
+    Dice dice(node);
+    ReadKeys(session, node, last, workload.AllKeys(dice, kAccountsToRead / nodes));
+  });
+}
+
+Status RecordFinalDisks(const std::vector<Machine>& machines, NoteFile& notes) {
+  std::vector<Path> directories(machines.size());
+  std::ranges::transform(machines, directories.begin(), &Machine::directory);
+  TF_TRY(StopProcesses(directories));
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  WorkerPool(*runtime, "collect", DefaultThreads())
+      .ForEach(machines.size(), [&](std::size_t index) {
+        machines[index].NoteDisk(notes);
+        machines[index].NoteVerification(notes);
+        machines[index].NoteCrashes(notes);
+      });
+  return {};
+}
+
+}  // namespace tallyfold::chaos

@@ -1,0 +1,64 @@
+#include "cli/chaos/ledger_copy.h"
+
+#include "base/coding.h"
+#include "merkle/sha256.h"
+
+namespace tallyfold::chaos {
+namespace {
+
+// So the copy comes from many nodes, and one that stalls delays it by no more.
+constexpr Duration kTurn = 1s;
+
+}  // namespace
+
+LedgerCopy::LedgerCopy(Session& session, const Path& record_directory, Dice dice)
+    : session_(session),
+      file_(record_directory / "ledger.gz"),
+      thread_(session.runtime().Spawn("ledger", [this, dice] { Follow(dice); })) {}
+
+void LedgerCopy::Stop() {
+  stopping_ = true;
+  thread_.reset();
+}
+
+Status LedgerCopy::Close() {
+  Stop();
+  return file_.Close();
+}
+
+void LedgerCopy::Follow(Dice dice) {
+  while (!stopping_) {
+    const MemberIndex node = dice.Pick(session_.nodes());
+    const Time began = session_.runtime().Now();
+    const auto keep = [&](std::uint64_t /*version*/, const std::vector<std::string>& parts) {
+      const Time now = session_.runtime().Now();
+      for (const std::string& part : parts) {
+        file_.Add({"Subscribe", session_.NameOf(node), began, began, now, {}, {}, part});
+      }
+      ++next_;
+    };
+    v1::SubscribeRequest request;
+    request.set_from_version(next_);
+    (void)session_.Subscribe(node, request, dice.OneIn(8) ? 3 * kTurn : kTurn, keep);
+    session_.runtime().Sleep(10ms);
+  }
+}
+
+Status RecordDigests(Session& session, MemberIndex node, std::uint64_t first, std::uint64_t last) {
+  v1::SubscribeRequest request;
+  request.set_from_version(first);
+  request.set_to_version(last);
+  const Time began = session.runtime().Now();
+  std::string digests;
+  const auto add = [&](std::uint64_t /*version*/, const std::vector<std::string>& parts) {
+    Sha256Stream digest;
+    for (const std::string& part : parts) digest.Add(part);
+    PutHash(digests, digest.Finish());
+  };
+  Status status = session.Subscribe(node, request, 5min, add);
+  session.calls().Add({"Digests", session.NameOf(node), began, began, session.runtime().Now(),
+                       status, request.SerializeAsString(), digests});
+  return status;
+}
+
+}  // namespace tallyfold::chaos

@@ -1,0 +1,206 @@
+#include "cli/chaos/nemesis.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tallyfold::chaos {
+namespace {
+
+bool LosesData(Aim aim) {
+  return aim == Aim::kNodesThatLoseData || aim == Aim::kNodesThatLoseDataUnseen;
+}
+
+}  // namespace
+
+Nemesis::Nemesis(Arena& arena, std::vector<FaultKind> kinds, Duration gap, Dice dice)
+    : arena_(arena),
+      session_(arena.session),
+      kinds_(std::move(kinds)),
+      gap_(gap),
+      uses_(arena.machines.size()),
+      director_(session_.runtime().Spawn("nemesis", [this, dice] { Direct(dice); })) {}
+
+Nemesis::~Nemesis() {
+  arena_.healing = true;
+  director_.reset();
+  episodes_.clear();
+  ReviveIdleMembers();
+}
+
+void Nemesis::Direct(Dice dice) {
+  std::vector<FaultKind> first_round = kinds_;
+  std::ranges::shuffle(first_round, dice.generator());
+  while (!session_.Await(dice.Between(0s, 2 * gap_), [this] { return arena_.healing.load(); })) {
+    const FaultKind kind = first_round.empty() ? DrawKind(dice) : first_round.back();
+    if (!first_round.empty()) first_round.pop_back();
+    const Dice choices = dice.Fork();
+    const Dice own = dice.Fork();
+    std::vector<MemberIndex> victims;
+    // A network too small to spare a node skips the fault, once nothing else is going on.
+    Until([&] {
+      episodes_.remove_if([](const Episode& episode) { return episode.over.load(); });
+      ReviveIdleMembers();
+      Dice same = choices;
+      victims = Claim(kind.aim, same);
+      return !victims.empty() || episodes_.empty();
+    });
+    if (victims.empty()) continue;
+    Episode& episode = episodes_.emplace_back();
+    episode.thread = session_.runtime().Spawn("fault", [this, &episode, kind, victims, own] {
+      Play(kind, victims, own);
+      Release(victims);
+      episode.over = true;
+    });
+  }
+}
+
+FaultKind Nemesis::DrawKind(Dice& dice) const {
+  std::vector<double> weights(kinds_.size());
+  std::ranges::transform(kinds_, weights.begin(), &FaultKind::weight);
+  return kinds_[std::discrete_distribution<std::size_t>(weights.begin(),
+                                                        weights.end())(dice.generator())];
+}
+
+std::vector<MemberIndex> Nemesis::Claim(Aim aim, Dice& dice) {
+  std::vector<MemberIndex> members;
+  if (aim == Aim::kEverything) {
+    members.resize(uses_.size());
+    std::iota(members.begin(), members.end(), 0);
+  } else if (aim == Aim::kStub) {
+    const auto ordering = arena_.FindOrderingStub();
+    members = {ordering && !dice.OneIn(8) ? ordering->first : dice.Pick(session_.stubs())};
+  } else {
+    return ClaimNodes(aim, dice);
+  }
+  return TryClaim(members) ? members : std::vector<MemberIndex>();
+}
+
+std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
+  const std::size_t validators = session_.validator_count();
+  const std::size_t tolerated = (validators - 1) / 3;
+  std::vector<MemberIndex> candidates = session_.nodes();
+  std::ranges::shuffle(candidates, dice.generator());
+  const bool over_a_third = aim == Aim::kOverAThird;
+  const std::size_t wanted =
+      over_a_third ? tolerated + 1 : 1 + dice.Below(candidates.size() / 25 + 1);
+  // Most faults leave a quorum alone, since a ledger that stands still shows little.
+  const bool may_stall = over_a_third || dice.OneIn(5);
+
+  const std::lock_guard lock(mutex_);
+  const std::span<const Use> voters(uses_.data(), validators);
+  auto busy = static_cast<std::size_t>(std::ranges::count(voters, true, &Use::busy));
+  auto lost = static_cast<std::size_t>(std::ranges::count(voters, true, &Use::lost));
+  std::vector<MemberIndex> chosen;
+  for (const MemberIndex node : candidates) {
+    if (chosen.size() == wanted || uses_[node].busy) continue;
+    if (node < validators) {
+      if ((!may_stall && busy >= tolerated) || (LosesData(aim) && lost >= tolerated)) continue;
+      ++busy;
+      if (LosesData(aim)) ++lost;
+    } else if (over_a_third) {
+      continue;
+    }
+    chosen.push_back(node);
+  }
+  if (over_a_third && chosen.size() < wanted) return {};
+  for (const MemberIndex node : chosen) uses_[node] = {.busy = true, .lost = LosesData(aim)};
+  return chosen;
+}
+
+bool Nemesis::TryClaim(const std::vector<MemberIndex>& members) {
+  const std::lock_guard lock(mutex_);
+  const auto is_busy = [this](MemberIndex member) { return uses_[member].busy; };
+  if (std::ranges::any_of(members, is_busy)) return false;
+  for (const MemberIndex member : members) uses_[member].busy = true;
+  return true;
+}
+
+void Nemesis::Release(const std::vector<MemberIndex>& members) {
+  const std::lock_guard lock(mutex_);
+  for (const MemberIndex member : members) uses_[member] = {};
+}
+
+void Nemesis::Play(const FaultKind& kind, const std::vector<MemberIndex>& victims, Dice dice) {
+  const Duration duration = dice.Between(100ms, dice.OneIn(8) ? 10s : 3s);
+  const std::uint64_t seed = dice.Below(UINT64_MAX);
+  const auto for_each = [&](const std::function<void(Victim&, MemberIndex)>& body) {
+    session_.ForEach(victims, victims.size(), [&](MemberIndex member) {
+      Victim victim(arena_, member);
+      body(victim, member);
+    });
+  };
+  for_each([&](Victim& victim, MemberIndex member) {
+    victim.Note("fault", {{"kind", kind.name}});
+    Strike strike{arena_, victim, Dice(seed + member), duration, victims};
+    kind.strike(strike);
+    victim.Note("fault-end", {{"kind", kind.name}});
+  });
+  if (kind.aim == Aim::kEverything) {
+    session_.notes().Add("all-down", "");
+    for (const MemberIndex member : victims) Victim(arena_, member).Start();
+  }
+
+  std::vector<MemberIndex> validators = victims;
+  std::erase_if(validators,
+                [this](MemberIndex node) { return node >= session_.validator_count(); });
+  if (LosesData(kind.aim) && !validators.empty()) {
+    AwaitRejoin(validators, kind.aim == Aim::kNodesThatLoseDataUnseen);
+  } else if (kind.aim != Aim::kStub && (kind.aim == Aim::kEverything || !dice.OneIn(3))) {
+    // Otherwise the next fault may meet the node while it recovers.
+    for_each([&](Victim& victim, MemberIndex /*member*/) {
+      if (victim.machine().has_disk()) victim.AwaitState("serving", 20s);
+    });
+  }
+}
+
+void Nemesis::AwaitRejoin(const std::vector<MemberIndex>& validators, bool restart_stubs) {
+  std::uint64_t term = 0;
+  const auto await_serving = [&](std::uint64_t version) {
+    for (const MemberIndex validator : validators) {
+      Until([&] {
+        Victim(arena_, validator).ReviveIfCrashed();
+        const Result<v1::NodeStatus> status = session_.AskStatus(validator);
+        if (!status.ok() || status->state() != "serving") return false;
+        term = std::max(term, status->term());
+        return status->version() >= version;
+      });
+    }
+  };
+  await_serving(0);
+  if (restart_stubs) RestartStubs();
+  Until([&] {
+    const auto ordering = arena_.FindOrderingStub();
+    return ordering && ordering->second >= term;
+  });
+  const Time replaced = session_.runtime().Now();
+  Until([&] { return arena_.writers.progress().latest_first_sent > replaced; });
+  await_serving(arena_.writers.progress().version);
+}
+
+void Nemesis::RestartStubs() {
+  for (const MemberIndex stub : session_.stubs()) {
+    bool claimed = false;
+    Until([&] { return claimed = TryClaim({stub}); });
+    if (!claimed) return;
+    Victim victim(arena_, stub);
+    victim.Note("fault", {{"kind", "stub-restart"}});
+    victim.Kill();
+    victim.Start();
+    victim.Note("fault-end", {{"kind", "stub-restart"}});
+    Release({stub});
+  }
+}
+
+void Nemesis::Until(const std::function<bool()>& condition) {
+  while (!arena_.healing && !condition()) session_.runtime().Sleep(100ms);
+}
+
+void Nemesis::ReviveIdleMembers() {
+  for (MemberIndex member = 0; member < uses_.size(); ++member) {
+    if (arena_.machines[member].running() || !TryClaim({member})) continue;
+    Victim(arena_, member).ReviveIfCrashed();
+    Release({member});
+  }
+}
+
+}  // namespace tallyfold::chaos
