@@ -39,8 +39,9 @@ class PeerTransport::Service final : public v1::Peer::WithAsyncMethod_Link<v1::P
   grpc::Status Call(grpc::ServerContext* context, const v1::Payload* request,
                     v1::Payload* reply) override {
     Result<std::string> answer = transport_.Answer(*context, request->data());
-    if (answer.ok()) reply->set_data(*std::move(answer));
-    return ToGrpc(answer.status());
+    if (!answer.ok()) return ToGrpc(answer.status());
+    reply->set_data(*std::move(answer));
+    return grpc::Status::OK;
   }
 
  private:

@@ -9,8 +9,10 @@
 namespace tallyfold {
 namespace {
 
-// What gRPC, TLS and their threads keep resident, beyond what every command needs.
-constexpr std::uint64_t kServerBytes = 16 << 20;
+// What gRPC, TLS and the requests in flight keep resident, beyond what every command needs.
+constexpr std::uint64_t kServerBytes = 32 << 20;
+constexpr std::uint64_t kBytesPerPeer = 160 << 10;
+constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
 
 bool IsWithin(const Path& path, const Path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
@@ -85,13 +87,21 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   return setup;
 }
 
+Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
+  TF_ASSIGN(const std::uint64_t share, EngineMemory(setup.config.memory_bytes));
+  const std::uint64_t connections = setup.member().role == Role::kValidator
+                                        ? setup.network.members.size()
+                                        : setup.network.Count(Role::kValidator);
+  const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections;
+  return std::max(share - std::min(share, serving), kLeastEngineBytes);
+}
+
 Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   EngineOptions options;
   options.directory = config.data_dir.string();
   options.create_directory = false;
   for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
-  TF_ASSIGN(const std::uint64_t share, EngineMemory(config.memory_bytes));
-  options.memory_bytes = share - std::min(kServerBytes, share / 2);
+  TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads());
   options.retained_versions = config.retained_versions;
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;

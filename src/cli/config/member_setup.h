@@ -23,5 +23,7 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path);
 
 // Where the engine's stores are, and what it may use. The ledger's identity is left unset.
 Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
+// What is left for the engine of a process that also serves its peers and clients.
+Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup);
 
 }  // namespace tallyfold

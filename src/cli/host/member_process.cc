@@ -103,6 +103,7 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
+    TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.timing = config.timing;
