@@ -183,7 +183,8 @@ class LedgerStoreRepair {
   std::optional<RepairNote> note_;
 };
 
-Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers) {
+Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,
+                                          std::string cause) {
   const OverallMarker& marker = stores.opened_at();
   Ledger& ledger = stores.ledger();
   Result<std::vector<Progress>> progress = stores.state().Repair({
@@ -200,6 +201,7 @@ Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers)
         TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
         return peers->FetchEntries(summary.header, prefix);
       },
+      .cause = std::move(cause),
   });
   if (peers == nullptr && progress.status().code() == Code::kUnavailable) {
     return Status(Code::kCorrupt, progress.status().message());
@@ -239,7 +241,8 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& jo
   }
   if (what.empty()) return progress;
   TF_TRY(write_note(kFirstStateStore, {}));
-  const Result<std::vector<Progress>> repaired = RepairState(stores, request.peers);
+  const Result<std::vector<Progress>> repaired =
+      RepairState(stores, request.peers, known.state.value_or(""));
   TF_TRY(repaired.status().During(what));
   TF_CHECK(repaired->size() == kStoreCount - kFirstStateStore);
   std::ranges::copy(*repaired, progress.begin() + kFirstStateStore);

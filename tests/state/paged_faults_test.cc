@@ -219,6 +219,31 @@ TEST(PagedRepair, ABadBlockOfTheBaseFetchesOnlyItsKeys) {
   });
 }
 
+TEST(PagedRepair, ALargeShardThatIsNotSuspectedIsNotSearched) {
+  PagedRig::Run(1, [](PagedRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(rig.CommitBlocks(150));
+    const auto reads_to_repair = [&](std::string cause) {
+      rig.driver.Close();
+      const std::uint64_t before = rig.disk->counters().read_bytes;
+      EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, std::move(cause)));
+      return rig.disk->counters().read_bytes - before;
+    };
+    const std::uint64_t searching_all = reads_to_repair("");
+    EXPECT_LT(reads_to_repair("state_03 is damaged"), searching_all * 2 / 3);
+
+    const std::string path = rig.Files("state_00/0").front();
+    std::string bytes = rig.Read(path);
+    bytes[bytes.size() - 100] ^= 1;
+    rig.Write(path, bytes);
+    ASSERT_NO_FATAL_FAILURE(rig.Restart());
+    const Status damage = rig.driver.state().Verify(rig.model.tip()).status();
+    ASSERT_TRUE(HasCode(damage, Code::kCorrupt));
+    reads_to_repair(damage.message());
+    ASSERT_NO_FATAL_FAILURE(rig.Restart());
+    rig.ExpectWhole();
+  });
+}
+
 TEST(PagedScrub, APassFindsDamageThatNoReadHasMet) {
   for (const char* part : {"state_00/0", "state_00/base_0", "merkle/tree_00", "merkle/0"}) {
     SCOPED_TRACE(part);

@@ -96,7 +96,7 @@ Status StateDriver::Prune(Version wanted) {
   return state_->DropBelow(floor_);
 }
 
-Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers) {
+Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers, std::string cause) {
   TF_TRY(Open());
   std::atomic<std::size_t> fetched = 0;
   const StateRepair repair{
@@ -114,7 +114,8 @@ Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers) {
         EntryList entries = ModelEntries(model.StateAt(version), prefix);
         fetched += entries.size();
         return entries;
-      }};
+      },
+      .cause = std::move(cause)};
   TF_ASSIGN(marker_, state_->Repair(repair));
   return fetched.load();
 }

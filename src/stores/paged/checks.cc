@@ -51,7 +51,8 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
     case Part::kDone:
       return checked;
   }
-  if (checked.ok() && *checked == 0) {
+  TF_TRY(checked.status().During(shard_->name()));
+  if (*checked == 0) {
     part_ = static_cast<Part>(static_cast<int>(part_) + 1);
     cursor_ = 0;
   }

@@ -9,15 +9,16 @@
 namespace tallyfold::paged {
 namespace {
 
-// An entry starts with a varint that holds its form under the length of its chain.
-constexpr int kFormBits = 2;
+// An entry starts with a varint that holds its coding under the length of its chain.
+enum class Coding : std::uint8_t { kKeyAndValue, kTwoHashes, kDeleted, kKeyAndValueHash };
+constexpr int kCodingBits = 2;
 
-void PutStart(std::string& out, Entry::Form form, std::string_view chain) {
-  PutVarint(out, chain.size() << kFormBits | static_cast<std::uint8_t>(form));
+void PutStart(std::string& out, Coding coding, std::string_view chain) {
+  PutVarint(out, chain.size() << kCodingBits | static_cast<std::uint8_t>(coding));
   out.append(chain);
 }
 
-void HashInline(std::span<Entry> entries, std::string_view Entry::* field, Hash Entry::* hash) {
+void HashPresent(std::span<Entry> entries, std::string_view Entry::* field, Hash Entry::* hash) {
   constexpr std::size_t kBatch = 128;
   std::array<Entry*, kBatch> owners;
   std::array<std::string_view, kBatch> messages;
@@ -25,7 +26,7 @@ void HashInline(std::span<Entry> entries, std::string_view Entry::* field, Hash 
   for (auto next = entries.begin(); next != entries.end();) {
     std::size_t count = 0;
     for (; next != entries.end() && count < kBatch; ++next) {
-      if (next->form != Entry::Form::kInline) continue;
+      if (((*next).*field).data() == nullptr) continue;
       owners[count] = &*next;
       messages[count++] = (*next).*field;
     }
@@ -39,19 +40,23 @@ void HashInline(std::span<Entry> entries, std::string_view Entry::* field, Hash 
 void PutEntry(std::string& out, std::string_view chain, const Hash& key_hash, std::string_view key,
               std::string_view value, const Hash& value_hash) {
   if (IsInline(key, value)) {
-    PutStart(out, Entry::Form::kInline, chain);
+    PutStart(out, Coding::kKeyAndValue, chain);
     PutBytes(out, key);
-    PutBytes(out, value);
-  } else {
-    PutStart(out, Entry::Form::kOutside, chain);
-    PutHash(out, key_hash);
-    PutHash(out, value_hash);
-    PutVarint(out, key.size() + value.size());
+    return PutBytes(out, value);
   }
+  if (key.size() < sizeof(Hash)) {
+    PutStart(out, Coding::kKeyAndValueHash, chain);
+    PutBytes(out, key);
+  } else {
+    PutStart(out, Coding::kTwoHashes, chain);
+    PutHash(out, key_hash);
+  }
+  PutHash(out, value_hash);
+  PutVarint(out, key.size() + value.size());
 }
 
 void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_hash) {
-  PutStart(out, Entry::Form::kDeleted, chain);
+  PutStart(out, Coding::kDeleted, chain);
   PutHash(out, key_hash);
 }
 
@@ -61,35 +66,32 @@ Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
     const std::string_view start = reader.rest();
     Entry& entry = entries.emplace_back();
     const std::uint64_t tag = reader.ReadVarint();
-    entry.form = static_cast<Entry::Form>(tag % (1 << kFormBits));
-    entry.chain = reader.ReadRaw(tag >> kFormBits);
-    switch (entry.form) {
-      case Entry::Form::kInline:
-        entry.key = reader.ReadBytes();
-        entry.value = reader.ReadBytes();
-        entry.size_bytes = entry.key.size() + entry.value.size();
-        break;
-      case Entry::Form::kOutside:
-        entry.key_hash = reader.ReadHash();
-        entry.value_hash = reader.ReadHash();
-        entry.size_bytes = reader.ReadVarint();
-        entry.position = HeadOf(entry.chain);
-        break;
-      case Entry::Form::kDeleted:
-        entry.key_hash = reader.ReadHash();
-        break;
-      default:
-        reader.Fail();
+    const auto coding = static_cast<Coding>(tag % (1 << kCodingBits));
+    entry.chain = reader.ReadRaw(tag >> kCodingBits);
+    if (coding == Coding::kKeyAndValue || coding == Coding::kKeyAndValueHash) {
+      entry.key = reader.ReadBytes();
+    } else {
+      entry.key_hash = reader.ReadHash();
+    }
+    if (coding == Coding::kKeyAndValue) {
+      entry.form = Entry::Form::kInline;
+      entry.value = reader.ReadBytes();
+      entry.size_bytes = entry.key.size() + entry.value.size();
+    } else if (coding != Coding::kDeleted) {
+      entry.form = Entry::Form::kOutside;
+      entry.value_hash = reader.ReadHash();
+      entry.size_bytes = reader.ReadVarint();
+      entry.position = HeadOf(entry.chain);
     }
     entry.encoded = start.substr(0, start.size() - reader.rest().size());
   }
   return reader.ok() ? Status() : reader.Finish("a bucket");
 }
 
-void HashKeys(std::span<Entry> entries) { HashInline(entries, &Entry::key, &Entry::key_hash); }
+void HashKeys(std::span<Entry> entries) { HashPresent(entries, &Entry::key, &Entry::key_hash); }
 
 void HashValues(std::span<Entry> entries) {
-  HashInline(entries, &Entry::value, &Entry::value_hash);
+  HashPresent(entries, &Entry::value, &Entry::value_hash);
 }
 
 Subtree RootOfEntries(std::span<const Entry> entries, std::size_t depth) {

@@ -25,8 +25,8 @@ inline bool IsInline(std::string_view key, std::string_view value) {
 // A decoded entry. The views point into the bytes that it was decoded from.
 struct Entry {
   enum class Form : std::uint8_t {
-    kInline,   // Has its key and value. Its hashes are set by HashKeys and HashValues.
-    kOutside,  // Has its hashes and size.
+    kInline,   // Has its key and value.
+    kOutside,  // Has its value hash and size, and the shorter of its key and key hash.
     kDeleted,  // Has its key hash, and stays so that the key's history can be found.
   };
 
@@ -50,6 +50,7 @@ void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_h
 // Appends to `entries`.
 Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries);
 
+// These set the hashes of the keys, or values, that the entries have.
 void HashKeys(std::span<Entry> entries);
 void HashValues(std::span<Entry> entries);
 

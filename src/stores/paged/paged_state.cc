@@ -26,6 +26,7 @@ constexpr std::size_t kUpdatesPerTask = 48;
 constexpr std::size_t kLookupsPerTask = 256;
 constexpr std::size_t kRecentCrowns = 64;
 constexpr std::uint64_t kMemoryPerMemoByte = 128;
+constexpr std::size_t kProofMemoBytes = 256 << 10;
 constexpr std::size_t kMostBucketKeys = 1024;
 
 // Buckets are not evicted while anything else refers to them.
@@ -170,7 +171,9 @@ class PagedState final : public State {
 
   Result<std::vector<StateProof>> Prove(Version version,
                                         std::span<const Hash> key_hashes) override {
-    return Read(version, [&](StateView& view) { return view.Prove(key_hashes); });
+    // Old proofs of one call share the upper tiers.
+    TierMemo memo(kProofMemoBytes);
+    return Read(version, [&](StateView& view) { return view.Prove(key_hashes); }, &memo);
   }
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,

@@ -13,7 +13,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <deque>
 #include <functional>
@@ -21,10 +20,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "stores/paged/checks.h"
 #include "stores/paged/crown.h"
 #include "stores/paged/record.h"
 #include "stores/paged/shard.h"
+#include "stores/paged/shard_view.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -33,6 +32,7 @@ constexpr std::size_t kReadBytes = 1 << 20;
 // A shard is fetched in parts that grow or shrink to stay near this size.
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
+constexpr std::uint64_t kSegmentsInLargeShard = 4;
 constexpr std::uint64_t kVersionsPerFlush = 64;
 
 bool IsDamage(const Status& status) {
@@ -94,8 +94,13 @@ class Repairer {
   // Whole frames may still be of an abandoned block or another history. A log that ends as the
   // marker says has none. Any other is made again from the floor, and failing that from peers.
   Status MendShards() {
-    TF_TRY(MendUnsettled([&](std::size_t index) { return Mend(index, repair_.version); }));
-    TF_TRY(MendUnsettled([&](std::size_t index) { return Mend(index, repair_.floor); }));
+    TF_TRY(MendUnsettled([&](std::size_t index) -> Status {
+      TF_ASSIGN(const bool spared, ResumeIfUnsuspected(index));
+      return spared ? Status() : Mend(index, repair_.marked[1 + index], repair_.version);
+    }));
+    TF_TRY(MendUnsettled([&](std::size_t index) {
+      return Mend(index, *shards_[index]->log().tip(), repair_.floor);
+    }));
     if (const Status roots = CheckRoots(); !IsDamage(roots)) return roots;
     TF_TRY(MendUnsettled([&](std::size_t index) { return Refetch(index); }));
     return CheckRoots();
@@ -133,9 +138,26 @@ class Repairer {
     return *shards_[index];
   }
 
-  // Leaves the shard whole, and resumed at some version from the floor up to `limit`.
-  Status Mend(std::size_t index, Version limit) {
-    const Progress end = shards_[index] ? *shards_[index]->log().tip() : repair_.marked[1 + index];
+  // Reading all of a large shard takes long, and the scrub will come to it anyway.
+  Result<bool> ResumeIfUnsuspected(std::size_t index) {
+    Shard& shard = Reopen(index);
+    const Progress& marked = repair_.marked[1 + index];
+    if (repair_.cause.empty() || repair_.cause.find(shard.name()) != std::string::npos)
+      return false;
+    TF_ASSIGN(const Store::Found found, shard.Examine(marked));
+    if (found.standing != Store::Standing::kAtMarker && found.standing != Store::Standing::kAhead) {
+      return false;
+    }
+    TF_TRY(shard.Cut(marked));
+    const Status resumed = shard.Resume(marked.version);
+    if (IsDamage(resumed)) return false;
+    TF_TRY(resumed);
+    return shard.disk_bytes() >= options_.tuning.segment_bytes * kSegmentsInLargeShard;
+  }
+
+  // Leaves the shard whole, and resumed at some version from the floor up to `limit`. Its log
+  // should reach `end`.
+  Status Mend(std::size_t index, Progress end, Version limit) {
     TF_TRY(Examine(Reopen(index), end));
     const Status local = MendFromOwnFiles(index, limit);
     if (!IsDamage(local)) return local;
@@ -168,10 +190,14 @@ class Repairer {
     TF_TRY(shard.Cut(keep));
     TF_TRY(shard.log().MendLabels());
     TF_TRY(shard.Resume(keep.version));
-    TF_ASSIGN(const Subtree root, RecomputeRoot(shard, keep.version, never_interrupted_));
+    // The base and the log have been read already, so only the pages are left to check.
+    const auto pass_on = [](ShardView::Buckets&) -> Result<bool> { return true; };
+    TF_TRY(ShardView(shard, keep.version).Scan(shard.place().bits, shard.place().last(), pass_on));
     TF_ASSIGN(const Frame frame, shard.log().ReadVersion(keep.version));
     TF_ASSIGN(const Subtree logged, RootIn(frame));
-    if (root != logged) return Error(Code::kCorrupt, "its values do not give its root");
+    if (shard.tree().summary().root != logged) {
+      return Error(Code::kCorrupt, "its tree and its log disagree");
+    }
     return {};
   }
 
@@ -311,7 +337,6 @@ class Repairer {
   const StateOptions& options_;
   const StateRepair& repair_;
   std::vector<std::unique_ptr<Shard>> shards_;
-  const std::atomic<bool> never_interrupted_ = false;
 };
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace tallyfold::paged {
 namespace {
 
 // The rest covers the logs' frames, buffers for I/O, and what the allocator holds back.
-constexpr double kTreeShareOfMemory = 0.85;
+constexpr double kTreeShareOfMemory = 0.94;
 constexpr double kDirtyShareOfCache = 0.25;
 // A change record and its share of tier records, without the key and value.
 constexpr std::size_t kLogBytesPerUpdate = 96;
