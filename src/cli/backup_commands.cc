@@ -15,6 +15,7 @@
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
+#include "replica/vote_log.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
 
@@ -53,6 +54,17 @@ Result<std::string> ConfirmEarlier(const Committed& anchor, std::span<const Hash
                  Number(anchor.header.version));
   }
   return EncodeConfirmation(confirmation.certificate, path);
+}
+
+// Rule A2: a validator's vote log takes over the commit point that its stores are about to lose,
+// so the node goes on reporting it, and catches up to it before it votes.
+Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed) {
+  replica::VoteLog log(disk, directory, committed.header.ledger);
+  TF_ASSIGN(replica::VoteRecord record, log.Recover());
+  if (log.generation() == 0) return {};
+  record.Commit(committed);
+  record.lost = true;
+  return log.Replace(record);
 }
 
 Json ToJson(const BackupSummary& backup) {
@@ -126,6 +138,8 @@ class BackupCommand {
     options.confirm_overwrite = [this](std::string_view consequence) {
       return Confirm(consequence, arguments_.yes);
     };
+    options.before_discard =
+        std::bind_front(KeepCommitPoint, std::ref(*disk_), options.engine.directory);
     TF_ASSIGN(const Header header, RestoreBackup(context_, options));
     EndBar();
     if (arguments_.json) {

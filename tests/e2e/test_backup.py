@@ -175,3 +175,27 @@ def test_a_killed_backup_and_a_killed_restore_resume(tmp_path, make_cluster):
     finished = not (data / "restore-in-progress").exists()
     tallyfold(*arguments, code=CANCELLED if finished else 0)
     assert cluster.converge()["state_root"] in tallyfold("verify", "--data", data).stdout
+
+
+def test_gap41_a_restore_does_not_forget_a_commit(tmp_path, make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit(BLOCKS[:2], "--as-blocks")
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.submit(BLOCKS[2:], "--as-blocks")
+    newest = cluster.converge()
+    cluster.stop("f0")
+    cluster.stop("v0")
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "v0", "--yes")
+
+    # The validator is a quorum by itself, and only its vote log knows of the later versions.
+    cluster.start("v0")
+
+    def status():
+        result = cluster.run("status", "--node", "v0", "--json", code=None)
+        found = json.loads(result.stdout or "{}")
+        return found if found.get("state") in ("catching_up", "serving") else None
+
+    found = wait_for(status, "the validator to learn its target")
+    assert found["state"] == "catching_up" or int(found["version"]) == newest["version"]
+    cluster.start("f0")
+    assert cluster.converge()["state_root"] == newest["state_root"]

@@ -67,6 +67,8 @@ struct RestoreOptions {
   std::optional<Version> version;
   // Asked, with what would be lost, before existing data is discarded. An error refuses.
   std::function<Status(std::string_view consequence)> confirm_overwrite;
+  // If set, called with the commit point that is about to be discarded, under the directory's lock.
+  std::function<Status(const Committed&)> before_discard;
 };
 
 // Leaves the engine's directory committed at the version. Run again after an interruption, it

@@ -124,7 +124,17 @@ class Restorer {
     for (const Folder& folder : folders_) {
       TF_TRY(VerifyFolder(context_, folder, std::exchange(previous, &folder)));
     }
+    TF_TRY(AnnounceDiscard());
     return DiscardDirectory(engine_options_, disk_, *context_.runtime);
+  }
+
+  Status AnnounceDiscard() {
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(engine_options_.directory));
+    const Result<Inspection> found = InspectDirectory(engine_options_, disk_, *context_.runtime);
+    if (found.status().code() == Code::kCorrupt) return {};
+    TF_TRY(found.status());
+    if (!found->committed || !options_.before_discard) return {};
+    return options_.before_discard(*found->committed);
   }
 
   Result<std::string> CertificateOf(const Header& header, const AnchorPath& path,
