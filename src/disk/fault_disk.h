@@ -45,7 +45,7 @@ class FaultDisk : public Disk {
   virtual void Inject(Fault fault) = 0;
   // Lets held operations go on, and stops holding others.
   virtual void Release() = 0;
-  // Removes every fault and releases what is held. The quota stays.
+  // Removes every fault, from operations under way too, and releases what is held. The quota stays.
   virtual void ClearFaults() = 0;
 
   virtual Status SetQuota(const Quota& quota) = 0;

@@ -240,6 +240,16 @@ TEST_P(FaultDiskTest, SlowAndHeldWritesLandLate) {
   });
 }
 
+TEST_P(FaultDiskTest, ClearingSparesAnOperationThatIsUnderWay) {
+  runtime_->Run([&] {
+    Do("slow delay=2s");
+    Do("power-cut op=write");
+    const auto writer = runtime_->Spawn("writer", [&] { EXPECT_OK(Write(0, 1, 'n')); });
+    runtime_->Sleep(1s);
+    Do("clear");
+  });
+}
+
 TEST_P(FaultDiskTest, SilentFaultsReportSuccess) {
   for (const auto& [command, expected] :
        {std::pair{"lose", "oo"}, std::pair{"misdirect", "no"}, std::pair{"flip", "o?"}}) {

@@ -61,6 +61,7 @@ std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::stri
   }
   std::erase_if(faults_, [](const Fault& fault) { return fault.times == 0; });
 
+  const std::uint64_t clears = clears_;
   if (held) {
     ++tally_.held;
     released_->Wait(lock, [this, releases = releases_] { return releases_ != releases; });
@@ -68,7 +69,7 @@ std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::stri
   }
   lock.unlock();
   if (delay > Duration{}) runtime_.Sleep(delay);
-  return strike;
+  return clears_ == clears ? strike : std::nullopt;
 }
 
 void FaultSchedule::Inject(Fault fault) {
@@ -86,6 +87,7 @@ void FaultSchedule::Release() {
 void FaultSchedule::Clear() {
   const std::lock_guard lock(mutex_);
   faults_.clear();
+  ++clears_;
   ++releases_;
   released_->NotifyAll();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -47,6 +48,7 @@ class FaultSchedule {
   Runtime& runtime_;
   const FaultDiskOptions& options_;
   const std::unique_ptr<Condition> released_;
+  std::atomic<std::uint64_t> clears_ = 0;
   mutable std::mutex mutex_;  // Guards all below.
   std::mt19937_64 random_;
   std::vector<Fault> faults_;

@@ -58,11 +58,10 @@ def must_run(command: list[str]) -> None:
         sys.exit(f"{' '.join(command)} failed:\n{done.stdout[-4000:]}{done.stderr[-4000:]}")
 
 
-def first_failure(mutants: list[Mutant], jobs: int) -> str | None:
-    """Builds and runs the mutants' tests on the copy as it is. A failed build ends the run."""
-    programs = sorted({mutant.program for mutant in mutants})
-    must_run(["cmake", "--build", str(BUILD), f"-j{jobs}", "--target", *programs])
-    pattern = "|".join(sorted({f"^{mutant.tests}" for mutant in mutants}))
+def first_failure(mutant: Mutant, jobs: int) -> str | None:
+    """Builds and runs the mutant's tests on the copy as it is. A failed build ends the run."""
+    must_run(["cmake", "--build", str(BUILD), f"-j{jobs}", "--target", mutant.program])
+    pattern = f"^{mutant.tests}"
     command = ["ctest", "--test-dir", str(BUILD), f"-j{jobs}", "-R", pattern]
     done = subprocess.run(
         [*command, "--stop-on-failure", "--no-tests=error"],
@@ -83,7 +82,7 @@ def is_killed(mutant: Mutant, jobs: int) -> bool:
     original = path.read_text()
     try:
         path.write_text(mutant.apply(original))
-        failure = first_failure([mutant], jobs)
+        failure = first_failure(mutant, jobs)
     finally:
         path.write_text(original)
     print(f"{mutant.name:32} {f'killed by {failure}' if failure else 'SURVIVED'}", flush=True)
@@ -110,8 +109,9 @@ def main() -> int:
     settings = ["-DTALLYFOLD_NODE=OFF", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"]
     settings.append("-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold")
     must_run(["cmake", "-S", str(COPY), "-B", str(BUILD), "-GNinja", *settings])
-    if failure := first_failure(mutants, arguments.jobs):
-        sys.exit(f"{failure} fails with nothing taken out")
+    for mutant in {mutant.tests: mutant for mutant in mutants}.values():
+        if failure := first_failure(mutant, arguments.jobs):
+            sys.exit(f"{failure} fails with nothing taken out")
     killed = sum(is_killed(mutant, arguments.jobs) for mutant in mutants)
     print(f"{killed} of {len(mutants)} mutants killed")
     return 0 if killed == len(mutants) else 1
