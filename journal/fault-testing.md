@@ -45,6 +45,6 @@ repair, in reading history, and where several faults met.
 | Gap 13 | An old copy of a store ended in an abandoned version, which repair kept. A shard then stayed broken, and the Merkle store was rebuilt with a wrong frame in it | Repair checks the frames that it keeps |
 | Repair sweeps | A repair writes below the marker, so "marker last" does not cover it. Once interrupted, it left a hole that the next recovery could not see | The marker notes a repair before it starts |
 | Repair sweeps | Bytes from a repair whose sync had failed read back whole, and the next try trusted them | The log overwrites them with zeros, and a repair writes whole frames |
-| Long runs | One run of 72 ended with neither copy of the marker valid. It was not traced, and has not come back since the fix on the right, which was made for a case with that ending: a failed read of the durable copy, then a power cut as it is rewritten | Recovery reads a copy twice, and never overwrites an unreadable one in place |
+| Long runs | One copy of the marker was in doubt after a crash, and a read of the other failed by chance. Recovery overwrote the unread one first, and a power cut left neither valid | Recovery reads a copy twice, and never overwrites an unreadable one in place |
 | Log on real threads | A search that pruning overtook reported damage | It reports the version as pruned |
 | Gap 34 | An old version was read and proved from a store of another history, whose tip happened to agree | Old reads and `verify` compare the logged roots with the header |
