@@ -14,7 +14,7 @@ std::string PickFiles(Dice& dice) {
   if (dice.OneIn(3)) return fmt::format("store=state_{:02}", dice.Below(kShardCount));
   return dice.Pick(std::array{"store=transactions", "store=events", "store=write_sets",
                               "store=accumulator", "store=metadata", "store=merkle", "store=votes",
-                              "path=marker."});
+                              "path=marker"});
 }
 
 std::string MaybePickFiles(Dice& dice) { return dice.OneIn(3) ? "" : PickFiles(dice); }
@@ -84,8 +84,9 @@ void SlowDisk(Strike& strike) {
 }
 
 void Corrupt(Strike& strike) {
-  strike.victim.Note("damaged");
-  strike.victim.Command("corrupt " + PickFiles(strike.dice));
+  const std::string files = PickFiles(strike.dice);
+  strike.victim.Note("damaged", {{"store", files.substr(files.find('=') + 1)}});
+  strike.victim.Command("corrupt " + files);
   strike.victim.Hold(strike.duration);
   // Only a start reads the vote log and the marker, and the node is lost until it has.
   strike.victim.Kill();

@@ -43,7 +43,7 @@ Status Session::Subscribe(
     const std::function<void(std::uint64_t, const std::vector<std::string>&)>& take) {
   grpc::ClientContext context;
   context.set_deadline(DeadlineAfter(timeout));
-  const auto reader = v1::Ledger::Stub(channels_[member]).Subscribe(&context, request);
+  const auto reader = v1::Ledger::Stub(ChannelTo(member)).Subscribe(&context, request);
   std::vector<std::string> parts;
   for (v1::VersionPart part; reader->Read(&part);) {
     parts.push_back(part.SerializeAsString());
@@ -65,6 +65,19 @@ bool Session::Await(Duration timeout, const std::function<bool()>& condition, Du
     runtime_->Sleep(step);
   }
   return true;
+}
+
+// gRPC reconnects only while some call waits, and calls on a failed channel do not. So with every
+// member down, the channels would never recover by themselves.
+std::shared_ptr<grpc::Channel> Session::ChannelTo(MemberIndex member) {
+  std::shared_ptr<grpc::Channel> failed;  // It is closed once the lock is free.
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<grpc::Channel>& channel = channels_[member];
+  if (channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    const Endpoint& endpoint = network().members[member].endpoint;
+    failed = std::exchange(channel, OpenChannel(endpoint, target_.client.identity));
+  }
+  return channel;
 }
 
 void Session::Note(MemberIndex member, const google::protobuf::Message& request, Time due,

@@ -2,10 +2,10 @@
 
 #include <grpcpp/client_context.h>
 
-#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -53,7 +53,7 @@ class Session {
     grpc::ClientContext context;
     context.set_deadline(DeadlineAfter(timeout));
     Reply reply;
-    Status status = FromGrpc((Stub(channels_[member]).*method)(&context, request, &reply));
+    Status status = FromGrpc((Stub(ChannelTo(member)).*method)(&context, request, &reply));
     if (!status.ok()) return status;
     return reply;
   }
@@ -83,12 +83,14 @@ class Session {
   bool Await(Duration timeout, const std::function<bool()>& condition, Duration step = 50ms);
 
  private:
+  std::shared_ptr<grpc::Channel> ChannelTo(MemberIndex member);
   void Note(MemberIndex member, const google::protobuf::Message& request, Time due, Time began,
             const Status& status, const google::protobuf::Message* reply);
 
   const Target target_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;  // By member. Guarded by mutex_.
   std::vector<MemberIndex> nodes_;
   std::vector<MemberIndex> stubs_;
   ExchangeFile calls_;

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"tallyfold/checker/api"
+)
+
+// A batch is one request's transactions, over all the attempts to submit them.
+type batch struct {
+	size         int
+	numbered     bool
+	due          instant
+	acknowledged instant // The first time, or zero.
+}
+
+func (a *audit) testSubmission(who witness, call *exchange) {
+	request, reply := &api.SubmitRequest{}, &api.SubmitReply{}
+	if !a.decode(who, call.request, request) || !a.decode(who, call.reply, reply) {
+		return
+	}
+	prints := make([]fingerprint, len(request.Transactions))
+	for i, transaction := range request.Transactions {
+		prints[i] = fingerprintOf(encodeTransaction(transaction))
+		if runs := a.unnumbered[prints[i]]; transaction.Client == nil {
+			a.expect(exactlyOnce, runs <= 1, "%v was sent {%v} once, and it ran %d times", who, transaction, runs)
+		}
+	}
+	a.noteSubmission(call, request, prints, reply.Version)
+	if !call.ok() {
+		return
+	}
+	a.noteAnswer(call, 0, false)
+	a.inLedger(exactlyOnce, who, reply.Version)
+	if a.expect(exactlyOnce, len(reply.Receipts) == len(prints), "%v gave %d receipts for %d", who, len(reply.Receipts), len(prints)) {
+		for i, receipt := range reply.Receipts {
+			if flaw := a.flawOf(receipt, request.Transactions[i], prints[i], reply.Version); !a.holds(exactlyOnce, flaw == "") {
+				a.fail(exactlyOnce, "%v acknowledged {%v} as {%v}, but %s", who, request.Transactions[i], receipt, flaw)
+			}
+		}
+	}
+}
+
+// The model runs a sequence number once, so a receipt that names that run proves both that the
+// transaction was kept and that no retry ran it again.
+func (a *audit) flawOf(receipt *api.Receipt, sent *api.Transaction, print fingerprint, acknowledged uint64) string {
+	ran := a.model.at(place{receipt.Version, receipt.Index})
+	_, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
+	switch {
+	case ran == nil || ran.transaction != print:
+		return "the ledger does not have it there"
+	case ran.outcome != receipt.Outcome:
+		return "it ended as " + ran.outcome.String()
+	case receipt.Version > acknowledged:
+		return "that is above the acknowledged version"
+	case used && !usesSequence(ran.outcome):
+		return "that is not where it ran"
+	}
+	return ""
+}
+
+func (a *audit) noteSubmission(call *exchange, request *api.SubmitRequest, prints []fingerprint, version uint64) {
+	id := fingerprintOf(call.request)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, print := range prints {
+		delete(a.unsent, print)
+	}
+	sent := a.batches[id]
+	if sent == nil {
+		sent = &batch{size: len(prints), due: call.due, numbered: len(prints) > 0 && request.Transactions[0].Client != nil}
+		a.batches[id] = sent
+	}
+	if call.due < sent.due {
+		sent.due = call.due
+	}
+	if call.ok() {
+		a.acknowledged.add(call.ended, version)
+		if sent.acknowledged == 0 || call.ended < sent.acknowledged {
+			sent.acknowledged = call.ended
+		}
+	}
+}
