@@ -3,6 +3,7 @@
 #include <liburing.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "base/check.h"
@@ -12,6 +13,9 @@ namespace {
 
 // Deeper queues only add waiting, and on some devices they lower the rate as well.
 constexpr std::size_t kRequestsInFlight = 128;
+// A request that would block, as behind an append to its file, takes a kernel thread. Without a
+// bound each caller may keep a hundred.
+constexpr unsigned kKernelThreads = 4;
 constexpr std::size_t kIdleRings = 32;
 constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
 
@@ -19,7 +23,11 @@ constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
 
 class RingPool::Ring {
  public:
-  Ring() : error_(-io_uring_queue_init(kRequestsInFlight, &ring_, 0)) {}
+  Ring() : error_(-io_uring_queue_init(kRequestsInFlight, &ring_, 0)) {
+    // A kernel too old to know this bound runs without it.
+    std::array<unsigned, 2> most = {kKernelThreads, kKernelThreads};
+    if (error_ == 0) io_uring_register_iowq_max_workers(&ring_, most.data());
+  }
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
   ~Ring() {
