@@ -1,7 +1,7 @@
 #include "cli/command.h"
 
 #include <absl/time/time.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -39,7 +39,8 @@ Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
 Option Option::Required() { return Option(option_->required()->default_str("")); }
 
 Option Option::OneOf(const std::vector<std::string>& choices) {
-  return Option(option_->check(CLI::IsMember(choices))->type_name(""));
+  option_->check(CLI::IsMember(choices).description(""));
+  return Named(fmt::format("{}", fmt::join(choices, "|")));
 }
 
 Option Option::Between(double least, double most) {
@@ -115,6 +116,11 @@ int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& decla
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    // A misspelt word also leaves something missing, and the library would mention only that.
+    const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
+    if (error.get_name() == "RequiredError" && !unknown.empty() && unknown[0] != "--") {
+      fmt::print(stderr, "{} is not known here.\n", Quote(unknown[0]));
+    }
     return app.exit(error) == 0 ? 0 : static_cast<int>(Code::kInvalid);
   }
   Status status = chosen();

@@ -57,7 +57,7 @@ bool Exists(const Path& path) { return access(path.c_str(), F_OK) == 0; }
 
 Path AbsolutePath(const Path& path) {
   std::error_code ignored;
-  const Path absolute = std::filesystem::absolute(path, ignored);
+  Path absolute = std::filesystem::absolute(path, ignored);
   const Path resolved = std::filesystem::weakly_canonical(absolute, ignored);
   if (resolved.empty()) return absolute;
   return resolved.has_filename() ? resolved : resolved.parent_path();

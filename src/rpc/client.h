@@ -28,6 +28,8 @@ struct ClientOptions {
   Duration attempt_timeout = std::chrono::seconds(5);
   // How long to keep going round the nodes. With zero, each is asked once.
   Duration patience = std::chrono::seconds(15);
+  // When false, it gives up after two seconds if it cannot connect to any node.
+  bool outlast_outages = false;
 };
 
 // Sends each request to the node that answered last, and fails over to the others. So a request may
@@ -56,8 +58,13 @@ class Client {
   using Channel = std::shared_ptr<grpc::ChannelInterface>;
   using Attempt = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
 
+  struct Answer {
+    Status status;
+    bool connected = false;
+  };
+
   Status FailOver(const Attempt& attempt);
-  Status TryCurrentNode(const Attempt& attempt, Duration timeout);
+  Answer AskCurrentNode(const Attempt& attempt, Duration timeout);
 
   const ClientOptions options_;
   std::size_t current_;

@@ -131,6 +131,25 @@ def test_bad_requests_are_refused_by_name(cluster):
         assert "fewer keys" in refusal(channel, "Ledger/GetBatch", greedy).details()
 
 
+def test_streams_are_bounded_and_stalled_ones_hold_nothing_up(cluster):
+    value = {"write": {"puts": [{"key": "k", "value": "AAAA" * 20_000}]}}
+    with connect(cluster) as channel:
+        subscribe = channel.unary_stream("/tallyfold.v1.Ledger/Subscribe")
+        request = ledger_pb2.SubscribeRequest(from_version=0).SerializeToString()
+        streams = [subscribe(request) for _ in range(64)]
+        for stream in streams:
+            next(stream)
+        error = refusal(channel, "Ledger/Subscribe", request)
+        assert error.code() == Code.RESOURCE_EXHAUSTED
+
+        cluster.submit([[value]] * 100, "--as-blocks")
+        assert cluster.converge()["version"] == 100
+        parts = (ledger_pb2.VersionPart.FromString(next(streams[0])) for _ in range(100))
+        assert [part.version for part in parts] == list(range(1, 101))
+        cluster.stop("v0")
+        assert "stopped cleanly" in cluster.log("v0")
+
+
 def test_health_and_reflection(cluster):
     serving, not_serving = b"\x08\x01", b"\x08\x02"
     with connect(cluster) as channel:

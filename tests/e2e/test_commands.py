@@ -4,11 +4,14 @@ import base64
 import hashlib
 import json
 import os
+import re
 import shutil
+import subprocess
+from pathlib import Path
 
 import harness
 import pytest
-from harness import block_lines, json_lines, open_account, tallyfold, transfer
+from harness import block_lines, json_lines, open_account, tallyfold, transfer, wait_for
 
 
 def put(key, value):
@@ -212,6 +215,33 @@ def test_one_validator_is_a_cluster(make_cluster):
         cluster.run("load", "--json", "--rate", 2000, "--read-rate", 1000, "--seconds", 1).stdout
     )
     assert summary["transactions"] > 0 and summary["reads"] > 0 and summary["failed"] == 0
+
+
+def test_a_retention_window_frees_the_disk(make_cluster):
+    cluster = make_cluster("--retain", 20, "--segment-size", "64KiB", validators=1)
+    versions = 300
+    cluster.submit([[open_account(f"a{n}", n)] for n in range(versions)], "--as-blocks")
+
+    def pruned():
+        return cluster.run("get", "account", "a0", "--version", 1, code=None).returncode
+
+    def stored_bytes():
+        log = cluster.directory / "v0/data/transactions"
+        return int(subprocess.run(["du", "-sB1", log], capture_output=True).stdout.split()[0])
+
+    assert wait_for(pruned, "version 1 to be pruned") == harness.PRUNED
+    wait_for(lambda: stored_bytes() < versions * 4096 / 2, "old segments to go")
+    assert cluster.balance("a7", "--version", versions - 10) == 7
+
+
+@pytest.mark.skipif(b"__asan_init" in harness.BINARY.read_bytes(), reason="a sanitizer adds memory")
+def test_memory_bounds_the_whole_process(make_cluster):
+    # The state alone would not fit.
+    cluster = make_cluster("--accounts", 3_000_000, "--memory", "192MiB", validators=1)
+    cluster.run("load", "--skew", "uniform", "--read-rate", 5000, "--seconds", 8)
+    for name in ("v0", "stub0", "stub1"):
+        facts = Path(f"/proc/{cluster.pid(name)}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", facts)[1]) <= 192 * 1024
 
 
 def test_up_replaces_nothing_and_makes_nothing_from_bad_options(tmp_path):

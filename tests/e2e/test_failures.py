@@ -6,7 +6,7 @@ import time
 
 import harness
 import pytest
-from harness import finish_load, open_account, tallyfold, transfer, wait_for
+from harness import finish_load, open_account, spawn, tallyfold, transfer, wait_for
 
 ACCOUNTS = 50
 MEMBERS = ["v0", "v1", "v2", "v3", "f0", "stub0", "stub1"]
@@ -57,6 +57,26 @@ def test_random_kills_lose_and_double_nothing(busy, seed):
             await_commits(busy)
     await_commits(busy)
     busy.settle()
+
+
+def test_each_line_is_one_version_whatever_dies(cluster, tmp_path, cleanup):
+    # The lines are alike, so neither a repeat nor a gap can hide behind their contents.
+    lines = 600
+    file = tmp_path / "blocks.jsonl"
+    opening = [open_account("a", lines), open_account("b", 0)]
+    file.write_text(harness.block_lines([opening] + [[transfer("a", "b", 1)]] * lines))
+    options = ("--as-blocks", "--timeout", f"{harness.PATIENCE_SECONDS}s")
+    submit = cleanup.enter_context(spawn("submit", "--cluster", cluster.directory, *options, file))
+    cleanup.callback(submit.kill)
+    versions = []
+    for victims in (["v0"], ["stub0"], ["v1", "stub1"], MEMBERS, ["v0", "v2"], MEMBERS):
+        versions += [json.loads(submit.stdout.readline())["version"] for _ in range(50)]
+        cluster.kill(*victims)
+        cluster.up()
+    versions += [json.loads(line)["version"] for line in submit.stdout]
+    assert submit.wait() == 0, submit.stderr.read()
+    assert versions == [1, *range(1, lines + 2)]
+    assert cluster.get("account", "b") == {"version": lines + 1, "found": True, "balance": lines}
 
 
 def test_everything_loses_power_at_once(busy):

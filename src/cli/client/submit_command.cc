@@ -172,6 +172,7 @@ Status Submit(const SubmitArguments& arguments) {
   TF_TRY(ForEachBlock(*input, client, accept).During(arguments.file));
 
   target.client.patience = arguments.target.timeout;
+  target.client.outlast_outages = true;
   Submitter submitter(std::move(target.client));
   TF_TRY(ForEachBlock(*input, client, [&](const std::vector<Transaction>& block) {
     return arguments.as_blocks ? submitter.SendBlock(block) : submitter.AddNumbered(block);

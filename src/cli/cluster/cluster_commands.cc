@@ -286,6 +286,7 @@ void AddShapeOptions(Command& command, ClusterShape& shape) {
   command.Add("--accounts", shape.accounts, "Open this many numbered accounts at genesis");
   command.Add("--records", shape.records, "Put this many 512-byte records at genesis");
   command.Add("--retain", shape.retained_versions, "Keep only this many versions").Between(1, 1e18);
+  command.AddSize("--segment-size", shape.segment_bytes, "The size of log files");
   command.Add("--replay-limit", shape.replay_limit_versions,
               "A node that is more versions behind fetches a snapshot");
   command.Add("--block-interval", shape.block_interval, "The least time between blocks");

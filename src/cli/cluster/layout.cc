@@ -115,6 +115,7 @@ NodeConfig ConfigOf(const Placed& placed, const ClusterShape& shape, std::uint64
   // The members of a crowded host share one disk.
   config.scrub_bytes_per_second /= std::bit_ceil(std::max<std::uint64_t>(host_members / 4, 1));
   config.retained_versions = shape.retained_versions;
+  config.segment_bytes = shape.segment_bytes;
   config.replay_limit_versions = shape.replay_limit_versions.value_or(config.replay_limit_versions);
   if (shape.block_interval != Duration::zero()) config.block_interval = shape.block_interval;
   config.block_transactions = shape.block_transactions.value_or(
@@ -133,6 +134,7 @@ Status WriteSharedFiles(const Path& directory, const Network& network, const Tls
 Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape,
                                 const Hosts& hosts,
                                 const std::function<Path(const std::string&)>& directory_of_host) {
+  if (shape.segment_bytes != 0) TF_TRY(CheckSegmentSize(shape.segment_bytes));
   if (shape.memory_bytes != 0) TF_TRY(EngineMemory(shape.memory_bytes).status());
   TF_ASSIGN(const std::vector<Placed> members, PlaceMembers(shape, hosts));
   Network network;
@@ -236,6 +238,7 @@ Status CheckSameShape(const Path& directory, const Network& network, const Clust
     } else {
       compare("--threads", shape.threads, config.threads);
       compare("--retain", shape.retained_versions, config.retained_versions);
+      compare("--segment-size", shape.segment_bytes, config.segment_bytes);
       compare("--replay-limit", shape.replay_limit_versions, config.replay_limit_versions);
     }
   }

@@ -1,6 +1,7 @@
 #include "cli/config/member_setup.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 #include "base/check.h"
@@ -10,7 +11,7 @@ namespace tallyfold {
 namespace {
 
 // What gRPC, TLS and the requests in flight keep resident, beyond what every command needs.
-constexpr std::uint64_t kServerBytes = 32 << 20;
+constexpr std::uint64_t kServerBytes = 48 << 20;
 constexpr std::uint64_t kBytesPerPeer = 160 << 10;
 constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
 
@@ -24,6 +25,17 @@ Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths
     TF_ASSIGN(certificates.emplace_back(), LoadCertificate(path));
   }
   return certificates;
+}
+
+// Retention frees whole segments, so one should hold about a window of the smallest versions. A
+// node with much memory is likely to be busy, and keeps larger ones so that it seldom has to start
+// one.
+std::uint64_t SegmentBytesOf(const NodeConfig& config) {
+  if (config.segment_bytes != 0) return config.segment_bytes;
+  const std::uint64_t usual = Tuning().segment_bytes;
+  const std::uint64_t window =
+      std::min(config.retained_versions.value_or(usual), usual) * kPageBytes;
+  return std::min(std::bit_floor(std::max(window, config.memory_bytes / 64)), usual);
 }
 
 Status LoadOwnKeys(MemberSetup& setup) {
@@ -92,7 +104,8 @@ Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
   const std::uint64_t connections = setup.member().role == Role::kValidator
                                         ? setup.network.members.size()
                                         : setup.network.Count(Role::kValidator);
-  const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections;
+  // The last part is for replies and pending submissions, whose limits grow with the bound.
+  const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections + share / 12;
   return std::max(share - std::min(share, serving), kLeastEngineBytes);
 }
 
@@ -104,6 +117,7 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads());
   options.retained_versions = config.retained_versions;
+  options.tuning.segment_bytes = SegmentBytesOf(config);
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;
   return options;
 }

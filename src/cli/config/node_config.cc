@@ -63,6 +63,8 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
   if (config.retained_versions == 0) {
     table.Check("retain_versions", Error(Code::kInvalid, "leave it out to keep every version"));
   }
+  table.ReadSize("segment_size", config.segment_bytes);
+  table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
   table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
   table.Read("replay_limit_versions", config.replay_limit_versions);
   TomlTable paths = table.Table("paths");
@@ -129,6 +131,8 @@ data_dir = {}
 {}
 # How many of the newest versions to keep. Without it, every version is kept.
 {}
+# The size of log files, which retention frees whole. Without it, the window and the memory set it.
+{}
 # How fast cold data is read back and checked. Zero turns that off.
 scrub_per_second = {}
 # A node that is further behind than this fetches a snapshot instead of replaying.
@@ -142,6 +146,7 @@ replay_limit_versions = {}
       Line("volume", !config.volume.empty(), Text(config.volume), "\"/mnt/ledger\""),
       Line("retain_versions", config.retained_versions.has_value(),
            std::to_string(config.retained_versions.value_or(0)), "10000000"),
+      Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
       SizeText(config.scrub_bytes_per_second), config.replay_limit_versions, StoreNames().back());
 }
 
@@ -173,6 +178,11 @@ NodeConfig DefaultConfig(Role role, const std::string& name) {
           .submit_certificates = {client},
           .admin_certificates = {client},
           .data_dir = role == Role::kStub ? "" : "data"};
+}
+
+Status CheckSegmentSize(std::uint64_t bytes) {
+  if (bytes >= (64 << 10) && bytes <= (1 << 30) && bytes % kPageBytes == 0) return {};
+  return Error(Code::kInvalid, "a segment is from 64KiB to 1GiB, and a multiple of 4KiB");
 }
 
 Result<NodeConfig> LoadNodeConfig(const Path& path) {

@@ -43,6 +43,7 @@ struct NodeConfig {
   Path volume;    // If set, the mount point that `data_dir` must be on.
   std::map<std::string, Path> store_paths;
   std::optional<std::uint64_t> retained_versions;
+  std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
   std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
   std::uint64_t replay_limit_versions = ReplicaOptions().replay_limit_versions;
 
@@ -60,6 +61,8 @@ struct NodeConfig {
 
 // Sets the paths that a directory made by `init` or `cluster up` uses.
 NodeConfig DefaultConfig(Role role, const std::string& name);
+
+Status CheckSegmentSize(std::uint64_t bytes);
 
 Result<NodeConfig> LoadNodeConfig(const Path& path);
 // The commented file, with the keys that matter to this role.

@@ -63,7 +63,7 @@ class MemberProcess {
     services.push_back(NewLedgerService(context));
     services.push_back(NewAdminService(context));
     services.push_back(NewHealthService(context));
-    const Status listening = server_.Start(*receiver, std::move(services));
+    Status listening = server_.Start(*receiver, std::move(services));
     if (!listening.ok()) {
       // If this node is already running, its lock says so more clearly than its port does.
       TF_TRY(WaitUntilOpen());

@@ -70,6 +70,7 @@ class Run {
     const std::size_t validators = genesis.validators.size();
     ClientOptions options = target.client;
     options.patience = arguments.target.timeout;
+    options.outlast_outages = true;
     options.attempt_timeout = std::min<Duration>(options.attempt_timeout, 2s);
     const std::uint64_t run = runtime_->Random() >> 24;
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {
@@ -106,6 +107,7 @@ class Run {
                                    arguments_.read_batch, duration},
                    *runtime_);
     std::vector<std::unique_ptr<Thread>> threads;
+    threads.reserve(payers_.size() + provers_.size());
     for (Payer& payer : payers_) {
       threads.push_back(Spawn(*transfers_, [&payer](auto items) { return payer.Pay(items); }));
     }
