@@ -18,8 +18,9 @@ Certificate Committed(std::uint64_t version, char block) {
 
 std::string OrderedAgain(const std::vector<wire::Grant>& grants) {
   std::map<NodeId, wire::Grant> by_validator;
-  for (const wire::Grant& grant : grants)
+  for (const wire::Grant& grant : grants) {
     by_validator[Genesis::Validator(by_validator.size())] = grant;
+  }
   std::string names;
   for (const Inheritance::Voted& voted : Inherit(Term{9}, by_validator).blocks) {
     names += static_cast<char>(voted.block.hash.bytes[0]);

@@ -76,8 +76,9 @@ class ThreadedOrderer final : public Orderer {
   void OnBulletin(const wire::Bulletin& bulletin) {
     OrdererStatus& status = context_.status;
     const std::pair id{bulletin.term, bulletin.serial};
-    if (bulletin.stub == context_.options.self || bulletin.term < status.term || id <= heard_)
+    if (bulletin.stub == context_.options.self || bulletin.term < status.term || id <= heard_) {
       return;
+    }
     heard_ = id;
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
@@ -114,8 +115,9 @@ class ThreadedOrderer final : public Orderer {
     Time next = now + context_.timing.retry / 4;
     if (sequencer_ && sequencer_->ended()) EndTerm(*sequencer_->ended());
     if (campaign_) {
-      if (std::optional<orderer::Inheritance> won = campaign_->Drive(now))
+      if (std::optional<orderer::Inheritance> won = campaign_->Drive(now)) {
         BeginTerm(*std::move(won));
+      }
     }
     if (sequencer_) next = sequencer_->Drive(now);
 

@@ -74,8 +74,9 @@ void Sequencer::OnWant(NodeId from, const wire::Want& want) {
   if (want.certificate_above && certified() > *want.certificate_above) {
     supply.certificate = certificate_;
   }
-  if (!supply.blocks.empty() || supply.certificate)
+  if (!supply.blocks.empty() || supply.certificate) {
     context_.messenger.Send(from, std::move(supply));
+  }
 }
 
 void Sequencer::OnSupply(const wire::Supply& supply) {

@@ -13,8 +13,9 @@ void Tally::Add(const Header& header, const Vote& vote) {
 
 std::optional<Certificate> Tally::Certify() {
   for (Side& side : sides_) {
-    if (std::optional<Certificate> certificate = Gather(side, genesis_.quorum()))
+    if (std::optional<Certificate> certificate = Gather(side, genesis_.quorum())) {
       return certificate;
+    }
   }
   return std::nullopt;
 }

@@ -112,8 +112,9 @@ std::uint64_t Lifecycle::lag() const {
 void Lifecycle::Watch(Time now) {
   const Chain& chain = committer_.chain();
   if (committer_.has_synced() || chain.tip() == chain.base() || chain.base().version > failed_at_) {
-    if (trouble_.code() == Code::kDiskFull)
+    if (trouble_.code() == Code::kDiskFull) {
       context_.Log(Severity::kInfo, "the disk has space again");
+    }
     trouble_ = {};
     waits_ = 0;
   }
@@ -165,19 +166,9 @@ void Lifecycle::StartNextJob() {
   }
   if (!open_) return Open();
 
-  const auto then = [this](const Status& status) {
-    if (!status.ok()) NoteFailure(status);
-    needs_recovery_ = !status.ok();
-  };
   if (needs_discard_) {
-    if (!voter_.SecureCommitPoint()) return;
-    return RunJob(
-        {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
-        [this, then](const Status& status) {
-          then(status);
-          needs_discard_ = !status.ok();
-          if (status.ok()) startup_.emplace(context_, committer_, voter_);
-        });
+    if (voter_.SecureCommitPoint()) Discard();
+    return;
   }
   if (needs_recovery_) return Recover();
 
@@ -189,18 +180,12 @@ void Lifecycle::StartNextJob() {
   if (!startup_->target()) return;
   if (phase == Phase::kEmpty && !needs_snapshot_ &&
       Number(*startup_->target()) <= kWindowVersions) {
-    return RunJob(
-        {ReplicaState::kSyncing, "building version 0"}, [this] { return storage_.BuildGenesis(); },
-        then);
+    return BuildGenesis();
   }
   if (voter_.SecureCommitPoint()) SyncSnapshot();
 }
 
 void Lifecycle::Open() {
-  struct Found {
-    Storage::Opened opened;
-    VoteRecord votes;
-  };
   const auto found = std::make_shared<Found>();
   const auto open = [this, found, reads_votes = context_.is_validator() && !voter_.open()] {
     TF_ASSIGN(found->opened, storage_.Open());
@@ -211,32 +196,54 @@ void Lifecycle::Open() {
   };
   RunJob({ReplicaState::kStarting, "recovering its disk"}, open,
          [this, found](const Status& status) {
-           if (IsFatalAtOpen(status.code()) || status.code() == Code::kCorrupt ||
-               status.code() == Code::kMismatch) {
+           const Code code = status.code();
+           if (!opening_) opening_ = IsFatalAtOpen(code) ? status : Status();
+           if (status.ok()) {
+             OnOpened(std::move(*found));
+           } else if (IsFatalAtOpen(code) || code == Code::kCorrupt || code == Code::kMismatch) {
              // Nothing is written, not even the reason: the next start finds it again (R2).
              Halt({HaltReason::kDamaged, status.message()});
              halt_saved_ = true;
-             opening_ = opening_.value_or(IsFatalAtOpen(status.code()) ? status : Status());
-             return;
-           }
-           opening_ = opening_.value_or(Status());
-           if (!status.ok()) return NoteFailure(status);
-
-           open_ = true;
-           context_.workers = &storage_.engine()->workers();
-           if (!voter_.open()) voter_.Open(std::move(found->votes));
-           for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
-
-           const Phase phase = storage_.engine()->phase();
-           needs_discard_ = found->opened.resync_requested;
-           needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
-           if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
-           if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
-           if (found->opened.halt) {
-             Halt(*found->opened.halt);
-             halt_saved_ = true;
+           } else {
+             NoteFailure(status);
            }
          });
+}
+
+void Lifecycle::OnOpened(Found found) {
+  open_ = true;
+  context_.workers = &storage_.engine()->workers();
+  if (!voter_.open()) voter_.Open(std::move(found.votes));
+  for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
+
+  const Phase phase = storage_.engine()->phase();
+  needs_discard_ = found.opened.resync_requested;
+  needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
+  if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
+  if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
+  if (found.opened.halt) {
+    Halt(*std::move(found.opened.halt));
+    halt_saved_ = true;
+  }
+}
+
+void Lifecycle::Discard() {
+  RunJob(
+      {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
+      [this](const Status& status) {
+        needs_discard_ = needs_recovery_ = !status.ok();
+        if (!status.ok()) return NoteFailure(status);
+        startup_.emplace(context_, committer_, voter_);
+      });
+}
+
+void Lifecycle::BuildGenesis() {
+  RunJob(
+      {ReplicaState::kSyncing, "building version 0"}, [this] { return storage_.BuildGenesis(); },
+      [this](const Status& status) {
+        needs_recovery_ = !status.ok();
+        if (!status.ok()) NoteFailure(status);
+      });
 }
 
 void Lifecycle::Recover() {
@@ -245,28 +252,29 @@ void Lifecycle::Recover() {
   RunJob(
       {ReplicaState::kRecovering, repairs ? "repairing its stores" : "rolling back"},
       [this, peers] { return storage_.Recover(peers); },
-      [this, repairs, alone = peers.empty()](const Status& status) {
-        const bool beyond_repair =
-            status.code() == Code::kCorrupt || status.code() == Code::kPruned;
-        needs_recovery_ = !status.ok() && !beyond_repair;
-        if (status.ok()) {
-          context_.counters.repairs += repairs ? 1 : 0;
-        } else if (status.code() == Code::kUnavailable &&
-                   storage_.engine()->phase() == Phase::kLive) {
-          // The peers may need this node's votes before they can help, and the engine refuses
-          // only the reads that touch the damage.
-          NoteFailure(status);
-          needs_recovery_ = false;
-          inspect_at_ = context_.runtime.Now() + kRepairRest * context_.timing.takeover;
-        } else if (beyond_repair && !alone && storage_.engine()->phase() != Phase::kEmpty) {
-          needs_snapshot_ = true;
-          NoteFailure(status);
-        } else if (beyond_repair || status.code() == Code::kMismatch) {
-          Halt({HaltReason::kDamaged, status.message()});
-        } else {
-          NoteFailure(status);
-        }
+      [this, repairs, has_peers = !peers.empty()](const Status& status) {
+        needs_recovery_ = false;
+        if (!status.ok()) return OnRecoveryFailed(status, has_peers);
+        if (repairs) ++context_.counters.repairs;
       });
+}
+
+void Lifecycle::OnRecoveryFailed(const Status& error, bool has_peers) {
+  const Phase phase = storage_.engine()->phase();
+  const bool beyond_repair = error.code() == Code::kCorrupt || error.code() == Code::kPruned;
+  if (error.code() == Code::kUnavailable && phase == Phase::kLive) {
+    // The peers may need this node's votes before they can help, and the engine refuses only the
+    // reads that touch the damage.
+    inspect_at_ = context_.runtime.Now() + kRepairRest * context_.timing.takeover;
+  } else if (beyond_repair && has_peers && phase != Phase::kEmpty) {
+    needs_snapshot_ = true;
+  } else {
+    needs_recovery_ = true;
+    if (beyond_repair || error.code() == Code::kMismatch) {
+      return Halt({HaltReason::kDamaged, error.message()});
+    }
+  }
+  NoteFailure(error);
 }
 
 void Lifecycle::SyncSnapshot() {

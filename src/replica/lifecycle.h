@@ -54,13 +54,22 @@ class Lifecycle {
   const std::optional<Status>& opening() const { return opening_; }
 
  private:
+  struct Found {
+    Storage::Opened opened;
+    VoteRecord votes;
+  };
+
   bool HasReachedTarget() const;
   std::uint64_t lag() const;  // In versions.
   void Watch(Time now);
   void TrackLag();
   void StartNextJob();
   void Open();
+  void OnOpened(Found found);
+  void Discard();
+  void BuildGenesis();
   void Recover();
+  void OnRecoveryFailed(const Status& error, bool has_peers);
   void SyncSnapshot();
   void SaveHalt();
 

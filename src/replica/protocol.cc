@@ -130,8 +130,9 @@ void Protocol::OnWant(NodeId from, const wire::Want& want) {
   if (want.certificate_above && committer_.certified() > *want.certificate_above) {
     supply.certificate = *committer_.newest();
   }
-  if (!supply.blocks.empty() || supply.certificate)
+  if (!supply.blocks.empty() || supply.certificate) {
     context_.messenger.Send(from, std::move(supply));
+  }
 }
 
 Time Protocol::DriveClients(Time now) {

@@ -99,7 +99,13 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
     return CheckCommitted(context_.genesis, committed);
   };
   options.minimum_version = minimum_version;
-  return tallyfold::SyncSnapshot(*NewSyncSession(peers), *engine(), options);
+  const Session session = NewSyncSession(peers);
+  // A sync leaves a live engine alone if it is already at the peers' version.
+  if (engine()->phase() == Phase::kLive && IsDamaged(*engine())) {
+    TF_TRY(FindNewest(*session, options).status());
+    TF_TRY(engine()->Discard());
+  }
+  return tallyfold::SyncSnapshot(*session, *engine(), options);
 }
 
 Status Storage::Discard() {

@@ -65,8 +65,9 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
   const std::uint64_t end = first_unplaced_ + offered_.size();
   if (*message.resend_from >= std::exchange(recalled_below_, 0)) return;
   // The stub has dropped everything after the gap as well.
-  for (std::uint64_t n = std::max(*message.resend_from, first_unplaced_); n < end; ++n)
+  for (std::uint64_t n = std::max(*message.resend_from, first_unplaced_); n < end; ++n) {
     SendOffer(n);
+  }
 }
 
 void Submitter::Drive(Time now, const Engine* engine) {

@@ -79,8 +79,9 @@ Status CheckFinalLedgers(Cluster& cluster, const Nemesis& nemesis) {
   }
   cluster.StopAll(Cluster::Ending::kPowerCut);
   for (const NodeId id : cluster.replicas()) {
-    if (!nemesis.MayBeCorrupt(id))
+    if (!nemesis.MayBeCorrupt(id)) {
       TF_TRY(cluster.Verify(id).During(cluster.genesis().Describe(id)));
+    }
   }
   return oracle.verdict();
 }
