@@ -185,8 +185,14 @@ Status Database::Cut(const std::optional<Progress>& keep) {
   return batch.Count() == 0 ? Status() : WriteDurably(batch);
 }
 
+void Database::CountTableBytes() {
+  std::uint64_t bytes = 0;
+  if (db_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes)) table_bytes_ = bytes;
+}
+
 Status Database::OpenAt(Version version) {
   TF_TRY(read_only_ ? OpenReadOnly() : OpenWritable());
+  CountTableBytes();
   TF_ASSIGN(const std::optional<Progress> progress, ReadProgress(version));
   if (!progress) return Error(Code::kCorrupt, "{} lacks version {}", name_, Number(version));
   const std::lock_guard lock(mutex_);
@@ -223,6 +229,7 @@ Status Database::Flush(Version version) {
   }
   if (versions.empty()) return {};
   const Status written = WriteStaged(versions);
+  CountTableBytes();
   const std::lock_guard lock(mutex_);
   failure_ = written.During(fmt::format("writing version {}", Number(version)));
   return failure_;

@@ -48,6 +48,8 @@ class Database final : public Store {
   Status Flush(Version version) override;
   Progress ProgressAt(Version version) const override;
   void Release(Version version) override;
+  // Counts the tables, as of the last flush.
+  std::uint64_t disk_bytes() const override { return table_bytes_; }
 
   // Opens the database if it is closed, and takes up its progress at `version`.
   Status OpenAt(Version version);
@@ -93,6 +95,7 @@ class Database final : public Store {
   Status OpenReadOnly();
   Status OpenWritable();
   Status Erase();
+  void CountTableBytes();
   Result<std::optional<Progress>> ReadProgress(Version version) const;
   Result<std::optional<Progress>> ReadLastProgress() const;
   // Adds the deletion of every later version to `batch`.
@@ -110,6 +113,7 @@ class Database final : public Store {
   std::unique_ptr<rocksdb::DB> db_;
   bool writable_ = false;
   std::atomic<std::uint64_t> bulk_files_ = 0;
+  std::atomic<std::uint64_t> table_bytes_ = 0;
 
   mutable std::mutex mutex_;
   std::deque<Staged> staged_;             // Guarded by mutex_.

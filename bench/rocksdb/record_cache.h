@@ -27,6 +27,7 @@ class RecordCache {
   // Does nothing if a record at least as new is here.
   void Insert(const RecordId& id, std::string_view bytes);
 
+  std::uint64_t capacity_bytes() const { return stripe_capacity_bytes_ * kStripes; }
   void SetCommitted(Version version) { committed_ = version; }
 
  private:

@@ -19,6 +19,8 @@ namespace {
 // RocksDB's reads block, so it takes many threads to keep a disk busy.
 constexpr std::size_t kReadersPerWorker = 4;
 constexpr std::size_t kMinKeysPerRead = 16;
+// What the cache needs for an account and its share of the tree.
+constexpr std::uint64_t kCachedBytesPerKey = 300;
 
 class RocksState final : public State {
  public:
@@ -43,6 +45,7 @@ class RocksState final : public State {
     TF_ASSIGN(const std::string count, records_.merkle().Get(KeyCountKey(version)));
     key_count_ = Reader(count).ReadVarint();
     TF_ASSIGN(root_, records_.ReadNode(RecordId::Root(version)));
+    if (key_count_ * kCachedBytesPerKey <= records_.cache().capacity_bytes()) TF_TRY(PreloadAll());
     return root_.Fold().hash;
   }
 
@@ -191,6 +194,19 @@ class RocksState final : public State {
                         std::span(values).subspan(begin, count));
     }));
     return values;
+  }
+
+  // A state that fits in the cache gets there far sooner in key order than by random misses.
+  Status PreloadAll() {
+    return readers_.TryEach(kShardCount * kNodeWidth, [&](std::size_t index) -> Status {
+      const Prefix shard = Prefix::Nth(index % kShardCount, kShardBits);
+      const Node::Child& top = root_.children[index % kShardCount];
+      if (!top.is_node()) return {};
+      TF_ASSIGN(const Node whole, records_.ReadNode({shard, top.version}));
+      Node part;
+      part.children[index / kShardCount] = whole.children[index / kShardCount];
+      return Preload(records_, shard, part);
+    });
   }
 
   Status FinishShard(std::size_t index) {

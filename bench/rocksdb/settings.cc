@@ -18,8 +18,8 @@ constexpr std::uint64_t kKiB = 1 << 10;
 constexpr std::uint64_t kMiB = 1 << 20;
 
 // Shares of the memory. The rest is for compactions and for versions that are not yet written.
-constexpr std::uint64_t kRecordCachePercent = 45;
-constexpr std::uint64_t kBlockCachePercent = 20;
+constexpr std::uint64_t kRecordCachePercent = 50;
+constexpr std::uint64_t kBlockCachePercent = 15;
 constexpr std::uint64_t kShardMemtablesPercent = 12;
 constexpr std::uint64_t kMerkleMemtablesPercent = 12;
 constexpr int kMemtablesPerDatabase = 3;
@@ -70,6 +70,10 @@ Settings SettingsFor(std::uint64_t memory_bytes, std::size_t threads) {
   Settings settings{.shard = DatabaseOptions(share(kShardMemtablesPercent) / kShardCount, threads),
                     .merkle = DatabaseOptions(share(kMerkleMemtablesPercent), threads),
                     .record_cache_bytes = share(kRecordCachePercent)};
+  // Memtables gain nothing past a certain size, so the cache gets what they leave.
+  const std::uint64_t merkle_bytes = kMemtablesPerDatabase * settings.merkle.write_buffer_size;
+  settings.record_cache_bytes +=
+      std::max(share(kMerkleMemtablesPercent), merkle_bytes) - merkle_bytes;
 
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(share(kBlockCachePercent));

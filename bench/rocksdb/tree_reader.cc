@@ -123,6 +123,19 @@ Status ReadValues(Records& records, Version version, std::span<const Hash> key_h
   return {};
 }
 
+Status Preload(Records& records, const Prefix& path, const Node& node) {
+  std::vector<RecordId> entries;
+  for (std::size_t nibble = 0; nibble < kNodeWidth; ++nibble) {
+    const Node::Child& child = node.children[nibble];
+    if (child.is_leaf()) entries.push_back(RecordId::Entry(child.key_hash, child.version));
+    if (!child.is_node()) continue;
+    const Prefix child_path = ChildPath(path, nibble);
+    TF_ASSIGN(const Node below, records.ReadNode({child_path, child.version}));
+    TF_TRY(Preload(records, child_path, below));
+  }
+  return records.Read(entries, RecordCache::Match::kExact).status();
+}
+
 Result<StateProof> ProveKey(Records& records, Version version, const Hash& key_hash) {
   StateProof proof;
   TF_ASSIGN(proof.leaf, ProveLeaf(records, version, key_hash));

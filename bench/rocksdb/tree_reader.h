@@ -16,6 +16,9 @@ namespace tallyfold::rocks {
 Status ReadValues(Records& records, Version version, std::span<const Hash> key_hashes,
                   RecordCache::Match match, std::span<Value> values);
 
+// Reads every record under a node into the cache, in the order in which they are stored.
+Status Preload(Records& records, const Prefix& path, const Node& node);
+
 Result<StateProof> ProveKey(Records& records, Version version, const Hash& key_hash);
 
 // A chunk with everything but its entries.

@@ -77,8 +77,8 @@ TEST_P(LoadTest, ACutToNothingLeavesNothingOfAnEarlierHistory) {
 }
 
 TEST_P(LoadTest, AnInterruptedLoadKeepsItsChunks) {
-  std::vector<Prefix> prefixes;
-  for (std::size_t i = 0; i < 64; ++i) prefixes.push_back(Prefix::Nth(i, 6));
+  std::vector<Prefix> prefixes(64);
+  for (std::size_t i = 0; i < prefixes.size(); ++i) prefixes[i] = Prefix::Nth(i, 6);
   std::ranges::shuffle(prefixes, std::mt19937_64(5));
 
   ASSERT_OK(driver_.OpenEmpty());

@@ -73,7 +73,8 @@ async fn open<const P: usize>(context: &Context, options: &Options) -> Result<Db
         translator: Translator::default(),
         init_cache: Some(NZUsize!(1 << 18)),
         init_buffer: buffer_bytes,
-        init_concurrency: threads,
+        // Opening reads each overwritten operation, one at a time in each task.
+        init_concurrency: NZUsize!(64),
     };
     let db = Db::<P>::init(context.child("db"), config, None).await?;
     // Dropping the history of earlier runs here keeps that work out of the measurement.
