@@ -133,10 +133,11 @@ func (a *audit) testVotes(who witness, frames []voteFrame) {
 
 // testQuorumDurable looks at the disks each time that everything has lost power, and at the end.
 func (a *audit) testQuorumDurable() {
-	for _, down := range a.notesOf("", "all-down", "ended") {
-		if !a.run.Injects {
-			return
-		}
+	moments := a.notesOf("", "all-down")
+	if verified := a.notesOf("", "verified"); len(verified) >= len(a.run.nodes()) {
+		moments = append(moments, verified[len(verified)-1])
+	}
+	for _, down := range moments {
 		acknowledged, holders := a.acknowledged.before(down.Time), 0
 		for _, validator := range a.run.validators() {
 			held := uint64(0)

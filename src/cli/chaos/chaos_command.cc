@@ -9,6 +9,7 @@
 #include "cli/chaos/ending.h"
 #include "cli/chaos/nemesis.h"
 #include "cli/chaos/readers.h"
+#include "cli/cluster/survey.h"
 #include "cli/program.h"
 
 namespace tallyfold::chaos {
@@ -73,14 +74,14 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
 }
 
-Status CheckFaultsAllowed(Session& session) {
-  for (MemberIndex member = 0; member < session.network().members.size(); ++member) {
-    const std::string& name = session.NameOf(member);
-    const auto status =
-        session.Send(member, &v1::Ledger::Stub::GetStatus, v1::GetStatusRequest(), 30s);
-    TF_TRY(status.status().During(name));
-    if (status->process().faults_allowed()) continue;
-    return Error(Code::kDenied, "{} takes no faults: use `cluster up --allow-faults`", name);
+Status CheckFaultsAllowed(const Path& cluster, const Network& network) {
+  std::vector<const Member*> members;
+  members.reserve(network.members.size());
+  for (const Member& member : network.members) members.push_back(&member);
+  for (const Sighting& sighting : Survey(cluster, members)) {
+    if (sighting.status.process().faults_allowed()) continue;
+    return Error(Code::kDenied, "{} is {}, and takes no faults: use `cluster up --allow-faults`",
+                 sighting.member->endpoint.name, sighting.state);
   }
   return {};
 }
@@ -122,12 +123,12 @@ Status Run(const Arguments& arguments, bool injects) {
   std::vector<Machine> machines;
   if (injects) {
     TF_ASSIGN(machines, FindMachines(arguments.cluster, target.network, true));
+    TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network));
   }
   const Workload workload(fmt::format("{:06x}-", NewRealRuntime()->Random() >> 40),
                           target.network.opening.generated_accounts, arguments.clients);
   TF_TRY(DescribeRun(arguments, target.network, workload, injects));
   Session session(std::move(target), arguments.record);
-  if (injects) TF_TRY(CheckFaultsAllowed(session));
   // The members that it restarts become its children, and nothing waits for them.
   std::signal(SIGCHLD, SIG_IGN);
   CatchInterrupts();
