@@ -6,6 +6,7 @@
 #include "disk/files.h"
 #include "disk/memory_disk.h"
 #include "replica/wrong_state.h"
+#include "sync/engine_source.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold::sim {
@@ -14,6 +15,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::string_view kLedgerId = "simulated";
+constexpr const char* kBackupDirectory = "/backups";
 
 KeyValues OpeningState() {
   KeyValues state{{"m/ledger", std::string(kLedgerId)}};
@@ -84,6 +86,7 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
                  oracle_.Observe(from, message);
                  if (options_.observer) options_.observer(from, to, message);
                }),
+      backups_(NewMemoryDisk()),
       members_(Number(genesis_.Follower(options_.followers))) {
   for (std::uint32_t i = 0; i < members_.size(); ++i) {
     const NodeId id{i};
@@ -193,6 +196,31 @@ void Cluster::SaveImage(NodeId id) {
   if (!CopyAll(*member.base_disk, directory, *member.image, directory).ok()) member.image.reset();
 }
 
+Status Cluster::BackUp(NodeId id) {
+  const std::shared_ptr<Replica> source = replica(id);
+  if (source == nullptr || source->engine() == nullptr) return {Code::kUnavailable, "it is down"};
+  Sources sources;
+  sources.push_back(std::make_unique<EngineSource>(genesis_.Describe(id), *source->engine()));
+  return CreateBackup(BackupContextOf(*backups_), std::move(sources), {}).status();
+}
+
+Status Cluster::RestoreFromBackup(NodeId id) {
+  Wipe(id);
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo, "[restoring a backup]");
+  TF_TRY(CopyAll(*backups_, kBackupDirectory, *member.base_disk, kBackupDirectory));
+  RestoreOptions options{OptionsOf(id).engine};
+  options.confirm_overwrite = [](std::string_view) { return Status(); };
+  if (runtime_.Random() % 2 == 0) {
+    member.disk->Inject({.kind = Fault::Kind::kPowerCut, .after = runtime_.Random() % 600});
+  }
+  const Status restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
+  if (!member.disk->down()) member.disk->CutPower();
+  TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
+  member.disk->Restart();
+  return restored;
+}
+
 void Cluster::SetWrongExecution(NodeId id, bool wrong) {
   if (wrong && genesis_.IsValidator(id)) oracle_.NoteWrongExecution(id);
   members_.at(Number(id)).wrong = wrong;
@@ -256,6 +284,20 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   options.vote_log_bytes = 16 << 10;
   if (options_.adjust_replica) options_.adjust_replica(options);
   return options;
+}
+
+BackupContext Cluster::BackupContextOf(Disk& disk) const {
+  BackupContext context{&disk, &runtime_, kBackupDirectory, {.requests = 2}};
+  context.sync.pool.patience = milliseconds(100);
+  context.check_certificate = [this](const Committed& committed) {
+    return CheckCommitted(genesis_, committed);
+  };
+  context.confirm_earlier = [](const Committed& anchor,
+                               std::span<const Hash> path) -> Result<std::string> {
+    TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(anchor.certificate));
+    return EncodeConfirmation(confirmation.certificate, path);
+  };
+  return context;
 }
 
 void Cluster::Replace(NodeId id, Disk* contents) {

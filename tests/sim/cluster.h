@@ -17,6 +17,7 @@
 #include "replica/replica.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
+#include "sync/backup/backup.h"
 
 namespace tallyfold::sim {
 
@@ -71,6 +72,11 @@ class Cluster {
   // Copies a stopped replica's disk for RestoreImage.
   void SaveImage(NodeId member);
 
+  // Adds what a running replica has committed to the cluster's backups.
+  Status BackUp(NodeId member);
+  // Empties a stopped replica's disk and restores a backup there, as far as its faults allow.
+  Status RestoreFromBackup(NodeId member);
+
   void SetWrongExecution(NodeId member, bool wrong);
   FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
   // Null while it is stopped. Let go of it promptly, since Stop waits for that.
@@ -101,6 +107,7 @@ class Cluster {
   };
 
   ReplicaOptions OptionsOf(NodeId member) const;
+  BackupContext BackupContextOf(Disk& disk) const;
   void Replace(NodeId member, Disk* contents);
 
   Runtime& runtime_;
@@ -110,6 +117,7 @@ class Cluster {
   Network network_;
   std::vector<NodeId> replicas_;
   std::vector<NodeId> stubs_;
+  const std::unique_ptr<Disk> backups_;
 
   mutable std::mutex mutex_;
   std::vector<Member> members_;

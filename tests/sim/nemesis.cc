@@ -17,16 +17,17 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
       {"replica crashes", 6, &Nemesis::CrashReplica},
       {"stub crashes", 3, &Nemesis::CrashStub},
       {"power cuts everywhere", 1, &Nemesis::CutAllPower},
-      {"crashes aimed at an I/O", 6, &Nemesis::CrashDuringIo},
-      {"failures aimed at an I/O", 12, &Nemesis::FailIo},
-      {"full disks", 3, &Nemesis::FillDisk},
-      {"slow disks", 3, &Nemesis::SlowDisk},
+      {"crashes aimed at an I/O", 6, &Nemesis::CrashDuringIo, Counted::kWhenItStrikes},
+      {"failures aimed at an I/O", 12, &Nemesis::FailIo, Counted::kWhenItStrikes},
+      {"full disks", 3, &Nemesis::FillDisk, Counted::kWhenItStrikes},
+      {"slow disks", 3, &Nemesis::SlowDisk, Counted::kWhenItStrikes},
       {"partitions", 5, &Nemesis::Partition},
       {"censorships", 5, &Nemesis::Censor},
       {"unfinished terms", 5, &Nemesis::EndTermEarly},
-      {"changes of weather", 3, &Nemesis::ChangeWeather},
+      {"changes of weather", 3, &Nemesis::ChangeWeather, Counted::kWhenItStrikes},
       {"empty disks", 2, &Nemesis::EmptyDisk},
       {"old disks", 2, &Nemesis::OldDisk},
+      {"restores", 3, &Nemesis::BackUpOrRestore},
       {"flipped bits", 2, &Nemesis::Corrupt},
       {"wrong executions", 1, &Nemesis::ExecuteWrongly},
       {"resyncs", 1, &Nemesis::Resync},
@@ -40,7 +41,9 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
 
 void Nemesis::Strike() {
   const Harm& harm = harms_[Below(harms_.size())];
-  if ((this->*harm.inflict)()) ++tallies_[harm.name];
+  if (!(this->*harm.inflict)()) return;
+  ++tallies_[harm.name];
+  if (harm.counted == Counted::kAtOnce) ++faults_;
 }
 
 void Nemesis::Tend() {
@@ -199,6 +202,19 @@ bool Nemesis::OldDisk() {
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
   cluster_.RestoreImage(id);
+  return true;
+}
+
+bool Nemesis::BackUpOrRestore() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (!has_backup_ || Below(2) == 0) {
+    cluster_.disk(id).Release();
+    if (cluster_.Serve({id}, Version{1}) && cluster_.BackUp(id).ok()) has_backup_ = true;
+    return false;
+  }
+  if (!MayLose(id)) return false;
+  Stop(id, Ending::kPowerCut);
+  if (cluster_.RestoreFromBackup(id).ok()) ++tallies_["restores that finished"];
   return true;
 }
 

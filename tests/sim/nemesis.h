@@ -32,13 +32,17 @@ class Nemesis {
 
   // Whether a stored bit of this replica may still be wrong.
   bool MayBeCorrupt(NodeId replica) const { return corrupted_.contains(replica); }
+  // Without those that lie in wait for an I/O or a message, which the disks and the network count.
+  std::uint64_t faults() const { return faults_; }
   const Tallies& tallies() const { return tallies_; }
 
  private:
+  enum class Counted : std::uint8_t { kAtOnce, kWhenItStrikes };
   struct Harm {
     const char* name;
     std::size_t weight;
     bool (Nemesis::*inflict)();  // Returns false if it cannot be done now.
+    Counted counted = Counted::kAtOnce;
   };
 
   bool CrashReplica();
@@ -54,6 +58,7 @@ class Nemesis {
   bool ChangeWeather();
   bool EmptyDisk();
   bool OldDisk();
+  bool BackUpOrRestore();
   bool Corrupt();
   bool ExecuteWrongly();
   bool Resync();
@@ -78,6 +83,8 @@ class Nemesis {
   std::map<NodeId, Version> must_reach_;  // What was acknowledged before each started.
   std::set<NodeId> corrupted_;
   std::set<NodeId> wrong_;
+  bool has_backup_ = false;
+  std::uint64_t faults_ = 0;
   Tallies tallies_;
 };
 

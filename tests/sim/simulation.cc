@@ -93,13 +93,7 @@ void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
   for (const NodeId id : cluster.replicas()) {
     tallies["I/Os struck"] += cluster.disk(id).tally().struck;
   }
-  // Harm that is aimed at an I/O counts when it strikes.
-  for (const auto& [name, count] : tallies) {
-    if (!name.ends_with("an I/O") && !name.starts_with("halts") && !name.starts_with("changes") &&
-        !name.ends_with(" disks")) {
-      result.faults += count;
-    }
-  }
+  result.faults = nemesis.faults() + tallies["I/Os struck"];
   const ReplicaCounters counters = cluster.past_counters();
   tallies["messages lost or repeated"] = cluster.network().mishaps();
   tallies["versions certified"] = Number(cluster.oracle().certified());

@@ -19,8 +19,8 @@ struct SimulationOptions {
 struct SimulationResult {
   Status verdict;
   std::uint64_t fingerprint = 0;  // Of the schedule. The same seed gives the same one.
-  // Crashes, partitions, lost disks and the like, and each I/O that failed. Lost and repeated
-  // messages are far more, and are only in `tallies`.
+  // Crashes, partitions, lost disks and the like, and each I/O that a fault struck. Lost and
+  // repeated messages are far more, and are only in `tallies`.
   std::uint64_t faults = 0;
   Tallies tallies;
 };

@@ -22,9 +22,13 @@ TEST(Simulation, OneSeedReplaysARun) {
 }
 
 TEST(Simulation, ReachesTheRarePaths) {
-  std::set<std::string> unreached = {"blocks replaced", "halts: root_mismatch",
-                                     "repairs",         "retries given their first receipt",
-                                     "rollbacks",       "snapshot syncs",
+  std::set<std::string> unreached = {"blocks replaced",
+                                     "halts: root_mismatch",
+                                     "repairs",
+                                     "restores that finished",
+                                     "retries given their first receipt",
+                                     "rollbacks",
+                                     "snapshot syncs",
                                      "versions fetched"};
   for (std::uint64_t seed = 1; seed <= 100 && !unreached.empty(); ++seed) {
     for (const auto& [name, count] : Simulate({.seed = seed}).tallies) {
