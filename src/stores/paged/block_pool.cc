@@ -5,14 +5,12 @@
 #include <new>
 #include <utility>
 
-#include "base/aligned_buffer.h"
 #include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kRegionBytes = 2 << 20;  // One huge page.
-constexpr std::size_t kSlabBytes = 32 << 10;
 // Below this, partly used regions and slabs would be too much of the memory.
 constexpr std::size_t kLeastPooledBytes = 12 << 20;
 

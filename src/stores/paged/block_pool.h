@@ -7,6 +7,8 @@
 #include <mutex>
 #include <vector>
 
+#include "base/aligned_buffer.h"
+
 namespace tallyfold::paged {
 
 // Memory for one shard's buckets and nodes. Each update allocates a bucket on one thread and frees
@@ -22,12 +24,17 @@ class BlockPool {
   // Blocks are aligned for any type, and pooled ones start on a cache line.
   void* Allocate(std::size_t size_bytes);
   void Free(void* block, std::size_t size_bytes);
-  // What a block of this size takes up, on average.
-  static constexpr std::size_t Footprint(std::size_t size_bytes) {
-    return size_bytes + size_bytes / 32 + kStepBytes / 2;
+  // What a block of this size takes up, with its share of a slab.
+  static constexpr std::size_t Footprint(std::uint32_t size_bytes) {
+    if (size_bytes > kLargestBlockBytes) return size_bytes + kStepBytes;
+    return kSlabBytes / ((kSlabBytes - kStepBytes) / RoundUp(size_bytes, kStepBytes));
   }
+  // What partly used slabs and pages take up beside the blocks.
+  std::size_t slack_bytes() const { return pooling_ ? kSlackBytes : 0; }
 
  private:
+  static constexpr std::size_t kSlabBytes = 32 << 10;
+  static constexpr std::size_t kSlackBytes = 2500 << 10;
   static constexpr std::size_t kStepBytes = 64;
   static constexpr std::size_t kLargestBlockBytes = 6 << 10;
   struct Slab;

@@ -13,7 +13,7 @@ namespace {
 // A lap takes at most about this many checkpoints.
 constexpr std::size_t kSlicesPerLap = 128;
 constexpr std::size_t kWholeSliceNodes = 32768;
-constexpr std::size_t kCleanRoundBytes = 1 << 20;
+constexpr std::size_t kCleanRoundBytes = 2 << 20;
 // Cleaning must outpace the pages that die, however few a checkpoint writes.
 constexpr std::uint64_t kCleanedPerDirtyByte = 2;
 constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
@@ -118,9 +118,13 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
   std::ranges::sort(live, {}, &PageHandle::address);
   for (std::span<const PageHandle> rest = live; !rest.empty();) {
     std::vector<Extent> extents;
-    for (std::size_t bytes = 0; extents.size() < rest.size() && bytes < kCleanRoundBytes;) {
-      extents.push_back(rest[extents.size()].extent());
-      bytes += extents.back().length;
+    // A round keeps to one stretch of one file, which bounds what it reads in between.
+    for (const PageHandle& page : rest) {
+      if (page.file != rest[0].file ||
+          page.address.offset() > rest[0].address.offset() + kCleanRoundBytes) {
+        break;
+      }
+      extents.push_back(page.extent());
     }
     const auto round = rest.first(extents.size());
     rest = rest.subspan(round.size());

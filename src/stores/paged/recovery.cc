@@ -20,6 +20,7 @@ constexpr std::uint64_t kSmallBaseBytes = 64 << 10;
 constexpr std::size_t kBuildBatchBytes = 256 << 10;
 // Decoded and sorted, a batch of frames takes several times its size.
 constexpr std::size_t kMemoryPerReplayedByte = 32;
+constexpr std::size_t kLeastShedBytes = 1 << 20;
 constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 
 // Cuts a stream of ascending entries into buckets that cover a shard.
@@ -278,14 +279,20 @@ Status Shard::Replay(Version version) {
     TF_TRY(ReplayFrames(frames));
     frames.clear();
     batch_bytes = 0;
-    // Only a rebuild, or a start with less memory, gets here. Any other recovery needs no space.
-    const Tree::Summary summary = tree_.summary();
-    if (!options_.read_only && at.version < version &&
-        summary.dirty_bytes > std::max(2 * summary.cache_limit_bytes, kLargestReplayBatchBytes)) {
-      TF_TRY(checkpoints_.WriteWhole());
-    }
+    if (at.version < version) TF_TRY(ShedDirtyBuckets());
   }
   return {};
+}
+
+// Only a rebuild, or a start with less memory, has more dirty buckets than fit. Even that goes on
+// in memory if the disk is full (C6).
+Status Shard::ShedDirtyBuckets() {
+  const Tree::Summary tree = tree_.summary();
+  if (options_.read_only || tree.dirty_bytes <= std::max(tree.cache_limit_bytes, kLeastShedBytes)) {
+    return {};
+  }
+  TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
+  return free_bytes < 4 * kShardCount * tree.dirty_bytes ? Status() : checkpoints_.WriteWhole();
 }
 
 // Many versions collapse into one rewrite, so a bucket is hashed once however often it changed.

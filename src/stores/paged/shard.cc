@@ -1,5 +1,6 @@
 #include "stores/paged/shard.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -10,11 +11,15 @@
 namespace tallyfold::paged {
 namespace {
 
-// The rest covers the logs' frames, buffers for I/O, and what the allocator holds back.
-constexpr double kTreeShareOfMemory = 0.94;
 constexpr double kDirtyShareOfCache = 0.25;
 // A change record and its share of tier records, without the key and value.
 constexpr std::size_t kLogBytesPerUpdate = 96;
+
+// The rest covers the logs' frames, buffers for I/O, and the buckets that a checkpoint is writing.
+std::size_t TreeBytesOf(std::uint64_t state_bytes) {
+  const std::uint64_t buffer_bytes = std::min<std::uint64_t>(state_bytes / 6, 32 << 20);
+  return (state_bytes - state_bytes / 24 - buffer_bytes) / kShardCount;
+}
 
 std::string NameOf(std::size_t index) { return fmt::format("state_{:02}", index); }
 
@@ -30,7 +35,7 @@ Shard::Shard(const StateOptions& options, std::size_t index)
     : LogStore(options, NameOf(index)),
       options_(options),
       place_(Place::OfShard(index)),
-      memory_bytes_(options.memory_bytes * kTreeShareOfMemory / kShardCount),
+      memory_bytes_(TreeBytesOf(options.memory_bytes)),
       base_files_{FamilyOf(options, index, name(), "base_"),
                   FamilyOf(options, index, name(), "base_index_")},
       checkpoint_files_(FamilyOf(options, index, kMerkleStore, fmt::format("tree_{:02}_", index))),

@@ -88,6 +88,7 @@ class Shard final : public LogStore {
   // Plants the base's entries, in buckets that follow `outline` or, if it is empty, make it.
   Status Build(std::string& outline);
   Status Replay(Version version);
+  Status ShedDirtyBuckets();
   Status ReplayFrames(std::span<const Frame> frames);
 
   const StateOptions& options_;

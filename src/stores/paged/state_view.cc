@@ -9,6 +9,9 @@
 namespace tallyfold::paged {
 namespace {
 
+// A large batch lets a commit have the shard's lock after this many.
+constexpr std::size_t kKeysPerLock = 128;
+
 // The first `length` bits of `hash`, and then all ones or all zeros.
 Hash EdgeOf(const Hash& hash, std::size_t length, bool last) {
   Hash edge = Prefix::Of(hash, length).bits;
@@ -105,29 +108,39 @@ Status StateView::ReadTip(std::span<const Hash> key_hashes, std::span<Value> val
 }
 
 Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
+  std::vector<std::pair<std::uint64_t, std::size_t>> order;
+  order.reserve(key_hashes.size());
+  for (const Hash& key_hash : key_hashes) order.emplace_back(key_hash.top(), order.size());
+  std::ranges::sort(order);
+
+  std::vector<Hash> sorted;
   std::vector<BucketHandle> handles;
-  handles.reserve(key_hashes.size());
-  std::vector<std::size_t> from_tip;
-  for (const Hash& key_hash : key_hashes) {
-    TF_TRY(ViewOf(ShardOf(key_hash)).status());
-    Tree& tree = shards_[ShardOf(key_hash)]->tree();
-    std::optional<BucketHandle> recent = tree.BucketAt(version_, key_hash.top());
-    if (!recent) from_tip.push_back(handles.size());
-    handles.push_back(recent ? *std::move(recent) : tree.BucketAtTip(key_hash.top()));
+  std::vector<bool> at_version;
+  sorted.reserve(order.size());
+  handles.reserve(order.size());
+  for (std::vector<std::uint64_t> tops; sorted.size() < order.size(); tops.clear()) {
+    const std::size_t index = ShardOf(key_hashes[order[sorted.size()].second]);
+    TF_TRY(ViewOf(index).status());
+    while (sorted.size() < order.size() && tops.size() < kKeysPerLock &&
+           shards_[index]->place().Contains(order[sorted.size()].first)) {
+      tops.push_back(order[sorted.size()].first);
+      sorted.push_back(key_hashes[order[sorted.size()].second]);
+    }
+    at_version.resize(sorted.size(), shards_[index]->tree().BucketsAt(version_, tops, handles));
   }
   const std::vector<BucketHandle*> pointers = PointersTo(std::span(handles));
   TF_TRY(LoadBuckets(shards_[0]->disk(), pointers, {}));
-  std::vector<Entry> entries = FindEntries(key_hashes, pointers);
+  std::vector<Entry> entries = FindEntries(sorted, pointers);
 
   std::vector<Entry*> too_new;
-  too_new.reserve(from_tip.size());
-  for (const std::size_t index : from_tip) too_new.push_back(&entries[index]);
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (!at_version[i]) too_new.push_back(&entries[i]);
+  }
   TF_TRY(ByShard(too_new, &ShardView::Rewind));
   TF_TRY(ByShard(PointersTo(std::span(entries)), &ShardView::Fetch));
-  std::vector<Value> values;
-  values.reserve(entries.size());
-  for (const Entry& entry : entries) {
-    values.push_back(entry.present() ? Value(entry.value) : std::nullopt);
+  std::vector<Value> values(entries.size());
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (entries[i].present()) values[order[i].second].emplace(entries[i].value);
   }
   return values;
 }
@@ -136,8 +149,8 @@ Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, V
                                                          std::size_t limit) {
   TF_ASSIGN(ShardView* const view, ViewOf(ShardOf(key_hash)));
   Shard& shard = *shards_[ShardOf(key_hash)];
-  BucketHandle handle = shard.tree().BucketAtTip(key_hash.top());
-  BucketHandle* const pointer = &handle;
+  Located located = shard.tree().Locate(TopsOf({&key_hash, 1}));
+  BucketHandle* const pointer = located.handles.data();
   TF_TRY(LoadBuckets(shard.disk(), {&pointer, 1}, {}));
   return view->Changes(FindEntries({&key_hash, 1}, {&pointer, 1})[0], floor, limit);
 }

@@ -45,7 +45,8 @@ void Tree::SetAside(std::size_t bytes) {
 }
 
 std::size_t Tree::CacheLimit() const {
-  const std::size_t taken = nodes_.memory_bytes() + recent_bytes_ + set_aside_bytes_;
+  const std::size_t taken =
+      nodes_.memory_bytes() + recent_bytes_ + set_aside_bytes_ + pool_.slack_bytes();
   return std::max(memory_bytes_ - std::min(memory_bytes_, taken),
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
@@ -65,30 +66,35 @@ BucketHandle Tree::HandleOf(NodeId id, const Place& place) {
   return handle;
 }
 
-Located Tree::Locate(std::span<const std::uint64_t> tops) {
-  std::vector<NodeId> ids(tops.size(), kRootNode);
-  std::vector<std::uint8_t> depths(tops.size(), place_.depth);
-  Located located;
-  located.handles.reserve(tops.size());
-  located.starts.reserve(tops.size() + 1);
-
-  const std::lock_guard lock(mutex_);
-  // All the keys go down a level together, so that their cache misses overlap.
+// All the keys go down a level together, so that their cache misses overlap.
+std::vector<Tree::Reached> Tree::FindBuckets(std::span<const std::uint64_t> tops) const {
+  std::vector<Reached> found(tops.size(), {kRootNode, place_.depth});
   for (bool moved = true; moved;) {
     moved = false;
     for (std::size_t i = 0; i < tops.size(); ++i) {
-      const Node& node = nodes_[ids[i]];
+      const Node& node = nodes_[found[i].id];
       if (!node.inner()) continue;
-      ids[i] = node.child(Place{.depth = depths[i]++}.GoesRight(tops[i]));
-      __builtin_prefetch(&nodes_[ids[i]].kind);
+      found[i].id = node.child(Place{.depth = found[i].depth++}.GoesRight(tops[i]));
+      __builtin_prefetch(&nodes_[node.child(false)]);
+      __builtin_prefetch(&nodes_[node.child(false)].location);
+      __builtin_prefetch(&nodes_[node.child(true)].location);
       moved = true;
     }
   }
-  for (const NodeId id : ids) cache_.PrefetchSlot(nodes_[id]);
-  for (const NodeId id : ids) cache_.PrefetchBucket(nodes_[id]);
+  for (const Reached& one : found) cache_.PrefetchSlot(nodes_[one.id]);
+  for (const Reached& one : found) cache_.PrefetchBucket(nodes_[one.id]);
+  return found;
+}
+
+Located Tree::Locate(std::span<const std::uint64_t> tops) {
+  Located located;
+  located.handles.reserve(tops.size());
+  located.starts.reserve(tops.size() + 1);
+  const std::lock_guard lock(mutex_);
+  const std::vector<Reached> found = FindBuckets(tops);
   for (std::size_t i = 0; i < tops.size(); ++i) {
-    if (i > 0 && ids[i] == ids[i - 1]) continue;
-    located.handles.push_back(HandleOf(ids[i], Place::Of(tops[i], depths[i])));
+    if (i > 0 && found[i].id == found[i - 1].id) continue;
+    located.handles.push_back(HandleOf(found[i].id, Place::Of(tops[i], found[i].depth)));
     located.starts.push_back(i);
   }
   located.starts.push_back(tops.size());

@@ -132,9 +132,10 @@ class Tree {
   // Offers the cache buckets that were read from their pages.
   void Admit(std::span<BucketHandle* const> handles);
 
-  BucketHandle BucketAtTip(std::uint64_t top);
-  // Gives nothing if the version is no longer recent.
-  std::optional<BucketHandle> BucketAt(Version version, std::uint64_t top);
+  // Appends the bucket of each top, in any order. If the version is no longer recent, they are the
+  // tip's, and it returns false.
+  bool BucketsAt(Version version, std::span<const std::uint64_t> tops,
+                 std::vector<BucketHandle>& handles);
   // Appends the siblings on the way down to a bucket, and sets that unless the way reaches
   // `depth_limit` first. Does nothing, and returns false, if the version is no longer recent.
   bool Descend(Version version, std::uint64_t top, std::size_t depth_limit,
@@ -191,10 +192,15 @@ class Tree {
     std::vector<Revision::Edit> edits;
     std::size_t memory_bytes = 0;
   };
+  struct Reached {
+    NodeId id;
+    std::uint8_t depth;
+  };
   class Planner;
   class RecentCursor;
 
   // These need mutex_.
+  std::vector<Reached> FindBuckets(std::span<const std::uint64_t> tops) const;
   BucketHandle HandleOf(NodeId id, const Place& place);
   OldPiece OldBucket(NodeId id, const Place& place);
   void CoverOld(NodeId id, const Place& place, std::uint64_t bound, std::vector<OldPiece>& pieces);

@@ -19,6 +19,7 @@ class Tree::RecentCursor {
     }
   }
 
+  NodeId id() const { return id_; }
   const Place& place() const { return place_; }
   bool at_bucket() const {
     return trails_.empty() ? !tree_.nodes_[id_].inner() : trails_[0].edit->old_bucket != nullptr;
@@ -44,7 +45,6 @@ class Tree::RecentCursor {
   }
 
   BucketHandle Bucket() const {
-    tree_.cache_.CountUse(tree_.nodes_[id_]);
     if (trails_.empty()) return tree_.HandleOf(id_, place_);
     return {.tree = &tree_, .place = place_, .bucket = trails_[0].edit->old_bucket};
   }
@@ -73,6 +73,7 @@ bool Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
   while (cursor.place().depth < depth_limit) {
     if (cursor.at_bucket()) {
       bucket = cursor.Bucket();
+      cache_.CountUse(nodes_[cursor.id()]);
       break;
     }
     const bool right = cursor.place().GoesRight(top);
@@ -82,16 +83,22 @@ bool Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
   return true;
 }
 
-BucketHandle Tree::BucketAtTip(std::uint64_t top) {
-  return std::move(Locate({&top, 1}).handles[0]);
-}
-
-std::optional<BucketHandle> Tree::BucketAt(Version version, std::uint64_t top) {
+bool Tree::BucketsAt(Version version, std::span<const std::uint64_t> tops,
+                     std::vector<BucketHandle>& handles) {
   const std::lock_guard lock(mutex_);
-  if (!IsRecent(version)) return std::nullopt;
-  RecentCursor cursor(*this, version);
-  while (!cursor.at_bucket()) cursor.Step(cursor.place().GoesRight(top));
-  return cursor.Bucket();
+  const std::vector<Reached> found = FindBuckets(tops);
+  const bool recent = IsRecent(version);
+  for (std::size_t i = 0; i < tops.size(); ++i) {
+    cache_.CountUse(nodes_[found[i].id]);
+    if (recent && version != tip_.version) {
+      RecentCursor cursor(*this, version);
+      while (!cursor.at_bucket()) cursor.Step(cursor.place().GoesRight(tops[i]));
+      handles.push_back(cursor.Bucket());
+    } else {
+      handles.push_back(HandleOf(found[i].id, Place::Of(tops[i], found[i].depth)));
+    }
+  }
+  return recent;
 }
 
 OldPiece Tree::OldBucket(NodeId id, const Place& place) {
