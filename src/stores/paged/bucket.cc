@@ -12,7 +12,7 @@ namespace tallyfold::paged {
 namespace {
 
 // Enough buckets to fill the lanes at every height, and few enough to stay in the cache.
-constexpr std::size_t kBucketsPerPlan = 32;
+constexpr std::size_t kBucketsPerPlan = 12;
 
 std::vector<Entry> KeyedEntries(const Bucket& bucket) {
   std::vector<Entry> entries;
@@ -89,8 +89,10 @@ BucketRef PlannedBucket::Finish() && {
 Result<std::vector<BucketRef>> MakeBuckets(std::span<const BucketBody> bodies) {
   std::vector<BucketRef> buckets;
   buckets.reserve(bodies.size());
-  HashPlan plan;
+  const std::size_t width = std::min(bodies.size(), kBucketsPerPlan) * kCellCount * kUsualCellKeys;
+  HashPlan plan(width / 2);
   std::vector<Entry> entries;
+  entries.reserve(width);
   std::vector<std::size_t> starts;
   std::vector<HashPlan::Leaf> leaves;
   std::vector<PlannedBucket> planned;

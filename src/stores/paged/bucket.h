@@ -27,6 +27,7 @@ namespace tallyfold::paged {
 
 inline constexpr std::size_t kCellBits = 3;
 inline constexpr std::size_t kCellCount = 1 << kCellBits;
+inline constexpr std::size_t kUsualCellKeys = 8;  // Only for reserving room.
 
 inline std::size_t CellOf(const Place& bucket, std::uint64_t top) {
   return (top << bucket.depth) >> (64 - kCellBits);

@@ -4,12 +4,19 @@
 
 namespace tallyfold::paged {
 
-Hash* HashPlan::NewResult() {
-  if (used_results_ == results_.size() * kBlockResults) {
+inline const Hash* HashPlan::Add(std::vector<NodeJob>& jobs, const Hash* left, const Hash* right) {
+  if (used_results_ == results_.size() * kBlockResults) [[unlikely]] {
     results_.push_back(std::make_unique<std::array<Hash, kBlockResults>>());
   }
+  if (jobs.capacity() == 0) [[unlikely]]
+    jobs.reserve(width_);
   const std::size_t index = used_results_++;
-  return &(*results_[index / kBlockResults])[index % kBlockResults];
+  // Filling it in place avoids a copy that would stall on the three stores before it.
+  NodeJob& job = jobs.emplace_back();
+  job.left = left;
+  job.right = right;
+  job.out = &(*results_[index / kBlockResults])[index % kBlockResults];
+  return job.out;
 }
 
 HashPlan::Future HashPlan::Join(Future left, Future right) {
@@ -18,17 +25,13 @@ HashPlan::Future HashPlan::Join(Future left, Future right) {
   }
   const std::uint32_t below = std::max(left.height, right.height);
   if (below >= joins_by_height_.size()) joins_by_height_.resize(below + 8);
-  Hash* const result = NewResult();
-  joins_by_height_[below].push_back({left.hash, right.hash, result});
-  return {result, below + 1, Subtree::Shape::kInner};
+  return {Add(joins_by_height_[below], left.hash, right.hash), below + 1, Subtree::Shape::kInner};
 }
 
 HashPlan::Future HashPlan::Over(std::span<const Leaf> leaves, std::size_t depth) {
   if (leaves.empty()) return {};
   if (leaves.size() == 1) {
-    Hash* const result = NewResult();
-    leaves_.push_back({leaves[0].key_hash, leaves[0].value_hash, result});
-    return {result, 0, Subtree::Shape::kLeaf};
+    return {Add(leaves_, leaves[0].key_hash, leaves[0].value_hash), 0, Subtree::Shape::kLeaf};
   }
   // Counting has no branch to mispredict, and the runs are short.
   std::size_t left_count = 0;

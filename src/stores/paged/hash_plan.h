@@ -31,6 +31,9 @@ class HashPlan {
     const Hash* value_hash;
   };
 
+  // Makes room for about this many nodes of each height.
+  explicit HashPlan(std::size_t width) : width_(width) {}
+
   static Future Known(const Subtree& subtree) { return {&subtree.hash, 0, subtree.shape}; }
   Future Join(Future left, Future right);
   // The subtree `depth` levels down that holds these leaves, which are in order and distinct.
@@ -44,8 +47,10 @@ class HashPlan {
   static constexpr Hash kZero{};
   static constexpr std::size_t kBlockResults = 128;
 
-  Hash* NewResult();
+  // Adds a job, and returns where its result will be.
+  const Hash* Add(std::vector<NodeJob>& jobs, const Hash* left, const Hash* right);
 
+  const std::size_t width_;
   std::vector<std::unique_ptr<std::array<Hash, kBlockResults>>> results_;
   std::size_t used_results_ = 0;
   std::vector<NodeJob> leaves_;

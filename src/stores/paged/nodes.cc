@@ -33,6 +33,25 @@ void Nodes::Grow(std::size_t size) {
   }
 }
 
+// All the keys go down a level together, so that their cache misses overlap.
+std::vector<Reached> Nodes::FindBuckets(std::span<const std::uint64_t> tops) const {
+  const Nodes& nodes = *this;
+  std::vector<Reached> found(tops.size(), {kRootNode, kShardBits});
+  for (bool moved = true; moved;) {
+    moved = false;
+    for (std::size_t i = 0; i < tops.size(); ++i) {
+      const Node& node = nodes[found[i].id];
+      if (!node.inner()) continue;
+      found[i].id = node.child(Place{.depth = found[i].depth++}.GoesRight(tops[i]));
+      __builtin_prefetch(&nodes[node.child(false)]);
+      __builtin_prefetch(&nodes[node.child(false)].location);
+      __builtin_prefetch(&nodes[node.child(true)].location);
+      moved = true;
+    }
+  }
+  return found;
+}
+
 std::string& Nodes::MutableChain(Node& tier) {
   if (tier.kind == Node::Kind::kInner) {
     chained_.push_back({.split_position = std::exchange(tier.location, chained_.size())});

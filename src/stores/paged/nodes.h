@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,11 @@ struct Node {
 };
 static_assert(sizeof(Node) == 48);
 
+struct Reached {
+  NodeId id;
+  std::uint8_t depth;
+};
+
 // Not thread-safe.
 class Nodes {
  public:
@@ -57,6 +63,9 @@ class Nodes {
   const Node& operator[](NodeId id) const { return blocks_[id / kBlockNodes][id % kBlockNodes]; }
   // Never moves a node.
   void Grow(std::size_t size);
+
+  // The bucket of each top. It brings their paths and siblings into the processor's cache.
+  std::vector<Reached> FindBuckets(std::span<const std::uint64_t> tops) const;
 
   std::uint64_t SplitPosition(const Node& inner) const {
     return inner.kind == Node::Kind::kChained ? chained_[inner.location].split_position

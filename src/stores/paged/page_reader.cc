@@ -104,6 +104,7 @@ std::vector<Entry> FindEntries(std::span<const Hash> key_hashes,
   std::vector<std::string_view> cells;
   std::vector<Entry> entries;
   std::vector<std::size_t> starts;
+  entries.reserve(std::min(key_hashes.size(), kKeysPerBatch) * kUsualCellKeys);
   for (std::size_t begin = 0; begin < key_hashes.size(); begin += kKeysPerBatch) {
     const std::size_t end = std::min(key_hashes.size(), begin + kKeysPerBatch);
     cells.clear();

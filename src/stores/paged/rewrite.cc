@@ -15,13 +15,19 @@ namespace tallyfold::paged {
 namespace {
 
 // Enough buckets to fill the lanes at every height, and few enough to stay in the cache.
-constexpr std::size_t kBucketsPerGroup = 96;
+constexpr std::size_t kBucketsPerGroup = 64;
 
 // Works on a group of buckets at a time: decodes the touched cells, hashes all their keys and
 // values together, merges, and then hashes all the new subtrees together.
 class Rewriter {
  public:
-  Rewriter(const RewriteJob& job, const Located& located) : job_(job), located_(located) {}
+  Rewriter(const RewriteJob& job, const Located& located)
+      : job_(job), located_(located), plan_(GroupSize() * kUsualCellKeys / 2) {
+    cells_.reserve(2 * GroupSize());
+    entries_.reserve(GroupSize() * kUsualCellKeys);
+    values_.reserve(2 * GroupSize());
+    planned_.reserve(GroupSize());
+  }
 
   Result<Rewritten> Run() && {
     const std::size_t count = located_.handles.size();
@@ -54,6 +60,8 @@ class Rewriter {
     std::size_t updates_end;
     std::size_t entries_end = 0;
   };
+
+  std::size_t GroupSize() const { return std::min(located_.handles.size(), kBucketsPerGroup); }
 
   void DecodeCells(std::size_t begin, std::size_t end) {
     first_update_ = next_update_ = located_.starts[begin];

@@ -299,6 +299,7 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
   }));
 
   Buckets buckets{.starts = {0}};
+  buckets.entries.reserve(pieces.size() * shard_.options().tuning.bucket_keys);
   auto image = images.begin();
   for (const OldPiece* piece : pieces) {
     if (piece->bucket) buckets_.push_back(piece->bucket->bucket);

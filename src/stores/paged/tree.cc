@@ -66,21 +66,8 @@ BucketHandle Tree::HandleOf(NodeId id, const Place& place) {
   return handle;
 }
 
-// All the keys go down a level together, so that their cache misses overlap.
-std::vector<Tree::Reached> Tree::FindBuckets(std::span<const std::uint64_t> tops) const {
-  std::vector<Reached> found(tops.size(), {kRootNode, place_.depth});
-  for (bool moved = true; moved;) {
-    moved = false;
-    for (std::size_t i = 0; i < tops.size(); ++i) {
-      const Node& node = nodes_[found[i].id];
-      if (!node.inner()) continue;
-      found[i].id = node.child(Place{.depth = found[i].depth++}.GoesRight(tops[i]));
-      __builtin_prefetch(&nodes_[node.child(false)]);
-      __builtin_prefetch(&nodes_[node.child(false)].location);
-      __builtin_prefetch(&nodes_[node.child(true)].location);
-      moved = true;
-    }
-  }
+std::vector<Reached> Tree::FindBuckets(std::span<const std::uint64_t> tops) const {
+  std::vector<Reached> found = nodes_.FindBuckets(tops);
   for (const Reached& one : found) cache_.PrefetchSlot(nodes_[one.id]);
   for (const Reached& one : found) cache_.PrefetchBucket(nodes_[one.id]);
   return found;
@@ -125,7 +112,7 @@ void Tree::Admit(std::span<BucketHandle* const> handles) {
 class Tree::Planner {
  public:
   Planner(const Nodes& nodes, std::span<BucketHandle> handles, Revision& revision)
-      : nodes_(nodes), handles_(handles), revision_(revision) {}
+      : nodes_(nodes), handles_(handles), revision_(revision), plan_(handles.size()) {}
 
   void Run(const Place& root) {
     futures_.reserve(revision_.edits.capacity());
@@ -138,23 +125,25 @@ class Tree::Planner {
   }
 
  private:
-  static constexpr std::size_t kLookAhead = 6;
+  static constexpr std::size_t kLookAhead = 32;
 
-  // Nodes are made top down, so a bucket's nearest ancestors tend to lie just before it.
-  void PrefetchAround(std::size_t index) const {
-    const NodeId id = handles_[index].page.node;
-    const NodeId last = std::min<NodeId>(id + 1, nodes_.size() - 1);
-    for (NodeId near = id - std::min<NodeId>(id, 7); near <= last; ++near) {
-      __builtin_prefetch(&nodes_[near].kind);
+  // Rewriting the buckets has pushed the nodes out of the processor's cache. Fetching the next
+  // few paths side by side is several times faster than meeting each node in turn.
+  void PrefetchPaths() {
+    const std::size_t end = std::min(handles_.size(), next_ + 1 + kLookAhead);
+    tops_.clear();
+    for (std::size_t i = next_ + 1; i < end; ++i) {
+      tops_.push_back(handles_[i].place.bits);
+      __builtin_prefetch(&revision_.buckets[i]->root.shape);
     }
-    __builtin_prefetch(&revision_.buckets[index]->root.shape);
+    nodes_.FindBuckets(tops_);
   }
 
   // The next bucket lies under `place`. Returns the index of the node's edit.
   std::uint32_t Visit(NodeId id, const Place& place) {
     const Node& node = nodes_[id];
     if (!node.inner()) {
-      if (next_ + kLookAhead < handles_.size()) PrefetchAround(next_ + kLookAhead);
+      if (next_ % kLookAhead == 0) PrefetchPaths();
       futures_.push_back(HashPlan::Known(revision_.buckets[next_]->root));
       revision_.edits.push_back({.node = id, .old_bucket = std::move(handles_[next_++].bucket)});
       return revision_.edits.size() - 1;
@@ -185,6 +174,7 @@ class Tree::Planner {
   HashPlan plan_;
   std::vector<HashPlan::Future> futures_;  // One for each edit.
   std::size_t next_ = 0;
+  std::vector<std::uint64_t> tops_;
 };
 
 Revision Tree::Plan(std::span<BucketHandle> handles, std::vector<BucketRef> buckets) const {

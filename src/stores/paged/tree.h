@@ -192,10 +192,6 @@ class Tree {
     std::vector<Revision::Edit> edits;
     std::size_t memory_bytes = 0;
   };
-  struct Reached {
-    NodeId id;
-    std::uint8_t depth;
-  };
   class Planner;
   class RecentCursor;
 
