@@ -49,7 +49,12 @@ Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
   for (std::size_t i = 0; i < transactions.size(); ++i) {
     if (acknowledgement.receipts[i].outcome != Outcome::kDuplicate) continue;
     const Result<std::optional<Receipt>> original = finder.Find(*SenderOf(transactions[i]));
-    if (original.status().code() == Code::kPruned) continue;
+    if (original.status().code() == Code::kPruned) {
+      return Error(Code::kPruned,
+                   "transaction {} ran at or before version {}, and only a node with older history "
+                   "has its outcome",
+                   i, Number(engine.floor().value_or(Version{0})));
+    }
     TF_TRY(original.status());
     if (*original) acknowledgement.receipts[i] = **original;
   }

@@ -22,7 +22,7 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     std::size_t first_index, std::size_t count);
 
 bool HasDuplicates(const Acknowledgement& acknowledgement);
-// Gives each duplicate the receipt of the transaction that used its number, unless that is pruned.
+// Gives each duplicate the receipt of the transaction that used its number, or fails with kPruned.
 Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
                         Acknowledgement& acknowledgement);
 

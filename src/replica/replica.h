@@ -87,6 +87,7 @@ class Replica : public Receiver {
 
   // Fails with kInvalid or kOverloaded having ordered nothing. After any other error the
   // transactions may yet commit, and only numbered ones and whole blocks are safe to send again.
+  // kPruned means that this node's history no longer shows what became of an earlier attempt.
   using SubmitCallback = std::function<void(Result<Acknowledgement>)>;
   virtual void Submit(Submission submission, Duration timeout, SubmitCallback done) = 0;
   virtual Result<Acknowledgement> Submit(Submission submission, Duration timeout) = 0;

@@ -62,11 +62,14 @@ void Clients::SubmitNumbered(Random random, const std::string& client) {
       submission.transactions.Add(RandomTransaction(random, {client, ++sequence}));
     }
     Result<Acknowledgement> answer = Submit(random, submission);
-    while (!answer.ok() && Rest(random)) answer = Submit(random, submission);
+    const auto is_pruned = [&] { return answer.status().code() == Code::kPruned; };
+    while (!answer.ok() && !is_pruned() && Rest(random)) answer = Submit(random, submission);
+    if (is_pruned()) continue;  // It has run, or else the next one will be out of order.
     if (!answer.ok()) return;
     for (const Receipt& receipt : answer->receipts) {
-      if (receipt.outcome == Outcome::kOutOfOrder) {
-        cluster_.oracle().Report("A6: client {} lost a transaction before {}", client, sequence);
+      if (receipt.outcome == Outcome::kOutOfOrder || receipt.outcome == Outcome::kDuplicate) {
+        cluster_.oracle().Report("A6: client {} was told {} at sequence {}", client,
+                                 OutcomeName(receipt.outcome), sequence);
       }
     }
     if (answer->receipts.front().version < answer->version) ++retried_;

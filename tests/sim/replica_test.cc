@@ -57,6 +57,21 @@ TEST(Replica, ARetryGetsTheOriginalReceiptAtAnyNode) {
   });
 }
 
+TEST(Replica, ARetryWhoseOriginalIsPrunedIsRefusedAndNotCalledADuplicate) {
+  const auto pruning = [](ReplicaOptions& options) {
+    if (options.self == kFollower) options.engine.retained_versions = 5;
+  };
+  Scenario::Run(With(pruning), [](Scenario& s) {
+    s.BringAll();
+    const Submission payment = s.NextPayment();
+    const auto first = s.replica(kA)->Submit(payment, kPatience);
+    s.Pay(kA, 100);
+    s.Await([&] { return s.replica(kFollower)->engine()->floor() > first->version; });
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->Submit(payment, kPatience), Code::kPruned));
+    EXPECT_EQ(s.replica(kB)->Submit(payment, kPatience)->receipts, first->receipts);
+  });
+}
+
 TEST(Replica, AWholeBlockIsOneVersionHoweverOftenItIsSent) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
