@@ -1,5 +1,6 @@
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
-tallyfold_module(rocks_state tallyfold_stores ${ROCKSDB_LIBRARY})
+find_package(absl REQUIRED)
+tallyfold_module(rocks_state tallyfold_stores absl::node_hash_map ${ROCKSDB_LIBRARY})
 target_include_directories(tallyfold_rocks_state PUBLIC ${PROJECT_SOURCE_DIR})
 
 if(TALLYFOLD_NODE)

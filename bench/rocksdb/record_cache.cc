@@ -1,9 +1,11 @@
 #include "bench/rocksdb/record_cache.h"
 
+#include <absl/hash/hash.h>
+
 namespace tallyfold::rocks {
 namespace {
 
-// The map's node and bucket, the queue's pointer and the allocator's headers.
+// The map's node and slot, the queue's pointer and the allocator's headers.
 constexpr std::uint64_t kSlotOverheadBytes = 144;
 // Bounds the work of one insertion when most of a stripe is uncommitted.
 constexpr int kMaxUncommittedSkips = 16;
@@ -11,8 +13,7 @@ constexpr int kMaxUncommittedSkips = 16;
 }  // namespace
 
 std::size_t RecordCache::PathHash::operator()(const Prefix& path) const noexcept {
-  // A short path has only top bits, which the swap brings down to where they mix.
-  return ((__builtin_bswap64(path.bits.top()) + path.length) * 0x9e3779b97f4a7c15) >> 24;
+  return absl::HashOf(path.bits.top(), path.length);
 }
 
 bool RecordCache::Find(const RecordId& id, Match match, std::string& bytes) {

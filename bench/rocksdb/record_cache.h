@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -8,7 +10,6 @@
 #include <mutex>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 
 #include "bench/rocksdb/format.h"
 
@@ -41,7 +42,7 @@ class RecordCache {
   struct PathHash {
     std::size_t operator()(const Prefix& path) const noexcept;
   };
-  using Slots = std::unordered_map<Prefix, Slot, PathHash>;
+  using Slots = absl::node_hash_map<Prefix, Slot, PathHash>;
   struct alignas(64) Stripe {
     std::mutex mutex;
     Slots slots;                           // Guarded by mutex.
@@ -49,7 +50,7 @@ class RecordCache {
     std::uint64_t bytes = 0;               // Guarded by mutex.
   };
 
-  Stripe& StripeOf(const Prefix& path) { return stripes_[PathHash()(path) % kStripes]; }
+  Stripe& StripeOf(const Prefix& path) { return stripes_[(PathHash()(path) >> 56) % kStripes]; }
   void Evict(Stripe& stripe);
 
   const std::uint64_t stripe_capacity_bytes_;

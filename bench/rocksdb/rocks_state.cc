@@ -97,7 +97,7 @@ class RocksState final : public State {
   }
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
-    return Read(workers_, tip_, key_hashes, RecordCache::Match::kExact);
+    return Read(workers_, tip_, key_hashes, RecordCache::Match::kOrNewer);
   }
 
   Result<Hash> Apply(Version version, std::span<const Update> updates) override {

@@ -17,7 +17,9 @@ namespace {
 constexpr std::uint64_t kKiB = 1 << 10;
 constexpr std::uint64_t kMiB = 1 << 20;
 
-// Shares of the memory. The rest is for compactions and for versions that are not yet written.
+// For compactions, and for versions that are not yet written.
+constexpr std::uint64_t kWorkingBytes = 128 * kMiB;
+// Shares of the other memory.
 constexpr std::uint64_t kRecordCachePercent = 50;
 constexpr std::uint64_t kBlockCachePercent = 15;
 constexpr std::uint64_t kShardMemtablesPercent = 12;
@@ -66,7 +68,8 @@ rocksdb::Options DatabaseOptions(std::uint64_t memtables_bytes, std::size_t thre
 }  // namespace
 
 Settings SettingsFor(std::uint64_t memory_bytes, std::size_t threads) {
-  const auto share = [&](std::uint64_t percent) { return memory_bytes * percent / 100; };
+  const std::uint64_t shared_bytes = memory_bytes - std::min(kWorkingBytes, memory_bytes / 3);
+  const auto share = [&](std::uint64_t percent) { return shared_bytes * percent / 100; };
   Settings settings{.shard = DatabaseOptions(share(kShardMemtablesPercent) / kShardCount, threads),
                     .merkle = DatabaseOptions(share(kMerkleMemtablesPercent), threads),
                     .record_cache_bytes = share(kRecordCachePercent)};

@@ -12,7 +12,7 @@
 namespace tallyfold::rocks {
 
 // Walks a level at a time, so that each level's misses are one read. Fastest on ascending hashes.
-// With Match::kOrNewer it may run beside an update, and the values are only good as a prefetch.
+// With Match::kOrNewer it may run beside an update, whose keys then have either value.
 Status ReadValues(Records& records, Version version, std::span<const Hash> key_hashes,
                   RecordCache::Match match, std::span<Value> values);
 

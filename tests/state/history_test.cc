@@ -140,6 +140,32 @@ TEST_P(RandomHistoryTest, ReadsAndPrefetchesRunBesideCommits) {
   }
 }
 
+TEST_P(RandomHistoryTest, TheTipIsReadBesideTheNextApply) {
+  for (int i = 0; i < 40; ++i) model_.Apply(history_.NextBlock());
+  std::vector<std::string> keys = KeysToProbe(model_);
+  std::ranges::sort(keys, {}, ModelSha256);
+  const std::vector<Hash> hashes = HashesOf(keys);
+
+  for (Version version{1}; version <= model_.tip(); version = Next(version)) {
+    const std::jthread reader([&, version](const std::stop_token& stop) {
+      do {
+        const auto values = driver_.state().ReadTip(hashes);
+        ASSERT_OK(values);
+        for (std::size_t i = 0; i < keys.size(); ++i) {
+          ASSERT_TRUE((*values)[i] == model_.Get(Previous(version), keys[i]) ||
+                      (*values)[i] == model_.Get(version, keys[i]))
+              << Quote(keys[i]) << " beside version " << Number(version);
+        }
+      } while (!stop.stop_requested());
+    });
+    const Result<Hash> root = driver_.Apply(model_.block(version));
+    ASSERT_OK(root);
+    ASSERT_EQ(*root, model_.header(version).state_root);
+    if (Number(version) % 3 != 0) continue;
+    ASSERT_OK(driver_.Commit(version));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, RandomHistoryTest,
                          testing::Combine(testing::ValuesIn(AllLayouts()), testing::Range(1, 9)),
                          [](const auto& info) {
