@@ -19,7 +19,8 @@ SyncOptions HistoryOptions(const Context& context) {
   options.requests = std::clamp<std::size_t>(context.options.engine.threads, 2, 8);
   options.piece_bytes = context.MemoryShare(256, 64 << 10, 2 << 20);
   options.pool.first_timeout = 2 * context.timing.takeover;
-  options.pool.patience = 3 * context.timing.takeover;
+  // Long enough for the pool to double that timeout twice, for peers that are merely slow.
+  options.pool.patience = 15 * context.timing.takeover;
   return options;
 }
 
