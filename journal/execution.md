@@ -34,3 +34,25 @@ because they come in runs.
 The stores load by key-hash prefix. Sorting 100 million generated keys would need 4 GB or temporary
 files, and hashing all of them again for each of 4,096 prefixes would take far too long. The loader
 keeps one byte of each key's hash, and for each prefix hashes again only the 1 in 256 that match.
+
+## Overlapping execution with the tree
+
+The first pipeline read, executed and prepared a block on one thread, each step a parallel loop. With
+the state cached, 16 cores were 10 busy. Timing the steps at blocks of 20,000 gave 2.7 ms to read,
+2.1 ms to execute and 11.8 ms to prepare, so the workers idled through the serial parts of the first
+two and at the end of every loop.
+
+Block V+1 is now read and executed while V is being prepared. The read may see a key before or after
+V, and it does not matter, because V's updates are laid over the result: one merge of two sorted lists.
+
+Thousands of transfers a second, 4 million accounts on a RAM disk, 16 cores of a busy machine, two
+runs each. Three of the twelve runs were plainly disturbed by other work, and are in brackets.
+
+| Variant | Blocks of 2,000 | Blocks of 20,000 |
+|---|---|---|
+| One stage | 417, 457 | 1,091, (445) |
+| Execution overlapped, which was kept | (373), 728 | 1,498, 1,509 |
+| That, and each worker prefers the same shard in every loop | 558, 717 | 1,560, (1,053) |
+
+The guess behind the last row was that small blocks cost twice the processor time a transfer because
+shards wander between cores' caches. It gained nothing that could be told from noise, and was dropped.

@@ -166,7 +166,8 @@ class Engine {
 
   // Commits version 0 of an empty engine. Its certificate is empty.
   virtual Result<Header> Initialize(const GenesisState& genesis) = 0;
-  // Reads at the newest prepared version. The hashes are ascending and distinct.
+  // Reads at the newest prepared version. The hashes are ascending and distinct. It may also run
+  // beside Prepare, and then gives either value of each key that the block being prepared writes.
   virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
   // Computes the next version's roots and starts its 22 writes. It never waits for a commit, so
   // the caller bounds how far it prepares ahead.

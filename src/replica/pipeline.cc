@@ -26,6 +26,7 @@ Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
       listener_(std::move(listener)),
       can_prefetch_(runtime.NewCondition()),
       can_execute_(runtime.NewCondition()),
+      can_prepare_(runtime.NewCondition()),
       can_sync_(runtime.NewCondition()),
       can_commit_(runtime.NewCondition()),
       pushed_(CommittedVersion(engine)),
@@ -34,6 +35,7 @@ Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
       marked_(pushed_) {
   for (int i = 0; i < kPrefetchThreads; ++i) Start("prefetch", &Pipeline::PrefetchLoop);
   Start("execute", &Pipeline::ExecuteLoop);
+  Start("prepare", &Pipeline::PrepareLoop);
   Start("await-sync", &Pipeline::SyncLoop);
   Start("marker", &Pipeline::CommitLoop);
 }
@@ -84,29 +86,50 @@ Status Pipeline::PrefetchLoop() {
 Status Pipeline::ExecuteLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_execute_->Wait(lock, [this] { return stopped_ || prefetched_.contains(Next(executed_)); });
+    can_execute_->Wait(lock, [this] {
+      return stopped_ || (unprepared_.size() <= 1 && prefetched_.contains(Next(executed_)));
+    });
     if (stopped_) return {};
-    const Prefetched next = std::move(prefetched_.extract(Next(executed_)).mapped());
+    Prefetched next = std::move(prefetched_.extract(Next(executed_)).mapped());
+    const std::shared_ptr<const PendingBlock> parent =
+        unprepared_.empty() ? nullptr : unprepared_.front().pending;
     lock.unlock();
 
-    TF_ASSIGN(AppliedBlock applied, ApplyBlock(engine_, next.plan));
+    TF_ASSIGN(auto pending, ExecuteNext(engine_, next.plan, parent.get()));
 
-    lock.lock();
-    executed_ = applied.header.version;
-    prepared_.push_back(std::move(applied));
-    can_sync_->NotifyOne();
+    const std::lock_guard relock(mutex_);
+    executed_ = Next(executed_);
+    unprepared_.push_back({std::move(pending), std::move(next)});
+    can_prepare_->NotifyOne();
     can_prefetch_->NotifyOne();
-    lock.unlock();  // Releasing the pin may block.
+  }
+}
+
+Status Pipeline::PrepareLoop() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    can_prepare_->Wait(lock, [this] { return stopped_ || !unprepared_.empty(); });
+    if (stopped_) return {};
+    const Executed next{unprepared_.front().pending, std::move(unprepared_.front().source)};
+    lock.unlock();
+
+    TF_ASSIGN(AppliedBlock applied, PrepareBlock(engine_, *next.pending));
+
+    const std::lock_guard relock(mutex_);
+    unprepared_.pop_front();
+    unsynced_.push_back(std::move(applied));
+    can_sync_->NotifyOne();
+    can_execute_->NotifyOne();
   }
 }
 
 Status Pipeline::SyncLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_sync_->Wait(lock, [this] { return stopped_ || !prepared_.empty(); });
+    can_sync_->Wait(lock, [this] { return stopped_ || !unsynced_.empty(); });
     if (stopped_) return {};
-    AppliedBlock applied = std::move(prepared_.front());
-    prepared_.pop_front();
+    AppliedBlock applied = std::move(unsynced_.front());
+    unsynced_.pop_front();
     lock.unlock();
 
     const Version version = applied.header.version;
@@ -147,7 +170,8 @@ void Pipeline::Start(std::string_view name, Status (Pipeline::*loop)()) {
 
 bool Pipeline::Stop() {
   const std::lock_guard lock(mutex_);
-  for (const auto* condition : {&can_prefetch_, &can_execute_, &can_sync_, &can_commit_}) {
+  for (const auto* condition :
+       {&can_prefetch_, &can_execute_, &can_prepare_, &can_sync_, &can_commit_}) {
     (*condition)->NotifyAll();
   }
   return !std::exchange(stopped_, true);

@@ -2,7 +2,7 @@
 
 // Carries ordered blocks to durable versions. The stages overlap, each on its own threads:
 //
-//   Push -> plan and prefetch -> execute and prepare -> 22 syncs -> on_synced
+//   Push -> plan and prefetch -> execute -> prepare -> 22 syncs -> on_synced
 //   Commit (once the caller has a certificate) -> overall marker -> on_committed
 //
 // The first error stops every stage. The way out is to destroy the pipeline, call Engine::Abort,
@@ -54,9 +54,14 @@ class Pipeline {
     BlockPlan plan;
     std::unique_ptr<Pin> pin;
   };
+  struct Executed {
+    std::shared_ptr<const PendingBlock> pending;
+    Prefetched source;
+  };
 
   Status PrefetchLoop();
   Status ExecuteLoop();
+  Status PrepareLoop();
   Status SyncLoop();
   Status CommitLoop();
   void Start(std::string_view name, Status (Pipeline::*loop)());
@@ -70,6 +75,7 @@ class Pipeline {
   std::mutex mutex_;  // Guards everything below but the threads.
   const std::unique_ptr<Condition> can_prefetch_;
   const std::unique_ptr<Condition> can_execute_;
+  const std::unique_ptr<Condition> can_prepare_;
   const std::unique_ptr<Condition> can_sync_;
   const std::unique_ptr<Condition> can_commit_;
   bool stopped_ = false;
@@ -79,7 +85,8 @@ class Pipeline {
   Version marked_;  // The highest version whose marker has been started.
   std::deque<BlockPointer> ordered_;
   std::map<Version, Prefetched> prefetched_;
-  std::deque<AppliedBlock> prepared_;
+  std::deque<Executed> unprepared_;  // Two at most, of which the first is being prepared.
+  std::deque<AppliedBlock> unsynced_;
   std::map<Version, Committed> certified_;
 
   std::vector<std::unique_ptr<Thread>> threads_;

@@ -183,6 +183,16 @@ class Recorder {
   std::size_t next_key_ = 0;
 };
 
+// Both lists are in ascending order of key hash.
+void Overlay(std::span<const Update> updates, std::span<const Hash> key_hashes,
+             std::span<Value> values) {
+  auto update = updates.begin();
+  for (std::size_t i = 0; i < key_hashes.size(); ++i) {
+    while (update != updates.end() && update->key_hash < key_hashes[i]) ++update;
+    if (update != updates.end() && update->key_hash == key_hashes[i]) values[i] = update->value;
+  }
+}
+
 ByteList Join(const std::vector<Recorder>& recorders, ByteList Recorder::* list,
               std::size_t transactions) {
   std::size_t total_bytes = 0;
@@ -233,18 +243,32 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
   return execution;
 }
 
+Result<std::unique_ptr<PendingBlock>> ExecuteNext(Engine& engine, const BlockPlan& plan,
+                                                  const PendingBlock* parent) {
+  TF_ASSIGN(std::vector<Value> values, engine.ReadTip(plan.read_hashes));
+  if (parent != nullptr) Overlay(parent->executed.updates, plan.read_hashes, values);
+  auto pending = std::make_unique<PendingBlock>();
+  pending->block = plan.block;
+  TF_ASSIGN(pending->execution, ExecuteBlock(plan, values, engine.workers()));
+  Execution& execution = pending->execution;
+  pending->executed = {.block_hash = plan.block->hash,
+                       .transactions = &plan.block->transactions,
+                       .outcomes = &execution.outcomes,
+                       .events = &execution.events,
+                       .write_sets = &execution.write_sets,
+                       .updates = std::move(execution.updates)};
+  return pending;
+}
+
+Result<AppliedBlock> PrepareBlock(Engine& engine, const PendingBlock& pending) {
+  TF_ASSIGN(const Header header, engine.Prepare(pending.executed));
+  TF_CHECK(header.version == pending.block->version);
+  return AppliedBlock{pending.block, header, pending.execution.outcomes};
+}
+
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan) {
-  TF_ASSIGN(const std::vector<Value> values, engine.ReadTip(plan.read_hashes));
-  TF_ASSIGN(Execution execution, ExecuteBlock(plan, values, engine.workers()));
-  TF_ASSIGN(const Header header, engine.Prepare({.block_hash = plan.block->hash,
-                                                 .transactions = &plan.block->transactions,
-                                                 .outcomes = &execution.outcomes,
-                                                 .events = &execution.events,
-                                                 .write_sets = &execution.write_sets,
-                                                 .updates = std::move(execution.updates)}));
-  TF_CHECK(header.version == plan.block->version);
-  return AppliedBlock{
-      .block = plan.block, .header = header, .outcomes = std::move(execution.outcomes)};
+  TF_ASSIGN(const auto pending, ExecuteNext(engine, plan, nullptr));
+  return PrepareBlock(engine, *pending);
 }
 
 }  // namespace tallyfold

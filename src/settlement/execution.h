@@ -9,6 +9,7 @@
 // The first two are pure, and their results do not depend on the number of workers.
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -65,7 +66,20 @@ struct AppliedBlock {
   ByteList outcomes;
 };
 
-// Reads, executes and prepares the block as the engine's next version.
+// A block that is executed and not yet prepared. Its members point into each other, and
+// preparing it needs its plan to be alive.
+struct PendingBlock {
+  BlockPointer block;
+  Execution execution;
+  ExecutedBlock executed;
+};
+
+// Reads and executes a block. Every earlier block must be prepared, but for `parent`, which
+// another thread may be preparing meanwhile.
+Result<std::unique_ptr<PendingBlock>> ExecuteNext(Engine& engine, const BlockPlan& plan,
+                                                  const PendingBlock* parent);
+Result<AppliedBlock> PrepareBlock(Engine& engine, const PendingBlock& pending);
+// Both steps, for a block whose parent is prepared.
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan);
 
 }  // namespace tallyfold
