@@ -83,9 +83,9 @@ TEST(Ordering, TwoStubsAtOnceAreSafe) {
       if (to == kStub) return !Is<wire::Ballot>(message) || from == kD;
       return from == kStub ? to == kD : to != kD && from != kD;
     });
-    ASSERT_OK(s.replica(kD)->ReadAt(Version{0}));
     s.replica(kD)->Submit({s.BlockAfter(nullptr, "late")->transactions, Version{1}}, kPatience,
                           [](const auto& answer) { EXPECT_OK(answer); });
+    s.Await([&] { return s.StubStatusOf(kStub).ordered == Version{2}; });
     s.Pay(kA, 3);
     s.Heal();
     s.AwaitServing(s.replicas(), Version{5});
