@@ -222,7 +222,7 @@ func (a *audit) testEnding() {
 	}
 	for _, sent := range a.batches {
 		if sent.numbered {
-			a.expect(converges, sent.acknowledged != 0, "a batch that was due at %.3f s was never acknowledged", a.secondsAt(sent.due))
+			a.expect(converges, sent.acknowledged != 0 || sent.pruned, "a batch that was due at %.3f s was never acknowledged", a.secondsAt(sent.due))
 		}
 	}
 	a.expect(converges, a.timeOf("gave-up") == 0, "the nodes did not all serve one version in time")

@@ -79,6 +79,11 @@ var ledgerPlants = []plant{
 			return true
 		})
 	}},
+	{"a transaction that is falsely said to have run", exactlyOnce, func(s *specimen) {
+		lost := &api.Transaction{Client: proto.String("unheard"), Sequence: proto.Uint64(1)}
+		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{lost}}, &api.SubmitReply{})
+		s.called[len(s.called)-1].code = "pruned"
+	}},
 	{"a transaction that nobody sent", onlySubmitted, func(s *specimen) {
 		s.alterTransfer(func(t *api.ExecutedTransaction) { t.Transaction.GetTransfer().Amount += 1000 })
 	}},

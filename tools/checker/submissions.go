@@ -9,6 +9,7 @@ type batch struct {
 	size         int
 	numbered     bool
 	due          instant
+	pruned       bool    // A node said that it had run, and that the receipts were gone.
 	acknowledged instant // The first time, or zero.
 }
 
@@ -25,6 +26,9 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 		}
 	}
 	a.noteSubmission(call, request, prints, reply.Version)
+	if call.code == "pruned" {
+		a.testPrunedRetry(who, request)
+	}
 	if !call.ok() {
 		return
 	}
@@ -36,6 +40,17 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 				a.fail(exactlyOnce, "%v acknowledged {%v} as {%v}, but %s", who, request.Transactions[i], receipt, flaw)
 			}
 		}
+	}
+}
+
+// A node that no longer has a retry's receipts says so, and thereby that the batch has run. Each of
+// its numbers must then be used, but for those that skip ahead.
+func (a *audit) testPrunedRetry(who witness, request *api.SubmitRequest) {
+	const farAhead = 1_000_000_000_000
+	for _, sent := range request.Transactions {
+		where, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
+		ran := used && a.model.at(where).transaction == fingerprintOf(encodeTransaction(sent))
+		a.expect(exactlyOnce, ran || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
 	}
 }
 
@@ -72,6 +87,7 @@ func (a *audit) noteSubmission(call *exchange, request *api.SubmitRequest, print
 	if call.due < sent.due {
 		sent.due = call.due
 	}
+	sent.pruned = sent.pruned || call.code == "pruned"
 	if call.ok() {
 		a.acknowledged.add(call.ended, version)
 		if sent.acknowledged == 0 || call.ended < sent.acknowledged {

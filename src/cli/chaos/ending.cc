@@ -14,19 +14,18 @@ namespace {
 constexpr std::uint64_t kTransactionsToStream = 12'000'000;
 constexpr std::uint64_t kAccountsToRead = 1'500'000;
 constexpr int kKeysPerRead = 2'000;
-// The floor may still rise a little after the last commit.
-constexpr int kAttempts = 3;
 
-void ReadKeys(Session& session, MemberIndex node, std::uint64_t version,
+bool ReadKeys(Session& session, MemberIndex node, std::uint64_t version,
               const std::vector<v1::Key>& keys) {
   v1::GetBatchRequest request;
   request.set_version(version);
   for (const v1::Key& key : keys) {
     *request.add_keys() = key;
     if (request.keys_size() < kKeysPerRead && &key != &keys.back()) continue;
-    if (!session.Call(node, &v1::Ledger::Stub::GetBatch, request, 30s).ok()) return;
+    if (!session.Call(node, &v1::Ledger::Stub::GetBatch, request, 30s).ok()) return false;
     request.clear_keys();
   }
+  return true;
 }
 
 }  // namespace
@@ -51,21 +50,23 @@ std::uint64_t AwaitConvergence(Session& session, Duration patience) {
 }
 
 void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_t last,
-                        std::uint64_t transactions) {
+                        std::uint64_t transactions, Duration patience) {
   const std::uint64_t nodes = session.nodes().size();
   const std::uint64_t versions = kTransactionsToStream / nodes / (transactions / (last + 1) + 1);
-  session.ForEach(session.nodes(), 16, [&](MemberIndex node) {
-    for (int attempt = 0; attempt < kAttempts; ++attempt) {
-      const Result<v1::NodeStatus> status = session.AskStatus(node);
-      if (!status.ok() || status->state() != "serving" || status->version() < last) return;
-      // The version at the floor of a synced node has a state, but no transactions.
-      const std::uint64_t floor = status->storage().floor();
-      const std::uint64_t first =
-          std::max(floor == 0 ? 0 : floor + 1, last - std::min(last, versions));
-      if (RecordDigests(session, node, first, last).ok()) break;
-    }
+  const auto record = [&](MemberIndex node) {
+    const Result<v1::NodeStatus> status = session.AskStatus(node);
+    if (!status.ok() || status->state() != "serving" || status->version() < last) return false;
+    // The version at the floor of a synced node has a state, but no transactions.
+    const std::uint64_t floor = status->storage().floor();
+    const std::uint64_t first =
+        std::max(floor == 0 ? 0 : floor + 1, last - std::min(last, versions));
     Dice dice(node);
-    ReadKeys(session, node, last, workload.AllKeys(dice, kAccountsToRead / nodes));
+    return RecordDigests(session, node, first, last).ok() &&
+           ReadKeys(session, node, last, workload.AllKeys(dice, kAccountsToRead / nodes));
+  };
+  // These reads may be the first to meet a flipped bit, which the node must then repair.
+  session.ForEach(session.nodes(), 16, [&](MemberIndex node) {
+    session.Await(patience, [&] { return record(node); }, 500ms);
   });
 }
 

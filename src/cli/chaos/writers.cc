@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kBatchTransactions = 1'000;
 constexpr double kTickSeconds = 0.005;
+constexpr int kMostPrunedReplies = 8;
 // No client ever reaches a number that is this far ahead.
 constexpr std::uint64_t kFarAhead = 1'000'000'000'000;
 
@@ -72,6 +73,7 @@ void Writers::Write(std::uint64_t client, Dice dice) {
 
 bool Writers::Deliver(const v1::SubmitRequest& request, Time due, MemberIndex& node, Dice& dice) {
   const Time first_sent = session_.runtime().Now();
+  int pruned = 0;
   for (Duration pause = 2ms; !abandoned_; pause = std::min<Duration>(2 * pause, 200ms)) {
     const auto reply = session_.Call(node, &v1::Ledger::Stub::Submit, request, kCallTimeout, due);
     if (reply.ok()) {
@@ -81,6 +83,8 @@ bool Writers::Deliver(const v1::SubmitRequest& request, Time due, MemberIndex& n
       progress_.latest_first_sent = std::max(progress_.latest_first_sent, first_sent);
       return true;
     }
+    // The batch has run, and retention may have taken its receipts from every node.
+    if (reply.status().code() == Code::kPruned && ++pruned == kMostPrunedReplies) return true;
     node = dice.Pick(session_.nodes());
     session_.runtime().Sleep(pause);
   }
