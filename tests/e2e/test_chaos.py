@@ -44,7 +44,7 @@ def notes(record):
 def check(record):
     """Gives the checker's summary, with its checks by name."""
     # Tests run side by side, and one at a time may build.
-    subprocess.run(["flock", CHECKER / "go.mod", CHECKER / "build"], check=True)
+    subprocess.run(["flock", CHECKER / "build", CHECKER / "build"], check=True)
     result = subprocess.run([CHECKER / "checker", record], capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     summary = json.loads(result.stdout)
