@@ -74,7 +74,8 @@ class State {
   // marker leads to BeginLoad again, with no cut.
   virtual Result<Hash> FinishLoad() = 0;
 
-  // Committing. One thread at a time calls ReadTip and Apply. Hashes are ascending and distinct.
+  // Committing. One thread at a time calls Apply, and Prefetch and ReadTip may run beside it. A key
+  // that the running Apply writes may then read as either value. Hashes are ascending and distinct.
 
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
   virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;

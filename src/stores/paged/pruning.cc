@@ -16,9 +16,10 @@
 namespace tallyfold::paged {
 namespace {
 
-// A new base costs a pass over the shard, so it waits until it frees this share of its own size,
-// unless the disk has little room left.
+// A new base costs a pass over the shard's values and a scattered read of each page, so it waits
+// until it frees enough to pay for both, unless the disk has little room left.
 constexpr std::uint64_t kBaseBytesPerFreedByte = 2;
+constexpr std::uint64_t kFreedBytesPerKey = 40;
 constexpr std::uint64_t kBasesOfRoom = 4;
 
 }  // namespace
@@ -31,7 +32,10 @@ Result<bool> Shard::WorthRebasing(Version version) const {
   TF_ASSIGN(const FrameInfo frame, log().Find(version));
   if (frame.position < log().begin_position() + segment_bytes) return false;
   const std::uint64_t freed_bytes = frame.position - current->log_position();
-  if (freed_bytes >= current->data_bytes() / kBaseBytesPerFreedByte) return true;
+  if (freed_bytes >= current->data_bytes() / kBaseBytesPerFreedByte &&
+      freed_bytes >= tree_.summary().key_count * kFreedBytesPerKey) {
+    return true;
+  }
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
   return free_bytes < current->data_bytes() * kBasesOfRoom;
 }
