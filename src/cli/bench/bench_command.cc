@@ -166,10 +166,12 @@ class Benchmark {
   Result<bench::LoadResult> Load(double seconds, double rate) {
     // Flat out, a few blocks keep every stage busy, and more would only add waiting. At a set
     // rate the window is as wide as memory allows, so that one sync can clear a backlog.
-    const std::uint64_t block_bytes =
-        options_.block_transactions * (48 + traffic_options_.record_bytes);
+    // Until it is committed, a transaction holds the buckets that it replaced and a few copies of
+    // its value.
+    const std::uint64_t held_bytes =
+        options_.block_transactions * (3072 + 8 * traffic_options_.record_bytes);
     const std::uint64_t affordable =
-        std::max<std::uint64_t>(2, options_.memory_bytes / 128 / block_bytes);
+        std::max<std::uint64_t>(2, options_.memory_bytes / 8 / held_bytes);
     const std::uint64_t wanted =
         rate > 0 ? 64 : std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
     return bench::RunLoad({.duration = std::chrono::duration_cast<Duration>(Seconds(seconds)),
