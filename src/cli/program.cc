@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -27,6 +28,8 @@ void RaiseOpenFileLimit() {
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
   RaiseOpenFileLimit();
+  // A write past the limit on file sizes then fails like one on a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   const int exit_code = ParseAndRun(argc, argv, [&](Command program) {
     // The help lists the commands in this order.
     AddClusterCommands(program);

@@ -6,6 +6,8 @@
 #include <grpc/support/log.h>
 #include <sched.h>
 
+#include <cstdlib>
+
 #include "base/text.h"
 
 // gRPC keeps an idle thread for each core of the machine, up to 32, and has no setting for that.
@@ -34,6 +36,8 @@ void LogFromLibrary(std::string_view message) {
 void ConfigureGrpc(LogSink sink) {
   // Debian builds Abseil with its deadlock detector on, which takes a global lock for every mutex.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  // gRPC's own resolver waits seconds for a DNS server, even for a name that /etc/hosts lists.
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   GrpcLogSink() = std::move(sink);
   gpr_set_log_function([](gpr_log_func_args* entry) { LogFromLibrary(entry->message); });
   google::protobuf::SetLogHandler([](google::protobuf::LogLevel /*level*/, const char* /*file*/,
