@@ -21,7 +21,10 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes) {
     return Error(Code::kInvalid, "{} of memory is too little: the least is {}",
                  FormatSize(process_bytes), FormatSize(kLeastBytes));
   }
-  return (process_bytes - kProgramBytes) / 4 * 3;
+  // Blocks in flight need about the same room under any large bound, so their share shrinks.
+  constexpr std::uint64_t kBlocksBytes = 128 << 20;
+  const std::uint64_t rest = process_bytes - kProgramBytes;
+  return rest - std::min(rest / 4, std::max(kBlocksBytes, rest / 8));
 }
 
 std::size_t DefaultThreads() {
