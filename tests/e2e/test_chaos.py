@@ -66,7 +66,9 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
     assert FAULTS <= set(summary["faults"])
     assert not [name for name in ("stores", "votes", "fresh") if summary["checks"][name] == 0]
     assert "No violation" in (record / "report.html").read_text()
-    subprocess.run(["go", "test", "-count=1", ".", "-args", "-record", record], cwd=CHECKER, check=True)
+    subprocess.run(
+        ["go", "test", "-count=1", ".", "-args", "-record", record], cwd=CHECKER, check=True
+    )
 
 
 def test_a_network_is_observed_while_others_break_it(make_cluster, record, cleanup):
@@ -76,7 +78,12 @@ def test_a_network_is_observed_while_others_break_it(make_cluster, record, clean
     wait_for(lambda: (cluster.nodes()["v0"]["version"] or 0) > 10, "some commits")
 
     def tell(event):
-        note = {"time_us": time.time_ns() // 1000, "event": event, "node": "v1", "kind": "power-cut"}
+        note = {
+            "time_us": time.time_ns() // 1000,
+            "event": event,
+            "node": "v1",
+            "kind": "power-cut",
+        }
         with open(record / "notes-test.jsonl", "a") as file:
             print(json.dumps(note), file=file)
 
