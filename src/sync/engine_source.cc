@@ -82,6 +82,11 @@ Result<Chunk> EngineSource::ReadChunk(const ChunkRequest& request, Duration) {
 }
 
 Result<HistoryBatch> EngineSource::ReadHistory(const HistoryRequest& request, Duration) {
+  return ReadHistoryUntil(request, [] { return false; });
+}
+
+Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& request,
+                                                    const std::function<bool()>& out_of_time) {
   if (request.after >= request.last || request.last > request.anchor) {
     return Error(Code::kInvalid, "no versions lie after {} and up to {} under anchor {}",
                  Number(request.after), Number(request.last), Number(request.anchor));
@@ -100,7 +105,7 @@ Result<HistoryBatch> EngineSource::ReadHistory(const HistoryRequest& request, Du
     version.header = snapshot->header();
     version.block = MakeBlock(version.header.version, previous.block, std::move(transactions));
     const bool last = version.header.version == request.last || bytes >= request.limit_bytes ||
-                      batch.versions.size() == kMaxBatchVersions;
+                      batch.versions.size() == kMaxBatchVersions || out_of_time();
     if (last || request.prove_each) {
       TF_ASSIGN(version.path, PathOf(version.header, *anchor));
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
+#include <functional>
 #include <string>
 
 #include "sync/source.h"
@@ -21,6 +21,10 @@ class EngineSource final : public Source {
   Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) override;
   Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override;
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override;
+
+  // As ReadHistory, but the batch also ends once `out_of_time` says so.
+  Result<HistoryBatch> ReadHistoryUntil(const HistoryRequest& request,
+                                        const std::function<bool()>& out_of_time);
 
  private:
   // The prefix length at which a chunk is likely to fit.

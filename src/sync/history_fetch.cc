@@ -69,7 +69,7 @@ class HistoryFetchers {
         TF_TRY(WaitForRoom(request->after));
         TF_ASSIGN(HistoryBatch batch, FetchBatch(*request));
         request->after = batch.last().header.version;
-        Deliver(std::move(batch));
+        Deliver(std::move(batch), /*cut_short=*/request->after < request->last);
       }
     }
     return {};
@@ -105,10 +105,13 @@ class HistoryFetchers {
     return batch;
   }
 
-  void Deliver(HistoryBatch batch) {
-    const std::uint64_t fitting = batch.versions.size() * session_.piece_bytes() / batch.bytes();
+  // A span should come in one batch, since its fetcher can ask for the rest only afterwards.
+  void Deliver(HistoryBatch batch, bool cut_short) {
+    const std::uint64_t count = batch.versions.size();
+    const std::uint64_t fitting = count * session_.piece_bytes() / batch.bytes();
     const std::lock_guard lock(mutex_);
-    span_ = std::clamp<std::uint64_t>(fitting, 1, kMaxBatchVersions);
+    span_ = std::clamp<std::uint64_t>(cut_short ? count : std::min(fitting, 2 * span_), 1,
+                                      kMaxBatchVersions);
     const Version after = batch.parent.version;
     ready_.emplace(after, std::move(batch));
     changed_->NotifyAll();

@@ -15,6 +15,8 @@ namespace {
 
 // An engine in this process never times out.
 constexpr Duration kNoTimeout{};
+// Each version takes several reads in a row, so on a slow disk a full batch would come too late.
+constexpr Duration kBatchTime = std::chrono::milliseconds(200);
 
 template <typename Reply>
 Result<std::string> Encoded(const Result<Reply>& reply) {
@@ -28,6 +30,7 @@ class SyncServer::Parts {
  public:
   Parts(Engine& engine, Runtime& runtime, SyncServerOptions options)
       : engine_(engine),
+        runtime_(runtime),
         reply_bytes_(options.reply_bytes),
         source_("this node", engine),
         leases_(engine, runtime, options.leases),
@@ -70,7 +73,10 @@ class SyncServer::Parts {
 
   Result<std::string> Answer(NodeId, HistoryRequest request) {
     request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
-    return throttle_.Run([&] { return Encoded(source_.ReadHistory(request, kNoTimeout)); });
+    return throttle_.Run([&] {
+      const Time deadline = runtime_.Now() + kBatchTime;
+      return Encoded(source_.ReadHistoryUntil(request, [&] { return runtime_.Now() >= deadline; }));
+    });
   }
 
   Result<std::string> Answer(NodeId, const wire::RecordsRequest& request) {
@@ -78,6 +84,7 @@ class SyncServer::Parts {
   }
 
   const Engine& engine_;
+  Runtime& runtime_;
   const std::size_t reply_bytes_;
   EngineSource source_;
   LeaseTable leases_;

@@ -257,6 +257,22 @@ TEST(Replica, ReplaysALongGapWithFewCertificateChecks) {
   });
 }
 
+TEST(Replica, CatchesUpFromPeersWhoseDisksAreSlow) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Stop(kD, Ending::kKill);
+    const Version last = s.Pay(kA, 1200);
+    for (const NodeId peer : {kA, kB, kC}) {
+      s.disk(peer).Inject({.kind = Fault::Kind::kSlow,
+                           .operations = Operations::kRead,
+                           .times = Fault::kForever,
+                           .delay = milliseconds(1)});
+    }
+    s.Start(kD);
+    s.AwaitServing({kD}, last);
+  });
+}
+
 TEST(Replica, AnEmptyDiskSyncsForcesANewTermAndFillsInItsHistory) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
