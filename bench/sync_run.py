@@ -17,6 +17,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -71,6 +72,7 @@ class Cluster:
         self.options = options
         self.directory: Path = options.dir / "cluster"
         self.data = self.directory / SYNCER / "data"
+        self.started = self.shown = time.monotonic()
 
     def command(self, *arguments: object) -> list[str]:
         return [str(part) for part in (self.options.binary, *arguments)]
@@ -88,7 +90,12 @@ class Cluster:
         return dict(json.loads(output)) if output.startswith("{") else {}
 
     def status(self, node: str) -> Json:
-        return self.ask(node, "status", "--json")
+        status = self.ask(node, "status", "--json")
+        if (now := time.monotonic()) > self.shown + 10:
+            self.shown = now
+            fields = (node, status.get("state"), status.get("reason"))
+            print(f"{now - self.started:.0f} s:", *fields, file=sys.stderr)
+        return status
 
     def counters(self, *nodes: str) -> Counter[str]:
         total: Counter[str] = Counter()
@@ -104,6 +111,8 @@ class Cluster:
         # Any retention window keeps the follower from building a second copy for older history.
         shape += ["--retain", options.retain, "--replay-limit", NEVER]
         self.manage("up", *shape, "--no-wait")
+        if options.steps == ["catch-up"]:
+            self.wait_until_serving(SYNCER)
         self.manage("stop", SYNCER)
         for node in SOURCES:
             self.wait_until_serving(node)
@@ -153,8 +162,10 @@ def rewrite_records(cluster: Cluster, count: int) -> None:
 def age(cluster: Cluster) -> None:
     options = cluster.options
     rewrite_records(cluster, int(options.records * options.age_records))
-    with cluster.load(rate=0, skew="uniform") as aging:
-        time.sleep(options.age_seconds)
+    aging = {"transactions": 0}
+    if options.age_seconds > 0:
+        with cluster.load(rate=0, skew="uniform") as aging:
+            time.sleep(options.age_seconds)
     with cluster.load(options.rate) as quiet:
         time.sleep(10)
     report("age", transfers=aging["transactions"], load_p99_ms=quiet["p99_ms"])
@@ -203,14 +214,14 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
 
 def timed_catch_up(cluster: Cluster) -> None:
     cluster.manage("stop", SYNCER)
-    with cluster.load(cluster.options.rate) as missed:
+    with cluster.load(cluster.options.rate):
         time.sleep(cluster.options.absent_seconds)
     started = time.monotonic()
     cluster.manage("start", SYNCER)
     cluster.wait_until_serving(SYNCER)
     seconds = time.monotonic() - started
     cluster.check_roots()
-    count = missed["transactions"]
+    count = cluster.counters(SYNCER)["transactions_committed"]
     report("catch_up", transactions=count, seconds=seconds, per_second=count / seconds)
 
 
@@ -258,6 +269,7 @@ def interrupted_sync(cluster: Cluster) -> None:
         cluster.manage("start", SYNCER)
         cluster.wait_until_serving(SYNCER)
     root = cluster.check_roots()
+    print("one root:", root, file=sys.stderr)
     cluster.manage("stop", SYNCER)
     cluster.run("verify", "--data", cluster.data)
     kept = sum(path.stat().st_size for path in cluster.data.glob("state_*/base_*"))
@@ -349,7 +361,13 @@ def parse_options() -> argparse.Namespace:
     add("--retain", type=int, default=NEVER, help="versions, to bound the history")
     add("--base-port", type=int, default=7400)
     steps = ["sync", "catch-up", "interrupted", "pruning", "backup"]
-    add("--steps", nargs="+", choices=steps, default=steps, help="catch-up needs sync")
+    add(
+        "--steps",
+        nargs="+",
+        choices=steps,
+        default=steps,
+        help="catch-up needs sync, or to be alone",
+    )
     return parser.parse_args()
 
 
