@@ -130,6 +130,7 @@ Result<Transaction> FromMessage(const v1::Transaction& transaction) {
     return Error(Code::kInvalid, "client and sequence go together: give both or neither");
   }
   if (transaction.has_client()) out.sender = Sender{transaction.client(), transaction.sequence()};
+  TF_TRY(CheckTransaction(out).status());
   return out;
 }
 

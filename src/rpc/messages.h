@@ -28,7 +28,7 @@ void ToMessage(const Certificate& certificate, v1::Certificate& out);
 Result<Certificate> FromMessage(const v1::Certificate& certificate);
 
 void ToMessage(const Transaction& transaction, v1::Transaction& out);
-// The result points into the message. Its limits are not checked.
+// Checks the limits. The result points into the message.
 Result<Transaction> FromMessage(const v1::Transaction& transaction);
 
 v1::Outcome ToMessage(Outcome outcome);

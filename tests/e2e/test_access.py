@@ -104,6 +104,7 @@ def test_bad_requests_are_refused_by_name(cluster):
         ("Submit", submission(open={"account": ""})),
         ("Submit", submission(open=good, client="c")),
         ("Submit", submission(write=too_large)),
+        ("Submit", submission(write={"puts": [{}], "deletes": [""]})),
         ("Submit", ledger_pb2.SubmitRequest(transactions=[{"open": good}] * 100_001)),
         ("GetAccount", ledger_pb2.GetAccountRequest(account="a" * 4097)),
         ("GetBatch", ledger_pb2.GetBatchRequest(keys=[{}])),
