@@ -55,7 +55,8 @@ struct EngineOptions {
   StateOpener open_state;
 };
 
-// The options of the second engine that holds the history below a restored engine's floor.
+// The options of the second engine that holds the history below a restored engine's floor. Its
+// memory is a share of the first engine's, which leaves that much unused.
 EngineOptions ArchiveOptions(const EngineOptions& options);
 
 inline constexpr std::size_t kMaxCertificateBytes = std::size_t{256} << 10;

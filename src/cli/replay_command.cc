@@ -13,6 +13,7 @@
 #include "settlement/block_file.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
+#include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {
@@ -22,6 +23,12 @@ struct ReplayOptions {
   std::string file;
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
 };
+
+// Until it is committed, a block is held several times over, as records and as store frames, and
+// each transaction keeps the buckets of the state that it replaced.
+std::size_t HeldBytes(const Block& block) {
+  return 8 * block.transactions.bytes().size() + 3072 * block.transactions.size();
+}
 
 // Signs, commits and prints each block that it is given. One thread at a time may call it.
 class Committer {
@@ -37,7 +44,7 @@ class Committer {
              .on_failed = [this](const Status& error) { OnFailed(error); }}) {}
 
   Status Push(BlockPointer block) {
-    const std::size_t bytes = block->transactions.bytes().size();
+    const std::size_t bytes = HeldBytes(*block);
     std::unique_lock lock(mutex_);
     progressed_->Wait(lock, [&] {
       return !error_.ok() || pending_.empty() ||
@@ -47,7 +54,9 @@ class Committer {
     pending_.push_back({.version = block->version, .bytes = bytes});
     pending_bytes_ += bytes;
     pipeline_.Push(std::move(block));
-    return {};
+    // A block that far overfills the window gets the memory to itself, before the next is read.
+    progressed_->Wait(lock, [this] { return !error_.ok() || pending_bytes_ <= 4 * window_bytes_; });
+    return error_;
   }
 
   // Waits until every block that was pushed is durable and printed.
@@ -109,28 +118,106 @@ class Committer {
   Pipeline pipeline_;                // Last, so that its threads end before the rest goes.
 };
 
-// Checks the file's blocks against those that the engine has, and pushes the rest.
-Status PushFile(std::istream& input, const Engine& engine, Committer& committer) {
-  const Version stored = engine.committed()->header.version;
-  BlockFileReader reader(input);
-  Hash parent;
-  for (Version version{1};; version = Next(version)) {
-    TF_ASSIGN(std::optional<ByteList> transactions, reader.Next());
-    if (!transactions) return {};
-    BlockPointer block = MakeBlock(version, parent, *std::move(transactions));
-    parent = block->hash;
-    if (version > stored) {
-      TF_TRY(committer.Push(std::move(block)));
-      continue;
+// A ledger of one has no peers. Its genesis is all that it can add to what the stores hold.
+class GenesisSource final : public RepairSource {
+ public:
+  explicit GenesisSource(const GenesisState& genesis) : genesis_(genesis) {}
+
+  Result<VersionRecords> FetchRecords(Version version) override { return Lost(version); }
+
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
+    if (header.version != Version{0}) return Lost(header.version);
+    TF_CHECK(genesis_.prefix_length <= prefix.length);
+    TF_ASSIGN(const EntryList all, genesis_.read(Prefix::Of(prefix.bits, genesis_.prefix_length)));
+    EntryList entries;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      const Hash& key_hash = all.key_hashes[i];
+      if (prefix.Contains(key_hash)) entries.Add(key_hash, all.keys[i], all.values[i]);
     }
+    return entries;
+  }
+
+ private:
+  static Status Lost(Version version) {
+    return Error(Code::kCorrupt, "no store has what was lost of version {}", Number(version));
+  }
+
+  const GenesisState& genesis_;
+};
+
+// Damage that a read meets is repaired from the other stores, if they can.
+Result<Header> ReadHeader(Engine& engine, Version version, RepairSource& source) {
+  Result<Header> header = engine.HeaderAt(version);
+  if (header.status().code() != Code::kCorrupt) return header;
+  TF_TRY(engine.Repair(&source));
+  return engine.HeaderAt(version);
+}
+
+// The blocks of a file, numbered and chained.
+class FileBlocks {
+ public:
+  explicit FileBlocks(std::istream& input) : reader_(input) {}
+
+  // Null at the end of the file.
+  Result<BlockPointer> Next() {
+    TF_ASSIGN(std::optional<ByteList> transactions, reader_.Next());
+    if (!transactions) return BlockPointer();
+    version_ = tallyfold::Next(version_);
+    BlockPointer block = MakeBlock(version_, parent_, *std::move(transactions));
+    parent_ = block->hash;
+    return block;
+  }
+
+  Version version() const { return version_; }
+  std::size_t line_number() const { return reader_.line_number(); }
+
+ private:
+  BlockFileReader reader_;
+  Version version_{};
+  Hash parent_;
+};
+
+// Reads as many blocks as the engine has, and checks that they are the same.
+Status CheckStored(FileBlocks& blocks, Engine& engine, RepairSource& source) {
+  const Version stored = engine.committed()->header.version;
+  while (blocks.version() < stored) {
+    TF_ASSIGN(const BlockPointer block, blocks.Next());
+    if (block == nullptr) break;
     // Each block's hash covers those before it, so the check at the floor covers pruned ones.
-    if (version < engine.floor()) continue;
-    TF_ASSIGN(const Header header, engine.HeaderAt(version));
+    if (block->version < engine.floor()) continue;
+    TF_ASSIGN(const Header header, ReadHeader(engine, block->version, source));
     if (header.block != block->hash) {
       return Error(Code::kMismatch, "line {}: the block differs from the committed version {}",
-                   reader.line_number(), Number(version));
+                   blocks.line_number(), Number(block->version));
     }
   }
+  return {};
+}
+
+Status PushRest(FileBlocks& blocks, Committer& committer) {
+  while (true) {
+    TF_ASSIGN(BlockPointer block, blocks.Next());
+    if (block == nullptr) return {};
+    TF_TRY(committer.Push(std::move(block)));
+  }
+}
+
+// A lost shard is rebuilt from the genesis and the write sets. If records are lost too, nothing can
+// be, and the directory is left as it was.
+Result<std::unique_ptr<Engine>> OpenEngine(EngineOptions options, Disk& disk, Runtime& runtime,
+                                           RepairSource& source) {
+  Result<std::unique_ptr<Engine>> opened = Engine::Open(options, disk, runtime);
+  if (opened.status().code() != Code::kCorrupt) return opened;
+  const auto lost_records = [](const StoreRecovery& store) {
+    return !store.damage.empty() &&
+           (store.name == "transactions" || store.name == "events" || store.name == "write_sets");
+  };
+  const Result<Inspection> found = InspectDirectory(options, disk, runtime);
+  if (!found.ok() || std::ranges::any_of(found->recovery.stores, lost_records)) return opened;
+  options.await_repair = true;
+  TF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Open(options, disk, runtime));
+  TF_TRY(engine->Repair(&source));
+  return engine;
 }
 
 Status Replay(const ReplayOptions& options, const ProgramContext& context) {
@@ -143,24 +230,24 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
 
   const auto runtime = NewRealRuntime(NewLogSink(Severity::kWarning));
   const auto disk = NewRealDisk();
-  TF_ASSIGN(const auto engine, Engine::Open({.directory = options.directory,
-                                             .ledger = genesis.LedgerHash(),
-                                             .validators = genesis.ValidatorsHash(),
-                                             .memory_bytes = engine_bytes,
-                                             .threads = DefaultThreads(),
-                                             .open_state = context.open_state},
-                                            *disk, *runtime));
+  TF_ASSIGN(const GenesisState opening, MakeGenesisState(genesis.ledger_id, {}));
+  GenesisSource source(opening);
+  TF_ASSIGN(const auto engine, OpenEngine({.directory = options.directory,
+                                           .ledger = genesis.LedgerHash(),
+                                           .validators = genesis.ValidatorsHash(),
+                                           .memory_bytes = engine_bytes,
+                                           .threads = DefaultThreads(),
+                                           .open_state = context.open_state},
+                                          *disk, *runtime, source));
   if (engine->phase() == Phase::kRestoring) {
     return Error(Code::kNotReady, "{} holds an unfinished restore", options.directory);
   }
-  if (engine->phase() == Phase::kEmpty) {
-    TF_ASSIGN(const GenesisState state, MakeGenesisState(genesis.ledger_id, {}));
-    TF_TRY(engine->Initialize(state).status());
-  }
+  if (engine->phase() == Phase::kEmpty) TF_TRY(engine->Initialize(opening).status());
 
-  // A block in flight is held several times over: as transactions, write sets and store frames.
-  Committer committer(*engine, *runtime, key, options.memory_bytes / 128);
-  const Status pushed = PushFile(*input, *engine, committer);
+  FileBlocks blocks(*input);
+  TF_TRY(CheckStored(blocks, *engine, source).During(options.file));
+  Committer committer(*engine, *runtime, key, options.memory_bytes / 8);
+  const Status pushed = PushRest(blocks, committer);
   TF_TRY(committer.Drain());
   return pushed.During(options.file);
 }

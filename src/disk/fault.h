@@ -55,6 +55,9 @@ struct Fault {
   Effect effect = Effect::kSeeded;
   Code error = Code::kIo;
   Duration delay{};
+  // Makes it a bad sector: it strikes only the reads that cover this byte of a file, and ends once
+  // a write has covered it.
+  std::optional<std::uint64_t> bad_byte;
 };
 
 // What a power cut leaves of the sectors, sizes and names that were not synced.

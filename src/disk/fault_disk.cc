@@ -104,7 +104,8 @@ class FaultyDisk final : public FaultDisk {
     std::vector<Struck> strikes;
     std::vector<ReadRequest> below;
     for (const ReadRequest& request : requests) {
-      strikes.push_back(schedule_.Admit(Operations::kRead, request.file->path()));
+      strikes.push_back(schedule_.Admit(Operations::kRead, request.file->path(),
+                                        {request.offset, request.buffer.size()}));
       below.push_back({&Faulty(request.file).tracked->cache(), request.offset, request.buffer});
     }
     // Each request carries its own outcome.
@@ -202,7 +203,7 @@ class FaultyDisk final : public FaultDisk {
     std::size_t sector_bytes() const override { return tracked->cache().sector_bytes(); }
 
     Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
-      const Struck strike = disk.schedule_.Admit(Operations::kRead, name);
+      const Struck strike = disk.schedule_.Admit(Operations::kRead, name, {offset, buffer.size()});
       std::size_t length = 0;
       TF_TRY(disk.Carry(strike, name, life, [&]() -> Status {
         TF_ASSIGN(length, tracked->cache().Read(offset, buffer));
@@ -214,7 +215,7 @@ class FaultyDisk final : public FaultDisk {
 
     Status Write(std::uint64_t offset, std::span<const char> bytes) override {
       TF_CHECK(mode != OpenMode::kRead);
-      const Struck strike = disk.schedule_.Admit(Operations::kWrite, name);
+      const Struck strike = disk.schedule_.Admit(Operations::kWrite, name, {offset, bytes.size()});
       return disk.Carry(strike, name, life, [&] {
         return strike ? WriteStruck(*strike, offset, bytes) : WriteWithinQuota(offset, bytes);
       });

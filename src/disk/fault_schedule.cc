@@ -33,7 +33,8 @@ bool FaultSchedule::Advance(Fault& fault) {
   return true;
 }
 
-std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::string& path) {
+std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::string& path,
+                                           ByteRange range) {
   if (options_.observe) options_.observe(operation, path);
   std::unique_lock lock(mutex_);
   ++(operation == Operations::kRead ? tally_.reads : tally_.changes);
@@ -44,6 +45,10 @@ std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::stri
   if (options_.max_latency > Duration{})
     delay = Duration(1 + random_() % options_.max_latency.count());
   for (Fault& fault : faults_) {
+    if (fault.bad_byte) {
+      if (!range.Covers(*fault.bad_byte)) continue;
+      if (operation == Operations::kWrite && Matches(path, fault.path)) fault.times = 0;
+    }
     if (!Overlap(fault.operations, operation) || !Overlap(TargetsOf(fault.kind), operation) ||
         !Matches(path, fault.path)) {
       continue;

@@ -21,6 +21,14 @@ struct Strike {
   std::uint64_t seed = 0;
 };
 
+// The part of a file that a read or a write covers.
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+
+  bool Covers(std::uint64_t byte) const { return byte >= offset && byte - offset < length; }
+};
+
 // Counts operations, and decides which are struck, slowed or held. Any thread may call it.
 class FaultSchedule {
  public:
@@ -31,7 +39,7 @@ class FaultSchedule {
         random_(options.seed) {}
 
   // Returns once the operation may take effect.
-  std::optional<Strike> Admit(Operations operation, const std::string& path);
+  std::optional<Strike> Admit(Operations operation, const std::string& path, ByteRange range = {});
 
   void Inject(Fault fault);
   void Release();

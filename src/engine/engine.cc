@@ -95,7 +95,9 @@ class LocalEngine final : public Engine {
     if (under_way()) return {};
     if (phase() != Phase::kEmpty) TF_TRY(Discard());
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
-    return session->loader->BeginRestore(target);
+    TF_TRY(session->loader->BeginRestore(target));
+    // Opened again, the stores leave memory for an archive, which version 0 never has.
+    return target.committed.header.version == Version{0} ? Status() : Abort();
   }
 
   std::optional<RestoreTarget> restore_target() const override {

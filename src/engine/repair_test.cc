@@ -79,6 +79,30 @@ class Repair : public testing::Test {
   const std::string old_copy = "/old";
 };
 
+TEST_F(Repair, ASectorThatCannotBeReadInALastFrameIsRewritten) {
+  ledger.options.await_repair = true;
+  Peer peer(ledger);
+  for (const std::string store : {"metadata", "events", "merkle", "state_03"}) {
+    SCOPED_TRACE(store);
+    std::vector<std::string> logs = Segments(store);
+    std::erase_if(logs, [](const std::string& path) { return !path.ends_with(".log"); });
+    const Fault bad_sector{.operations = Operations::kRead,
+                           .path = logs.back(),
+                           .times = Fault::kForever,
+                           .bad_byte = ReadRawFile(*ledger.disk, logs.back())->size() - 1};
+    ledger.disk->Inject(bad_sector);
+    ASSERT_OK(ledger.Open());
+    if (ledger.engine->phase() == Phase::kDamaged) {
+      ASSERT_OK(ledger.engine->Repair(&peer));
+    }
+    EXPECT_THAT(ledger.engine->recovery_report().ToString(), testing::HasSubstr("repaired"));
+    ledger.Close();
+    EXPECT_OK(VerifyDirectory(ledger.options, *ledger.disk, *ledger.runtime));
+  }
+  ledger.Reopen();
+  ExpectWhole();
+}
+
 enum class Harm : std::uint8_t { kOlderCopy, kMissing, kFirstSegment, kMiddleSegment, kLastFrame };
 
 class RepairAtOpen : public Repair,

@@ -12,6 +12,18 @@ std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
 }
 
+// An engine that was restored may be given an archive at any time, and keeps the archive's memory
+// free for it, and for whoever builds it.
+std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& marker) {
+  const Version floor = marker.phase == Phase::kRestoring ? marker.version() : marker.floor;
+  const bool may_have_archive = marker.archive == ArchiveState::kAttached ||
+                                (floor > Version{0} && !options.retained_versions);
+  const std::uint64_t archive_bytes =
+      may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
+                       : 0;
+  return options.memory_bytes - LedgerCacheBytes(options) - archive_bytes;
+}
+
 }  // namespace
 
 StoreSet::StoreSet(const Site& site, const OverallMarker& marker)
@@ -40,7 +52,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .workers = site.workers.get(),
                         .directory_of = std::bind_front(&Site::DirectoryOf, &site),
                         .ledger = marker.identity.ledger,
-                        .memory_bytes = options.memory_bytes - LedgerCacheBytes(options),
+                        .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
                         .committed_root = std::bind_front(&Ledger::StateRoot, &set->ledger_)}));

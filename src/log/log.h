@@ -169,6 +169,10 @@ class Log {
   // Checks about `length` bytes on the disk, from `position` or from begin_position().
   Result<Scrubbed> Scrub(std::uint64_t position, std::uint64_t length) const;
 
+  // Checks the labels of the segments from the one that holds `position`. A LogScanner checks all
+  // the other bytes.
+  Status CheckLabels(std::uint64_t position) const;
+
   // The whole frames on each side of some damage. The versions between them need rewriting.
   struct Damage {
     std::optional<Progress> before;  // Empty if the damage reaches the log's beginning.

@@ -132,6 +132,20 @@ TEST_F(LogFaultsTest, AReadErrorIsNeverTakenForTheEnd) {
   }
 }
 
+TEST_F(LogFaultsTest, ABadSectorIsDamageToRecoveryButNeverTheEnd) {
+  const std::optional<Progress> tip = log_.tip();
+  const std::string last = ListFiles(*files_, "/node")->back();
+  const Fault every_read{.operations = Operations::kRead, .path = last, .times = Fault::kForever};
+  Fault bad_sector = every_read;
+  bad_sector.bad_byte = ReadRawFile(*files_, last)->size() - 1;
+  disk_->Inject(bad_sector);
+  EXPECT_TRUE(HasCode(log_.FindEnd(std::nullopt), Code::kIo));
+  EXPECT_EQ(log_.Examine(tip)->standing, Log::Standing::kDamaged);
+  // A device that answers nothing has no damage to repair.
+  disk_->Inject(every_read);
+  EXPECT_TRUE(HasCode(log_.Examine(tip), Code::kIo));
+}
+
 TEST_F(LogFaultsTest, AScrubCountsAnUnreadableSectorAsDamage) {
   disk_->Inject({.operations = Operations::kRead,
                  .path = (*ListFiles(*files_, "/node"))[3],

@@ -69,6 +69,18 @@ Result<Log::Scrubbed> Log::Scrub(std::uint64_t position, std::uint64_t length) c
   return Scrubbed{.next_position = PositionOf(end)};
 }
 
+Status Log::CheckLabels(std::uint64_t position) const {
+  Segments& segments = parts_->segments;
+  const std::uint64_t limit = parts_->FlushedSector();
+  for (std::uint64_t index = segments.IndexOf(std::max(SectorOf(position), segments.begin()));
+       segments.StartOf(index) < limit; ++index) {
+    if (!HasWholeLabel(segments, index)) {
+      return Error(Code::kCorrupt, "the label of {} is damaged", segments.PathOf(index));
+    }
+  }
+  return {};
+}
+
 Result<Log::Damage> Log::Surround(std::uint64_t damaged_position) const {
   FrameReader reader = FreshReader(parts_->segments, parts_->FlushedSector());
   Damage damage;

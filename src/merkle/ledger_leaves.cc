@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -27,15 +28,39 @@ void AppendTransactionLeaf(std::string& out, const TransactionRecords& records) 
   PutBytes(out, records.write_set);
 }
 
+// The same leaf, hashed where it lies.
+Hash HashInPlace(const TransactionRecords& records) {
+  Sha256Stream stream;
+  std::string framing{kAccumulatorLeafTag, kTransactionLeafKind};
+  for (const std::string_view field :
+       {records.transaction, records.outcome, records.events, records.write_set}) {
+    PutVarint(framing, field.size());
+    stream.Add(std::exchange(framing, {}));
+    stream.Add(field);
+  }
+  return stream.Finish();
+}
+
 // Hashes the leaves of the transactions from `first` on, until `out` is full.
 void HashTransactions(const ExecutedBlock& block, std::size_t first, std::span<Hash> out) {
+  const auto next = [&] {
+    return TransactionRecords{(*block.transactions)[first], (*block.outcomes)[first],
+                              (*block.events)[first], (*block.write_sets)[first]};
+  };
+  const auto next_is_large = [&] { return (*block.transactions)[first].size() >= kBatchBytes; };
   while (!out.empty()) {
+    if (next_is_large()) {
+      out.front() = HashInPlace(next());
+      out = out.subspan(1);
+      ++first;
+      continue;
+    }
     ByteList batch;
     batch.Reserve(out.size(), std::min(kBatchBytes, 256 * out.size()));
-    for (; batch.size() < out.size() && batch.bytes().size() < kBatchBytes; ++first) {
+    for (; batch.size() < out.size() && batch.bytes().size() < kBatchBytes && !next_is_large();
+         ++first) {
       batch.buffer().push_back(kAccumulatorLeafTag);
-      AppendTransactionLeaf(batch.buffer(), {(*block.transactions)[first], (*block.outcomes)[first],
-                                             (*block.events)[first], (*block.write_sets)[first]});
+      AppendTransactionLeaf(batch.buffer(), next());
       batch.EndItem();
     }
     Sha256Many(batch, out.first(batch.size()));
@@ -61,9 +86,7 @@ std::string TransactionLeaf(const TransactionRecords& records) {
 
 Hash HeaderLeafHash(const Header& header) { return AccumulatorLeafHash(HeaderLeaf(header)); }
 
-Hash TransactionLeafHash(const TransactionRecords& records) {
-  return AccumulatorLeafHash(TransactionLeaf(records));
-}
+Hash TransactionLeafHash(const TransactionRecords& records) { return HashInPlace(records); }
 
 std::vector<Hash> VersionLeafHashes(const Header& parent, const ExecutedBlock& block,
                                     WorkerPool* workers) {

@@ -6,10 +6,10 @@
 #include <array>
 #include <charconv>
 #include <deque>
+#include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
-#include "settlement/block.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -18,8 +18,11 @@ namespace {
 using Element = simdjson::dom::element;
 using Field = std::optional<Element>;
 
-// JSON spells a byte in six characters at most, so no legal block needs a longer line.
-constexpr std::size_t kMaxLineBytes = 8 * kMaxBlockBytes;
+constexpr std::size_t kPartBytes = 512 << 10;
+// The wordiest transaction is all puts like `{"key": "\u0001", "value": ""}, `, of one byte each.
+constexpr std::size_t kMaxPartBytes = 33 * kMaxTransactionBytes;
+// Larger buffers go after their line, so that one large block does not keep memory.
+constexpr std::size_t kKeptBytes = 4 * kPartBytes;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 // The object's fields in the order of `names`. An unknown or repeated field is an error.
@@ -133,8 +136,6 @@ Result<Transaction> ParseTransaction(Element element, std::deque<std::string>& v
     TF_ASSIGN(sender.client, AsText(client, "client"));
     TF_ASSIGN(sender.sequence, AsInteger(sequence, "sequence"));
   }
-  // An empty key has no encoding that decodes, so it must be named here.
-  TF_TRY(CheckTransaction(transaction).status());
   return transaction;
 }
 
@@ -150,35 +151,138 @@ Status SyntaxError(simdjson::error_code error) {
   }
 }
 
+// Follows strings and brackets, to find the commas between a block's transactions. It judges
+// nothing: each part that it cuts is still parsed in full.
+class CommaFinder {
+ public:
+  // `text` is the next of the line. Returns the offset of the last such comma in it.
+  std::optional<std::size_t> LastIn(std::string_view text) {
+    std::optional<std::size_t> last;
+    for (std::size_t i = 0; i < text.size(); ++i) {
+      const char letter = text[i];
+      if (escaped_) {
+        escaped_ = false;
+      } else if (letter == '"') {
+        in_string_ = !in_string_;
+      } else if (in_string_) {
+        escaped_ = letter == '\\';
+      } else if (letter == '{' || letter == '[') {
+        ++depth_;
+      } else if (letter == '}' || letter == ']') {
+        --depth_;
+      } else if (letter == ',' && depth_ == 2) {
+        last = i;
+      }
+    }
+    return last;
+  }
+
+ private:
+  std::int64_t depth_ = 0;
+  bool in_string_ = false;
+  bool escaped_ = false;
+};
+
 }  // namespace
 
+// Parses one line at a time. A parsed document takes several times the memory of its text, so a
+// long line is cut between transactions, and each part is parsed as a block of its own.
 class BlockFileReader::Parser {
  public:
-  Result<ByteList> Parse(const std::string& line) {
-    Element root;
-    if (const auto error = json_.parse(line).get(root); error != simdjson::SUCCESS) {
-      return SyntaxError(error);
+  // Takes the next of the line.
+  Status Add(std::string_view text) {
+    text_.append(text);
+    if (text_.size() < kPartBytes) return {};
+    const std::size_t from = std::exchange(searched_bytes_, text_.size());
+    const std::optional<std::size_t> comma = commas_.LastIn(std::string_view(text_).substr(from));
+    if (!comma) {
+      if (text_.size() <= kMaxPartBytes) return {};
+      return Error(Code::kInvalid, "longer than any transaction of 16 MiB can be");
     }
-    TF_ASSIGN(const auto fields, Fields(root, "the block", "txns"));
-    if (!fields[0]) return Error(Code::kInvalid, "\"txns\" is missing");
-    TF_ASSIGN(const auto items, AsList(fields[0], "txns"));
-    ByteList transactions;
-    std::deque<std::string> values;
-    for (const Element item : items) {
-      const Result<Transaction> transaction = ParseTransaction(item, values);
-      if (!transaction.ok()) {
-        return transaction.status().During(fmt::format("transaction {}", transactions.size() + 1));
-      }
-      AppendTransaction(transactions.buffer(), *transaction);
-      transactions.EndItem();
-      values.clear();
-    }
-    TF_TRY(CheckBlock(transactions));
+    const std::string rest = text_.substr(from + *comma + 1);
+    text_.resize(from + *comma);
+    text_.append("]}");
+    is_cut_ = true;
+    TF_TRY(ParsePart());
+    text_.assign(R"({"txns":[)").append(rest);
+    searched_bytes_ = text_.size();
+    return {};
+  }
+
+  // Ends the line, and gives nothing if it was blank.
+  Result<std::optional<ByteList>> Finish() {
+    const bool blank = Part().find_first_not_of(" \t\r") == std::string_view::npos;
+    if (!blank) TF_TRY(ParsePart());
+    ByteList transactions = std::move(transactions_);
+    Reset();
+    if (blank) return std::nullopt;
     return transactions;
   }
 
  private:
+  void Reset() {
+    if (text_.capacity() > kKeptBytes) {
+      std::string().swap(text_);
+      json_ = simdjson::dom::parser();
+    }
+    text_.clear();
+    values_.clear();
+    commas_ = {};
+    searched_bytes_ = counted_bytes_ = 0;
+    is_cut_ = false;
+    transactions_ = {};
+  }
+
+  std::string_view Part() const {
+    return std::string_view(text_).substr(text_.starts_with(kByteOrderMark) ? kByteOrderMark.size()
+                                                                            : 0);
+  }
+
+  Status ParsePart() {
+    text_.reserve(text_.size() + simdjson::SIMDJSON_PADDING);
+    Element root;
+    const auto error =
+        json_.parse(Part().data(), Part().size(), /*realloc_if_needed=*/false).get(root);
+    if (error != simdjson::SUCCESS) return SyntaxError(error);
+    TF_ASSIGN(const auto fields, Fields(root, "the block", "txns"));
+    if (!fields[0]) return Error(Code::kInvalid, "\"txns\" is missing");
+    TF_ASSIGN(const auto items, AsList(fields[0], "txns"));
+    // The comma of a cut needs a transaction on each side.
+    if (is_cut_ && items.empty()) return SyntaxError(simdjson::TAPE_ERROR);
+    for (const Element item : items) {
+      if (transactions_.size() == kMaxBlockTransactions) {
+        return Error(Code::kInvalid, "the block is over the limit of 100,000 transactions");
+      }
+      if (const Status added = AddTransaction(item); !added.ok()) {
+        return added.During(fmt::format("transaction {}", transactions_.size() + 1));
+      }
+      if (counted_bytes_ > kMaxBlockBytes) {
+        return Error(Code::kInvalid, "the block is over the limit of 64 MiB");
+      }
+    }
+    return {};
+  }
+
+  Status AddTransaction(Element item) {
+    values_.clear();
+    TF_ASSIGN(const Transaction transaction, ParseTransaction(item, values_));
+    TF_ASSIGN(const std::size_t bytes, CheckTransaction(transaction));
+    counted_bytes_ += bytes;
+    AppendTransaction(transactions_.buffer(), transaction);
+    transactions_.EndItem();
+    return {};
+  }
+
   simdjson::dom::parser json_;
+  std::deque<std::string> values_;
+
+  // The line in hand.
+  std::string text_;  // What is not parsed yet.
+  CommaFinder commas_;
+  std::size_t searched_bytes_ = 0;  // Of text_.
+  bool is_cut_ = false;
+  ByteList transactions_;
+  std::size_t counted_bytes_ = 0;  // Towards the block's limit.
 };
 
 BlockFileReader::BlockFileReader(std::istream& input)
@@ -187,34 +291,25 @@ BlockFileReader::BlockFileReader(std::istream& input)
 BlockFileReader::~BlockFileReader() = default;
 
 Result<std::optional<ByteList>> BlockFileReader::Next() {
-  while (true) {
+  while (!input_.eof()) {
     ++line_number_;
-    TF_ASSIGN(const bool found, ReadLine());
-    if (!found) return std::nullopt;
-    if (line_.starts_with(kByteOrderMark)) line_.erase(0, kByteOrderMark.size());
-    if (line_.find_first_not_of(" \t\r") == std::string::npos) continue;
-    Result<ByteList> transactions = parser_->Parse(line_);
-    if (!transactions.ok()) {
-      return transactions.status().During(fmt::format("line {}", line_number_));
-    }
-    return *std::move(transactions);
+    Result<std::optional<ByteList>> block = ReadLine();
+    if (!block.ok()) return block.status().During(fmt::format("line {}", line_number_));
+    if (*block) return block;
   }
+  return std::nullopt;
 }
 
-// Reads in pieces, so that an endless line is refused before it takes all the memory.
-Result<bool> BlockFileReader::ReadLine() {
-  line_.clear();
+Result<std::optional<ByteList>> BlockFileReader::ReadLine() {
   std::array<char, 16384> piece;
-  while (line_.size() <= kMaxLineBytes) {
+  while (true) {
     input_.getline(piece.data(), piece.size());
-    if (input_.bad()) return Error(Code::kIo, "line {} could not be read", line_number_);
+    if (input_.bad()) return Error(Code::kIo, "it could not be read");
     const bool met_newline = input_.good();
-    line_.append(piece.data(), input_.gcount() - (met_newline ? 1 : 0));
-    if (met_newline) return true;
-    if (input_.eof()) return !line_.empty();
+    TF_TRY(parser_->Add(std::string_view(piece.data(), input_.gcount() - (met_newline ? 1 : 0))));
+    if (met_newline || input_.eof()) return parser_->Finish();
     input_.clear();
   }
-  return Error(Code::kInvalid, "line {}: longer than any block of 64 MiB can be", line_number_);
 }
 
 }  // namespace tallyfold

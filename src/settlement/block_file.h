@@ -4,8 +4,6 @@
 #include <istream>
 #include <memory>
 #include <optional>
-#include <string>
-#include <string_view>
 
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
@@ -20,7 +18,7 @@ class BlockFileReader {
   ~BlockFileReader();
 
   // The next block's canonical transactions, checked against every limit, or nothing at the end of
-  // the input. An error names the line and the cause.
+  // the input. An error names the line and the cause, and ends the reading.
   Result<std::optional<ByteList>> Next();
 
   // The line, from 1, of the block that Next returned last.
@@ -29,12 +27,11 @@ class BlockFileReader {
  private:
   class Parser;
 
-  // Returns false at the end of the input.
-  Result<bool> ReadLine();
+  // Gives nothing for a blank line.
+  Result<std::optional<ByteList>> ReadLine();
 
   std::istream& input_;
   const std::unique_ptr<Parser> parser_;
-  std::string line_;
   std::size_t line_number_ = 0;
 };
 

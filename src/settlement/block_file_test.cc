@@ -88,6 +88,30 @@ TEST(BlockFile, MalformedLinesAreNamedWithTheCause) {
   }
 }
 
+TEST(BlockFile, ALongLineIsCutOnlyBetweenTransactions) {
+  const std::string awkward = R"({"write":{"deletes":["]}},\"{[,\\","]},"]}})";
+  const ByteList one = ReadAll(BlockOf(awkward))->front();
+  const auto blocks = ReadAll("\xef\xbb\xbf" + BlockOf(Repeat(awkward, 60'000)) + "\r\n" +
+                              BlockOf(Repeat(awkward, 30'000)));
+  ASSERT_OK(blocks);
+  ASSERT_EQ(blocks->size(), 2U);
+  EXPECT_EQ(blocks->front().size(), 60'000U);
+  EXPECT_EQ(blocks->back().size(), 30'000U);
+  for (std::size_t i = 0; i < 60'000; ++i) ASSERT_EQ(blocks->front()[i], one[0]);
+}
+
+TEST(BlockFile, CuttingALineHidesNoMistake) {
+  const std::string write = WriteOf("");
+  const std::string gap(1 << 20, ' ');
+  EXPECT_EQ(ReadAll(BlockOf(write + gap + "," + gap + write))->front().size(), 2U);
+  ExpectRefused(BlockOf(write + gap + ","), "JSON");
+  ExpectRefused(BlockOf(gap + "," + write), "JSON");
+  ExpectRefused(BlockOf(write + gap + "," + gap + "," + write), "JSON");
+  ExpectRefused(R"({"txns":[)" + Repeat(write, 50'000), "JSON");
+  ExpectRefused(R"({"txns":[)" + Repeat(write, 50'000) + R"(],"txns":[]})", "twice");
+  ExpectRefused(BlockOf(Repeat(write, 50'000) + ",{}"), "transaction 50001: ");
+}
+
 TEST(BlockFile, EachLimitIsExact) {
   const auto named = [](std::size_t bytes) {
     return BlockOf(R"({"write":{"deletes":[")" + std::string(bytes, 'k') + "\"]}}");

@@ -2,6 +2,7 @@
 
 #include <zstd.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
@@ -14,6 +15,9 @@ namespace {
 constexpr std::size_t kPieceBytes = 64 << 10;
 // A piece ends with the transaction that fills it, and no store has more than two lists.
 constexpr std::size_t kMaxPieceBytes = 2 * (kPieceBytes + kMaxRecordBytes);
+constexpr std::size_t kRoundBytes = 2 << 20;
+// The lengths that a piece adds for one transaction.
+constexpr std::size_t kMostFramingBytes = 8;
 constexpr std::size_t kIndexLengthBytes = 4;
 constexpr int kCompressionLevel = 1;
 
@@ -46,20 +50,27 @@ class ContextPool {
   std::vector<Owned> idle_;  // Guarded by mutex_.
 };
 
-// The index of each piece's first transaction, and then the count of all.
-std::vector<std::size_t> PieceBounds(std::span<const ByteList* const> lists) {
+// Where a piece starts.
+struct Bound {
+  std::size_t item = 0;
+  std::size_t bytes = 0;  // Of the items before it, and one more for each.
+};
+
+// Each piece's start, and then the end of the last.
+std::vector<Bound> PieceBounds(std::span<const ByteList* const> lists) {
   const std::size_t count = lists.front()->size();
-  std::vector<std::size_t> bounds = {0};
+  std::vector<Bound> bounds(1);
   std::size_t bytes = 0;
   for (std::size_t index = 0; index < count; ++index) {
     for (const ByteList* list : lists) bytes += (*list)[index].size() + 1;
-    if (bytes >= kPieceBytes || index + 1 == count) {
-      bounds.push_back(index + 1);
-      bytes = 0;
+    if (bytes - bounds.back().bytes >= kPieceBytes || index + 1 == count) {
+      bounds.push_back({.item = index + 1, .bytes = bytes});
     }
   }
   return bounds;
 }
+
+Status TooShort() { return Error(Code::kCorrupt, "a frame is shorter than its contents say"); }
 
 // As PutByteList, for the items from `begin` up to `end`, of which there is at least one.
 void PutItems(std::string& out, const ByteList& list, std::size_t begin, std::size_t end) {
@@ -72,9 +83,7 @@ void PutItems(std::string& out, const ByteList& list, std::size_t begin, std::si
 
 PayloadReader ReaderOf(std::string_view payload) {
   return [payload](std::uint64_t offset, std::size_t length) -> Result<std::string> {
-    if (offset > payload.size() || length > payload.size() - offset) {
-      return Error(Code::kCorrupt, "a frame is shorter than its contents say");
-    }
+    if (offset > payload.size() || length > payload.size() - offset) return TooShort();
     return std::string(payload.substr(offset, length));
   };
 }
@@ -96,40 +105,59 @@ RecordCodec::RecordCodec(WorkerPool& workers)
 
 RecordCodec::~RecordCodec() = default;
 
+// The pieces are packed in rounds, so that a large block is not held a second time as pieces.
 std::string RecordCodec::Encode(std::span<const ByteList* const> lists) {
-  const std::vector<std::size_t> bounds = PieceBounds(lists);
-  std::vector<std::string> stored(bounds.size() - 1);
-  std::vector<std::size_t> plain_bytes(stored.size());
-  workers_.ForEach(stored.size(), [&](std::size_t piece) {
-    std::string plain;
-    for (const ByteList* list : lists) PutItems(plain, *list, bounds[piece], bounds[piece + 1]);
-    plain_bytes[piece] = plain.size();
-    stored[piece] = Compress(std::move(plain));
-  });
-
+  const std::vector<Bound> bounds = PieceBounds(lists);
   std::string index;
-  std::size_t stored_bytes = 0;
-  for (std::size_t piece = 0; piece < stored.size(); ++piece) {
-    PutVarint(index, bounds[piece + 1] - bounds[piece]);
-    PutVarint(index, plain_bytes[piece]);
-    PutVarint(index, stored[piece].size());
-    stored_bytes += stored[piece].size();
-  }
   std::string payload;
-  payload.reserve(kIndexLengthBytes + index.size() + stored_bytes);
-  PutFixed32(payload, static_cast<std::uint32_t>(index.size()));
-  payload += index;
-  for (const std::string& piece : stored) payload += piece;
+  for (std::size_t first = 0, end = 0; first + 1 < bounds.size(); first = end) {
+    end = first + 1;
+    while (end + 1 < bounds.size() && bounds[end + 1].bytes - bounds[first].bytes <= kRoundBytes) {
+      ++end;
+    }
+    std::vector<std::string> stored(end - first);
+    std::vector<std::size_t> plain_bytes(stored.size());
+    workers_.ForEach(stored.size(), [&](std::size_t i) {
+      const Bound& from = bounds[first + i];
+      const Bound& to = bounds[first + i + 1];
+      std::string plain;
+      plain.reserve(to.bytes - from.bytes + kMostFramingBytes * (to.item - from.item + 1));
+      for (const ByteList* list : lists) PutItems(plain, *list, from.item, to.item);
+      plain_bytes[i] = plain.size();
+      stored[i] = Compress(std::move(plain));
+    });
+
+    std::size_t round_bytes = 0;
+    for (std::size_t i = 0; i < stored.size(); ++i) {
+      PutVarint(index, bounds[first + i + 1].item - bounds[first + i].item);
+      PutVarint(index, plain_bytes[i]);
+      PutVarint(index, stored[i].size());
+      round_bytes += stored[i].size();
+    }
+    if (first == 0) {
+      // Room for the rest at its worst, which costs no memory until it is used.
+      const std::size_t later_bytes = bounds.back().bytes - bounds[end].bytes;
+      payload.reserve(round_bytes + later_bytes + later_bytes / 16 + 16 * bounds.size());
+    }
+    for (const std::string& piece : stored) payload += piece;
+  }
+  std::string head;
+  PutFixed32(head, static_cast<std::uint32_t>(index.size()));
+  payload.insert(0, head + index);
   return payload;
 }
 
 Result<std::vector<ByteList>> RecordCodec::Decode(std::string_view payload,
                                                   std::size_t list_count) {
-  const PayloadReader read = ReaderOf(payload);
-  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(read));
+  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(ReaderOf(payload)));
   std::vector<ByteList> lists(list_count);
+  std::uint64_t plain_bytes = 0;
+  for (const Piece& piece : pieces) plain_bytes += piece.plain_bytes;
+  // The last list is the long one. Growing it by steps would hold it twice.
+  lists.back().Reserve(0, std::min<std::uint64_t>(plain_bytes, kMaxBlockRecordsBytes));
   for (const Piece& piece : pieces) {
-    TF_ASSIGN(const std::string stored, read(piece.offset, piece.stored_bytes));
+    if (piece.offset + piece.stored_bytes > payload.size()) return TooShort();
+    const std::string_view stored = payload.substr(piece.offset, piece.stored_bytes);
     TF_ASSIGN(const std::vector<ByteList> parts, DecodePiece(piece, stored, list_count));
     for (std::size_t list = 0; list < list_count; ++list) lists[list].Append(parts[list]);
   }
@@ -175,14 +203,15 @@ Result<std::vector<RecordCodec::Piece>> RecordCodec::ReadIndex(const PayloadRead
 }
 
 std::string RecordCodec::Compress(std::string plain) {
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  const std::size_t room = ZSTD_compressBound(plain.size());
+  const auto packed = std::make_unique_for_overwrite<char[]>(room);
   const std::size_t length = contexts_->compressors.With([&](ZSTD_CCtx* context) {
-    return ZSTD_compressCCtx(context, packed.data(), packed.size(), plain.data(), plain.size(),
+    return ZSTD_compressCCtx(context, packed.get(), room, plain.data(), plain.size(),
                              kCompressionLevel);
   });
   TF_CHECK(ZSTD_isError(length) == 0);
   if (length >= plain.size()) return plain;
-  return packed.substr(0, length);
+  return {packed.get(), length};
 }
 
 Result<std::vector<ByteList>> RecordCodec::DecodePiece(const Piece& piece, std::string_view stored,

@@ -6,23 +6,9 @@ namespace {
 
 using Payloads = std::array<std::string, kLedgerParts.size()>;
 
-// The frames leave out some bytes, such as the segments' labels.
-Status CheckSectors(const Log& log, std::uint64_t position) {
-  constexpr std::uint64_t kStepBytes = 4 << 20;
-  while (position < log.flushed_position()) {
-    TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(position, kStepBytes));
-    if (scrubbed.damaged_position) {
-      return Error(Code::kCorrupt, "{} is damaged at position {}", log.options().store,
-                   *scrubbed.damaged_position);
-    }
-    position = scrubbed.next_position;
-  }
-  return {};
-}
-
 // Builds the version again from its stored records, and compares the other two stores with that.
 // `previous` is the version before, unless this one is the floor.
-Result<VersionSummary> CheckVersion(Ledger& ledger, const Payloads& payloads,
+Result<VersionSummary> CheckVersion(Ledger& ledger, Payloads payloads,
                                     const std::optional<Header>& previous) {
   const std::string& accumulator = payloads[IndexOf(LedgerPart::kAccumulator)];
   TF_ASSIGN(const AccumulatorFrame frame, AccumulatorFrame::Open(ReaderOf(accumulator)));
@@ -41,7 +27,8 @@ Result<VersionSummary> CheckVersion(Ledger& ledger, const Payloads& payloads,
                         .parent = lead.parent.value_or(Header{}),
                         .parent_frontier = lead.start.peaks()};
   for (const LedgerPart part : kRecordParts) {
-    TF_TRY(DecodeRecordFrame(part, payloads[IndexOf(part)], ledger.codec(), stored.records)
+    const std::string payload = std::move(payloads[IndexOf(part)]);
+    TF_TRY(DecodeRecordFrame(part, payload, ledger.codec(), stored.records)
                .During(ledger.store(part).name()));
   }
   TF_ASSIGN(const LedgerVersion rebuilt,
@@ -61,7 +48,8 @@ Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& 
     const Result<FrameInfo> first = store.log().Find(floor);
     TF_TRY(first.status().During(store.name()));
     scanners[index] = std::make_unique<LogScanner>(store.log(), first->position);
-    return CheckSectors(store.log(), first->position);
+    // Reading the frames checks every other byte.
+    return store.log().CheckLabels(first->position);
   }));
 
   std::uint64_t transactions = 0;
@@ -79,7 +67,7 @@ Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& 
       }
       payloads[IndexOf(part)] = std::move((*frame)->payload);
     }
-    const Result<VersionSummary> summary = CheckVersion(ledger, payloads, previous);
+    const Result<VersionSummary> summary = CheckVersion(ledger, std::move(payloads), previous);
     if (!summary.ok()) return summary.status().During(fmt::format("version {}", Number(version)));
     transactions += summary->transaction_count;
     previous = summary->header;

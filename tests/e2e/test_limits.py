@@ -1,0 +1,199 @@
+"""The contract at its edges: the largest inputs, little memory, and harmed directories."""
+
+import base64
+import hashlib
+import itertools
+import json
+import random
+import resource
+import shutil
+import subprocess
+
+import pytest
+from harness import (
+    BINARY,
+    LOCKED,
+    PATIENCE_SECONDS,
+    block_lines,
+    json_lines,
+    open_account,
+    tallyfold,
+    transfer,
+)
+from test_replay import CORRUPT, Model, facts, inspect, random_history, replay
+
+DISK_FULL = 8
+IO = 9
+KIB, MIB = 1 << 10, 1 << 20
+
+
+def write(puts=(), deletes=()):
+    puts = [{"key": key, "value": base64.b64encode(value).decode()} for key, value in puts]
+    return {"write": {"puts": puts, "deletes": list(deletes)}}
+
+
+def expected_facts(blocks):
+    model = Model()
+    for version, block in enumerate(blocks, 1):
+        failed = sum(not model.run(transaction) for transaction in block)
+        yield version, model.root(), len(block), failed
+
+
+def largest_block():
+    """Exactly 64 MiB, in four transactions of exactly 16 MiB."""
+    rng = random.Random(1)
+    sizes = [4 * MIB, 4 * MIB, 4 * MIB, 4 * MIB - 8]
+    return [
+        write((f"{number}{i}", rng.randbytes(size)) for i, size in enumerate(sizes))
+        for number in range(4)
+    ]
+
+
+def most_transactions():
+    return [[open_account(f"n{i}", i) for i in range(100_000)], [transfer("n9", "n0", 1)] * 100_000]
+
+
+def longest_keys():
+    names = [f"{i}é".rjust(4 * KIB - 1, "x") for i in range(300)]
+    opened = [open_account(name, 1) | {"client": name, "sequence": 1} for name in names]
+    return [opened, [write((name, b"") for name in names)], [write(deletes=names[1:])]]
+
+
+def keys_ground_to_20_bits():
+    names = (f"g{i}" for i in itertools.count())
+    ground = (name for name in names if hashlib.sha256(f"r/{name}".encode()).digest() < b"\0\0\x10")
+    keys = list(itertools.islice(ground, 4))
+    return [[write((key, b"v") for key in keys)], *([write(deletes=[key])] for key in keys)]
+
+
+def mass_deletes():
+    keys = [f"{i:x}" for i in range(150_000)]
+    return [[write((key, b"") for key in keys)], [write(deletes=keys)], [write([(keys[0], b"x")])]]
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        pytest.param(lambda: [largest_block()], id="largest_block"),
+        most_transactions,
+        longest_keys,
+        keys_ground_to_20_bits,
+        mass_deletes,
+    ],
+)
+def test_the_edges_give_the_models_roots(tmp_path, make):
+    blocks = make()
+    text = block_lines(blocks)
+    assert facts(replay(tmp_path / "data", text).stdout) == list(expected_facts(blocks))
+    assert replay(tmp_path / "data", text).stdout == ""
+    tallyfold("verify", "--data", tmp_path / "data")
+    shutil.rmtree(tmp_path / "data")
+
+
+def peak_bytes_of_replay(data, blocks, memory):
+    """Reads the peak while the process waits for more input, after its last version."""
+    file = data.with_suffix(".jsonl")
+    file.write_text(block_lines(blocks))
+    command = [BINARY, "replay", "--data", data, "--memory", memory, "-"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        subprocess.run(["cat", file], stdout=process.stdin, check=True)
+        for _ in blocks:
+            assert process.stdout.readline()
+        with open(f"/proc/{process.pid}/status") as status:
+            return int(status.read().split("VmHWM:")[1].split()[0]) * KIB
+
+
+@pytest.mark.skipif(b"libjemalloc" not in BINARY.read_bytes(), reason="a sanitizer's allocator")
+class TestMemory:
+    def test_a_state_larger_than_memory_stays_within_it(self, tmp_path):
+        rng = random.Random(1)
+        blocks = [
+            [write([(f"{version}-{i}", rng.randbytes(8 * KIB))]) for i in range(100)]
+            for version in range(250)
+        ]
+        assert peak_bytes_of_replay(tmp_path / "data", blocks, "128MiB") <= 128 * MIB
+
+    def test_the_largest_blocks_stay_within_what_the_manual_asks_for(self, tmp_path):
+        assert peak_bytes_of_replay(tmp_path / "a", most_transactions(), "256MiB") <= 256 * MIB
+        assert peak_bytes_of_replay(tmp_path / "b", [largest_block()] * 2, "640MiB") <= 640 * MIB
+
+
+@pytest.fixture
+def history(tmp_path):
+    """A directory at version 20, with the text and the facts of 40 versions."""
+    blocks, expected = random_history(3, 40)
+    replay(tmp_path, block_lines(blocks[:20]))
+    return block_lines(blocks), expected
+
+
+@pytest.mark.parametrize("store", ["accumulator", "metadata", "merkle", "state_03"])
+def test_replay_rebuilds_a_deleted_store_that_the_others_imply(tmp_path, history, store):
+    text, expected = history
+    shutil.rmtree(tmp_path / store)
+    tallyfold("verify", "--data", tmp_path, code=CORRUPT)
+    assert facts(replay(tmp_path, text).stdout) == expected[20:]
+    tallyfold("verify", "--data", tmp_path)
+
+
+@pytest.mark.parametrize("store", ["transactions", "events", "write_sets"])
+def test_replay_leaves_a_directory_that_lost_records_as_it_was(tmp_path, history, store):
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    shutil.rmtree(tmp_path / store)
+    before = files()
+    assert store in replay(tmp_path, history[0], code=CORRUPT).stderr
+    assert files() == before
+
+
+@pytest.mark.parametrize("store", ["accumulator", "metadata"])
+def test_replay_repairs_an_old_header_that_it_finds_damaged(tmp_path, history, store):
+    text, expected = history
+    (path,) = (tmp_path / store).glob("*.log")
+    damaged = bytearray(path.read_bytes())
+    damaged[len(damaged) // 2 : len(damaged) // 2 + 4 * KIB] = bytes(4 * KIB)
+    path.write_bytes(damaged)
+    assert facts(replay(tmp_path, text).stdout) == expected[20:]
+    tallyfold("verify", "--data", tmp_path)
+
+
+def test_verify_checks_the_labels_of_segments(tmp_path, history):
+    for store in ("transactions", "metadata", "merkle", "state_03"):
+        (path,) = (tmp_path / store).glob("*.log")
+        whole = path.read_bytes()
+        path.write_bytes(whole[:3000] + bytes([whole[3000] ^ 1]) + whole[3001:])
+        assert store in tallyfold("verify", "--data", tmp_path, code=CORRUPT).stderr
+        path.write_bytes(whole)
+
+
+@pytest.mark.parametrize(
+    ("limit", "value", "code"),
+    [(resource.RLIMIT_NOFILE, 24, IO), (resource.RLIMIT_FSIZE, 40 * KIB, DISK_FULL)],
+    ids=["open_files", "file_size"],
+)
+def test_a_limit_of_the_process_fails_cleanly_and_loses_nothing(tmp_path, limit, value, code):
+    blocks, expected = random_history(4, 200)
+    limited = subprocess.run(
+        [BINARY, "replay", "--data", tmp_path, "-"],
+        input=block_lines(blocks),
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_SECONDS,
+        preexec_fn=lambda: resource.setrlimit(limit, (value, value)),
+    )
+    assert limited.returncode == code, limited.stderr
+    tallyfold("verify", "--data", tmp_path)
+    kept = inspect(tmp_path)["version"] or 0
+    assert kept >= len(json_lines(limited.stdout))
+    assert facts(replay(tmp_path, block_lines(blocks)).stdout) == expected[kept:]
+
+
+def test_a_second_writer_is_refused(tmp_path):
+    command = [BINARY, "replay", "--data", tmp_path, "-"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as first:
+        first.stdin.write(b'{"txns":[]}\n')
+        first.stdin.flush()
+        assert json.loads(first.stdout.readline())["version"] == 1
+        replay(tmp_path, '{"txns":[]}\n' * 2, code=LOCKED)
+        assert inspect(tmp_path)["version"] == 1
+    assert first.returncode == 0
