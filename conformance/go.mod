@@ -1,6 +1,6 @@
 module tallyfold/conformance
 
-go 1.19
+go 1.21
 
 require (
 	github.com/cosmos/ics23/go v0.11.0

@@ -1,3 +1,3 @@
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 add_executable(ledger_benchmark ledger_benchmark.cc)
-target_link_libraries(ledger_benchmark PRIVATE tallyfold_settlement PkgConfig::lz4)
+target_link_libraries(ledger_benchmark PRIVATE tallyfold_engine tallyfold_settlement PkgConfig::lz4)
