@@ -220,8 +220,8 @@ def timed_catch_up(cluster: Cluster) -> None:
     cluster.manage("start", SYNCER)
     cluster.wait_until_serving(SYNCER)
     seconds = time.monotonic() - started
-    cluster.check_roots()
     count = cluster.counters(SYNCER)["transactions_committed"]
+    cluster.check_roots()
     report("catch_up", transactions=count, seconds=seconds, per_second=count / seconds)
 
 
