@@ -39,8 +39,12 @@ now supplies `gpr_cpu_num_cores` itself, which leaves two. With that, 120 valida
 two stubs all served 31 s after `cluster up` began. A member had 40 threads, 278 open files and 69 MiB
 resident on average, of which about 30 MiB is shared libraries. They took 1,000 tx/s for 8 s, with a
 median of 1.6 s from due to acknowledged on the saturated machine. Starting took 2.8 s of CPU a node,
-so a machine with few cores starts such a network slowly, and may not finish handshakes within their
-2 s limit.
+so a machine with few cores starts such a network slowly.
+
+That run allowed a handshake 2 s, to match the limit on a dead route, and this was a mistake. On five
+8-core machines the same network never started: handshakes were abandoned and redone, and kept every
+core too busy to finish any. With 30 s allowed, all served in 11 s. A dead route still fails early,
+because `TCP_USER_TIMEOUT` also covers the TCP handshake.
 
 ## The services
 

@@ -19,7 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A dial ends after this long, and the next message starts another.
-constexpr Duration kDialTimeout = 5s;
+constexpr Duration kDialTimeout = 30s;
 // How often a dial looks up to see whether it is still wanted.
 constexpr Duration kDialStep = 250ms;
 // A peer that accepts connections and then closes them must not make this node spin.
