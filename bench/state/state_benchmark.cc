@@ -1,12 +1,14 @@
 // The paged state alone, with every sync on and no execution or ledger stores. It loads a fresh
 // directory, runs skewed updates, stops without warning, recovers, and then times reads.
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
 #include <deque>
+#include <fstream>
 #include <future>
 
 #include "base/check.h"
@@ -208,10 +210,12 @@ class Benchmark {
     Report(fmt::format("updates, {}", what), before, updates);
     std::uint64_t disk_bytes = 0;
     for (const Store* store : state_->stores()) disk_bytes += store->disk_bytes();
-    rusage used{};
-    getrusage(RUSAGE_SELF, &used);
-    fmt::print("  history {:.1f} B an update, {} MiB on disk, peak memory {} MiB\n",
-               (LogBytes() - log_bytes) / updates, disk_bytes >> 20, used.ru_maxrss >> 10);
+    std::uint64_t total_pages = 0;
+    std::uint64_t resident_pages = 0;
+    std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+    fmt::print("  history {:.1f} B an update, {} MiB on disk, {} MiB in memory\n",
+               (LogBytes() - log_bytes) / updates, disk_bytes >> 20,
+               resident_pages * kPageBytes >> 20);
     return {};
   }
 
@@ -276,6 +280,9 @@ class Benchmark {
 
 int main(int argc, char** argv) {
   tallyfold::Settings settings;
+  // Left to itself, glibc keeps twice the largest buffer that it has seen in every thread's arena.
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
   CLI::App app("Times the paged state alone");
   app.add_option("--data", settings.directory, "A new directory, removed at the end")->required();
   app.add_option("--keys", settings.keys);

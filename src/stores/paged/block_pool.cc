@@ -2,15 +2,17 @@
 
 #include <sys/mman.h>
 
+#include <memory>
 #include <new>
 #include <utility>
 
+#include "base/check.h"
 #include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 namespace {
 
-constexpr std::size_t kRegionBytes = 2 << 20;  // One huge page.
+constexpr std::size_t kHugePageBytes = 2 << 20;
 // Below this, partly used regions and slabs would be too much of the memory.
 constexpr std::size_t kLeastPooledBytes = 12 << 20;
 
@@ -46,20 +48,30 @@ struct alignas(64) BlockPool::Slab {
 BlockPool::BlockPool(std::size_t expected_bytes) : pooling_(expected_bytes >= kLeastPooledBytes) {}
 
 BlockPool::~BlockPool() {
-  for (void* region : regions_) ::operator delete(region, std::align_val_t{kRegionBytes});
+  for (const std::span<char> region : regions_) munmap(region.data(), region.size());
+}
+
+// Regions come straight from the kernel. The general allocator would keep them after a rollback,
+// in arenas where the next state might not find them.
+void BlockPool::AddRegion() {
+  const std::size_t size_bytes = kHugePageBytes * (1 + regions_.size());
+  const std::size_t mapped_bytes = size_bytes + kHugePageBytes;
+  void* start =
+      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TF_CHECK(start != MAP_FAILED);
+  regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
+  std::size_t space_bytes = mapped_bytes;
+  std::align(kHugePageBytes, size_bytes, start, space_bytes);
+  // The first stays in small pages, so that a small state with much memory stays small. A refusal
+  // costs only speed.
+  if (regions_.size() > 1) madvise(start, size_bytes, MADV_HUGEPAGE);
+  for (std::size_t end = size_bytes; end > 0; end -= kSlabBytes) {
+    empty_slabs_.push_back(static_cast<char*>(start) + end - kSlabBytes);
+  }
 }
 
 BlockPool::Slab* BlockPool::TakeEmptySlab() {
-  if (empty_slabs_.empty()) {
-    void* const region = ::operator new(kRegionBytes, std::align_val_t{kRegionBytes});
-    // The first stays in small pages, so that a small state with much memory stays small. A
-    // refusal costs only speed.
-    if (!regions_.empty()) madvise(region, kRegionBytes, MADV_HUGEPAGE);
-    regions_.push_back(region);
-    for (std::size_t end = kRegionBytes; end > 0; end -= kSlabBytes) {
-      empty_slabs_.push_back(static_cast<char*>(region) + end - kSlabBytes);
-    }
-  }
+  if (empty_slabs_.empty()) AddRegion();
   Slab* const slab = new (empty_slabs_.back()) Slab;
   empty_slabs_.pop_back();
   return slab;

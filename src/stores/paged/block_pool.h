@@ -3,8 +3,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/aligned_buffer.h"
@@ -40,6 +40,7 @@ class BlockPool {
   struct Slab;
 
   bool Pools(std::size_t size_bytes) const { return pooling_ && size_bytes <= kLargestBlockBytes; }
+  void AddRegion();
   Slab* TakeEmptySlab();
 
   const bool pooling_;
@@ -47,7 +48,7 @@ class BlockPool {
   // For each size of block, the slabs that have room, in a list.
   std::array<Slab*, kLargestBlockBytes / kStepBytes + 1> roomy_{};
   std::vector<void*> empty_slabs_;
-  std::vector<void*> regions_;
+  std::vector<std::span<char>> regions_;
 };
 
 }  // namespace tallyfold::paged

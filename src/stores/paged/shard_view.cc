@@ -13,7 +13,9 @@ namespace {
 // These bound the memory of one round of reads.
 constexpr std::size_t kRoundBytes = 2 << 20;
 constexpr std::size_t kLeastReadBytes = 1024;
-constexpr std::size_t kScanBuckets = 256;
+constexpr std::size_t kLeastScanBuckets = 32;
+constexpr std::size_t kMostScanBuckets = 256;
+constexpr std::size_t kMemoryPerScanBucket = 8 << 20;
 constexpr std::size_t kScanReadGapBytes = 4 << 10;
 // Rewinding keeps a value up to this size, and leaves a longer one to be read again if it is
 // wanted.
@@ -375,10 +377,12 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
 Status ShardView::Scan(std::uint64_t first, std::uint64_t last,
                        const std::function<Result<bool>(Buckets&)>& visit) {
   TF_ASSIGN(const std::uint64_t bound, Bound());
+  const std::size_t batch = std::clamp<std::size_t>(
+      shard_.options().memory_bytes / kMemoryPerScanBucket, kLeastScanBuckets, kMostScanBuckets);
   const std::size_t kept_bytes = bytes_.size();
   const std::size_t kept_buckets = buckets_.size();
   while (true) {
-    std::vector<OldPiece> pieces = shard_.tree().OldBuckets(bound, first, last, kScanBuckets);
+    std::vector<OldPiece> pieces = shard_.tree().OldBuckets(bound, first, last, batch);
     TF_ASSIGN(Buckets buckets, ReadBuckets(PointersTo(std::span(pieces))));
     TF_ASSIGN(const bool more, visit(buckets));
     bytes_.resize(kept_bytes);
