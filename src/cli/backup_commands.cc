@@ -167,7 +167,7 @@ class BackupCommand {
         .disk = disk_.get(),
         .runtime = runtime_.get(),
         .directory = arguments_.backups,
-        .sync = {.memory_bytes = usable_bytes_ / 2,
+        .sync = {.memory_bytes = usable_bytes_ / 4,
                  .requests = DefaultThreads() + 2,
                  .pool = {.patience = arguments_.target.timeout}},
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
@@ -220,7 +220,7 @@ class BackupCommand {
 
   EngineOptions OptionsForData() const {
     return {.directory = arguments_.data,
-            .memory_bytes = usable_bytes_ / 2,
+            .memory_bytes = usable_bytes_ / 4 * 3,
             .threads = DefaultThreads(),
             .scrub_bytes_per_second = 0,
             .open_state = program_.open_state};
