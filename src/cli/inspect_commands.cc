@@ -21,7 +21,7 @@ Result<EngineOptions> ToEngineOptions(const DirectoryOptions& options,
   TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options.memory_bytes));
   return EngineOptions{.directory = options.directory,
                        .memory_bytes = engine_bytes,
-                       .threads = DefaultThreads(),
+                       .threads = DefaultThreads(options.memory_bytes),
                        .open_state = context.open_state};
 }
 

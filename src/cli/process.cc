@@ -21,16 +21,25 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes) {
     return Error(Code::kInvalid, "{} of memory is too little: the least is {}",
                  FormatSize(process_bytes), FormatSize(kLeastBytes));
   }
-  // Blocks in flight need about the same room under any large bound, so their share shrinks.
-  constexpr std::uint64_t kBlocksBytes = 128 << 20;
+  // Blocks in flight need much the same room under any bound, so their share falls as it grows:
+  // a half, then a quarter, then an eighth.
+  constexpr std::uint64_t kLeastBlocksBytes = 80 << 20;
+  constexpr std::uint64_t kAmpleBlocksBytes = 128 << 20;
   const std::uint64_t rest = process_bytes - kProgramBytes;
-  return rest - std::min(rest / 4, std::max(kBlocksBytes, rest / 8));
+  const std::uint64_t blocks_bytes =
+      std::max(std::clamp(rest / 4, kLeastBlocksBytes, kAmpleBlocksBytes), rest / 8);
+  return rest - std::min(blocks_bytes, rest / 2);
 }
 
 std::size_t DefaultThreads() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return kShardCount;
   return std::min<std::size_t>(CPU_COUNT(&cores), kShardCount);
+}
+
+std::size_t DefaultThreads(std::uint64_t process_bytes) {
+  constexpr std::uint64_t kBytesPerThread = 32 << 20;
+  return std::min(DefaultThreads(), std::max<std::size_t>(process_bytes / kBytesPerThread, 2));
 }
 
 Result<std::unique_ptr<std::istream>> OpenInput(const std::string& path) {

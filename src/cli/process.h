@@ -18,6 +18,8 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes);
 
 // One for each core that the process may use, up to one for each shard.
 std::size_t DefaultThreads();
+// The same, but fewer under a small bound on the process, since each thread has buffers.
+std::size_t DefaultThreads(std::uint64_t process_bytes);
 
 // A file, or standard input for "-".
 Result<std::unique_ptr<std::istream>> OpenInput(const std::string& path);

@@ -236,7 +236,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
                                            .ledger = genesis.LedgerHash(),
                                            .validators = genesis.ValidatorsHash(),
                                            .memory_bytes = engine_bytes,
-                                           .threads = DefaultThreads(),
+                                           .threads = DefaultThreads(options.memory_bytes),
                                            .open_state = context.open_state},
                                           *disk, *runtime, source));
   if (engine->phase() == Phase::kRestoring) {

@@ -11,7 +11,7 @@ namespace {
 
 // A key's value as the block runs.
 struct Cell {
-  std::uint64_t number = 0;  // A balance, a sequence, or a record's place in Ledger::puts_.
+  std::uint64_t number = 0;  // A balance, a sequence, or which of the block's puts gave a record.
   bool present = false;
   bool written = false;
 };
@@ -61,24 +61,31 @@ class Ledger {
                       transaction.operation);
   }
 
-  // Lists each key that was written, with its last value.
+  // Lists each key that was written, with its last value. AttachRecords adds those of records.
   void CollectUpdates(Execution& execution) const {
-    // The updates point into these, so they must never move.
+    // The updates point into this, so it must never move.
     execution.big_endian_numbers.reserve(cells_.size());
-    execution.record_values.reserve(puts_.size());
     execution.updates.reserve(cells_.size());
     const bool has_records = plan_.read_slots.size() < cells_.size();
     for (Slot slot = 0; slot < cells_.size(); ++slot) {
       const Cell& cell = cells_[slot];
       if (!cell.written) continue;
       Update& update = execution.updates.emplace_back(plan_.key_hashes[slot], plan_.keys[slot]);
-      if (!cell.present) continue;
-      if (has_records && update.key.starts_with(kRecordPrefix)) {
-        update.value = execution.record_values.emplace_back(EncodeRecord(puts_[cell.number]));
-      } else {
-        update.value =
-            BytesOf(execution.big_endian_numbers.emplace_back(__builtin_bswap64(cell.number)));
-      }
+      if (!cell.present || (has_records && update.key.starts_with(kRecordPrefix))) continue;
+      update.value =
+          BytesOf(execution.big_endian_numbers.emplace_back(__builtin_bswap64(cell.number)));
+    }
+  }
+
+  // `puts` are the stored values of the block's successful puts, in order.
+  void AttachRecords(std::span<const std::string_view> puts, std::span<Update> updates) const {
+    TF_CHECK(puts.size() == put_count_);
+    if (puts.empty()) return;
+    auto update = updates.begin();
+    for (const Cell& cell : cells_) {
+      if (!cell.written) continue;
+      if (cell.present && !update->value) update->value = puts[cell.number];
+      ++update;
     }
   }
 
@@ -113,17 +120,14 @@ class Ledger {
     if (std::ranges::adjacent_find(sorted_slots_) != sorted_slots_.end()) {
       return {Outcome::kInvalid};
     }
-    for (std::size_t i = 0; i < write.puts.size(); ++i) {
-      Set(slots[i], puts_.size());
-      puts_.push_back(write.puts[i].value);
-    }
+    for (const Slot slot : slots.first(write.puts.size())) Set(slot, put_count_++);
     for (const Slot slot : slots.subspan(write.puts.size())) cells_[slot] = {.written = true};
     return {};
   }
 
   const BlockPlan& plan_;
   std::vector<Cell> cells_;
-  std::vector<std::string_view> puts_;
+  std::size_t put_count_ = 0;
   std::vector<Slot> sorted_slots_;
 };
 
@@ -144,8 +148,15 @@ class Recorder {
     }
   }
 
+  // Where a put's stored value lies in `write_sets`.
+  struct Extent {
+    std::size_t offset = 0;
+    std::size_t length = 0;
+  };
+
   ByteList events;
   ByteList write_sets;
+  std::vector<Extent> puts;
 
  private:
   void Record(const Transaction& transaction, const Effect& effect) {
@@ -164,7 +175,9 @@ class Recorder {
       const auto& write = std::get<WriteRecords>(transaction.operation);
       for (const auto& [key, value] : write.puts) {
         Emit({Event::Kind::kPut, key});
-        WriteNextKey(EncodeRecord(value));
+        const std::string stored = EncodeRecord(value);
+        WriteNextKey(stored);
+        puts.push_back({write_sets.bytes().size() - stored.size(), stored.size()});
       }
       for (const std::string_view key : write.deletes) {
         Emit({Event::Kind::kDeleted, key});
@@ -193,14 +206,31 @@ void Overlay(std::span<const Update> updates, std::span<const Hash> key_hashes,
   }
 }
 
-ByteList Join(const std::vector<Recorder>& recorders, ByteList Recorder::* list,
-              std::size_t transactions) {
-  std::size_t total_bytes = 0;
-  for (const Recorder& recorder : recorders) total_bytes += (recorder.*list).bytes().size();
-  ByteList joined;
-  joined.Reserve(transactions, total_bytes);
-  for (const Recorder& recorder : recorders) joined.Append(recorder.*list);
-  return joined;
+// Empties the recorders as it goes, so that a large block is not held twice. Returns the values of
+// their puts, which point into the execution.
+std::vector<std::string_view> Join(std::vector<Recorder>& recorders, std::size_t transactions,
+                                   Execution& execution) {
+  std::size_t event_bytes = 0;
+  std::size_t write_bytes = 0;
+  for (const Recorder& recorder : recorders) {
+    event_bytes += recorder.events.bytes().size();
+    write_bytes += recorder.write_sets.bytes().size();
+  }
+  execution.events.Reserve(transactions, event_bytes);
+  // Bytes that fit inside a string would move with the execution.
+  execution.write_sets.Reserve(transactions, std::max(write_bytes, sizeof(std::string)));
+
+  std::vector<std::string_view> puts;
+  for (Recorder& waiting : recorders) {
+    const Recorder recorder = std::move(waiting);
+    const std::size_t start = execution.write_sets.bytes().size();
+    execution.events.Append(recorder.events);
+    execution.write_sets.Append(recorder.write_sets);
+    for (const auto& [offset, length] : recorder.puts) {
+      puts.push_back(execution.write_sets.bytes().substr(start + offset, length));
+    }
+  }
+  return puts;
 }
 
 }  // namespace
@@ -238,8 +268,7 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
                         }
                       }
                     });
-  execution.events = Join(recorders, &Recorder::events, count);
-  execution.write_sets = Join(recorders, &Recorder::write_sets, count);
+  ledger.AttachRecords(Join(recorders, count, execution), execution.updates);
   return execution;
 }
 

@@ -51,9 +51,8 @@ struct Execution {
   ByteList events;
   ByteList write_sets;
   std::vector<Update> updates;
-  // What the updates' values point into.
+  // The updates' values point into this, or for records into the write sets.
   std::vector<std::uint64_t> big_endian_numbers;
-  std::vector<std::string> record_values;
 };
 
 // `values` are those of the plan's read_hashes before the block.
