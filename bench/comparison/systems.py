@@ -62,7 +62,7 @@ SYSTEMS = {
             "commonware",
             PEERS_BUILD / "release/peer-commonware",
             is_peer=True,
-            index_bytes_per_key=32,
+            index_bytes_per_key=64,
         ),
     )
 }
