@@ -168,7 +168,7 @@ class BackupCommand {
         .runtime = runtime_.get(),
         .directory = arguments_.backups,
         .sync = {.memory_bytes = usable_bytes_ / 4,
-                 .requests = DefaultThreads() + 2,
+                 .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                  .pool = {.patience = arguments_.target.timeout}},
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .confirm_earlier = ConfirmEarlier,
@@ -221,7 +221,7 @@ class BackupCommand {
   EngineOptions OptionsForData() const {
     return {.directory = arguments_.data,
             .memory_bytes = usable_bytes_ / 4 * 3,
-            .threads = DefaultThreads(),
+            .threads = DefaultThreads(arguments_.memory_bytes),
             .scrub_bytes_per_second = 0,
             .open_state = program_.open_state};
   }

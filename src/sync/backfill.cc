@@ -78,7 +78,8 @@ Status Build(SyncSession& session, Engine& archive, const std::set<Version>& flo
 Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
                       const std::set<Version>& floors, const Header& anchor) {
   {
-    TF_ASSIGN(const std::unique_ptr<Engine> archive, Engine::Open(options, disk, session.runtime()));
+    TF_ASSIGN(const std::unique_ptr<Engine> archive,
+              Engine::Open(options, disk, session.runtime()));
     TF_TRY(Build(session, *archive, floors, anchor));
   }
   session.ReleaseLease();

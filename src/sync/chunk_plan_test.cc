@@ -38,7 +38,8 @@ TEST(ChunkPlan, APrefixHasOneName) {
     ones.bytes.fill(0xff);
     EXPECT_EQ(PrefixNamed(NameOf(Prefix::Of(ones, length))), Prefix::Of(ones, length));
   }
-  for (const char* name : {"chunk-a5-6", "chunk-a4-06", "chunk-a4-6.new", "chunk-", "chunk-a4-999"}) {
+  for (const char* name :
+       {"chunk-a5-6", "chunk-a4-06", "chunk-a4-6.new", "chunk-", "chunk-a4-999"}) {
     EXPECT_FALSE(PrefixNamed(name)) << name;
   }
 }

@@ -26,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto batch = wire::DecodeHistoryBatch(bytes); batch.ok()) {
     TF_CHECK(wire::Encode(*batch) == bytes);
     const Header& last = batch->last().header;
-    std::ignore = CheckHistory(*batch, {.after = batch->parent.version, .last = last.version}, last);
+    std::ignore =
+        CheckHistory(*batch, {.after = batch->parent.version, .last = last.version}, last);
   }
   if (const auto records = wire::DecodeAnchoredRecords(bytes); records.ok()) {
     const Header& header = records->version.header;

@@ -30,7 +30,8 @@ TEST(Ordering, Gap25_FourChunksInEveryOrderAndOverlap) {
         WorkerPool(runtime, "writers", order.size()).ForEach(order.size(), [&](std::size_t turn) {
           runtime.Sleep(microseconds(gap_us * turn));
           const Prefix prefix = Prefix::Nth(order[turn], kShardBits + 2);
-          EXPECT_OK(node.engine().WriteChunk(prefix, ledger.model().Export(target, prefix).entries));
+          EXPECT_OK(
+              node.engine().WriteChunk(prefix, ledger.model().Export(target, prefix).entries));
         });
         ASSERT_OK(node.PowerCycle());
         ASSERT_EQ(node.engine().RestoredChunks()->size(), order.size());

@@ -39,7 +39,8 @@ std::vector<Lie> ChunkLies() {
   return {
       Altered("AlteredValue", [](Chunk& c) { c.entries = Rebuilt(c.entries, kNone, "x"); }),
       Altered("NoFirstEntry", [](Chunk& c) { c.entries = Rebuilt(c.entries, 0, ""); }),
-      Altered("NoLastEntry", [](Chunk& c) { c.entries = Rebuilt(c.entries, c.entries.size() - 1, ""); }),
+      Altered("NoLastEntry",
+              [](Chunk& c) { c.entries = Rebuilt(c.entries, c.entries.size() - 1, ""); }),
       Altered("NoEntries", [](Chunk& c) { c.entries = {}; }),
       Altered("NoProof", [](Chunk& c) { c.siblings.clear(); }),
       Altered("ExtraEntry", [](Chunk& c) { c.entries.Add({}, "extra", "entry"); }),
@@ -132,7 +133,8 @@ TEST(Peers, AnyFlippedBitInAnyAnswerIsCaught) {
       const Interceptor noisy = [&](const wire::Request& request, const Forward& forward) {
         Result<std::string> reply = forward(request);
         if (reply.ok() && !reply->empty() && request.index() == seed % 6) {
-          (*reply)[runtime.Random() % reply->size()] ^= static_cast<char>(1 << runtime.Random() % 8);
+          (*reply)[runtime.Random() % reply->size()] ^=
+              static_cast<char>(1 << runtime.Random() % 8);
         }
         return reply;
       };
@@ -212,8 +214,8 @@ TEST(Peers, EqualOnesShareTheWorkAndStandbysReplaceThoseThatDie) {
           [&, peer](const wire::Request& request, const Forward& forward) -> Result<std::string> {
             if (peer < 2 && served[peer] >= 50) return Error(Code::kUnavailable, "dead");
             if (peer >= 2) {
-EXPECT_GE(std::max(served[0], served[1]), 50);
-}
+              EXPECT_GE(std::max(served[0], served[1]), 50);
+            }
             ++served[peer];
             runtime.Sleep(milliseconds(20));
             return forward(request);

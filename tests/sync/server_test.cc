@@ -26,7 +26,8 @@ LedgerShape Pruning() {
 
 bool PrunesPast(ServingLedger& ledger, Version version) {
   ledger.Grow(50);
-  return Eventually(ledger.node().runtime(), [&] { return ledger.node().engine().floor() > version; });
+  return Eventually(ledger.node().runtime(),
+                    [&] { return ledger.node().engine().floor() > version; });
 }
 
 TEST(Leases, OneThatIsNotRenewedExpires) {
@@ -123,7 +124,8 @@ TEST(Throttle, HoldsItsReadersAndItsRateAndGivesWayToCommits) {
   Simulate(1, [&](Runtime& runtime) {
     EXPECT_LE(TimeToServe(runtime, {.readers = 4}, 1), milliseconds(210));
     EXPECT_GE(TimeToServe(runtime, {.bytes_per_second = 1000}, 100), milliseconds(7900));
-    EXPECT_GE(TimeToServe(runtime, {.commits_are_late = [] { return true; }}, 1), milliseconds(1500));
+    EXPECT_GE(TimeToServe(runtime, {.commits_are_late = [] { return true; }}, 1),
+              milliseconds(1500));
   });
 }
 

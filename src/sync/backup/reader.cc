@@ -78,8 +78,7 @@ Result<std::uint64_t> BytesOf(Disk& disk, const Folder& folder) {
 
 }  // namespace
 
-BackupSession::BackupSession(const BackupContext& context, Sources sources,
-                             SyncOptions options)
+BackupSession::BackupSession(const BackupContext& context, Sources sources, SyncOptions options)
     : session_(*context.runtime, std::move(sources), WithErrorsPassed(options)),
       ended_(context.runtime->NewCondition()) {
   if (!context.show_progress) return;
