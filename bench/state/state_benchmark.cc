@@ -212,6 +212,7 @@ class Benchmark {
     for (const Store* store : state_->stores()) disk_bytes += store->disk_bytes();
     std::uint64_t total_pages = 0;
     std::uint64_t resident_pages = 0;
+    malloc_trim(0);
     std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
     fmt::print("  history {:.1f} B an update, {} MiB on disk, {} MiB in memory\n",
                (LogBytes() - log_bytes) / updates, disk_bytes >> 20,

@@ -123,6 +123,10 @@ class State {
   // state cannot mend while it runs is kCorrupt.
   virtual Result<ScrubStep> Scrub(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
 
+  // Starts the first pass part of the way through, from 0 up to 1, so that a node that restarts
+  // often still checks everything in time. Called before any Scrub.
+  virtual void StartScrubAt(double /*share*/) {}
+
   // Mends the files of a state that has just been opened, and returns where the 17 stores now
   // end, which the overall marker must be given. The state must then be opened again.
   virtual Result<std::vector<Progress>> Repair(const StateRepair& /*repair*/) {

@@ -10,7 +10,9 @@ namespace tallyfold::paged {
 namespace {
 
 // These bound the memory of one round of reads.
-constexpr std::size_t kPagesPerRound = 4096;
+constexpr std::size_t kLeastPagesPerRound = 256;
+constexpr std::size_t kMostPagesPerRound = 4096;
+constexpr std::size_t kShardMemoryPerPage = 16 << 10;
 constexpr std::size_t kGapBytesPerRound = 4 << 20;
 constexpr std::size_t kPagesPerTask = 64;
 constexpr std::size_t kKeysPerBatch = 64;
@@ -79,8 +81,10 @@ Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const Loa
   std::ranges::sort(missing, {}, [](const BucketHandle* handle) {
     return std::pair(handle->place.bits >> (64 - kShardBits), handle->page.address);
   });
-  const std::size_t per_round =
-      std::min(kPagesPerRound, kGapBytesPerRound / (options.gap_bytes + 1));
+  if (missing.empty()) return {};
+  const std::size_t affordable = std::clamp(missing[0]->tree->memory_bytes() / kShardMemoryPerPage,
+                                            kLeastPagesPerRound, kMostPagesPerRound);
+  const std::size_t per_round = std::min(affordable, kGapBytesPerRound / (options.gap_bytes + 1));
   for (std::span<BucketHandle* const> rest = missing; !rest.empty();) {
     const auto round = rest.first(std::min(rest.size(), per_round));
     rest = rest.subspan(round.size());

@@ -285,6 +285,8 @@ class PagedState final : public State {
     return step;
   }
 
+  void StartScrubAt(double share) override { scrubbed_shards_ = share * kShardCount; }
+
   Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
     return RepairState(options_, repair);
   }

@@ -107,6 +107,7 @@ class Tree {
   Tree(const Place& place, PageFiles& pages, std::size_t memory_bytes);
 
   PageFiles& pages() const { return pages_; }
+  std::size_t memory_bytes() const { return memory_bytes_; }
   BlockPool& pool() { return pool_; }
 
   // Any thread may call these.
