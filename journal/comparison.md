@@ -1,0 +1,68 @@
+# Comparing with the peers and the RocksDB layout
+
+## The problem
+
+The goal is twice the speed of the best authenticated store, and a ratio is only worth as much as
+the care given to the other side. [bench/README.md](../bench/README.md) says what each system does.
+
+## Setting up the peers
+
+Tried on a shared machine, 16 cores, Zipf, blocks of 2,000, one run of 3 s each, so only large
+differences mean anything.
+
+| Peer and state | Setting | tx/s |
+|---|---|---|
+| NOMT, 3 million accounts, cached | 16 commit workers, warm-up of paths on | 44,800 |
+| | warm-up off (its default; kept) | 47,800 |
+| | 8 io_uring instances instead of 3 | 44,500 |
+| | 4 commit workers | 35,400 |
+| NOMT, 10 million accounts, 120 MiB of caches | two thirds for tree pages (kept) | 17,200 |
+| | the same with warm-up on | 15,500 |
+| | two thirds for value leaves | 16,400 |
+| Commonware, 3 million accounts, cached | 16, 8 (kept), 4 threads | 319,000, 333,000, 351,000 |
+
+- NOMT is bound by its writes: a durable commit rewrites a 4 KiB tree page and a 4 KiB value leaf
+  for nearly every key, 17 to 28 KB a transfer. It is made for far larger blocks than 2,000.
+- Commonware only appends, so it is the peer to beat. It keeps about three cores busy. Each block's
+  sync overlaps the next block, and its log is pruned when it opens, outside the measurement.
+- Neither fits the large case's 1 GiB. NOMT held 555 MiB with its caches at the least, and
+  Commonware's index has an entry for every key. They get that memory on top.
+- LayerZero's QMDB: `cargo info qmdb` finds no such crate, so there was nothing published to build.
+
+A wrong guess: loading keys in ascending order, which suits NOMT, made Commonware's load of 100
+million accounts crawl (1.5 GB in 16 minutes). Its ordered index looks for each new key's successor
+through every empty partition ahead, and there are 16 million. A thin spread of keys now goes first.
+
+## Method
+
+An otherwise idle virtual machine with 32 cores of an AMD EPYC, ext4 on a virtual disk, and each
+run held to 16 cores by `bench/compare`. Blocks of 2,000 unless said. The runs are short: 6 to 10 s
+after 2 to 4 s of warm-up, on freshly loaded state that ages from run to run. Each figure is the
+median of three runs, with the worst in brackets. The systems of one table took turns on one
+machine, unless a row says otherwise. The disk differs from one such machine to the next: NOMT's
+cached Zipf rate was 27,000 to 31,000 on another.
+
+## First comparison
+
+Cached, at bb1f78a, flat out. NOMT ran on another machine of the same kind.
+
+| System | Zipf tx/s | p99 ms | Uniform tx/s | p99 ms | Written, B/tx |
+|---|---|---|---|---|---|
+| Tallyfold | 317,000 (299,000) | 85 (92) | 272,000 (256,000) | 100 (108) | 400, 480 |
+| Commonware | 186,000 (178,000) | 15 (16) | 144,000, one run | 20 | 380, 560 |
+| NOMT | 21,400 (19,000) | 121 (125) | 15,100 (14,300) | 165 (192) | 16,800, 23,300 |
+
+That was 1.7 times Commonware, short of the goal, with Tallyfold on 10.7 cores.
+
+Large, at d9a9452, flat out. NOMT ran on another machine of the same kind.
+
+| System | Zipf tx/s | Reads/tx | Written B/tx | Uniform tx/s | Reads/tx | Written B/tx |
+|---|---|---|---|---|---|---|
+| Tallyfold | 94,900 (90,400) | 0.69 | 1,800 | 47,600 (42,500) | 1.71 | 3,100 |
+| RocksDB layout | 20,600 (17,700) | 4.6 | 10,300 | 9,260 (8,840) | 9.8 | 13,900 |
+| NOMT | 14,000 (14,000) | 1.61 | 21,200 | 9,920 (9,710) | 3.12 | 27,700 |
+
+At 90% of its own rate flat out, Tallyfold's p99 was 109 (116) ms on Zipf and 149 (203) ms on
+uniform traffic. It slowed as the state aged: 107,000, 94,900, then 90,400 on Zipf. Loading 100
+million accounts took 41 s and 4.8 GB, and 73 s and 15.6 GB in the RocksDB layout, with three loads
+running at once. Commonware was killed for want of memory at 4 GiB, so it now gets 7.
