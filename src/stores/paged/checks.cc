@@ -37,7 +37,8 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
     case Part::kLog:
       // The log before the base is about to go, and nothing reads it.
       cursor_ = std::max(cursor_, shard_->base()->log_position());
-      checked = ScrubLog(shard_->log(), cursor_, budget_bytes);
+      if (cursor_ >= log_end_) break;
+      checked = ScrubLog(shard_->log(), cursor_, std::min(budget_bytes, log_end_ - cursor_));
       break;
     case Part::kBase:
       checked = CheckBase(budget_bytes);
@@ -103,8 +104,10 @@ Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<b
   return fold.result();
 }
 
-Status CheckShardFiles(Shard& shard, const std::atomic<bool>& interrupted) {
-  for (ShardScrubber scrubber(shard); !scrubber.done();) {
+Status CheckShardFiles(Shard& shard, Version floor, const std::atomic<bool>& interrupted) {
+  TF_ASSIGN(const FrameInfo first, shard.log().Find(floor));
+  TF_TRY(shard.log().CheckLabels(first.position));
+  for (ShardScrubber scrubber(shard, first.position); !scrubber.done();) {
     if (interrupted) return Interrupted();
     TF_TRY(scrubber.Step(kStepBytes).status());
   }

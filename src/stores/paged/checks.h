@@ -14,7 +14,9 @@ namespace tallyfold::paged {
 // Checks one shard's checksums, a step at a time, while commits go on. For one thread.
 class ShardScrubber {
  public:
-  explicit ShardScrubber(Shard& shard) : shard_(&shard) {}
+  // A caller that reads the log's frames itself from `log_end` on has no need to scrub them too.
+  explicit ShardScrubber(Shard& shard, std::uint64_t log_end = UINT64_MAX)
+      : shard_(&shard), log_end_(log_end) {}
 
   bool done() const { return part_ == Part::kDone; }
   // Returns the bytes that it checked.
@@ -27,6 +29,7 @@ class ShardScrubber {
   Result<std::uint64_t> CheckPages(std::uint64_t budget_bytes);
 
   Shard* shard_;
+  std::uint64_t log_end_;
   Part part_ = Part::kLog;
   std::uint64_t cursor_ = 0;  // Within the part.
 };
@@ -37,8 +40,8 @@ Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position, std::uin
 // The shard's root at `version`, from its stored keys and values and no stored hash.
 Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted);
 
-// One whole pass of a ShardScrubber.
-Status CheckShardFiles(Shard& shard, const std::atomic<bool>& interrupted);
+// Checks all of the shard's files, but for the frames from the floor on.
+Status CheckShardFiles(Shard& shard, Version floor, const std::atomic<bool>& interrupted);
 
 // Compares a crown from the Merkle store with its version's header.
 Status CheckCrown(const StateOptions& options, Version version, const Crown& crown);

@@ -249,12 +249,12 @@ class PagedState final : public State {
 
   Result<Hash> Verify(Version version) override {
     TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
-    for (std::uint64_t position = 0, checked = 1; checked > 0;) {
-      TF_ASSIGN(checked, ScrubMerkleLog(position, 1 << 20));
-    }
-    TF_TRY(CheckHistory(options_, merkle_.log(), shards_, floor_, version, interrupted_));
+    const Version floor = floor_;
+    TF_ASSIGN(const FrameInfo first, merkle_.log().Find(floor));
+    TF_TRY(merkle_.log().CheckLabels(first.position));
+    TF_TRY(CheckHistory(options_, merkle_.log(), shards_, floor, version, interrupted_));
     TF_TRY(EachShard([&](std::size_t index) -> Status {
-      TF_TRY(CheckShardFiles(*shards_[index], interrupted_));
+      TF_TRY(CheckShardFiles(*shards_[index], floor, interrupted_));
       TF_ASSIGN(const Subtree root, RecomputeRoot(*shards_[index], version, interrupted_));
       if (root == crown->shard(index)) return {};
       return Error(Code::kCorrupt, "its values do not give the root of version {}",
