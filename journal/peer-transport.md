@@ -44,7 +44,8 @@ so a machine with few cores starts such a network slowly.
 That run allowed a handshake 2 s, to match the limit on a dead route, and this was a mistake. On five
 8-core machines the same network never started: handshakes were abandoned and redone, and kept every
 core too busy to finish any. With 30 s allowed, all served in 11 s. A dead route still fails early,
-because `TCP_USER_TIMEOUT` also covers the TCP handshake.
+because `TCP_USER_TIMEOUT` also covers the TCP handshake: blackouts of 3.3, 6, 12.5 and 20 s then ended
+in 0.07, 0.11, 0.93 and 0.26 s.
 
 ## The services
 
