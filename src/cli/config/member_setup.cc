@@ -115,7 +115,7 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   options.create_directory = false;
   for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
-  options.threads = config.threads.value_or(DefaultThreads());
+  options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
   options.retained_versions = config.retained_versions;
   options.tuning.segment_bytes = SegmentBytesOf(config);
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;

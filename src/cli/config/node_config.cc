@@ -258,7 +258,7 @@ admin = {admin}
 [resources]
 # A bound on the whole process.
 memory = {memory}
-# For execution, hashing and checking signatures. Without it: one for each core, up to 16.
+# For execution, hashing and checking signatures. Without it, the cores and the memory set it.
 {threads}
 {own_section}
 # Give every member the same values. Safety depends on none of them.
