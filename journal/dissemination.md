@@ -55,3 +55,10 @@ replica sent 24 messages.
 A certificate costs each node 3.6 ms, so the default gap between blocks grows with the validators, to
 24 ms at 120. The stub also keeps it above a sixth of the time that blocks take to be acknowledged. A
 slow network or a shared disk thus gets fewer, larger blocks without being told.
+
+That was not enough. With 300 nodes on one disk, commits were slower than the longest gap, so the window
+of 64 versions filled and a block took 28 s to be acknowledged. Clients gave up just before that and
+retried, and for over a minute none was answered although the ledger kept committing. Bounding queues by
+size had been the wrong guess, since what a client feels is time. The stub now also holds back while the
+oldest block under way is over a second old, and a node refuses submissions once one has waited 2 s for
+a block.

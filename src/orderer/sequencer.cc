@@ -18,8 +18,10 @@ constexpr Duration kTimePerByte = nanoseconds(100);
 // When commits are slow, blocks are spaced so that about this many are under way.
 constexpr int kBlocksUnderWay = 6;
 
+// It falls faster than it rises, so that one slow spell is soon forgotten.
 void Smooth(Duration& average, Duration sample, Duration longest) {
-  average += (std::min(sample, longest) - average) / 8;
+  const Duration change = std::min(sample, longest) - average;
+  average += change / (change > Duration{} ? 8 : 4);
 }
 
 }  // namespace
@@ -110,7 +112,7 @@ Time Sequencer::Drive(Time now) {
   status.acknowledged = acknowledged_;
   status.queued_transactions = intake_.transactions();
 
-  const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom();
+  const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom(now);
   return std::min({heartbeat_at_, review_at_, waits_to_cut ? cut_at_ : Time::max()});
 }
 
@@ -120,9 +122,15 @@ Sequencer::Slot* Sequencer::SlotAt(Version version) {
                                                          : nullptr;
 }
 
-bool Sequencer::WindowHasRoom() const {
-  return Number(head_.version) < Number(acknowledged_) + kWindowVersions &&
-         window_bytes_ < kWindowBytes;
+bool Sequencer::WindowHasRoom(Time now) {
+  if (Number(head_.version) >= Number(acknowledged_) + kWindowVersions ||
+      window_bytes_ >= kWindowBytes) {
+    return false;
+  }
+  // Behind a slow commit more blocks would only queue, and most of a block's cost is fixed.
+  const Slot* const oldest = SlotAt(Next(acknowledged_));
+  return oldest == nullptr || oldest == &slots_.back() ||
+         now < oldest->ordered_at + context_.timing.takeover;
 }
 
 void Sequencer::FetchInherited(Time now) {
@@ -140,7 +148,7 @@ void Sequencer::FetchInherited(Time now) {
 }
 
 void Sequencer::CutBlocks(Time now) {
-  while (!intake_.empty() && WindowHasRoom() && (now >= cut_at_ || intake_.HasFullBlock())) {
+  while (!intake_.empty() && WindowHasRoom(now) && (now >= cut_at_ || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
     Order(intake_.Cut(head_), now);
     cut_at_ = now + BlockInterval();
@@ -201,16 +209,16 @@ void Sequencer::Publish(Certificate certificate, Time now) {
 void Sequencer::Acknowledge(Time now) {
   const Version reached = roster_.QuorumCommitted();
   if (reached <= acknowledged_) return;
+  std::optional<Duration> slowest;
   for (Version version = std::min(reached, head_.version); version > acknowledged_;
        version = Previous(version)) {
     const Slot* const slot = SlotAt(version);
     if (slot == nullptr) break;
     window_bytes_ -= BlockBytes(*slot->block);
     context_.status.ordered_to_acknowledged.Add(now - slot->ordered_at);
-    if (version == reached) {
-      Smooth(time_to_acknowledge_, now - slot->ordered_at, context_.timing.takeover);
-    }
+    slowest = now - slot->ordered_at;
   }
+  if (slowest) Smooth(time_to_acknowledge_, *slowest, 3 * context_.timing.takeover);
   acknowledged_ = reached;
 
   while (!slots_.empty() && slots_.front().block->version <= std::min(reached, certified()) &&

@@ -47,7 +47,7 @@ class Sequencer {
 
   Slot* SlotAt(Version version);
   Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
-  bool WindowHasRoom() const;
+  bool WindowHasRoom(Time now);
 
   void FetchInherited(Time now);
   void CutBlocks(Time now);

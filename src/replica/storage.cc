@@ -166,12 +166,9 @@ Result<std::unique_ptr<Engine>> Storage::OpenEngine(bool may_discard) {
 }
 
 void Storage::RunBackfill(const std::vector<NodeId>& peers) {
-  EngineOptions archive = options_;
-  archive.memory_bytes /= 8;
-  archive.threads = std::max<std::size_t>(1, archive.threads / 4);
   while (true) {
     const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
-    const Status status = Backfill(*session, *engine(), context_.disk, archive);
+    const Status status = Backfill(*session, *engine(), context_.disk, options_);
     if (status.ok() || status.code() == Code::kCancelled) break;
     context_.Log(Severity::kWarning, "fetching older history: {}", status.message());
     const Time retry_at = context_.runtime.Now() + kBackfillRest * context_.timing.takeover;

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kEntryOverheadBytes = 1024;
 // Offered and not yet placed. It is also the most that one recall can send again.
 constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
+// How long a submission may have waited for a block before more are refused, in takeover times.
+constexpr int kLongestQueue = 2;
 
 }  // namespace
 
@@ -29,6 +31,10 @@ void Submitter::Submit(Request request) {
     ++context_.counters.submissions_overloaded;
     return request.done(Error(Code::kOverloaded, "{} submissions of {} bytes are already waiting",
                               live_.size(), live_bytes_));
+  }
+  if (IsBacklogged(context_.runtime.Now())) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
   }
   const auto entry = std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes});
   live_bytes_ += bytes;
@@ -102,6 +108,13 @@ void Submitter::FailAll(const Status& error) {
   decided_.clear();
 }
 
+// A queue that is longer than clients will wait serves only those who have given up, and their
+// retries keep it that long.
+bool Submitter::IsBacklogged(Time now) const {
+  return !offered_.empty() && relay_.LiveStub(now) &&
+         now > offered_.front().offered_at + kLongestQueue * context_.timing.takeover;
+}
+
 void Submitter::BeginStream(Term term, NodeId stub) {
   term_ = term;
   stub_ = stub;
@@ -130,7 +143,7 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
     if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
-    offered_.push_back({entry});
+    offered_.push_back({entry, now});
     offered_bytes_ += entry->bytes;
     SendOffer(first_unplaced_ + offered_.size() - 1);
   }

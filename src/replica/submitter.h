@@ -61,6 +61,7 @@ class Submitter {
   using EntryPointer = std::shared_ptr<Entry>;
   struct Offered {
     EntryPointer entry;
+    Time offered_at;
     bool placed = false;
   };
   struct Placed {
@@ -69,6 +70,7 @@ class Submitter {
   };
   using Found = Result<std::optional<Acknowledgement>>;
 
+  bool IsBacklogged(Time now) const;
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);

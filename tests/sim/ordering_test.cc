@@ -175,6 +175,51 @@ TEST(Ordering, ASlowValidatorSlowsNobody) {
   });
 }
 
+// Makes every commit take about a second, however many blocks are waiting.
+void StarveDisks(Scenario& s) {
+  for (const NodeId node : s.replicas()) {
+    s.disk(node).Inject({.kind = Fault::Kind::kSlow,
+                         .operations = Operations::kSync,
+                         .times = Fault::kForever,
+                         .delay = milliseconds(250)});
+  }
+}
+
+TEST(Ordering, WhenCommitsAreSlowFewBlocksAreUnderWay) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    StarveDisks(s);
+    std::uint64_t most = 0;
+    for (int tick = 0; tick < 300; ++tick) {
+      s.PayLater(kA);
+      s.Sleep(milliseconds(100));
+      const OrdererStatus stub = s.StubStatusOf(kStub);
+      if (tick >= 150) most = std::max(most, Number(stub.ordered) - Number(stub.acknowledged));
+    }
+    EXPECT_LE(most, 4);
+  });
+}
+
+TEST(Ordering, SustainedOverloadIsRefusedAndWhatIsLetInIsAcknowledged) {
+  const auto tiny_blocks = [](OrdererOptions& options) { options.block_transactions = 1; };
+  Scenario::Run({.adjust_stub = tiny_blocks}, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);  // Lets the term settle, since a change of term fails unnumbered submissions.
+    StarveDisks(s);
+    std::map<Code, int> answers;
+    for (int tick = 0; tick < 600; ++tick) {
+      const Submission write{s.BlockAfter(nullptr, "key")->transactions};
+      s.replica(kA)->Submit(write, kPatience,
+                            [&](const auto& answer) { ++answers[answer.status().code()]; });
+      s.Sleep(milliseconds(200));
+    }
+    EXPECT_GT(answers[Code::kOk], 50);
+    EXPECT_GT(answers[Code::kOverloaded], 50);
+    EXPECT_EQ(answers[Code::kUnavailable], 0);
+    s.Stop(kA, Ending::kKill);
+  });
+}
+
 TEST(Ordering, CommitsPauseUnderHalfASecondWhenAThirdLosePowerRelaysFirst) {
   Scenario::Run(TwoLevels(), [](Scenario& s) {
     s.BringAll();
