@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kBatchTransactions = 1'000;
 constexpr double kTickSeconds = 0.005;
+constexpr Duration kLongestTimeout = 24s;
 constexpr int kMostPrunedReplies = 8;
 // No client ever reaches a number that is this far ahead.
 constexpr std::uint64_t kFarAhead = 1'000'000'000'000;
@@ -74,14 +75,20 @@ void Writers::Write(std::uint64_t client, Dice dice) {
 bool Writers::Deliver(const v1::SubmitRequest& request, Time due, MemberIndex& node, Dice& dice) {
   const Time first_sent = session_.runtime().Now();
   int pruned = 0;
+  Duration timeout = kCallTimeout;
   for (Duration pause = 2ms; !abandoned_; pause = std::min<Duration>(2 * pause, 200ms)) {
-    const auto reply = session_.Call(node, &v1::Ledger::Stub::Submit, request, kCallTimeout, due);
+    const Time began = session_.runtime().Now();
+    const auto reply = session_.Call(node, &v1::Ledger::Stub::Submit, request, timeout, due);
     if (reply.ok()) {
       const std::lock_guard lock(mutex_);
       progress_.transactions += request.transactions_size();
       progress_.version = std::max(progress_.version, reply->version());
       progress_.latest_first_sent = std::max(progress_.latest_first_sent, first_sent);
       return true;
+    }
+    // Retries are ordered too, so impatient ones would keep a slow network overloaded.
+    if (session_.runtime().Now() - began > timeout * 3 / 4) {
+      timeout = std::min(2 * timeout, kLongestTimeout);
     }
     // The batch has run, and retention may have taken its receipts from every node.
     if (reply.status().code() == Code::kPruned && ++pruned == kMostPrunedReplies) return true;
