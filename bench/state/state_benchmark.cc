@@ -171,6 +171,7 @@ class Benchmark {
     std::vector<Hash> hashes(block->keys.size());
     Sha256Many(block->keys, hashes);
     std::vector<std::pair<std::uint64_t, std::size_t>> order;
+    order.reserve(hashes.size());
     for (const Hash& hash : hashes) order.emplace_back(hash.top(), order.size());
     std::ranges::sort(order);
     std::vector<Hash> distinct;

@@ -125,7 +125,7 @@ void Checkpointer::Work() {
 }
 
 Status Checkpointer::Checkpoint(Shard& shard) {
-  TF_ASSIGN(Checkpoints::Draft draft, shard.checkpoints().Write());
+  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write());
   const Version version = draft.capture.tip.version;
   std::unique_lock lock(mutex_);
   awaited_.push_back(version);
@@ -134,7 +134,7 @@ Status Checkpointer::Checkpoint(Shard& shard) {
   awaited_.erase(std::ranges::find(awaited_, version));
   if (stopping_) return {};
   lock.unlock();
-  return shard.checkpoints().Publish(std::move(draft));
+  return shard.checkpoints().Publish(draft);
 }
 
 }  // namespace tallyfold::paged

@@ -173,7 +173,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   return draft;
 }
 
-Status Checkpoints::Publish(Draft draft) {
+Status Checkpoints::Publish(const Draft& draft) {
   const Capture& capture = draft.capture;
   std::deque<Stored> files = files_;
   const std::uint64_t number = files.empty() ? 0 : files.back().number + 1;
@@ -199,8 +199,8 @@ Status Checkpoints::Publish(Draft draft) {
 
 Status Checkpoints::WriteWhole() {
   do {
-    TF_ASSIGN(Draft draft, WriteSlice(kWholeSliceNodes));
-    TF_TRY(Publish(std::move(draft)));
+    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes));
+    TF_TRY(Publish(draft));
   } while (!IsWholeLap(files_.front().sweep, sweep_));
   return {};
 }

@@ -50,7 +50,7 @@ class Checkpoints {
   // Captures the tip, which need not be committed yet.
   Result<Draft> Write();
   // The draft's version must be committed by now.
-  Status Publish(Draft draft);
+  Status Publish(const Draft& draft);
   // Checkpoints a committed tip, as often as it takes to hold every node.
   Status WriteWhole();
 

@@ -65,7 +65,7 @@ Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t positi
 // durable, since no marker says otherwise. So they are cut.
 Status FlushRemade(LogStore& store, Version version) {
   TF_ASSIGN(const FrameInfo first, store.log().FrameAt(store.log().flushed_position()));
-  const Status flushed = store.Flush(version);
+  Status flushed = store.Flush(version);
   if (flushed.ok()) {
     store.Release(version);
   } else {
@@ -149,7 +149,7 @@ class Repairer {
       return false;
     }
     TF_TRY(shard.Cut(marked));
-    const Status resumed = shard.Resume(marked.version);
+    Status resumed = shard.Resume(marked.version);
     if (IsDamage(resumed)) return false;
     TF_TRY(resumed);
     return shard.disk_bytes() >= options_.tuning.segment_bytes * kSegmentsInLargeShard;
@@ -159,7 +159,7 @@ class Repairer {
   // should reach `end`.
   Status Mend(std::size_t index, Progress end, Version limit) {
     TF_TRY(Examine(Reopen(index), end));
-    const Status local = MendFromOwnFiles(index, limit);
+    Status local = MendFromOwnFiles(index, limit);
     if (!IsDamage(local)) return local;
     options_.runtime->Log(Severity::kWarning, fmt::format("fetching all of {}: {}",
                                                           shards_[index]->name(), local.message()));
@@ -178,7 +178,7 @@ class Repairer {
     }
     if (!keep) return RestartLog(index, opened);
 
-    const Status resumed = ResumeAndCheck(index, *keep);
+    Status resumed = ResumeAndCheck(index, *keep);
     if (!IsDamage(resumed)) return resumed;
     TF_TRY(Reopen(index).DiscardCheckpoint());
     return ResumeAndCheck(index, *keep);
