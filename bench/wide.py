@@ -5,7 +5,7 @@ Each row gives wall time, and the CPU time, peak memory and disk traffic of the 
 the data. `growth` is the CPU time of one unit at the large size over the same at the small size, so
 a figure well above 1 is work that scales badly. It fails if any answer is wrong.
 
-Run it with build-venv/bin/python, which has the client. It needs GNU time and 4 GB of disk.
+Run it with build-venv/bin/python, which has the client. It needs GNU time and 2 GB of disk.
 """
 
 import argparse
@@ -166,7 +166,7 @@ class Suite:
         require(last["state_root"] == empty["state_root"], "deletes left something behind")
 
     def small_blocks(self) -> None:
-        count = 2000 * self.scale
+        count = 1000 * self.scale
         append_blocks(self.file, blocks_of(2, 2, open_account))
         last = self.replay("blocks of 1", count, blocks_of(1, count, lambda _: transfer(0, 1)))[-1]
         require(not self.replay("replay again, blocks of 1", count, []), "a block ran twice")
@@ -182,7 +182,7 @@ class Suite:
         self.verify("verify, blocks of 100,000", count + size)
 
     def node(self) -> None:
-        accounts, versions, size = 50_000 * self.scale, 200 * self.scale, 100
+        accounts, versions, size = 50_000 * self.scale, 100 * self.scale, 200
         opening = list(blocks_of(2000, accounts, open_account))
         payees = [self.random.randrange(1, accounts) for _ in range(versions * size)]
         append_blocks(self.file, opening)

@@ -14,7 +14,7 @@
 
 namespace tallyfold {
 
-Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes) {
+Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
   constexpr std::uint64_t kProgramBytes = 24 << 20;
   constexpr std::uint64_t kLeastBytes = 48 << 20;
   if (process_bytes < kLeastBytes) {
@@ -23,11 +23,11 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes) {
   }
   // Blocks in flight need much the same room under any bound, so their share falls as it grows:
   // a half, then a quarter, then an eighth.
-  constexpr std::uint64_t kLeastBlocksBytes = 80 << 20;
+  const std::uint64_t least_blocks_bytes = blocks == Blocks::kOfAnySize ? 80 << 20 : 0;
   constexpr std::uint64_t kAmpleBlocksBytes = 128 << 20;
   const std::uint64_t rest = process_bytes - kProgramBytes;
   const std::uint64_t blocks_bytes =
-      std::max(std::clamp(rest / 4, kLeastBlocksBytes, kAmpleBlocksBytes), rest / 8);
+      std::max(std::clamp(rest / 4, least_blocks_bytes, kAmpleBlocksBytes), rest / 8);
   return rest - std::min(blocks_bytes, rest / 2);
 }
 

@@ -12,9 +12,12 @@
 
 namespace tallyfold {
 
+// A node's blocks are cut to suit its memory, and those in a file or a benchmark are not.
+enum class Blocks : std::uint8_t { kOfAnySize, kCutToFit };
+
 // The engine's share of a bound on the whole process. The rest is for code, stacks, blocks in
 // flight and the allocator's slack. A bound that leaves too little is kInvalid.
-Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes);
+Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks = Blocks::kOfAnySize);
 
 // One for each core that the process may use, up to one for each shard.
 std::size_t DefaultThreads();

@@ -1,6 +1,7 @@
 #include "engine/upkeep.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -14,6 +15,7 @@ constexpr Duration kRetryPause = std::chrono::seconds(1);
 // each pass as the second would, so that it leaves a restart and a small ledger in peace.
 constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
 constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
+constexpr Duration kLongPass = std::chrono::minutes(1);
 
 Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
   const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
@@ -58,6 +60,7 @@ void Upkeep::Run() {
   Runtime& runtime = site_.runtime;
   Time scrub_at = kNever;
   if (site_.options.scrub_bytes_per_second > 0) {
+    ChooseScrubStart();
     scrub_at = runtime.Now() + TimeToRead(kBytesBeforeFirstPass, site_.options);
   }
   while (true) {
@@ -139,6 +142,26 @@ Status Upkeep::DropFiles() {
   return dropped;
 }
 
+// A long pass that always began at the beginning would never reach the end on a node that restarts
+// often. Beginning at a random byte gives every byte its turn, and needs nothing stored.
+void Upkeep::ChooseScrubStart() {
+  const std::vector<StoreStatistics> stores = stores_.Statistics();
+  std::uint64_t left_bytes = 0;
+  for (const StoreStatistics& store : stores) left_bytes += store.disk_bytes;
+  if (TimeToRead(left_bytes, site_.options) < kLongPass) return;
+
+  partial_pass_ = true;
+  std::uint64_t offset = site_.runtime.Random() % left_bytes;
+  for (const LedgerPart part : kLedgerParts) {
+    const std::uint64_t bytes = stores[IndexOf(part)].disk_bytes;
+    if (offset < bytes) return stores_.ledger().StartScrubAt(part, offset);
+    offset -= bytes;
+    left_bytes -= bytes;
+  }
+  scrub_stage_ = 1;
+  stores_.state().StartScrubAt(static_cast<double>(offset) / static_cast<double>(left_bytes));
+}
+
 // A pass has four stages: the ledger stores and the state, and then the same of the archive.
 Time Upkeep::Scrub() {
   const std::shared_ptr<StoreSet> archive = gate_.archive();
@@ -160,7 +183,7 @@ Time Upkeep::Scrub() {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;
-    ++counters_.passes;
+    if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
   return site_.runtime.Now() + TimeToRead(charged_bytes, site_.options);
 }

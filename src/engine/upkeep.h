@@ -40,6 +40,7 @@ class Upkeep {
   Time Prune();
   Time Scrub();
 
+  void ChooseScrubStart();
   Status RaiseFloor(Version wanted);
   Status DropFiles();
   void Report(std::string_view doing, const Status& status);
@@ -56,6 +57,7 @@ class Upkeep {
   Time rest_until_{};
   std::size_t scrub_stage_ = 0;
   std::uint64_t pass_bytes_ = 0;
+  bool partial_pass_ = false;
 
   std::mutex mutex_;  // Guards these three.
   const std::unique_ptr<Condition> woken_;

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import itertools
 import json
+import os
 import random
 import resource
 import shutil
@@ -25,6 +26,8 @@ from test_replay import CORRUPT, Model, facts, inspect, random_history, replay
 DISK_FULL = 8
 IO = 9
 KIB, MIB = 1 << 10, 1 << 20
+RECORD_STORES = ["transactions", "events", "write_sets"]
+IMPLIED_STORES = ["accumulator", "metadata", "merkle", "state_03"]
 
 
 def write(puts=(), deletes=()):
@@ -126,7 +129,7 @@ def history(tmp_path):
     return block_lines(blocks), expected
 
 
-@pytest.mark.parametrize("store", ["accumulator", "metadata", "merkle", "state_03"])
+@pytest.mark.parametrize("store", IMPLIED_STORES)
 def test_replay_rebuilds_a_deleted_store_that_the_others_imply(tmp_path, history, store):
     text, expected = history
     shutil.rmtree(tmp_path / store)
@@ -135,7 +138,7 @@ def test_replay_rebuilds_a_deleted_store_that_the_others_imply(tmp_path, history
     tallyfold("verify", "--data", tmp_path)
 
 
-@pytest.mark.parametrize("store", ["transactions", "events", "write_sets"])
+@pytest.mark.parametrize("store", RECORD_STORES)
 def test_replay_leaves_a_directory_that_lost_records_as_it_was(tmp_path, history, store):
     def files():
         return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
@@ -197,3 +200,70 @@ def test_a_second_writer_is_refused(tmp_path):
         replay(tmp_path, '{"txns":[]}\n' * 2, code=LOCKED)
         assert inspect(tmp_path)["version"] == 1
     assert first.returncode == 0
+
+
+def test_a_cluster_commits_the_edges_to_the_same_roots(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    blocks = [largest_block(), *most_transactions(), *longest_keys(), []]
+    cluster.submit(blocks, "--as-blocks")
+    node = cluster.converge()
+    assert (node["version"], node["state_root"]) == list(expected_facts(blocks))[-1][:2]
+    stored = cluster.get("record", "00", "--prove", "--node", "f0", "--version", 1)
+    assert stored["value"] == blocks[0][0]["write"]["puts"][0]["value"]
+
+
+def delete(store):
+    shutil.rmtree(store)
+
+
+def truncate(store):
+    path = min(store.glob("*.log"))
+    os.truncate(path, path.stat().st_size // 2 + 7)
+
+
+def flip_last_bit(store):
+    path = max(store.glob("*.log"))
+    whole = path.read_bytes()
+    path.write_bytes(whole[:-1] + bytes([whole[-1] ^ 1]))
+
+
+def swap(store):
+    store.rename(store.with_name("spare"))
+    store.with_name("state_07").rename(store)
+    store.with_name("spare").rename(store.with_name("state_07"))
+
+
+@pytest.mark.parametrize("harm", [delete, truncate, flip_last_bit])
+def test_a_validator_comes_back_from_harm_to_any_store(make_cluster, harm):
+    cluster = make_cluster()
+    data = cluster.directory / "v1/data"
+    cluster.submit(random_history(5, 10)[0], "--as-blocks")
+    for store in (*RECORD_STORES, *IMPLIED_STORES):
+        cluster.converge()
+        cluster.stop("v1")
+        harm(data / store)
+        cluster.submit([[open_account(store, 7)]])
+        cluster.start("v1")
+        cluster.converge()
+        assert cluster.balance(store, "--node", "v1") == 7
+    cluster.stop("v1")
+    tallyfold("verify", "--data", data)
+
+
+def test_swapped_stores_halt_a_validator_and_lose_nothing(make_cluster):
+    cluster = make_cluster()
+    cluster.submit([[open_account("alice", 7)]])
+    cluster.converge()
+    cluster.stop("v1")
+    store = cluster.directory / "v1/data/events"
+    swap(store)
+    cluster.start("v1")
+    cluster.wait_for_state("v1", "halted")
+    assert "events store holds files of another" in cluster.log("v1")
+    cluster.stop("v1")
+    swap(store)
+    tallyfold("verify", "--data", store.parent)
+    cluster.run("halt", "clear", "--node", "v1", "--yes")
+    cluster.start("v1")
+    cluster.converge()
+    assert cluster.balance("alice", "--node", "v1") == 7

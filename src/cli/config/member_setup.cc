@@ -100,7 +100,7 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
 }
 
 Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
-  TF_ASSIGN(const std::uint64_t share, EngineMemory(setup.config.memory_bytes));
+  TF_ASSIGN(const std::uint64_t share, EngineMemory(setup.config.memory_bytes, Blocks::kCutToFit));
   const std::uint64_t connections = setup.member().role == Role::kValidator
                                         ? setup.network.members.size()
                                         : setup.network.Count(Role::kValidator);

@@ -125,7 +125,7 @@ class MemberProcess {
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 8);
-    options.threads = config.threads.value_or(DefaultThreads());
+    options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
     return {};
   }

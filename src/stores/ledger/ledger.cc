@@ -168,6 +168,11 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   return step;
 }
 
+void Ledger::StartScrubAt(LedgerPart part, std::uint64_t offset_bytes) {
+  scrub_part_ = IndexOf(part);
+  scrub_position_ = store(part).log().begin_position() + offset_bytes;
+}
+
 Status Ledger::Disagreement(Version version, std::string_view what) {
   Status error = Error(Code::kCorrupt, "at version {} {}", Number(version), what);
   options_.on_damage({.version = version, .cause = error.message()});

@@ -75,6 +75,8 @@ class Ledger {
   // Checks about `budget_bytes` more of the stores, and reports what is damaged. One thread at a
   // time may call this and DropBelow.
   Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes);
+  // Makes the next Scrub go on from this far into a store.
+  void StartScrubAt(LedgerPart part, std::uint64_t offset_bytes);
 
   // Reports that the stores' contents, though whole, contradict the version's header.
   Status Disagreement(Version version, std::string_view what);
