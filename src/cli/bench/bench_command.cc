@@ -35,7 +35,9 @@ struct BenchOptions {
   std::uint64_t record_bytes = 512;
   double warmup_seconds = 0;
   std::optional<std::uint64_t> retained_versions;
-  std::uint64_t threads = DefaultThreads();
+  std::optional<std::uint64_t> threads;
+
+  std::size_t engine_threads() const { return threads.value_or(DefaultThreads(memory_bytes)); }
 };
 
 // What the process has used so far. A layout that does its own I/O bypasses the disk's counters,
@@ -91,7 +93,7 @@ class Benchmark {
     TF_TRY(traffic_.Begin(*first.snapshot));
     // A state that fits in memory is timed from memory, however short the run.
     if (options_.accounts * (256 + traffic_options_.record_bytes) <= options_.memory_bytes) {
-      WorkerPool readers(*runtime_, "bench-read", options_.threads);
+      WorkerPool readers(*runtime_, "bench-read", options_.engine_threads());
       TF_TRY(traffic_.ReadAll(*first.snapshot, readers));
     }
     if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0).status());
@@ -147,7 +149,7 @@ class Benchmark {
     TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options_.memory_bytes));
     member.engine = {.directory = options_.directory,
                      .memory_bytes = engine_bytes,
-                     .threads = options_.threads,
+                     .threads = options_.engine_threads(),
                      .retained_versions = options_.retained_versions,
                      .open_state = context.open_state};
     TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
