@@ -1,6 +1,6 @@
 # Agreement: terms, the vote log and retries
 
-Rules A1 to A7 were given. These are the choices made inside them. Unless a figure is quoted, an
+docs/agreement.md states rules A1 to A7. These are the choices made inside them. Unless a figure is quoted, an
 option was reasoned about and not built.
 
 ## One loop, and level-triggered parts
@@ -40,7 +40,7 @@ and still not be on the disk (gaps 18 and 19).
 
 It holds only uncommitted blocks, so a rewrite is small. The block's sync overlaps its execution.
 
-A flaw found in review: a rotten sector in a middle frame looked like a torn tail, and later votes
+A flaw found by rereading the code: a rotten sector in a middle frame looked like a torn tail, and later votes
 were forgotten in silence. A frame beyond the break now marks the validator as lost. Damage to the very
 last frame, and an old disk image, still cannot be seen, and count against the limit of a third.
 

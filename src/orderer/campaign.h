@@ -36,6 +36,7 @@ struct Inheritance {
 // term, as far as those chain. The grants are a quorum's.
 Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants);
 
+// Runs on the stub's loop.
 class Campaign {
  public:
   // It stays quiet until `not_before`.

@@ -14,6 +14,7 @@
 
 namespace tallyfold::orderer {
 
+// Runs on the stub's loop.
 class Intake {
  public:
   Intake(StubContext& context, Term term) : context_(context), term_(term) {}

@@ -16,6 +16,7 @@
 
 namespace tallyfold::orderer {
 
+// Runs on the stub's loop.
 class Roster {
  public:
   // Those that granted the term are known to be up, so they relay first.

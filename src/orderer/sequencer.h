@@ -21,6 +21,7 @@
 
 namespace tallyfold::orderer {
 
+// Runs on the stub's loop.
 class Sequencer {
  public:
   Sequencer(StubContext& context, Inheritance inheritance);
