@@ -214,7 +214,7 @@ Status Cluster::RestoreFromBackup(NodeId id) {
   if (runtime_.Random() % 2 == 0) {
     member.disk->Inject({.kind = Fault::Kind::kPowerCut, .after = runtime_.Random() % 600});
   }
-  const Status restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
+  Status restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
   if (!member.disk->down()) member.disk->CutPower();
   TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
   member.disk->Restart();
