@@ -1,8 +1,10 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(prometheus-cpp REQUIRED)
 find_package(tomlplusplus REQUIRED)
+pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
 tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json
-                 tomlplusplus::tomlplusplus)
+                 prometheus-cpp::core tomlplusplus::tomlplusplus PkgConfig::HTTPLIB)
 set_source_files_properties(command.cc host/member_process.cc PROPERTIES
                             COMPILE_DEFINITIONS TALLYFOLD_VERSION="${PROJECT_VERSION}")
 # The sanitizers bring an allocator of their own. program.cc says why this one is used.
@@ -10,6 +12,14 @@ if(NOT TALLYFOLD_SANITIZE)
   pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(tallyfold_cli PUBLIC PkgConfig::JEMALLOC)
 endif()
+
+# The status page is compiled into the program, as string literals.
+foreach(name status_page.html status_page.js)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitor/${name})
+  file(READ monitor/${name} text)
+  file(CONFIGURE OUTPUT embedded/${name}.inc CONTENT "R\"embedded(@text@)embedded\"\n" @ONLY)
+endforeach()
+target_include_directories(tallyfold_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded)
 
 add_executable(tallyfold tallyfold_main.cc)
 target_link_libraries(tallyfold PRIVATE tallyfold_cli)
