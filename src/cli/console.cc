@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <array>
+#include <algorithm>
 #include <cstdio>
 #include <iostream>
 #include <string>
@@ -40,6 +40,12 @@ void EndProgress() {
   if (isatty(STDERR_FILENO) != 0) Write(stderr, "\n");
 }
 
+std::string ProgressBar(std::uint64_t done, std::uint64_t total) {
+  constexpr std::size_t kWidth = 20;
+  const std::size_t filled = std::min(kWidth, kWidth * done / std::max<std::uint64_t>(total, 1));
+  return fmt::format("[{:<{}}]", std::string(filled, '#'), kWidth);
+}
+
 Status Confirm(std::string_view consequence, bool already_agreed) {
   Write(stderr, fmt::format("{}\n", consequence));
   if (already_agreed) return {};
@@ -55,8 +61,7 @@ Status Confirm(std::string_view consequence, bool already_agreed) {
 LogSink NewLogSink(Severity least, LogFormat format) {
   return [least, format](Severity severity, std::string_view message) {
     if (severity < least) return;
-    constexpr std::array kLevels = {"debug", "info", "warning", "error"};
-    const char* level = kLevels[static_cast<std::size_t>(severity)];
+    const std::string_view level = kLogLevels[static_cast<std::size_t>(severity)];
     const std::string time =
         absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
     const std::string line =

@@ -2,8 +2,10 @@
 
 // Data goes to standard output. Progress, questions and log lines go to standard error.
 
+#include <array>
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <string>
 #include <string_view>
 
 #include "tallyfold/runtime.h"
@@ -21,10 +23,15 @@ void PrintJson(const Json& value);
 // A line on standard error that a terminal redraws in place. Elsewhere each is a line of its own.
 void ShowProgress(std::string_view line);
 void EndProgress();
+// Such as "[#####               ]".
+std::string ProgressBar(std::uint64_t done, std::uint64_t total);
 
 // Says what is about to be destroyed and asks, unless the user has already agreed with --yes.
 // A refusal, or nobody to ask, is kCancelled.
 Status Confirm(std::string_view consequence, bool already_agreed);
+
+// Indexed by Severity.
+inline constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
 
 enum class LogFormat : std::uint8_t { kText, kJson };
 

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "rpc/errors.h"
 #include "rpc/services.h"
+#include "sync/server.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
 
 namespace tallyfold {
@@ -12,8 +13,6 @@ using grpc::ServerContext;
 
 // Stands for the operator where the replica expects a member.
 constexpr NodeId kOperator{std::numeric_limits<std::uint32_t>::max()};
-// Calls between members that start with this byte or a higher one are for the sync server.
-constexpr std::uint8_t kFirstSyncCall = 0x40;
 
 class AdminService final : public v1::Admin::Service {
  public:
@@ -33,7 +32,7 @@ class AdminService final : public v1::Admin::Service {
                       v1::Payload* reply) override {
     return OnReplica(*call, [&](Replica& replica) -> Status {
       const std::string& question = request->data();
-      if (question.empty() || static_cast<std::uint8_t>(question[0]) < kFirstSyncCall) {
+      if (!IsSyncRequest(question)) {
         return Error(Code::kInvalid, "this is not a request for a snapshot or for history");
       }
       TF_ASSIGN(*reply->mutable_data(), replica.OnCall(kOperator, question));

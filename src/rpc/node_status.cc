@@ -10,6 +10,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "rpc/messages.h"
 
 namespace tallyfold {
@@ -17,9 +18,8 @@ namespace {
 
 using Numbers = google::protobuf::Map<std::string, std::uint64_t>;
 
-double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-double Seconds(const timeval& time) {
-  return Seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
+Duration ToDuration(const timeval& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
 }
 
 void Add(Numbers& numbers, std::initializer_list<std::pair<const char*, std::uint64_t>> values) {
@@ -28,10 +28,10 @@ void Add(Numbers& numbers, std::initializer_list<std::pair<const char*, std::uin
 
 void ToMessage(const LatencyHistogram& histogram, v1::Histogram& out) {
   for (std::size_t bucket = 0; bucket + 1 < LatencyHistogram::kBuckets; ++bucket) {
-    out.add_bounds_seconds(Seconds(LatencyHistogram::UpperBound(bucket)));
+    out.add_bounds_seconds(ToSeconds(LatencyHistogram::UpperBound(bucket)));
   }
   out.mutable_counts()->Add(histogram.counts.begin(), histogram.counts.end());
-  out.set_sum_seconds(Seconds(histogram.sum));
+  out.set_sum_seconds(ToSeconds(histogram.sum));
 }
 
 void ToMessage(const SyncProgress& progress, v1::SyncProgress& out) {
@@ -41,7 +41,7 @@ void ToMessage(const SyncProgress& progress, v1::SyncProgress& out) {
   out.set_total(progress.total);
   out.mutable_unit()->assign(progress.unit());
   out.set_per_second(progress.per_second);
-  if (progress.time_left) out.set_seconds_left(Seconds(*progress.time_left));
+  if (progress.time_left) out.set_seconds_left(ToSeconds(*progress.time_left));
 }
 
 void DescribeCounters(const ReplicaCounters& counters, Numbers& out) {
@@ -147,7 +147,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
     const auto listed = std::ranges::find(*out.mutable_peers(), members[Number(peer.node)].name,
                                           &v1::PeerStatus::name);
     if (listed == out.mutable_peers()->end()) continue;
-    listed->set_silent_seconds(Seconds(peer.silent_for));
+    listed->set_silent_seconds(ToSeconds(peer.silent_for));
     if (peer.committed) listed->set_version(Number(*peer.committed));
   }
   if (status.sync.phase != SyncPhase::kIdle) ToMessage(status.sync, *out.mutable_sync());
@@ -191,7 +191,7 @@ void DescribeProcess(v1::Process& out) {
   out.set_pid(static_cast<std::uint64_t>(getpid()));
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  out.set_cpu_seconds(Seconds(usage.ru_utime) + Seconds(usage.ru_stime));
+  out.set_cpu_seconds(ToSeconds(ToDuration(usage.ru_utime) + ToDuration(usage.ru_stime)));
 
   std::ifstream facts("/proc/self/status");
   const auto number = [&facts] {

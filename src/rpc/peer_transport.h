@@ -38,6 +38,7 @@ struct PeerTraffic {
   std::uint64_t dropped_messages = 0;
 };
 
+// One thread starts and stops it. Any thread may call the rest.
 class PeerTransport final : public Transport {
  public:
   // Registers the Peer service. It can send at once, and receives after Start.

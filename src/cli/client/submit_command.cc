@@ -132,10 +132,7 @@ class Submitter {
     if (!reply.ok()) {
       return reply.status().During(fmt::format("after {} were acknowledged", acknowledged_));
     }
-    if (reply->receipts_size() != request_.transactions_size()) {
-      return Error(Code::kCorrupt, "{} transactions got {} receipts", request_.transactions_size(),
-                   reply->receipts_size());
-    }
+    TF_TRY(CheckReceiptCount(request_, *reply));
     std::string lines;
     for (const v1::Receipt& receipt : reply->receipts()) {
       TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));

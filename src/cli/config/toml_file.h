@@ -16,6 +16,7 @@
 
 namespace tallyfold {
 
+// The tables of one file share that state, so one thread at a time may use them.
 class TomlTable {
  public:
   static Result<TomlTable> Load(const Path& path);

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "base/worker_pool.h"
 #include "cli/client/target.h"
 #include "cli/load/schedule.h"
@@ -41,11 +42,10 @@ struct Arguments {
   bool quiet = false;
 };
 
-double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-double Milliseconds(Duration duration) { return std::round(Seconds(duration) * 1e5) / 100; }
+double Milliseconds(Duration duration) { return std::round(ToSeconds(duration) * 1e5) / 100; }
 
 double PerSecond(std::uint64_t items, Duration elapsed) {
-  return items == 0 ? 0 : std::round(static_cast<double>(items) / Seconds(elapsed));
+  return items == 0 ? 0 : std::round(static_cast<double>(items) / ToSeconds(elapsed));
 }
 
 double QuantileMs(const Tally& tally, double fraction) {
@@ -97,7 +97,7 @@ class Run {
 
   // Ends at the first error, or when the time is up.
   Status Drive() {
-    const auto duration = std::chrono::round<Duration>(arguments_.seconds * 1s);
+    const Duration duration = FromSeconds(arguments_.seconds);
     const auto tick_items = static_cast<std::uint64_t>(arguments_.rate * kTickSeconds);
     transfers_.emplace(
         ScheduleOptions{arguments_.rate, std::clamp<std::uint64_t>(tick_items, 1, arguments_.batch),
@@ -191,7 +191,7 @@ class Run {
       if (arguments_.quiet || now - shown < 1s) continue;
       const Tally paid_before = std::exchange(paid, transfers_->tally());
       const Tally read_before = std::exchange(read, reads_->tally());
-      std::string line = fmt::format("{:4.0f} s  {:9} acknowledged  {}", Seconds(now - start),
+      std::string line = fmt::format("{:4.0f} s  {:9} acknowledged  {}", ToSeconds(now - start),
                                      paid.items, Describe("tx", paid, paid_before, now - shown));
       if (!provers_.empty()) line += "; " + Describe("reads", read, read_before, now - shown);
       ShowProgress(line);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/seconds.h"
+
 namespace tallyfold::load {
 namespace {
 
@@ -20,7 +22,7 @@ Schedule::Schedule(const ScheduleOptions& options, Runtime& runtime)
 Time Schedule::DueTime(std::uint64_t tick) const {
   const double seconds =
       static_cast<double>((tick + 1) * options_.tick_items) / options_.per_second;
-  return start_ + std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  return start_ + FromSeconds(seconds);
 }
 
 Batch Schedule::Take() {

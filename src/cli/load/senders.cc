@@ -1,6 +1,7 @@
 #include "cli/load/senders.h"
 
 #include "base/check.h"
+#include "rpc/messages.h"
 #include "settlement/opening_state.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
@@ -46,10 +47,7 @@ Result<std::uint64_t> Payer::Send() {
     transaction.set_sequence(++sequence_);
   }
   TF_ASSIGN(const v1::SubmitReply reply, client_.Call(&v1::Ledger::Stub::Submit, request_));
-  if (reply.receipts_size() != request_.transactions_size()) {
-    return Error(Code::kCorrupt, "{} transactions got {} receipts", request_.transactions_size(),
-                 reply.receipts_size());
-  }
+  TF_TRY(CheckReceiptCount(request_, reply));
   std::uint64_t failed = 0;
   for (const v1::Receipt& receipt : reply.receipts()) {
     if (receipt.outcome() >= v1::OUTCOME_DUPLICATE) {

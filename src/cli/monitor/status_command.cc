@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "base/text.h"
 #include "cli/client/target.h"
 #include "cli/cluster/survey.h"
@@ -17,8 +18,8 @@
 namespace tallyfold {
 namespace {
 
+using namespace std::chrono_literals;
 using Lines = std::vector<std::string>;
-using Seconds = std::chrono::duration<double>;
 
 struct StatusArguments {
   TargetArguments target;
@@ -44,7 +45,7 @@ struct Activity {
 
   std::string Milliseconds(double fraction) const {
     if (latency.count == 0) return "-";
-    return fmt::format("{:.1f}", 1000 * Seconds(latency.Quantile(fraction)).count());
+    return fmt::format("{:.1f}", 1000 * ToSeconds(latency.Quantile(fraction)));
   }
 
  private:
@@ -73,16 +74,13 @@ std::string TimeSpan(double seconds) {
 }
 
 std::string SyncText(const v1::SyncProgress& sync) {
-  constexpr std::size_t kBarWidth = 20;
   const auto amount = [&](double value) {
     const auto whole = static_cast<std::uint64_t>(value);
     return sync.unit() == "bytes" ? FormatSize(whole) : fmt::format("{} {}", whole, sync.unit());
   };
-  const std::size_t filled =
-      std::min(kBarWidth, kBarWidth * sync.done() / std::max<std::uint64_t>(1, sync.total()));
-  return fmt::format("{} [{:<{}}] {} of {}, {} a second{}", sync.phase(), std::string(filled, '#'),
-                     kBarWidth, amount(sync.done()), amount(sync.total()),
-                     amount(sync.per_second()),
+  return fmt::format("{} {} {} of {}, {} a second{}", sync.phase(),
+                     ProgressBar(sync.done(), sync.total()), amount(sync.done()),
+                     amount(sync.total()), amount(sync.per_second()),
                      sync.has_seconds_left() ? ", " + TimeSpan(sync.seconds_left()) + " left" : "");
 }
 
@@ -196,9 +194,9 @@ Status ShowStatus(const StatusArguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
   Watcher watcher(arguments, std::move(target));
   // Rates need two looks.
-  if (!arguments.json && watcher.Look().ok()) std::this_thread::sleep_for(Seconds(0.5));
+  if (!arguments.json && watcher.Look().ok()) std::this_thread::sleep_for(500ms);
   const bool redraws = arguments.watch && !arguments.json && isatty(STDOUT_FILENO) != 0;
-  for (;; std::this_thread::sleep_for(Seconds(1))) {
+  for (;; std::this_thread::sleep_for(1s)) {
     Result<Lines> lines = watcher.Look();
     if (!arguments.watch) TF_TRY(lines.status());
     if (redraws) fmt::print("\x1b[H\x1b[2J");
