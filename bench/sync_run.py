@@ -260,12 +260,14 @@ def interrupted_sync(cluster: Cluster) -> None:
                     _, seen = watch_until(cluster, 2 if turn == count - 1 else 0.9 * turn / count)
                     targets.add(seen["target"])
                     phases.append(seen["phase"])
-                    counters = Path(f"/proc/{process.pid}/io").read_text().split()
-                    written += int(counters[counters.index("write_bytes:") + 1])
                     if turn % 2 == 0:
                         cluster.ask(SYNCER, "fault", "power-cut")
                 finally:
-                    process.kill()
+                    os.kill(process.pid, signal.SIGKILL)
+                # Its counters stay readable until it is reaped.
+                os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+                counters = Path(f"/proc/{process.pid}/io").read_text().split()
+                written += int(counters[counters.index("write_bytes:") + 1])
         cluster.manage("start", SYNCER)
         cluster.wait_until_serving(SYNCER)
     root = cluster.check_roots()
@@ -278,7 +280,7 @@ def interrupted_sync(cluster: Cluster) -> None:
         interruptions=count,
         during_snapshot=phases.count("snapshot"),
         targets=len(targets),
-        repeated_mb_per_interruption=max(written - kept, 0) / count / MEGA,
+        repeated_mb_per_interruption=(written - kept) / count / MEGA,
         load_per_second=load["txns_per_second"],
         load_p99_ms=load["p99_ms"],
         state_root=root,

@@ -1,4 +1,4 @@
-// Failure F3: pieces that arrive together, or out of order, must not skip each other's updates.
+// Gap 25: pieces that arrive together, or out of order, must not skip each other's updates.
 
 #include <algorithm>
 #include <set>

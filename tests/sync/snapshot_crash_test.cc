@@ -1,4 +1,4 @@
-// Failure F2: a sync is interrupted at any point, before any commit point exists.
+// Gaps 7, 24 and 27 to 30: a sync is interrupted at any point, before any commit point exists.
 
 #include <algorithm>
 #include <set>
