@@ -55,6 +55,9 @@ one of 128 MiB was left a 12 MiB engine, and ran 382 tx/s beside a 256 MiB node'
 their old share. Large bounds went the other way: 1 GiB peaked at 821 MiB, so the engine now has 872 MiB
 of it and not 750.
 
+One validator and a follower with 6 million accounts, through load, a sync of the follower from nothing,
+its archive, more load and old proofs: 117 MiB at most under a bound of 128, and 164 under 256.
+
 An archive used to take an eighth on top of the budget, and was built in a 64th, because two callers
 each divided by eight. A restored engine now leaves the eighth unused.
 
@@ -76,8 +79,11 @@ each divided by eight. A restored engine now leaves the eighth unused.
 | Work | Finding | Outcome |
 |---|---|---|
 | `verify` | Read 2.2 to 3 times what is stored: a scrub of every sector, then the frames | The ledger stores are read once. Three 64 MiB blocks: 1,748 MiB read, then 1,354 |
+| `replay` run again | Read every stored header, in several small reads each | The hashes chain, so it reads one in 256. 3,000 versions, twice each: 0.8 and 1.0 CPU s, then 0.16 both times |
 | Blocks of 1 | 88 KiB a version on 4 KiB sectors: 30,000 versions took 2.6 GB | Kept. It is the price of cutting at any version (`log.md`) |
 | Opening 2 million accounts | 580 bytes written for each, against 150 at a tenth of that | Kept. New keys are uniform, so each dirties a page once the dirty share of the cache is full |
 | Restoring history | Read 2.2 GB where `replay` read 65 MiB | The engine had only half of the memory |
 | Old proofs | 3 MiB read and 21 ms of CPU each, against 0.6 MiB and 6 ms at a tenth | Open |
-| Statements | 8 KiB read for each entry once the log has left the cache | Open |
+| Statements | 5 to 8 KiB read for each entry once the log has left the cache | Open |
+| The stream | 100 KiB read for a version of 200 transfers once it has left the cache | Open. Each version is searched for in five logs, where a scan would do |
+| Backing up blocks of 1 | 1.8 ms of CPU and 145 KiB read a version, three times the CPU of committing it | Open. It reads versions as the stream does |

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <span>
+#include <vector>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -177,21 +179,42 @@ class FileBlocks {
   Hash parent_;
 };
 
+struct FileBlock {
+  Version version{};
+  Hash hash;
+  std::size_t line_number = 0;
+};
+
+// Each block's hash covers those before it, so if the last of a run is the stored one, all are.
+Status CheckRun(std::span<const FileBlock> run, Engine& engine, RepairSource& source) {
+  const FileBlock* differing = nullptr;
+  for (; !run.empty(); run = run.first(run.size() - 1)) {
+    TF_ASSIGN(const Header header, ReadHeader(engine, run.back().version, source));
+    if (header.block == run.back().hash) break;
+    differing = &run.back();
+  }
+  if (differing == nullptr) return {};
+  return Error(Code::kMismatch, "line {}: the block differs from the committed version {}",
+               differing->line_number, Number(differing->version));
+}
+
 // Reads as many blocks as the engine has, and checks that they are the same.
 Status CheckStored(FileBlocks& blocks, Engine& engine, RepairSource& source) {
+  constexpr std::size_t kRunBlocks = 256;
   const Version stored = engine.committed()->header.version;
-  while (blocks.version() < stored) {
-    TF_ASSIGN(const BlockPointer block, blocks.Next());
-    if (block == nullptr) break;
-    // Each block's hash covers those before it, so the check at the floor covers pruned ones.
-    if (block->version < engine.floor()) continue;
-    TF_ASSIGN(const Header header, ReadHeader(engine, block->version, source));
-    if (header.block != block->hash) {
-      return Error(Code::kMismatch, "line {}: the block differs from the committed version {}",
-                   blocks.line_number(), Number(block->version));
+  std::vector<FileBlock> run;
+  while (true) {
+    const Result<BlockPointer> block = blocks.version() < stored ? blocks.Next() : BlockPointer();
+    const bool ended = !block.ok() || *block == nullptr;
+    if (!ended && blocks.version() >= engine.floor()) {
+      run.push_back({blocks.version(), (*block)->hash, blocks.line_number()});
     }
+    if (ended || run.size() == kRunBlocks) {
+      TF_TRY(CheckRun(run, engine, source));
+      run.clear();
+    }
+    if (ended) return block.status();
   }
-  return {};
 }
 
 Status PushRest(FileBlocks& blocks, Committer& committer) {

@@ -21,7 +21,7 @@ Status FrameReader::Fill(std::uint64_t first, std::uint64_t end) {
   if (window_.size() < length) window_ = AlignedBuffer(length);
 
   const std::span<char> buffer = window_.span().first(length);
-  const Status read = segments_.Read(first_, buffer);
+  Status read = segments_.Read(first_, buffer);
   if (read.code() != Code::kIo || on_read_error_ == OnReadError::kFail) {
     TF_TRY(read);
   } else if (on_read_error_ == OnReadError::kCountAsDamage) {

@@ -14,6 +14,7 @@ import pytest
 from harness import (
     BINARY,
     LOCKED,
+    MISMATCH,
     PATIENCE_SECONDS,
     block_lines,
     json_lines,
@@ -156,8 +157,23 @@ def test_replay_repairs_an_old_header_that_it_finds_damaged(tmp_path, history, s
     damaged = bytearray(path.read_bytes())
     damaged[len(damaged) // 2 : len(damaged) // 2 + 4 * KIB] = bytes(4 * KIB)
     path.write_bytes(damaged)
+    tallyfold("verify", "--data", tmp_path, code=CORRUPT)
+    # A run checks the header of the file's last block.
+    for end in range(1, 20):
+        assert replay(tmp_path, "".join(text.splitlines(keepends=True)[:end])).stdout == ""
     assert facts(replay(tmp_path, text).stdout) == expected[20:]
     tallyfold("verify", "--data", tmp_path)
+
+
+def test_the_first_differing_line_of_a_long_file_is_named(tmp_path):
+    lines = ['{"txns":[]}\n'] * 600
+    replay(tmp_path, "".join(lines))
+    for line in (1, 256, 257, 600):
+        other = [*lines[: line - 1], '{"txns":[{"write":{}}]}\n', *lines[line:500], "malformed"]
+        assert (
+            f"line {line}: the block differs"
+            in replay(tmp_path, "".join(other), code=MISMATCH).stderr
+        )
 
 
 def test_verify_checks_the_labels_of_segments(tmp_path, history):
