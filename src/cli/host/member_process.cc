@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "cli/config/member_setup.h"
 #include "cli/host/fault_seams.h"
 #include "cli/process.h"
@@ -149,7 +150,7 @@ class MemberProcess {
     v1::Process& process = *status.mutable_process();
     DescribeProcess(process);
     process.set_release(TALLYFOLD_VERSION);
-    process.set_uptime_seconds(std::chrono::duration<double>(runtime_.Now() - started_).count());
+    process.set_uptime_seconds(ToSeconds(runtime_.Now() - started_));
     process.set_memory_limit_bytes(setup_.config.memory_bytes);
     process.set_faults_allowed(faults_.has_value());
     return status;
