@@ -37,6 +37,8 @@ it meets a whole frame. The log had skipped sectors that already read correctly,
 
 - A repair runs as a recovery, so the node neither commits nor answers meanwhile.
 - Versions are fetched one at a time, and once for each store that lost them.
-- The scrub starts from the beginning after each recovery. A node that restarts more often than a
-  pass takes never scrubs the end of its stores.
-- A read error in a store's last frame fails recovery as an I/O error. It is not repaired.
+- The scrub stores no position. It first began at the beginning after each recovery, so a node that
+  restarted more often than a pass takes never scrubbed the end of its stores. A long pass now
+  begins at a random place.
+- A sector that cannot be read is repaired only if it fails twice while its file's label still reads.
+  Any other read error fails recovery as an I/O error.

@@ -62,7 +62,7 @@ costs a second sync in that commit.
 
 ## Reads in flight
 
-In an earlier probe the device gave 130,000 random reads a second with up to 128 in flight, and far fewer with 512. A
+The device gave 130,000 random reads a second with up to 128 in flight, and far fewer with 512. A
 semaphore for the node would let a block's thousands of prefetches queue ahead of a client's one
 read. Instead each batch takes an equal share of the 128, recomputed as it goes, and a single read
 is a plain `pread`. One thread reads 166,000 scattered 200-byte records a second through the log.

@@ -5,8 +5,8 @@ alternative.
 
 ## Which copy to rewrite first
 
-The rule is to write two copies in turn, and at recovery to take the higher and rewrite both. It
-does not say in what order, and the obvious order loses the ledger. Suppose the node is killed after
+Two copies are written in turn, and recovery takes the higher and rewrites both. That
+leaves open in what order, and the obvious order loses the ledger. Suppose the node is killed after
 writing copy 0 and before syncing it. Recovery reads the new marker from the cache, sees that copy 1
 is stale, and rewrites that first. Now both copies hold unsynced writes, and a power cut can tear
 both.
