@@ -152,7 +152,7 @@ Status Run(const Arguments& arguments, bool injects) {
   }
   session.Await(arguments.patience, [&] { return ledger.size() > last; });
   const std::uint64_t transactions = writers.progress().transactions;
-  RecordFinalLedgers(session, workload, last, transactions, arguments.patience);
+  RecordFinalLedgers(session, workload, last, arguments.patience);
   TF_TRY(ledger.Close());
   TF_TRY(session.calls().Close());
   TF_TRY(RecordFinalDisks(machines, session.notes()));

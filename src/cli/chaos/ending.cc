@@ -50,12 +50,13 @@ std::uint64_t AwaitConvergence(Session& session, Duration patience) {
 }
 
 void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_t last,
-                        std::uint64_t transactions, Duration patience) {
+                        Duration patience) {
   const std::uint64_t nodes = session.nodes().size();
-  const std::uint64_t versions = kTransactionsToStream / nodes / (transactions / (last + 1) + 1);
   const auto record = [&](MemberIndex node) {
     const Result<v1::NodeStatus> status = session.AskStatus(node);
     if (!status.ok() || status->state() != "serving" || status->version() < last) return false;
+    const std::uint64_t leaves_per_version = status->header().accumulator_size() / (last + 1) + 1;
+    const std::uint64_t versions = kTransactionsToStream / nodes / leaves_per_version;
     // The version at the floor of a synced node has a state, but no transactions.
     const std::uint64_t floor = status->storage().floor();
     const std::uint64_t first =

@@ -13,10 +13,9 @@ namespace tallyfold::chaos {
 // Waits until every node serves one version, and notes whether they came to. Gives the highest.
 std::uint64_t AwaitConvergence(Session& session, Duration patience);
 
-// Asks every node for its status, its state and its history at the last version. `transactions`
-// is about how many the ledger holds.
+// Asks every node for its status, its state and its history at the last version.
 void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_t last,
-                        std::uint64_t transactions, Duration patience);
+                        Duration patience);
 
 // Stops the members, and notes what their disks and logs hold.
 Status RecordFinalDisks(const std::vector<Machine>& machines, NoteFile& notes);
