@@ -105,8 +105,9 @@ def fail(strike: Strike, operation: str) -> None:
 
 
 def corrupt(strike: Strike) -> None:
-    strike.note("damaged")
-    strike.command(f"corrupt store={strike.dice.choice(STORES)}")
+    store = strike.dice.choice(STORES)
+    strike.note("damaged", store=store)
+    strike.command(f"corrupt store={store}")
     kill(strike)
 
 
@@ -161,7 +162,8 @@ def main() -> int:
     network = Network(arguments.binary, arguments.cluster)
     listing = [arguments.binary, "cluster", "status", "--json", "--dir", arguments.cluster]
     cluster = json.loads(subprocess.check_output(listing))
-    members = [member for member in cluster["nodes"] + cluster["stubs"] if member["pid"]]
+    everyone = cluster["nodes"] + cluster["stubs"]
+    members = [member for member in everyone if Path(arguments.cluster, member["name"]).is_dir()]
     # Only a quarter of each host's validators ever lose data, so under a third are lost at once.
     validators = [member for member in members if member["name"].startswith("v")]
     spared = validators[len(validators) // 4 :]
