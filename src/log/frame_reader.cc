@@ -125,7 +125,7 @@ Result<std::optional<FrameInfo>> FrameReader::FirstWholeFrom(std::uint64_t first
   while (true) {
     TF_ASSIGN(const std::optional<FrameInfo> info, NextHeader(first, limit_));
     if (!info) return info;
-    const Status read = WithPayload(*info).status();
+    Status read = WithPayload(*info).status();
     if (read.ok()) return info;
     if (!IsDamage(read)) return read;
     first = EndSector(*info);

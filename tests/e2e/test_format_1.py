@@ -1,0 +1,59 @@
+"""Data that release 0.1.0 wrote. Every later release must open it whole, so never remake it."""
+
+import json
+import tarfile
+
+import pytest
+from harness import ROOT, block_lines, json_lines, open_account, tallyfold
+
+
+@pytest.fixture
+def saved(tmp_path):
+    with tarfile.open(ROOT / "tests/fixtures/format-1.tar.xz") as archive:
+        for member in archive:
+            archive.extract(member, tmp_path, set_attrs=False)
+    return tmp_path
+
+
+def inspect(data):
+    return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
+
+
+def goes_on(saved, data, name):
+    """Replays the saved blocks and one more over `data`, and returns the new version's line."""
+    text = (saved / "blocks.jsonl").read_text() + block_lines([[open_account(name, 1)]])
+    line = json_lines(tallyfold("replay", "--data", data, "-", input=text).stdout)[-1]
+    tallyfold("verify", "--data", data)
+    return line
+
+
+def test_the_blocks_still_give_the_same_roots(saved):
+    replayed = tallyfold("replay", "--data", saved / "new", saved / "blocks.jsonl").stdout
+    assert replayed == (saved / "roots.jsonl").read_text()
+
+
+def test_the_data_directory_is_whole_and_goes_on(saved):
+    tallyfold("verify", "--data", saved / "data")
+    last = json_lines((saved / "roots.jsonl").read_text())[-1]
+    assert inspect(saved / "data")["state_root"] == last["state_root"]
+    assert goes_on(saved, saved / "data", "later") == goes_on(saved, saved / "new", "later")
+
+
+def test_the_backup_restores_each_version(saved):
+    tallyfold("backup", "verify", saved / "backup")
+    for line in json_lines((saved / "roots.jsonl").read_text())[9::5]:
+        data = saved / f"restored{line['version']}"
+        tallyfold(
+            "restore", "--from", saved / "backup", "--data", data, "--version", line["version"]
+        )
+        assert inspect(data)["state_root"] == line["state_root"]
+    assert goes_on(saved, data, "later") == goes_on(saved, saved / "new", "later")
+
+
+def test_a_validators_vote_log_and_checkpoints_open(saved):
+    data = saved / "validator"
+    tallyfold("verify", "--data", data)
+    before = inspect(data)["version"]
+    command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
+    assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
+    tallyfold("verify", "--data", data)
