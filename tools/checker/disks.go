@@ -18,10 +18,11 @@ func (r *record) damagedStores(node string, before instant) (stores []string) {
 	return stores
 }
 
-// blamesDamage says whether a complaint names a store that was damaged on purpose.
+// blamesDamage says whether a complaint names a store that was damaged on purpose, or is about the
+// interrupted repair of one.
 func (r *record) blamesDamage(found *note, complaint string) bool {
 	for _, store := range r.damagedStores(found.Node, found.Time) {
-		if strings.Contains(complaint, store) {
+		if strings.Contains(complaint, store) || strings.Contains(complaint, "an earlier repair") {
 			return true
 		}
 	}
@@ -53,13 +54,13 @@ func promisesIn(log [][]voteFrame) (term, version uint64) {
 
 func (a *audit) testDisks(node member) {
 	var term, version uint64 // What its vote log is known to have held.
-	for _, found := range a.notesOf(node.Name, "disk", "verified", "disk-replaced", "damaged") {
+	for _, found := range a.notesOf(node.Name, "disk", "verified", "complaint", "disk-replaced", "damaged") {
 		who := a.witness(node.Name, found.Event, found.Time)
 		if found.Header != nil {
 			a.testHeader(who, found.Header)
 		}
 		switch found.Event {
-		case "verified":
+		case "verified", "complaint":
 			a.expect(storesWhole, found.Error == "" || a.blamesDamage(found, found.Error), "%v: %s", who, found.Error)
 		case "disk":
 			a.testStores(who, found)

@@ -197,6 +197,10 @@ var lifecyclePlants = []plant{
 		s.forgetDamage()
 		s.lastNote("v0", "verified").Error = "corrupt: events"
 	}},
+	{"damage that nobody did", storesWhole, func(s *specimen) {
+		s.forgetDamage()
+		s.note(note{Event: "complaint", Node: "v0", Error: "damage in accumulator"})
+	}},
 	{"an acknowledgement before a quorum's markers", quorumDurable, func(s *specimen) {
 		early := encodeHeader(s.headerOf(s.audit().acknowledged.before(forever) - 1))
 		for _, validator := range s.run.validators()[s.run.quorum()-1:] {

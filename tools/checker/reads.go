@@ -48,7 +48,7 @@ func (a *audit) testCall(call *exchange) {
 func (a *audit) testRefusal(who witness, call *exchange) {
 	switch request := (&api.GetTransactionRequest{}); {
 	case call.code == "corrupt":
-		damaged := len(a.damagedStores(call.node, call.ended)) > 0
+		damaged := a.blamesDamage(&note{Node: call.node, Time: call.ended}, call.message)
 		a.expect(storesWhole, damaged, "%v met damage that nobody did: %s", who, call.message)
 	case call.code == "not_found":
 		absent := call.method == "GetTransaction" && a.decode(who, call.request, request) &&

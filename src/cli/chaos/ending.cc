@@ -80,7 +80,7 @@ Status RecordFinalDisks(const std::vector<Machine>& machines, NoteFile& notes) {
       .ForEach(machines.size(), [&](std::size_t index) {
         machines[index].NoteDisk(notes);
         machines[index].NoteVerification(notes);
-        machines[index].NoteCrashes(notes);
+        machines[index].NoteLog(notes);
       });
   return {};
 }

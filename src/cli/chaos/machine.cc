@@ -169,11 +169,16 @@ void Machine::NoteVerification(NoteFile& notes) const {
   notes.Add("verified", name_, json);
 }
 
-void Machine::NoteCrashes(NoteFile& notes) const {
+void Machine::NoteLog(NoteFile& notes) const {
   std::ifstream log(LogPath(directory_));
+  // A process outlives its disk by a moment, and a scrub takes a failed read for damage.
+  bool losing_power = false;
   for (std::string line; std::getline(log, line);) {
     const auto shows = [&](const char* sign) { return absl::StrContains(line, sign); };
     if (std::ranges::any_of(kCrashSigns, shows)) notes.Add("crash", name_, {{"error", line}});
+    if (shows("fault command: \"power-cut")) losing_power = true;
+    if (shows(" listens on ")) losing_power = false;
+    if (shows(" damage in ") && !losing_power) notes.Add("complaint", name_, {{"error", line}});
   }
 }
 

@@ -32,8 +32,8 @@ class Machine {
   // Notes whether every committed byte is whole.
   void NoteVerification(NoteFile& notes) const;
 
-  // Notes each line of the log that only a crash writes.
-  void NoteCrashes(NoteFile& notes) const;
+  // Notes each line of the log that tells of a crash, or of damage.
+  void NoteLog(NoteFile& notes) const;
 
  private:
   Path ImagePath() const { return directory_ / "old-image"; }
