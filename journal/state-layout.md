@@ -111,6 +111,35 @@ not the total beyond the noise.
 The pool first took its regions from the general allocator, and counted only live bytes. Partly used
 slabs then put a 512 MiB node at 531 MiB, so the cache now pays for them.
 
+## What limits the large case
+
+The whole node reached about 100,000 transfers a second against a goal of 150,000, with the disk at
+65,000 reads a second. I suspected checkpoint writes, syncs and back-pressure, so one process on 16
+cores of an otherwise idle virtual machine ran each variant for 3 s. These are from the first of three
+passes. In the other two the host took away much of the CPU, and the same setting gave 35,000 to
+96,000.
+
+| Variant | Thousand transfers a second | Thousand reads a second |
+|---|---|---|
+| Unchanged, three times | 106, 89, 111 | 67, 55, 67 |
+| **Four prefetch threads, six blocks ahead** | 114 | 71 |
+| The same, with 64 or 256 reads in flight | 112, 93 | 69, 58 |
+| Reads aligned to 512 bytes, a third of the bytes | 106 | 64 |
+| Sync rounds at least 30 ms apart | 103 | 63 |
+| Pages written 256 KiB or 8 MiB at a time | 95, 103 | 58, 62 |
+| One or eight checkpoint threads | 101, 97 | 61, 58 |
+| Checkpoints twice as far apart | 91 | 55 |
+| No cleaning, which is not safe to keep | 118 | 70 |
+| No syncs, likewise | 104 | 63 |
+| No checkpoints, likewise | 127 | 81 |
+
+Commits never waited for a checkpoint, and reads stayed at 0.60 to 0.63 a transfer. So all three
+suspicions were mostly wrong: with hardly any writes the reads still stop near 80,000 a second. More
+prefetch threads beat the run before them by 8 to 14% in each pass, which is within the noise, and
+were kept. The rest were dropped. That machine's own read rate was not measured in the same run, so
+whether the device or the read path sets the limit is still open. On the development machine `fio`
+gave 97,000 to 146,000 reads a second from one 150 MB file.
+
 ## Three sizes, and 2 TB
 
 | | 10M accounts | 25M accounts | 100M accounts | 4 billion records of 512 B, **extrapolated** |
@@ -137,3 +166,5 @@ keys.
   are now cut.
 - A shard swapped in from a twin that differed only at an old version served that version. Old reads
   now compare the shard's frame, the Merkle log and the header.
+- A statement on a restarted node that was pruning asked for headers that had just been dropped, and
+  reported damage. The state now learns the new floor before any ledger file goes.

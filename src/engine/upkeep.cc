@@ -131,6 +131,9 @@ Status Upkeep::DropFiles() {
   const bool archive_dropped = marker->archive == ArchiveState::kDropped;
   if (archive_dropped) gate_.SetArchive(nullptr);
   gate_.WaitForEarlierPasses();
+  // A statement reads headers down to the state's floor, so those calls too must end first.
+  stores_.state().OnFloorRaised(marker->floor);
+  gate_.WaitForEarlierPasses();
   if (archive_dropped) {
     TF_TRY(RemoveAll(site_.disk, ArchiveOptions(site_.options).directory));
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));

@@ -46,6 +46,22 @@ TEST_F(Pruning, KeepsTheWindowAndFreesTheRest) {
   ExpectWholeAfterRestart();
 }
 
+TEST_F(Pruning, AStatementBesideAPruneFindsNoFalseDamage) {
+  ledger.Start();
+  ledger.CommitBlocks(80);
+  ledger.Close();
+  // The ledger stores have dropped their old versions, and the state has not begun.
+  ledger.disk->Inject(
+      {.kind = Fault::Kind::kHold, .operations = Operations::kRemove, .path = "/metadata/"});
+  ledger.options.retained_versions = 8;
+  ASSERT_OK(ledger.Open());
+  EXPECT_TRUE(ledger.Eventually([&] { return ledger.disk->tally().held > 0; }));
+  const std::shared_ptr<const Snapshot> newest = *ledger.engine->ReadAt(ledger.model.tip());
+  for (const std::string& key : ledger.model.Keys()) EXPECT_OK(newest->Changes(key, 1000));
+  EXPECT_TRUE(ledger.engine->statistics().damage.empty());
+  ledger.disk->Release();
+}
+
 TEST_F(Pruning, ALeaseHoldsTheFloorThroughARollback) {
   ledger.options.retained_versions = 4;
   ledger.Start();

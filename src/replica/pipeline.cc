@@ -1,16 +1,25 @@
 #include "replica/pipeline.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
+#include "base/worker_pool.h"
 
 namespace tallyfold {
 namespace {
 
-// One block can be planned while the reads of another are under way.
-constexpr int kPrefetchThreads = 2;
-// Prefetched keys are pinned in memory, so the prefetch stays only this far ahead of execution.
-constexpr std::uint64_t kPrefetchDepth = 3;
+// While some blocks are being planned, or their pages hashed, others keep the disk busy.
+std::size_t PrefetchThreads(Engine& engine) { return engine.workers().width() >= 8 ? 4 : 2; }
+
+// Prefetched keys are pinned in memory, so the prefetch stays only a few blocks ahead of execution.
+// Small blocks may go further, since it takes many of them to fill the disk's queue.
+std::uint64_t PrefetchDepth(Engine& engine, const Block& next) {
+  constexpr std::uint64_t kTransactionsAhead = 4000;
+  constexpr std::uint64_t kMostBlocksAhead = 32;
+  return std::clamp<std::uint64_t>(kTransactionsAhead / (next.transactions.size() + 1),
+                                   PrefetchThreads(engine) * 3 / 2, kMostBlocksAhead);
+}
 
 Version CommittedVersion(const Engine& engine) {
   const std::optional<Committed> committed = engine.committed();
@@ -33,7 +42,8 @@ Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
       executed_(pushed_),
       synced_(pushed_),
       marked_(pushed_) {
-  for (int i = 0; i < kPrefetchThreads; ++i) Start("prefetch", &Pipeline::PrefetchLoop);
+  for (std::size_t i = 0; i < PrefetchThreads(engine); ++i)
+    Start("prefetch", &Pipeline::PrefetchLoop);
   Start("execute", &Pipeline::ExecuteLoop);
   Start("prepare", &Pipeline::PrepareLoop);
   Start("await-sync", &Pipeline::SyncLoop);
@@ -66,7 +76,8 @@ Status Pipeline::PrefetchLoop() {
     std::unique_lock lock(mutex_);
     can_prefetch_->Wait(lock, [this] {
       return stopped_ || (!ordered_.empty() &&
-                          Number(ordered_.front()->version) <= Number(executed_) + kPrefetchDepth);
+                          Number(ordered_.front()->version) <=
+                              Number(executed_) + PrefetchDepth(engine_, *ordered_.front()));
     });
     if (stopped_) return {};
     const BlockPointer block = std::move(ordered_.front());

@@ -105,6 +105,8 @@ class State {
   // Makes durable whatever lets the history below `wanted` go. Returns the floor that it
   // reached, which may be lower.
   virtual Result<Version> PrepareFloor(Version wanted) = 0;
+  // The overall marker has this floor. No call that starts later asks for an older root.
+  virtual void OnFloorRaised(Version /*floor*/) {}
   // Frees what only versions below `floor` need. May be repeated.
   virtual Status DropBelow(Version floor) = 0;
 

@@ -235,8 +235,10 @@ class PagedState final : public State {
     return reached;
   }
 
+  void OnFloorRaised(Version floor) override { floor_ = std::max(floor_.load(), floor); }
+
   Status DropBelow(Version floor) override {
-    floor_ = std::max(floor_.load(), floor);
+    OnFloorRaised(floor);
     TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
     TF_TRY(merkle_.log().DropBelow(frame.position));
     for (std::size_t index = 0; index < kShardCount; ++index) {
