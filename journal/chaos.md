@@ -35,3 +35,130 @@ The options below were reasoned about, not measured.
   repair, as it should, and the recorder gave up on it, so the checker reported that it had not
   converged. The checker was left as it was. The recorder now asks again, so the repair must finish and the
   repaired history must match.
+- Its clients first gave every attempt 3 s. On a slow network that made a storm of retries, so they now
+  double the wait, as the program's own client does.
+- The checker first excused any `corrupt` error from a node that had ever had a bit flipped. That could
+  have hidden the false damage below. The error must now name the damaged store, and the logs are searched too.
+
+## What it found in the node
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A retry was acknowledged as `duplicate`, with the retry's own place, by a node whose history began after the original. The client could not learn whether its transfer had worked | `exactly-once`, in 5 runs | The node answers `pruned`, and the client asks another |
+| Overload did not end. With slow disks the stub filled its window of 64 versions, acknowledgement took 28 s, nodes gave up at 27 s, and every retry was ordered again. The ledger grew and no client got an answer | `convergence` in 2 runs, and 3 runs of 300 nodes that were abandoned | The stub's window and queue are bounded by time |
+| A statement that was read during pruning took a pruned version for damage. The client got `corrupt`, and the node rolled back for 4 s | `stores`, once in the first full run of 300 nodes | The state's floor rises before the ledger's files go |
+
+No run showed a fork, a lost or doubled transaction, a wrong or stale read, a crash or a needless halt.
+
+## Does it catch a broken node?
+
+Besides the planted violations, four safeguards were taken out of the real program in turn. Each build ran
+for 40 s with 4 validators, 2 followers and seed 1.
+
+| Taken out | Failed checks |
+|---|---|
+| The marker's sync | `stores`, `quorum-durable`, `halts`, `convergence` |
+| The stores' syncs | `stores`, `convergence` |
+| Every write to the vote log after its first frame | `terms` |
+| A fresh read's wait for the quorum's answer | `fresh`, 288 times in 11,707 reads |
+
+## 300 nodes on one machine
+
+120 validators, 180 followers and two stubs shared 32 cores and one virtual disk, with 1,100 tx/s offered.
+The disk sets the pace: a version is about 25 syncs on each node, and the machine managed fewer than two
+versions a second. A fresh read costs a question to every validator, so reads were kept to 80 a second.
+
+    tools/checker/soak DIR --validators 120 --followers 180 --accounts 20000 --memory 256MiB \
+      --block-interval 1500ms --block-transactions 10000 --retain 40 --segment-size 1MiB \
+      -- --seconds 200 --seed 2 --rate 1100 --gap 2s --read-rate 80 --clients 256 --patience 150s
+
+| Seed | Differences | Seconds | Acknowledged tx/s | Members struck | Result |
+|---|---|---|---|---|---|
+| 1 | A block every 400 ms, 96 MiB, 600 reads a second | 108 | about 30 | | Overload; abandoned unchecked |
+| 1 | A block every 500 ms, 96 MiB | about 100 | about 170 | | Overload; abandoned unchecked |
+| 1 | Blocks full at 1,280 transactions, 160 MiB | 300 | about 60 | | Overload; abandoned unchecked |
+| 1 | After the overload fix. `--retain 60 --gap 3s` | 299 | 1,095 | 1,199 | One violation, the false damage |
+| 2 | As above | 200 | 1,089 | 1,168 | No violation |
+
+That is 8.3 minutes of checked faults at this size, with all 18 kinds and two blackouts in each run. The
+median wait was 2.4 s, the longest pause 14 s, and all 300 nodes had converged 4 s after healing. Neither run
+had the fix for the false damage, and the runs that got through also had larger blocks than those that did
+not, so they do not show that the overload fix alone was enough. The first full run was ended early
+because its data had reached 12 GB.
+
+## Small clusters
+
+Each is `tools/checker/soak DIR --threads 2 SHAPE -- --patience 60s --seed SEED OPTIONS`. Two or three ran
+side by side on a machine that other work had overloaded, so the rates say little.
+
+| Shape | Cluster | Options |
+|---|---|---|
+| A | `--validators 7 --followers 2 --accounts 20000 --block-interval 30ms --retain 300` | `--seconds 45 --gap 500ms` |
+| B | `--validators 4 --followers 2 --accounts 20000 --block-interval 20ms` | `--seconds 45` |
+| C | `--validators 4 --followers 3 --accounts 100000 --block-interval 25ms --retain 400 --replay-limit 100 --memory 128MiB` | `--seconds 60 --read-rate 1500 --gap 200ms --rate 5000` |
+| D | `--validators 4 --followers 2 --accounts 500000 --block-interval 30ms --memory 256MiB` | `--seconds 60 --read-rate 1500 --gap 500ms --rate 15000` |
+| E | `--validators 7 --followers 3 --accounts 50000 --block-interval 40ms --retain 100 --memory 128MiB` | `--seconds 60 --read-rate 1500 --gap 200ms --rate 3000` |
+| F | `--validators 5 --followers 2 --accounts 200000 --block-interval 30ms --memory 128MiB` | `--seconds 60 --read-rate 1500 --gap 200ms --rate 4000 --faults corruption failed-write failed-sync full-disk power-cut empty-disk blackout` |
+| G | `--validators 10 --followers 4 --accounts 20000 --block-interval 60ms --replay-limit 30` | `--seconds 60 --read-rate 1500 --gap 150ms --rate 1000` |
+| H | `--validators 4 --followers 1 --accounts 5000 --block-interval 20ms` | `--seconds 60 --read-rate 1500 --gap 200ms --rate 2000` |
+| I | `--validators 4 --followers 3 --accounts 5000 --memory 96MiB --block-interval 25ms --retain 60 --segment-size 1MiB` | `--seconds 60 --read-rate 4000 --rate 4000 --gap 400ms` |
+
+### While the faults above were being found
+
+In the order run. A seed appears again after a fix. The `exactly-once` failures are the first fault in
+the node, the single `convergence` failures are the recorder's impatience with a repair, and the two
+with 33 are the overload.
+
+35 runs, 35 minutes of faults, 9.4 million transactions, 463,195 reads and 2,968 strikes. 15 runs had violations.
+
+| Seed | Shape | Acknowledged tx/s | Members struck | Violations |
+|---|---|---|---|---|
+| 2 | A | 998 | 83 |  |
+| 1 | B | 999 | 57 |  |
+| 100 | C | 4,993 | 86 |  |
+| 200 | D | 14,955 | 45 |  |
+| 301 | E | 2,987 | 136 | `exactly-once` 45 |
+| 302 | D | 14,878 | 58 |  |
+| 101 | F | 3,696 | 68 |  |
+| 201 | G | 982 | 159 | `convergence` 1 |
+| 202 | C | 3,185 | 94 |  |
+| 102 | H | 1,993 | 53 |  |
+| 303 | G | 987 | 164 |  |
+| 203 | F | 3,795 | 52 | `convergence` 1 |
+| 103 | E | 1,520 | 86 | `exactly-once` 26,021 |
+| 304 | C | 4,985 | 40 |  |
+| 305 | F | 3,994 | 68 |  |
+| 204 | H | 1,999 | 51 |  |
+| 104 | D | 13,511 | 43 | `convergence` 1 |
+| 306 | H | 2,000 | 46 | `convergence` 1 |
+| 205 | E | 2,936 | 107 | `exactly-once` 2,624 |
+| 105 | G | 1,000 | 176 | `exactly-once` 5 |
+| 307 | E | 2,980 | 140 | `convergence` 1 |
+| 206 | D | 14,992 | 65 | `convergence` 1 |
+| 106 | C | 4,998 | 102 | `exactly-once` 200 |
+| 308 | D | 14,470 | 78 | `convergence` 1 |
+| 107 | F | 3,998 | 84 | `convergence` 2 |
+| 207 | G | 994 | 111 |  |
+| 103 | E | 2,911 | 95 |  |
+| 106 | C | 2,894 | 76 |  |
+| 301 | E | 2,982 | 113 |  |
+| 201 | G | 996 | 159 |  |
+| 203 | F | 3,966 | 50 |  |
+| 307 | E | 2,988 | 99 |  |
+| 205 | E | 1,204 | 59 | `convergence` 33 |
+| 206 | D | 3,176 | 16 | `convergence` 33 |
+| 105 | G | 842 | 49 |  |
+
+### Afterwards
+
+The fix for the false damage came during the first four of these.
+
+5 runs, 5 minutes of faults, 2.4 million transactions, 67,828 reads and 398 strikes. 1 runs had violations.
+
+| Seed | Shape | Acknowledged tx/s | Members struck | Violations |
+|---|---|---|---|---|
+| 206 | D | 14,789 | 55 |  |
+| 205 | E | 2,998 | 112 |  |
+| 104 | D | 14,969 | 64 |  |
+| 107 | F | 3,936 | 89 |  |
+| 600 | I | 2,974 | 78 | `stores` 3 |
