@@ -57,9 +57,11 @@ class MisreadingState final : public State {
   }
   std::uint64_t key_count() const override { return real_->key_count(); }
   Result<Version> PrepareFloor(Version wanted) override { return real_->PrepareFloor(wanted); }
+  void OnFloorRaised(Version floor) override { real_->OnFloorRaised(floor); }
   Status DropBelow(Version floor) override { return real_->DropBelow(floor); }
   void Interrupt() override { real_->Interrupt(); }
   Result<Hash> Verify(Version version) override { return real_->Verify(version); }
+  void StartScrubAt(double share) override { real_->StartScrubAt(share); }
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
     return real_->Scrub(budget_bytes);
   }
