@@ -44,12 +44,6 @@ struct ReadRequest {
   Status status;  // Set by the disk. A read that meets the end of the file is kCorrupt.
 };
 
-struct WriteRequest {
-  File* file = nullptr;
-  std::uint64_t offset = 0;
-  std::span<const char> bytes;
-};
-
 enum class OpenMode : std::uint8_t {
   kRead,
   kWrite,   // The file must exist.
@@ -81,10 +75,9 @@ class Disk {
   // The sector size of the files in this directory, which need not exist yet.
   virtual std::size_t SectorBytes(const std::string& path) = 0;
 
-  // These run their requests in parallel, within one bound for the whole disk. They return
-  // when every request has ended, with the first error.
+  // Runs the requests in parallel, within one bound for the whole disk. Returns when every one has
+  // ended, with the first error.
   virtual Status ReadMany(std::span<ReadRequest> requests) = 0;
-  virtual Status WriteMany(std::span<const WriteRequest> requests) = 0;
 
   struct Counters {
     std::uint64_t reads = 0;

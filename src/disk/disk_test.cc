@@ -62,14 +62,11 @@ TEST_P(DiskTest, BatchesLargerThanTheQueueArriveWhole) {
   const AlignedBuffer written(kPages * kPageBytes);
   const AlignedBuffer read((kPages + 1) * kPageBytes);
   for (std::size_t i = 0; i < written.size(); ++i) written.data()[i] = static_cast<char>(i % 251);
-  std::vector<WriteRequest> writes;
   std::vector<ReadRequest> reads;
   for (std::size_t offset = 0; offset < read.size(); offset += kPageBytes) {
     reads.push_back({file.get(), offset, read.span().subspan(offset, kPageBytes)});
-    if (offset == written.size()) break;
-    writes.push_back({file.get(), offset, written.span().subspan(offset, kPageBytes)});
   }
-  ASSERT_OK(disk_.WriteMany(writes));
+  ASSERT_OK(file->Write(0, written.span()));
   ASSERT_OK(file->Sync());
 
   EXPECT_TRUE(HasCode(disk_.ReadMany(reads), Code::kCorrupt));

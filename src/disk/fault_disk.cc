@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <numeric>
 #include <shared_mutex>
 
 #include "base/aligned_buffer.h"
@@ -118,20 +117,6 @@ class FaultyDisk final : public FaultDisk {
         return below[i].status;
       });
       if (first.ok()) first = requests[i].status;
-    }
-    return first;
-  }
-
-  Status WriteMany(std::span<const WriteRequest> requests) override {
-    std::vector<std::size_t> order(requests.size());
-    std::iota(order.begin(), order.end(), 0);
-    for (std::size_t i = order.size(); i > 1; --i) {
-      std::swap(order[i - 1], order[schedule_.Random() % i]);
-    }
-    Status first;
-    for (const std::size_t i : order) {
-      const Status written = requests[i].file->Write(requests[i].offset, requests[i].bytes);
-      if (first.ok()) first = written;
     }
     return first;
   }

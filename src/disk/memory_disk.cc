@@ -191,13 +191,6 @@ class MemoryDisk final : public Disk {
     return first;
   }
 
-  Status WriteMany(std::span<const WriteRequest> requests) override {
-    for (const WriteRequest& request : requests) {
-      TF_TRY(request.file->Write(request.offset, request.bytes));
-    }
-    return {};
-  }
-
   Counters counters() const override { return counters_.Get(); }
 
  private:

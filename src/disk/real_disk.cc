@@ -211,7 +211,7 @@ class RealDisk final : public Disk {
       transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
                            request.buffer.data(), request.buffer.size()});
     }
-    rings_.Run(RingPool::Direction::kRead, transfers);
+    rings_.Read(transfers);
 
     Status first;
     for (std::size_t i = 0; i < requests.size(); ++i) {
@@ -225,29 +225,6 @@ class RealDisk final : public Disk {
       }
     }
     return first;
-  }
-
-  Status WriteMany(std::span<const WriteRequest> requests) override {
-    std::vector<RingPool::Transfer> transfers;
-    transfers.reserve(requests.size());
-    for (const WriteRequest& request : requests) {
-      transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
-                           const_cast<char*>(request.bytes.data()), request.bytes.size()});
-    }
-    rings_.Run(RingPool::Direction::kWrite, transfers);
-
-    for (std::size_t i = 0; i < requests.size(); ++i) {
-      const WriteRequest& request = requests[i];
-      const std::int64_t outcome = transfers[i].outcome;
-      if (std::cmp_equal(outcome, request.bytes.size())) {
-        counters_.CountWrite(request.bytes.size());
-      } else if (outcome == -EIO) {
-        return SystemError("write", request.file->path(), EIO);
-      } else {
-        TF_TRY(request.file->Write(request.offset, request.bytes));
-      }
-    }
-    return {};
   }
 
   Counters counters() const override { return counters_.Get(); }

@@ -36,15 +36,11 @@ class RingPool::Ring {
 
   int error() const { return error_; }
 
-  void Queue(Direction direction, Transfer& transfer) {
+  void Queue(Transfer& transfer) {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     TF_CHECK(entry != nullptr);
     const auto length = static_cast<unsigned>(std::min(transfer.length, kLargestTransferBytes));
-    if (direction == Direction::kRead) {
-      io_uring_prep_read(entry, transfer.descriptor, transfer.bytes, length, transfer.offset);
-    } else {
-      io_uring_prep_write(entry, transfer.descriptor, transfer.bytes, length, transfer.offset);
-    }
+    io_uring_prep_read(entry, transfer.descriptor, transfer.bytes, length, transfer.offset);
     io_uring_sqe_set_data(entry, &transfer);
   }
 
@@ -85,7 +81,7 @@ std::unique_ptr<RingPool::Ring> RingPool::Borrow() {
   return nullptr;
 }
 
-void RingPool::Run(Direction direction, std::span<Transfer> transfers) {
+void RingPool::Read(std::span<Transfer> transfers) {
   if (transfers.size() < 2) return;
   std::unique_ptr<Ring> ring = Borrow();
   if (!ring) return;
@@ -97,7 +93,7 @@ void RingPool::Run(Direction direction, std::span<Transfer> transfers) {
     // Equal shares keep a client's few reads from queueing behind a block's thousands.
     const std::size_t share = std::max<std::size_t>(1, kRequestsInFlight / batches_);
     for (; started < transfers.size() && in_flight < share; ++in_flight) {
-      ring->Queue(direction, transfers[started++]);
+      ring->Queue(transfers[started++]);
     }
     // Waking for a quarter at a time keeps the device busy with few system calls.
     const bool all_started = started == transfers.size();

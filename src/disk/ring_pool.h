@@ -10,7 +10,7 @@
 
 namespace tallyfold {
 
-// Runs batches of reads or writes through io_uring. Any thread may call it: each batch borrows a
+// Runs batches of reads through io_uring. Any thread may call it: each batch borrows a
 // ring, and the batches under way share one bound on the requests in flight.
 class RingPool {
  public:
@@ -19,17 +19,16 @@ class RingPool {
     std::uint64_t offset = 0;
     char* bytes = nullptr;
     std::size_t length = 0;
-    // Bytes moved, or a negated errno. It stays 0 if the kernel refuses io_uring.
+    // Bytes read, or a negated errno. It stays 0 if the kernel refuses io_uring.
     std::int64_t outcome = 0;
   };
-  enum class Direction : std::uint8_t { kRead, kWrite };
 
   RingPool();
   ~RingPool();
 
   // Tries each transfer once, and returns when none is in flight. The caller finishes what is
   // short with plain calls.
-  void Run(Direction direction, std::span<Transfer> transfers);
+  void Read(std::span<Transfer> transfers);
 
  private:
   class Ring;
