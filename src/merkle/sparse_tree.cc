@@ -140,18 +140,6 @@ std::array<LeafRun, 2> Children(const LeafRun& run) {
           LeafRun{keys.subspan(left_count), leaves.subspan(left_count), depth + 1}};
 }
 
-Subtree JoinPlacedBelow(std::span<const PlacedSubtree> parts, std::size_t depth) {
-  if (parts.empty()) return {};
-  if (parts.front().prefix.length == depth) {
-    TF_CHECK(parts.size() == 1);
-    return parts.front().subtree;
-  }
-  const auto middle = std::ranges::partition_point(
-      parts, [&](const PlacedSubtree& part) { return !part.prefix.bits.Bit(depth); });
-  return Join(JoinPlacedBelow({parts.begin(), middle}, depth + 1),
-              JoinPlacedBelow({middle, parts.end()}, depth + 1));
-}
-
 }  // namespace
 
 void LeafHashes(std::span<const Hash> key_hashes, std::span<const std::string_view> values,
@@ -203,8 +191,6 @@ Subtree JoinLevel(std::span<const Subtree> level) {
   }
   return level.front();
 }
-
-Subtree JoinPlaced(std::span<const PlacedSubtree> parts) { return JoinPlacedBelow(parts, 0); }
 
 void RootsOf(std::span<const LeafRun> runs, std::span<Subtree> out) {
   TF_CHECK(runs.size() == out.size());

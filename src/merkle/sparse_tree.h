@@ -67,14 +67,6 @@ void JoinPairs(std::span<const Subtree> children, std::span<Subtree> out);
 // The subtree over a whole level, left to right. Its size is a power of two.
 Subtree JoinLevel(std::span<const Subtree> level);
 
-struct PlacedSubtree {
-  Prefix prefix;
-  Subtree subtree;
-};
-// The whole tree, from subtrees in ascending order of which none lies within another. Whatever
-// they leave uncovered is empty.
-Subtree JoinPlaced(std::span<const PlacedSubtree> parts);
-
 // All the leaves of one subtree, whose root is `depth` levels down. The key hashes are ascending
 // and distinct, and share their first `depth` bits.
 struct LeafRun {

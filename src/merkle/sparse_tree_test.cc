@@ -42,20 +42,6 @@ TEST(SparseTreeTest, JoinedLevelsGiveTheRootAtAnyDepth) {
   }
 }
 
-TEST(SparseTreeTest, PlacedSubtreesOfMixedDepthsGiveTheRoot) {
-  for (const std::size_t size : {0, 1, 2, 5, 200}) {
-    const KeyValues state = StateOf(size);
-    std::vector<PlacedSubtree> parts;
-    Prefix rest;
-    for (int i = 0; i <= 9; ++i, rest = rest.Child(true)) {
-      const Prefix prefix = i < 9 ? rest.Child(false) : rest;
-      const Subtree subtree = RootOf(ModelEntries(state, prefix), prefix.length);
-      if (!subtree.empty() || i % 2 == 0) parts.push_back({prefix, subtree});
-    }
-    EXPECT_EQ(JoinPlaced(parts).hash, ModelStateRoot(state));
-  }
-}
-
 TEST(SparseTreeTest, SiblingsMatchTheModel) {
   for (const std::size_t size : {1, 2, 3, 60}) {
     const Model model(StateOf(size));
