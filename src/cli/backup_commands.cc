@@ -178,13 +178,9 @@ class BackupCommand {
 
   // A terminal gets a bar that is redrawn, and a log gets a line now and then.
   void Show(const SyncProgress& progress) {
-    constexpr std::size_t kBarWidth = 20;
     constexpr Duration kLogEvery = std::chrono::seconds(5);
     if (isatty(STDERR_FILENO) != 0) {
-      const std::size_t filled =
-          kBarWidth * progress.done / std::max<std::uint64_t>(progress.total, 1);
-      ShowProgress(
-          fmt::format("[{:{}}] {}", std::string(filled, '#'), kBarWidth, FormatProgress(progress)));
+      ShowProgress(ProgressBar(progress.done, progress.total) + " " + FormatProgress(progress));
       bar_shown_ = true;
     } else if (runtime_->Now() >= logged_ + kLogEvery) {
       ShowProgress(FormatProgress(progress));
