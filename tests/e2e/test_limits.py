@@ -1,4 +1,4 @@
-"""The contract at its edges: the largest inputs, little memory, and harmed directories."""
+"""The ledger at its limits: the largest inputs, little memory, and harmed directories."""
 
 import base64
 import hashlib

@@ -1,7 +1,7 @@
-# The edges of the contract, and the work beside the main job
+# The largest inputs, and the work beside the main job
 
-**Problem.** Everything had been tuned on transfers in blocks of 2,000. Nobody had tried the largest
-legal inputs, or timed the other commands at two sizes.
+**Problem.** Everything had been tuned on transfers in blocks of 2,000. The largest legal inputs
+were untried, and the other commands had not been timed at two sizes.
 
 All figures here are single runs on a 32-core machine that other jobs kept at a load of 100 to 1,600.
 CPU seconds, peak memory and bytes moved can be trusted. Wall times cannot, so they are left out.
@@ -72,7 +72,7 @@ each divided by eight. A restored engine now leaves the eighth unused.
   large disk. A cursor in the overall marker would be exact, but changes a format and ties the scrub to
   commits. A random start needs nothing stored. Both were only reasoned about.
 
-## Going wide
+## The other commands
 
 `bench/wide.py` runs each kind of work small and at ten times that. What it showed at first:
 
@@ -80,7 +80,7 @@ each divided by eight. A restored engine now leaves the eighth unused.
 |---|---|---|
 | `verify` | Read 2.2 to 3 times what is stored: a scrub of every sector, then the frames | The ledger stores are read once. Three 64 MiB blocks: 1,748 MiB read, then 1,354 |
 | `replay` run again | Read every stored header, in several small reads each | The hashes chain, so it reads one in 256. 3,000 versions, twice each: 0.8 and 1.0 CPU s, then 0.16 both times |
-| Blocks of 1 | 88 KiB a version on 4 KiB sectors: 30,000 versions took 2.6 GB | Kept. It is the price of cutting at any version (`log.md`) |
+| Blocks of 1 | 88 KiB a version on 4 KiB sectors: 30,000 versions took 2.6 GB | Kept. It is the price of cutting at any version ([the log](log.md)) |
 | Opening 2 million accounts | 580 bytes written for each, against 150 at a tenth of that | Kept. New keys are uniform, so each dirties a page once the dirty share of the cache is full |
 | Restoring history | Read 2.2 GB where `replay` read 65 MiB | The engine had only half of the memory |
 | Old proofs | 3 MiB read and 21 ms of CPU each, against 0.6 MiB and 6 ms at a tenth | Open |
