@@ -82,3 +82,11 @@ A validator that gets an old term's certificate after granting a new term commit
 reason to vote. If the quorum needs it, and the ledger is idle, the version is never certified again.
 It first handed over the certificate only when reminded, but it is not late, so it never was. It now
 does so whenever a bulletin shows the stub to be behind it.
+
+## A stall after restoring a whole network
+
+The end-to-end test of that restore hung once. The backup's certificate was of term 5, the new vote
+logs were empty, and the stub took term 3. A node follows no stub whose term is below its newest
+certificate's, so nobody voted, and nobody refused the stub either. The test had passed only while the
+first network happened to end in a term no higher than the second began in. A validator now raises its
+term to its newest certificate's, and a new test runs the term up before it takes the backup.

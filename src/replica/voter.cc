@@ -114,6 +114,9 @@ void Voter::Drive(bool may_vote) {
 void Voter::TrackCommitPoint() {
   if (!committer_.committed()) return;
   record_.Commit(*committer_.committed());
+  // A restored backup brings a certificate and no vote log. Blocks of an older term than that
+  // certificate's are never followed, so a stub must not be left to hold one.
+  if (committer_.newest()) RaiseTerm(committer_.newest()->term);
   std::erase_if(votes_, [this](const wire::Ballot::Signed& vote) {
     return vote.header.version <= record_.committed->header.version;
   });

@@ -136,20 +136,39 @@ def test_a_running_cluster_is_backed_up_and_a_restored_node_rejoins(tmp_path, ma
     assert cluster.balance("alice", "--node", "v2") == 5
 
 
+def restore_every_node(cluster, backups):
+    cluster.down()
+    for name in cluster.nodes():
+        shutil.rmtree(cluster.directory / name / "data")
+        (cluster.directory / name / "data").mkdir()
+        cluster.run("restore", "--from", backups, "--node", name)
+    cluster.up()
+
+
 def test_a_whole_network_comes_back_from_one_backup(tmp_path, make_cluster):
     cluster = make_cluster()
     cluster.submit(BLOCKS, "--as-blocks")
     before = cluster.converge()
     cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
-    cluster.down()
-    for name in cluster.nodes():
-        shutil.rmtree(cluster.directory / name / "data")
-        (cluster.directory / name / "data").mkdir()
-        cluster.run("restore", "--from", tmp_path / "backups", "--node", name)
+    restore_every_node(cluster, tmp_path / "backups")
 
-    cluster.up()
     assert cluster.converge()["state_root"] == before["state_root"]
     assert cluster.balance("a1", "--version", 2) == 107
+    assert cluster.submit([[transfer("a0", "a1", 1)]])[0]["outcome"] == "ok"
+
+
+def test_a_restored_network_goes_on_after_the_term_of_its_backup(tmp_path, make_cluster):
+    cluster = make_cluster()
+    # Each start takes a new term, far past any that a network with empty vote logs would take.
+    for _ in range(5):
+        cluster.down()
+        cluster.up()
+        cluster.ordering_stub()
+    cluster.submit(BLOCKS[:2], "--as-blocks")
+    cluster.converge()
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    restore_every_node(cluster, tmp_path / "backups")
+
     assert cluster.submit([[transfer("a0", "a1", 1)]])[0]["outcome"] == "ok"
 
 
