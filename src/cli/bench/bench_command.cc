@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "base/text.h"
 #include "cli/bench/load.h"
 #include "cli/console.h"
@@ -18,7 +19,6 @@ namespace tallyfold {
 namespace {
 
 using bench::Work;
-using Seconds = std::chrono::duration<double>;
 
 struct BenchOptions {
   std::string directory;
@@ -68,7 +68,7 @@ double Rounded(double value) { return std::round(value * 1000) / 1000; }
 double QuantileMs(std::vector<Duration> samples, double fraction) {
   std::ranges::sort(samples);
   const auto rank = static_cast<std::size_t>(std::ceil(fraction * samples.size()));
-  return Rounded(1000 * Seconds(samples.at(rank - 1)).count());
+  return Rounded(1000 * ToSeconds(samples.at(rank - 1)));
 }
 
 std::uint64_t StateBytes(const Engine& engine) {
@@ -113,7 +113,7 @@ class Benchmark {
     const Version oldest = std::max(Version{Number(newest) - kept}, *replica_->engine()->floor());
     TF_ASSIGN(const double old_proof_ms, TimeProofs(oldest, newest));
 
-    const double seconds = Seconds(load.elapsed).count();
+    const double seconds = ToSeconds(load.elapsed);
     const auto each = [&](double total) { return Rounded(total / load.transactions); };
     return Json{{"txns_per_second", std::llround(load.transactions / seconds)},
                 {"p50_ms", QuantileMs(load.latencies, 0.5)},
@@ -128,7 +128,7 @@ class Benchmark {
                 {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
                 {"new_proof_p99_ms", new_proof_ms},
                 {"old_proof_p99_ms", old_proof_ms},
-                {"startup_seconds", Rounded(Seconds(startup).count())},
+                {"startup_seconds", Rounded(ToSeconds(startup))},
                 {"version", Number(newest)}};
   }
 
@@ -176,7 +176,7 @@ class Benchmark {
         std::max<std::uint64_t>(2, options_.memory_bytes / 8 / held_bytes);
     const std::uint64_t wanted =
         rate > 0 ? 64 : std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
-    return bench::RunLoad({.duration = std::chrono::duration_cast<Duration>(Seconds(seconds)),
+    return bench::RunLoad({.duration = FromSeconds(seconds),
                            .block_transactions = options_.block_transactions,
                            .transactions_per_second = rate,
                            .window_blocks = std::min(wanted, affordable),

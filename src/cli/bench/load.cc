@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/seconds.h"
 
 namespace tallyfold::bench {
 namespace {
@@ -57,8 +58,8 @@ class Load {
       result_.transactions += options_.block_transactions;
       Time due = start;
       if (is_paced) {
-        due += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
-            static_cast<double>(result_.transactions) / options_.transactions_per_second));
+        due += FromSeconds(static_cast<double>(result_.transactions) /
+                           options_.transactions_per_second);
         runtime_.Sleep(due - runtime_.Now());
       }
       if (!TakeRoom()) return;
