@@ -21,8 +21,12 @@ from pathlib import Path
 
 from members import Json, Network
 
-STORES = ["transactions", "events", "write_sets", "accumulator", "metadata", "merkle", "votes"]
+STORES = ["transactions", "events", "write_sets", "accumulator", "metadata", "merkle"]
 STORES += [f"state_{shard:02}" for shard in range(16)]
+
+
+def is_validator(member: Json) -> bool:
+    return str(member["name"]).startswith("v")
 
 
 @dataclass
@@ -43,6 +47,9 @@ class Strike:
         line = {"time_us": time.time_ns() // 1000, "event": event, "node": self.name, **details}
         with self.notes.open("a") as file:
             file.write(json.dumps(line) + "\n")
+
+    def pick_store(self) -> str:
+        return self.dice.choice([*STORES, "votes"] if is_validator(self.member) else STORES)
 
     def pid(self) -> int:
         return int((Path(self.network.directory) / self.name / "node.pid").read_text().split()[0])
@@ -101,11 +108,11 @@ def pause(strike: Strike) -> None:
 
 def fail(strike: Strike, operation: str) -> None:
     effect = strike.dice.choice(["none", "partial", "full"])
-    strike.for_a_while(f"fail op={operation} effect={effect} store={strike.dice.choice(STORES)}")
+    strike.for_a_while(f"fail op={operation} effect={effect} store={strike.pick_store()}")
 
 
 def corrupt(strike: Strike) -> None:
-    store = strike.dice.choice(STORES)
+    store = strike.pick_store()
     strike.note("damaged", store=store)
     strike.command(f"corrupt store={store}")
     kill(strike)
@@ -165,7 +172,7 @@ def main() -> int:
     everyone = cluster["nodes"] + cluster["stubs"]
     members = [member for member in everyone if Path(arguments.cluster, member["name"]).is_dir()]
     # Only a quarter of each host's validators ever lose data, so under a third are lost at once.
-    validators = [member for member in members if member["name"].startswith("v")]
+    validators = [member for member in members if is_validator(member)]
     spared = validators[len(validators) // 4 :]
 
     dice = random.Random(arguments.seed)

@@ -1,0 +1,70 @@
+# Running on separate machines
+
+Everything had passed on one machine. These are the runs on rented VMs, in order, with the failed
+ones. The current figures are in docs/network-runs.md. All of this was measured, unless it says
+"reasoned".
+
+## Every connection took 3 to 5 seconds
+
+On the first four-validator network, `cluster up` timed out although the logs said `serving`, `status`
+heard nobody, and clients waited 5 s for their first answer. The hosts were named in /etc/hosts and no
+DNS server answered. gRPC's own resolver asks DNS anyway and waits. Loopback addresses had hidden it.
+With the system's resolver the same network served in 3 s, so the program now selects that one.
+
+## 300 nodes never started
+
+On five 8-core VMs the nodes were not serving after 100 s. Each host held 135,000 sockets where 15,000
+are needed, and was spending its time in libcrypto. A starting node asks all 120 validators, so a host
+has about 7,000 TLS handshakes to make, which is several seconds of its CPU. An attempt was given up
+after 2 s and made again, so few ever finished. A network that lost all power would do the same.
+
+| Option | Result |
+|---|---|
+| Bound the dials in flight | Reasoned only: silent peers would hold the slots, just when a quorum is hard to reach |
+| Give an attempt 30 s, and leave dead routes to TCP's 2 s limit on unacknowledged data | All 300 serve in 11 s. A healed partition still resumes within 2 s. Chosen |
+
+## Two cores are barely enough for small networks
+
+Four validators on 2-core VMs missed 100 ms at 15,000 tx/s: p99 was 172, 102 and 86 ms in three
+successive 20 s runs. The VMs were 85 to 95% busy, half of it in the kernel, on 2,000 flushes a second
+to a virtual disk. The guess that a loop device under the data was to blame was wrong: without it the
+median fell from 36 to 18 ms but p99 was 205 to 410 ms, because the stub cut blocks faster and one VM
+fell behind. At 120 validators the stub cuts only 42 blocks a second, and the same VMs have room.
+The first 25 s are slower at every size. We put that down to first reads of each bucket, but did not
+prove it.
+
+An earlier build, measured without a warm-up, saturated at 110,000, 107,000 and 115,000 tx/s with 4,
+16 and 64 validators. Its p99 at 15,000 tx/s was 205, 244 and 290 ms.
+
+## Mistakes in the harness
+
+- Nine of the 120 VMs could not be had, so nine validators shared larger ones.
+- The first run on a really full file system passed unseen, because its output was cut off. The second began before one of the other validators was up, so losing the victim left no quorum and commits paused for 1.9 s. The third is the one reported.
+- `host_faults.py` first took every member in `cluster status` for a local one. Four faults in five were aimed at other hosts, did nothing, and left 470 false `crash` notes. Each of those named a member of another host, and they were removed before the check. That is the run with 150 faults.
+- It then tried to corrupt the vote log of followers, which have none. Each such follower was struck no more in that run.
+- `chaos observe` sized its final comparison by its own transactions, not the ledger's, so beside `load` it set out to stream the whole ledger from all 120 nodes. It was still at it when the nodes were stopped, and later met a new network at the same addresses. The record was cut at the moment of stopping. The sizing is fixed.
+
+## Clients starve on machines that are too weak
+
+To get more minutes of faults, four 300-node networks ran at once, each on 18 VMs of 2 cores. Within
+75 s all four had stopped acknowledging, and they stayed so until they were ended at five minutes.
+Those records were not checked. Commits went on at about one a second. In one, the stubs had ordered
+800,000 transactions for 5,000 acknowledged, and 30 to 40 versions were under way. That is longer than
+any client waited, so every submission was retried and ordered again. The stub had also sent 6 GB,
+most of it, by our arithmetic, answers to validators that asked for blocks which were still on their way.
+
+The queues had just been bounded by time as well as size, in "Bound the ordering queues by time as well as size", which that build lacked.
+We reran with it, and tried two additions at the stub. Each variant had one 200 s run under about 370 faults, on its own machines.
+
+| Variant | Backlog cleared after | p99 | Longest pause |
+|---|---|---|---|
+| Queues bounded by time | 85 s | 51 s | 9.2 s |
+| And a window that starts at 1 MiB, and grows only while acknowledgements are prompt | 45 s | 31 s | 4.2 s |
+| And at most 10 MB/s of answers to requests for blocks | 35 s | 22 s | 3.6 s |
+| And both | 40 s | 16 s | 4.1 s |
+
+None starved. The additions look better, but they were not kept: the machines differ by as much as the
+variants do, and nobody has measured what they cost flat out. They are the next thing to try.
+
+The checker found four `no-crash` violations in these four records, and nothing else. All four nodes
+had logged a clean stop by `chaos collect`, which we began while `host_faults.py` was still running.
