@@ -46,9 +46,13 @@ The options below were reasoned about, not measured.
 |---|---|---|
 | A retry was acknowledged as `duplicate`, with the retry's own place, by a node whose history began after the original. The client could not learn whether its transfer had worked | `exactly-once`, in 5 runs | The node answers `pruned`, and the client asks another |
 | Overload did not end. With slow disks the stub filled its window of 64 versions, acknowledgement took 28 s, nodes gave up at 27 s, and every retry was ordered again. The ledger grew and no client got an answer | `convergence` in 2 runs, and 3 runs of 300 nodes that were abandoned | The stub's window and queue are bounded by time |
-| A statement that was read during pruning took a pruned version for damage. The client got `corrupt`, and the node rolled back for 4 s | `stores`, once in the first full run of 300 nodes | The state's floor rises before the ledger's files go |
+| A statement that was read during pruning took a pruned version for damage. The client got `corrupt`, and the node rolled back for 4 s | `stores`, in the first full run of 300 nodes, and with seed 600 | The state's floor rises before the ledger's files go. Seed 600 showed that the wrapper for wrong execution did not pass that call on |
 
 No run showed a fork, a lost or doubled transaction, a wrong or stale read, a crash or a needless halt.
+
+Two slow recoveries broke no promise, and were not looked into. On the overloaded machine a validator with an
+empty disk took 37 s to catch up with 33 small blocks a second (seed 401), and one follower took 36 s to
+fetch a damaged shard again at 15,000 tx/s (the second run of seed 308).
 
 ## Does it catch a broken node?
 
@@ -88,7 +92,7 @@ because its data had reached 12 GB.
 
 ## Small clusters
 
-Each is `tools/checker/soak DIR --threads 2 SHAPE -- --patience 60s --seed SEED OPTIONS`. Two or three ran
+Each is `tools/checker/soak DIR --threads 2 SHAPE -- --patience 60s --seed SEED OPTIONS`. Up to four ran
 side by side on a machine that other work had overloaded, so the rates say little.
 
 | Shape | Cluster | Options |
@@ -109,7 +113,7 @@ In the order run. A seed appears again after a fix. The `exactly-once` failures 
 the node, the single `convergence` failures are the recorder's impatience with a repair, and the two
 with 33 are the overload.
 
-35 runs, 35 minutes of faults, 9.4 million transactions, 463,195 reads and 2,968 strikes. 15 runs had violations.
+35 runs, 35 minutes of faults, 9.4 million transactions, 463,195 reads and 2,968 strikes. Runs with violations: 15.
 
 | Seed | Shape | Acknowledged tx/s | Members struck | Violations |
 |---|---|---|---|---|
@@ -151,9 +155,12 @@ with 33 are the overload.
 
 ### Afterwards
 
-The fix for the false damage came during the first four of these.
+The false damage was fully fixed only after the first run of seed 600.
+With seed 603 the recorder's copy of the ledger stopped at version 65, when its source was killed, and the
+checker failed everything after it. Another node was paused just then, and the nodes kept under 2 s of history,
+so the recorder most likely waited on that one while the rest pruned.
 
-5 runs, 5 minutes of faults, 2.4 million transactions, 67,828 reads and 398 strikes. 1 runs had violations.
+24 runs, 24 minutes of faults, 7.6 million transactions, 345,029 reads and 1,941 strikes. Runs with violations: 1.
 
 | Seed | Shape | Acknowledged tx/s | Members struck | Violations |
 |---|---|---|---|---|
@@ -161,4 +168,24 @@ The fix for the false damage came during the first four of these.
 | 205 | E | 2,998 | 112 |  |
 | 104 | D | 14,969 | 64 |  |
 | 107 | F | 3,936 | 89 |  |
+| 306 | H | 1,997 | 47 |  |
 | 600 | I | 2,974 | 78 | `stores` 3 |
+| 308 | D | 14,976 | 41 |  |
+| 601 | I | 3,993 | 66 |  |
+| 400 | C | 4,993 | 72 |  |
+| 600 | I | 3,987 | 76 |  |
+| 602 | I | 3,993 | 69 |  |
+| 501 | G | 986 | 161 |  |
+| 401 | F | 3,993 | 26 |  |
+| 603 | I | | | Could not be checked, and is not counted |
+| 502 | C | 4,906 | 105 |  |
+| 402 | H | 2,000 | 59 |  |
+| 503 | F | 3,199 | 76 |  |
+| 604 | I | 3,956 | 76 |  |
+| 403 | E | 2,994 | 107 |  |
+| 605 | I | 3,977 | 79 |  |
+| 404 | D | 14,571 | 43 |  |
+| 504 | H | 1,998 | 49 |  |
+| 606 | I | 3,980 | 100 |  |
+| 505 | E | 2,997 | 135 |  |
+| 405 | G | 983 | 156 |  |
