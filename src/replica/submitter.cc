@@ -203,8 +203,17 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
       entry,
       [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
         if (!known) {
-          TF_ASSIGN(known, ReadReceipts(engine, placed.placement.block,
-                                        placed.placement.first_index, count));
+          Found stored =
+              ReadReceipts(engine, placed.placement.block, placed.placement.first_index, count);
+          // To a client, "pruned" says that its transactions ran. Here that is not known, because
+          // another block may have taken the version.
+          if (stored.status().code() == Code::kPruned) {
+            return Error(Code::kUnavailable,
+                         "this node no longer holds version {}, so it cannot tell whether the "
+                         "transactions were committed",
+                         Number(placed.placement.block.version));
+          }
+          TF_ASSIGN(known, std::move(stored));
         }
         if (known && !as_written) {
           TF_TRY(RestoreOriginals(engine, placed.entry->request.submission.transactions, *known));
