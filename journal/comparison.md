@@ -66,3 +66,27 @@ At 90% of its own rate flat out, Tallyfold's p99 was 109 (116) ms on Zipf and 14
 uniform traffic. It slowed as the state aged: 107,000, 94,900, then 90,400 on Zipf. Loading 100
 million accounts took 41 s and 4.8 GB, and 73 s and 15.6 GB in the RocksDB layout, with three loads
 running at once. Commonware was killed for want of memory at 4 GiB, so it now gets 7.
+
+## Last comparison
+
+At 175b958, after execution was overlapped with the tree update. The figures are in
+[docs/performance.md](../docs/performance.md). These runs called the programs directly under
+`taskset`, with no control group, and their peak memory was within the case's. Every run, in order:
+
+| Run | tx/s | p99 ms |
+|---|---|---|
+| Tallyfold, cached | 388,019, 442,809, 365,951 | 75, 70, 77 |
+| The same, blocks of 20,000 | 840,051, 847,576, 807,838 | 109, 105, 109 |
+| Commonware, cached | 216,878, 193,348, 208,109 | 14, 15, 14 |
+| RocksDB layout, cached | 91,754, 92,567, 92,415 | 375, 349, 433 |
+| Tallyfold, large | 120,868, 112,648, 106,027 | 254, 283, 281 |
+| The same at 80% of that rate | 95,940, 88,992, 84,068 | 61, 103, 90 |
+| Large, uniform, with proof reads | 41,134, 35,854, 33,938 | 661, 816, 777 |
+| Large, 15,000 tx/s in blocks of 150 | 14,957, 14,964, 14,958 | 24, 25, 28 |
+
+The RocksDB layout's cached runs read 0.34, 0.17 and 0.004 pages a transfer, compactions included,
+with no effect on the rate.
+
+Not measured: large records, Commonware on the large case, and long runs on aged state. One attempt
+at the first two ran out of time while it was setting up. Scaled down to 31 million accounts, with
+no memory limit and on a very busy machine, Commonware did 12,500 tx/s in one run of 2 s.
