@@ -106,6 +106,7 @@ side by side on a machine that other work had overloaded, so the rates say littl
 | G | `--validators 10 --followers 4 --accounts 20000 --block-interval 60ms --replay-limit 30` | `--seconds 60 --read-rate 1500 --gap 150ms --rate 1000` |
 | H | `--validators 4 --followers 1 --accounts 5000 --block-interval 20ms` | `--seconds 60 --read-rate 1500 --gap 200ms --rate 2000` |
 | I | `--validators 4 --followers 3 --accounts 5000 --memory 96MiB --block-interval 25ms --retain 60 --segment-size 1MiB` | `--seconds 60 --read-rate 4000 --rate 4000 --gap 400ms` |
+| J | `--validators 7 --followers 3 --accounts 50000 --block-interval 40ms --retain 500 --replay-limit 100 --memory 128MiB` | `--seconds 120 --read-rate 1500 --gap 200ms --rate 3000` |
 
 ### While the faults above were being found
 
@@ -159,8 +160,9 @@ The false damage was fully fixed only after the first run of seed 600.
 With seed 603 the recorder's copy of the ledger stopped at version 65, when its source was killed, and the
 checker failed everything after it. Another node was paused just then, and the nodes kept under 2 s of history,
 so the recorder most likely waited on that one while the rest pruned.
+Seeds 700 and 701 ran on the code as it was finished.
 
-24 runs, 24 minutes of faults, 7.6 million transactions, 345,029 reads and 1,941 strikes. Runs with violations: 1.
+29 runs, 30 minutes of faults, 10.3 million transactions, 426,217 reads and 2,442 strikes. Runs with violations: 1.
 
 | Seed | Shape | Acknowledged tx/s | Members struck | Violations |
 |---|---|---|---|---|
@@ -189,3 +191,8 @@ so the recorder most likely waited on that one while the rest pruned.
 | 606 | I | 3,980 | 100 |  |
 | 505 | E | 2,997 | 135 |  |
 | 405 | G | 983 | 156 |  |
+| 607 | I | 3,996 | 63 |  |
+| 506 | D | 14,820 | 56 |  |
+| 406 | C | 4,497 | 74 |  |
+| 701 | D | 14,974 | 75 |  |
+| 700 | J | 2,937 | 233 |  |
