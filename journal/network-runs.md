@@ -1,7 +1,8 @@
 # Running on separate machines
 
 Everything had passed on one machine. These are the runs on rented VMs, in order, with the failed
-ones. The current figures are in docs/network-runs.md. All of this was measured, unless it says
+ones. The current figures are in [the manual](../docs/network-runs.md). They come from several
+successive builds, and the speed runs were not repeated on the last. All of this was measured, unless it says
 "reasoned".
 
 ## Every connection took 3 to 5 seconds
@@ -41,8 +42,8 @@ An earlier build, measured without a warm-up, saturated at 110,000, 107,000 and 
 - Nine of the 120 VMs could not be had, so nine validators shared larger ones.
 - The first run on a really full file system passed unseen, because its output was cut off. The second began before one of the other validators was up, so losing the victim left no quorum and commits paused for 1.9 s. The third is the one reported.
 - `host_faults.py` first took every member in `cluster status` for a local one. Four faults in five were aimed at other hosts, did nothing, and left 470 false `crash` notes. Each of those named a member of another host, and they were removed before the check. That is the run with 150 faults.
-- It then tried to corrupt the vote log of followers, which have none. Each such follower was struck no more in that run.
-- `chaos observe` sized its final comparison by its own transactions, not the ledger's, so beside `load` it set out to stream the whole ledger from all 120 nodes. It was still at it when the nodes were stopped, and later met a new network at the same addresses. The record was cut at the moment of stopping. The sizing is fixed.
+- It then tried to corrupt the vote log of followers, which have none. Each such follower was struck no more, in the second and third runs.
+- `chaos observe` sized its final comparison by its own transactions, not the ledger's, so beside `load` it set out to stream the whole ledger from all 120 nodes. It was still at it when the nodes were stopped, and later met a new network at the same addresses. The record was cut at the moment of stopping. The checker then failed `convergence` 24 times and nothing else. The ten that it listed were all nodes that had not streamed their history. The sizing is fixed, but that run was not repeated.
 
 ## Clients starve on machines that are too weak
 
