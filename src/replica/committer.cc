@@ -10,7 +10,7 @@ namespace tallyfold::replica {
 namespace {
 
 constexpr std::size_t kMostProofs = 2 * kWindowVersions;
-// An executed transfer holds about 3 KB until it commits, and may have a fifth of the memory.
+// An executed transfer holds about 3 KB until it commits. Together they get a fifth of the memory.
 constexpr std::uint64_t kMemoryPerTransactionBytes = 16 << 10;
 
 }  // namespace

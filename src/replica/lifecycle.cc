@@ -144,7 +144,7 @@ void Lifecycle::Watch(Time now) {
   }
 }
 
-// A node stops serving well behind the point where it starts, so that it does not flap.
+// A node stops serving at a far greater lag than it starts serving at, so that it does not flap.
 void Lifecycle::TrackLag() {
   if (!HasReachedTarget() || !committer_.directly_certified() || lag() > 4 * kWindowVersions) {
     far_behind_ = true;
