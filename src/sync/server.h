@@ -1,7 +1,7 @@
 #pragma once
 
 // Serves snapshots and history straight from the live engine: no copy is prepared, and commits do
-// not pause. Rule S5: a snapshot is read under a lease, which each request renews.
+// not pause. Rule S5: a snapshot is read under a lease, which each request for a chunk renews.
 
 #include <cstddef>
 #include <cstdint>
@@ -43,7 +43,8 @@ struct ThrottleOptions {
 struct SyncServerOptions {
   LeaseOptions leases;
   ThrottleOptions throttle;
-  // Replies are cut to this size, unless one entry or block is larger.
+  // Caps the limit of a chunk or history request. A reply may still pass it by its proof and by one
+  // entry or block. A version's records are always sent whole.
   std::size_t reply_bytes = std::size_t{8} << 20;
 };
 

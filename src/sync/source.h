@@ -93,7 +93,8 @@ class Source {
   // limit. A backup, whose chunks are already cut, may instead give one that holds the prefix.
   virtual Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) = 0;
 
-  // The first of the versions asked for, and as many more as fit the limit.
+  // The first of the versions asked for, and perhaps more. The batch ends once it has reached the
+  // limit, so its last block may take it past.
   virtual Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) = 0;
 
   virtual Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) = 0;

@@ -20,7 +20,7 @@ namespace tallyfold::paged {
 class Checkpointer {
  public:
   Checkpointer(const StateOptions& options, Shards shards, Version committed);
-  // Drops checkpoints whose versions are not committed, and waits for the I/O of any others.
+  // Waits for I/O under way. Drops any checkpoint that has not begun to publish, committed or not.
   ~Checkpointer();
 
   void OnApplied();

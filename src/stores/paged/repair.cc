@@ -29,7 +29,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kReadBytes = 1 << 20;
-// A shard is fetched in parts that grow or shrink to stay near this size.
+// A shard is fetched in parts that start small and double until they are near this size.
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
 constexpr std::uint64_t kSegmentsInLargeShard = 4;
