@@ -160,9 +160,9 @@ The false damage was fully fixed only after the first run of seed 600.
 With seed 603 the recorder's copy of the ledger stopped at version 65, when its source was killed, and the
 checker failed everything after it. Another node was paused just then, and the nodes kept under 2 s of history,
 so the recorder most likely waited on that one while the rest pruned.
-Seeds 700 and 701 ran on the code as it was finished.
+Seeds 702 and 703 ran on the code as it was finished.
 
-29 runs, 30 minutes of faults, 10.3 million transactions, 426,217 reads and 2,442 strikes. Runs with violations: 1.
+31 runs, 33 minutes of faults, 11.6 million transactions, 473,623 reads and 2,755 strikes. Runs with violations: 1.
 
 | Seed | Shape | Acknowledged tx/s | Members struck | Violations |
 |---|---|---|---|---|
@@ -196,3 +196,5 @@ Seeds 700 and 701 ran on the code as it was finished.
 | 406 | C | 4,497 | 74 |  |
 | 701 | D | 14,974 | 75 |  |
 | 700 | J | 2,937 | 233 |  |
+| 702 | J | 2,999 | 248 |  |
+| 703 | D | 14,747 | 65 |  |
