@@ -69,3 +69,8 @@ variants do, and nobody has measured what they cost flat out. They are the next 
 
 The checker found four `no-crash` violations in these four records, and nothing else. All four nodes
 had logged a clean stop by `chaos collect`, which we began while `host_faults.py` was still running.
+
+## The last check
+
+The sixth run of 300 nodes on five machines was of commit 3fbcbaf: 150 s, 242 faults, 181,785
+transactions and no violation.
