@@ -87,6 +87,10 @@ At 175b958, after execution was overlapped with the tree update. The figures are
 The RocksDB layout's cached runs read 0.34, 0.17 and 0.004 pages a transfer, compactions included,
 with no effect on the rate.
 
-Not measured: large records, Commonware on the large case, and long runs on aged state. One attempt
+Large records at half scale, at 0a1fb4e: Tallyfold did 69,845, 67,715 and 65,679 tx/s on Zipf, and
+40,836, 40,151 and 42,881 on uniform traffic, within 215 MiB. The RocksDB layout slowed as its
+compactions built up: 22,890, 18,336 and 16,541, and 11,909, 9,790 and 8,791.
+
+Not measured: large records at full size, Commonware on the large case, and long runs on aged state. One attempt
 at the first two ran out of time while it was setting up. Scaled down to 31 million accounts, with
 no memory limit and on a very busy machine, Commonware did 12,500 tx/s in one run of 2 s.
