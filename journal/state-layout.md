@@ -140,6 +140,24 @@ were kept. The rest were dropped. That machine's own read rate was not measured 
 whether the device or the read path sets the limit is still open. On the development machine `fio`
 gave 97,000 to 146,000 reads a second from one 150 MB file.
 
+## Fresh against aged
+
+`tallyfold bench` on 6 million accounts with `--memory 96MiB --threads 4`, Zipf, three turns of 3 s
+each. The aged state had first taken 10 million uniform transfers in 4 GiB, which rewrites about 97% of
+the keys. The machine was fully busy with other work, so trust the counts and not the times.
+
+| State | tx/s | Reads a transfer | Bytes written a transfer | Proof p99, new and old | Start | Peak memory |
+|---|---|---|---|---|---|---|
+| Fresh | 14,400, 13,300, 10,500 | 0.97 to 0.99 | 1,900 | 0.2 to 0.5 ms, 7 to 8 ms | 0.13 s | 93 MiB |
+| Aged, first turn | no result in 30 s | | | | | |
+| Aged, second turn | 10,700 | 1.03 | 4,100 | 1.4 ms, 31 ms | 8.9 s | 154 MiB |
+| Aged, third turn | 12,500 | 1.02 | 2,500 | 0.6 ms, 31 ms | 0.11 s | 97 MiB |
+
+Age costs about 5% more reads, and four times as long for an old proof. The surprise was the first two
+starts. The likely cause, not traced, is that a process with 4 GiB leaves far more changed buckets
+than 96 MiB can hold, so the replay is slow and passes the bound. The benchmark's own three cases have
+not been measured aged.
+
 ## Three sizes, and 2 TB
 
 The projection is in [the layout's page](../docs/state-layout.md#three-sizes-and-2-tb).
