@@ -52,5 +52,12 @@ no failure. They covered 759,474 versions, 78,927 terms, 83,787 rollbacks, 7,080
 restores and 615,308 checked reads. The third cause has its own test, `CatchesUpFromPeersWhoseDisksAreSlow`.
 A run has about 115 faults and takes about a second of CPU, so a million takes 9,000 seeds.
 
+A later 5,000 runs, with 573,868 faults, had one failure, at seed 603135. A node synced past the version
+that it had been promised for a submission, could no longer see that another block had taken it, and
+answered `pruned`, which tells a client that its transactions ran. It now answers `unavailable`, and that
+seed is among the fixed ones.
+
+With that fix, at 1f6934e, seeds 700000 to 708999 had 1,028,589 faults and no violation.
+
 It did not find that overload could outlast every client's patience, which a run of 300 real nodes did.
 Its clients are few, and its CPU is free.
