@@ -8,12 +8,21 @@ import resource
 import shutil
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
 
-from comparison import limits, plot
+from comparison import disk, limits, plot
 from comparison.results import Run, Setting, by_setting, median_of, table
 from comparison.systems import BUILD, CASES, SYSTEMS, System, build
+
+
+def other_build(argument: str) -> System:
+    name, _, program = argument.partition("=")
+    if not name or not Path(program).is_file():
+        raise argparse.ArgumentTypeError(f"{argument} is not NAME=PROGRAM with a program's path")
+    return System(name, Path(program).resolve())
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -23,7 +32,14 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     skews = ["zipf", "uniform"]
     add("--systems", nargs="*", choices=SYSTEMS, default=list(SYSTEMS), help="what to compare")
-    add("--also", nargs="*", type=Path, default=[], help="other builds of tallyfold to compare")
+    add(
+        "--also",
+        nargs="*",
+        type=other_build,
+        default=[],
+        metavar="NAME=PROGRAM",
+        help="other builds of tallyfold to compare",
+    )
     add("--cases", nargs="+", choices=CASES, default=["cached", "large"], help="the data sets")
     add("--skews", nargs="+", choices=skews, default=skews, help="how keys are picked")
     add("--cores", type=int, default=16, help="the processors that every system is held to")
@@ -43,7 +59,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--keep", action="store_true", help="leave the loaded stores for another comparison")
     add("--no-build", action="store_true", help="use the programs as they are")
     add("--out", type=Path, default=BUILD / "compare", help="where the results go")
-    return parser.parse_args()
+    options = parser.parse_args()
+    names = options.systems + [system.name for system in options.also]
+    if len(set(names)) < len(names):
+        parser.error(f"each system needs a name of its own: {' '.join(names)}")
+    return options
 
 
 def stored_bytes(directory: Path) -> int:
@@ -60,6 +80,8 @@ class Comparison:
     def compare(self, systems: list[System], case: str) -> None:
         """The systems take turns, so that a slow spell of the machine falls on them all."""
         try:
+            with ThreadPoolExecutor() as loaders:
+                list(loaders.map(lambda system: self.load(system, case), systems))
             for skew in self.options.skews:
                 self.take_turns(case, skew, dict.fromkeys(systems))
                 peaks = {system: self.peak(system, case, skew) for system in systems}
@@ -82,9 +104,11 @@ class Comparison:
             if size > self.loaded_bytes.setdefault(data, size) + self.options.growth * 1e9:
                 shutil.rmtree(data)
         if not data.exists():
-            print(f"loading {data}", file=sys.stderr)
+            start = time.monotonic()
             limits.output_of(system.command(CASES[case], data) + ["--seconds", "0.1"])
-            self.loaded_bytes[data] = stored_bytes(data)
+            size = self.loaded_bytes[data] = stored_bytes(data)
+            seconds = time.monotonic() - start
+            print(f"loaded {data.name}: {size / 1e9:.1f} GB in {seconds:.0f} s", file=sys.stderr)
 
     def peak(self, system: System, case: str, skew: str) -> float | None:
         runs = by_setting(self.runs).get(Setting(case, skew, system.name, None))
@@ -130,20 +154,17 @@ def main() -> None:
     systems = [SYSTEMS[name] for name in options.systems]
     if not options.no_build:
         build(systems)
-    systems += [System(path.name, path.resolve()) for path in options.also]
+    systems += options.also
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     options.data.mkdir(parents=True, exist_ok=True)
     options.out.mkdir(parents=True, exist_ok=True)
 
-    # To bound the disk that is needed, only Tallyfold's own builds are loaded at the same time.
-    groups = [[system for system in systems if not system.is_peer]]
-    groups += [[system] for system in systems if system.is_peer]
+    print(disk.describe(options.data), flush=True)
     comparison = Comparison(options)
     for case in options.cases:
-        for group in groups:
-            comparison.compare([system for system in group if system.runs(CASES[case])], case)
+        comparison.compare([system for system in systems if system.runs(CASES[case])], case)
     print(table(comparison.runs))
     if comparison.failures:
         sys.exit(f"{comparison.failures} runs failed")
