@@ -109,9 +109,16 @@ class Snapshot {
   virtual Result<StoredTransaction> RecordsOf(std::size_t index) const = 0;
   // What another engine needs to repair this version, or to finish a restore of it.
   virtual Result<VersionRecords> ExportRecords() const = 0;
+  // The same for this version and some that follow it, in far fewer reads than one by one. The run
+  // ends at `last`, at the commit point, or once it holds `limit_bytes`, and may end sooner.
+  virtual Result<std::vector<VersionRecords>> RecordsOnward(Version last,
+                                                            std::size_t limit_bytes) const = 0;
 
   // RFC 6962 proofs against this version's accumulator root.
   virtual Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const = 0;
+  // Leaves that lie close together share most of their reads.
+  virtual Result<std::vector<std::vector<Hash>>> ProveInclusions(
+      std::span<const std::uint64_t> leaf_indexes) const = 0;
   virtual Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const = 0;
   // The roots of the accumulator's complete subtrees, largest first.
   virtual Result<std::vector<Hash>> Frontier() const = 0;

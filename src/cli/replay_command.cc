@@ -12,6 +12,7 @@
 #include "cli/program.h"
 #include "replica/certificate.h"
 #include "replica/pipeline.h"
+#include "replica/window.h"
 #include "settlement/block_file.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
@@ -69,7 +70,6 @@ class Committer {
   }
 
  private:
-  static constexpr std::size_t kWindowVersions = 64;
   static constexpr Term kTerm{1};
 
   struct Pending {

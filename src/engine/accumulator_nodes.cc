@@ -11,17 +11,26 @@ AccumulatorNodes::AccumulatorNodes(const View& view, const Header& header)
 
 Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
   TF_ASSIGN(const Version version, VersionOf(leaf_index));
+  if (frames_.contains(version)) return {};
   TF_ASSIGN(AccumulatorFrame frame, view_.StoresAt(version).ledger().Accumulator(version));
-  frames_.push_back(std::move(frame));
+  frames_.emplace(version, std::move(frame));
   return {};
 }
 
 Result<Hash> AccumulatorNodes::Node(AccumulatorNode node) {
-  for (const AccumulatorFrame& frame : frames_) {
-    if (frame.Holds(node)) return frame.Node(node);
+  const std::pair key(node.level, node.index);
+  if (const auto known = known_.find(key); known != known_.end()) return known->second;
+  TF_ASSIGN(const Hash hash, Read(node));
+  known_.emplace(key, hash);
+  return hash;
+}
+
+Result<Hash> AccumulatorNodes::Read(AccumulatorNode node) {
+  const auto holds = [&](const auto& open) { return open.second.Holds(node); };
+  if (std::ranges::none_of(frames_, holds)) TF_TRY(StartAt(((node.index + 1) << node.level) - 1));
+  if (const auto open = std::ranges::find_if(frames_, holds); open != frames_.end()) {
+    return open->second.Node(node);
   }
-  TF_TRY(StartAt(((node.index + 1) << node.level) - 1));
-  if (frames_.back().Holds(node)) return frames_.back().Node(node);
   return Error(Code::kPruned, "the proof needs versions below the history floor, which is {}",
                Number(view_.floor()));
 }

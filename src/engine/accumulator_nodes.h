@@ -2,13 +2,13 @@
 
 #include <cstdint>
 #include <map>
-#include <vector>
+#include <utility>
 
 #include "engine/gate.h"
 
 namespace tallyfold {
 
-// Finds the accumulator's nodes for one proof, with no index: a node is in the frame of the
+// Finds the accumulator's nodes for some proofs, with no index: a node is in the frame of the
 // version that holds its last leaf, and the headers say which version that is. One thread may use
 // it, while it holds the view's pass.
 class AccumulatorNodes {
@@ -22,13 +22,15 @@ class AccumulatorNodes {
   Result<Hash> Node(AccumulatorNode node);
 
  private:
+  Result<Hash> Read(AccumulatorNode node);
   // The lowest readable version whose accumulator has the leaf.
   Result<Version> VersionOf(std::uint64_t leaf_index);
   Status Probe(Version version);
 
   const View& view_;
   std::map<std::uint64_t, Version> versions_by_size_;  // Those whose headers have been read.
-  std::vector<AccumulatorFrame> frames_;
+  std::map<Version, AccumulatorFrame> frames_;
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Hash> known_;  // By level and index.
 };
 
 }  // namespace tallyfold

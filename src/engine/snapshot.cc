@@ -1,5 +1,7 @@
 #include "engine/snapshot.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "merkle/sha256.h"
@@ -85,15 +87,33 @@ class GatedSnapshot final : public Snapshot {
     return LedgerIn(pass).Records(version());
   }
 
+  Result<std::vector<VersionRecords>> RecordsOnward(Version last,
+                                                    std::size_t limit_bytes) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    const OverallMarker& marker = *pass->marker;
+    const bool archived = &pass->StoresAt(version()) != pass->stores;
+    last = std::clamp(last, version(), archived ? marker.floor : marker.version());
+    return LedgerIn(pass).RecordsOfRun(version(), last, limit_bytes);
+  }
+
   Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const override {
+    TF_ASSIGN(std::vector<std::vector<Hash>> proofs, ProveInclusions({&leaf_index, 1}));
+    return std::move(proofs[0]);
+  }
+
+  Result<std::vector<std::vector<Hash>>> ProveInclusions(
+      std::span<const std::uint64_t> leaf_indexes) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     AccumulatorNodes nodes(*pass, header());
     const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
-    if (leaf_index < head().size) TF_TRY(nodes.StartAt(leaf_index));
-    TF_ASSIGN(std::vector<Hash> proof, tallyfold::ProveInclusion(leaf_index, head().size, source));
-    TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = leaf_index}));
-    if (!VerifyInclusion(head(), leaf_index, leaf, proof).ok()) return WrongNodes(pass);
-    return proof;
+    std::vector<std::vector<Hash>> proofs;
+    for (const std::uint64_t index : leaf_indexes) {
+      if (index < head().size) TF_TRY(nodes.StartAt(index));
+      TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
+      TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
+      if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(pass);
+    }
+    return proofs;
   }
 
   Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {

@@ -171,11 +171,6 @@ class ThreadedReplica final : public Replica {
     });
   }
 
-  Result<std::optional<Receipt>> FindReceipt(const Sender& sender, Duration timeout) override {
-    TF_ASSIGN(const SnapshotPointer snapshot, ReadFresh(timeout));
-    return ReceiptFinder(*engine(), snapshot->header().version).Find(sender);
-  }
-
   Status ClearHalt() override {
     if (Refusal().code() != Code::kHalted) return Error(Code::kInvalid, "the node is not halted");
     return Restart(&ClearHaltRecord);

@@ -106,9 +106,6 @@ class Replica : public Receiver {
   virtual void WaitForVersion(Version version, Duration timeout, VersionCallback done) = 0;
   virtual Result<Version> WaitForVersion(Version version, Duration timeout) = 0;
 
-  // The outcome of a numbered transaction, as of a fresh read. Nothing if the number is unused.
-  virtual Result<std::optional<Receipt>> FindReceipt(const Sender& sender, Duration timeout) = 0;
-
   // These start the node afresh, as ClearHaltRecord and RequestResync do for a stopped one. They
   // return once the request is durable.
   virtual Status ClearHalt() = 0;

@@ -140,17 +140,10 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
   return Confirm(replica, header, *reply.mutable_confirmation());
 }
 
-Status StreamVersion(const Replica& replica, std::shared_ptr<const Snapshot> snapshot,
+Status StreamVersion(const Replica& replica, const StreamedVersion& version,
                      const v1::SubscribeRequest& request, std::size_t first_index,
                      const std::function<Status(const v1::VersionPart&)>& send) {
-  BlockRecords records;
-  if (!request.headers_only()) {
-    TF_ASSIGN(records, snapshot->Records());
-  }
-  const Header header = snapshot->header();
-  const auto transaction_count = static_cast<std::uint32_t>(snapshot->transaction_count());
-  snapshot.reset();
-
+  const auto& [header, transaction_count, records] = version;
   const std::size_t count = records.transactions.size();
   std::size_t next = std::min(first_index, count);
   do {
@@ -158,7 +151,7 @@ Status StreamVersion(const Replica& replica, std::shared_ptr<const Snapshot> sna
     auto& part = *google::protobuf::Arena::CreateMessage<v1::VersionPart>(&arena);
     part.set_version(Number(header.version));
     ToMessage(header, *part.mutable_header());
-    part.set_transaction_count(transaction_count);
+    part.set_transaction_count(static_cast<std::uint32_t>(transaction_count));
     part.set_first_index(static_cast<std::uint32_t>(next));
     for (std::size_t bytes = 0; next < count && bytes < kPartBytes; ++next) {
       const TransactionRecords one = RecordsAt(records, next);

@@ -32,9 +32,15 @@ Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
 Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
                          const v1::GetTransactionRequest& request, v1::GetTransactionReply& reply);
 
-// Calls `send` with each part of the snapshot's version, from transaction `first_index` on. It lets
-// go of the snapshot first, so a slow reader pins nothing.
-Status StreamVersion(const Replica& replica, std::shared_ptr<const Snapshot> snapshot,
+// One version of a stream.
+struct StreamedVersion {
+  Header header;
+  std::size_t transaction_count = 0;
+  BlockRecords records;  // Empty if only headers are wanted.
+};
+
+// Calls `send` with each part of the version, from transaction `first_index` on.
+Status StreamVersion(const Replica& replica, const StreamedVersion& version,
                      const v1::SubscribeRequest& request, std::size_t first_index,
                      const std::function<Status(const v1::VersionPart&)>& send);
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <optional>
 
 #include "base/check.h"
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 using grpc::ServerContext;
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
+// A stream that is behind reads this much of its versions at a time.
+constexpr std::size_t kStreamRunBytes = 128 << 10;
 constexpr Duration kLongestWait = 30s;
 // A quorum may acknowledge a version a moment before this node commits it.
 constexpr Duration kLagAllowance = 500ms;
@@ -235,7 +238,9 @@ class LedgerService final : public StatusService {
       next = Next(newest->header().version);
     }
     std::size_t first_index = request.from_index();
-    while (!request.has_to_version() || Number(next) <= request.to_version()) {
+    const Version last{request.has_to_version() ? request.to_version() : UINT64_MAX};
+    std::deque<VersionRecords> read_ahead;
+    while (next <= last) {
       if (context.IsCancelled()) return Error(Code::kCancelled, "the stream was cancelled");
       Result<SnapshotPointer> snapshot = replica_.ReadAt(next);
       if (snapshot.status().code() == Code::kNotYetCommitted) {
@@ -244,8 +249,16 @@ class LedgerService final : public StatusService {
         continue;
       }
       TF_TRY(snapshot.status());
-      TF_TRY(StreamVersion(replica_, *std::move(snapshot), request, std::exchange(first_index, 0),
-                           send));
+      StreamedVersion version{(*snapshot)->header(), (*snapshot)->transaction_count()};
+      if (!request.headers_only()) {
+        if (read_ahead.empty()) {
+          TF_ASSIGN(auto run, (*snapshot)->RecordsOnward(last, kStreamRunBytes));
+          std::ranges::move(run, std::back_inserter(read_ahead));
+        }
+        version.records = std::move(read_ahead.front().records);
+        read_ahead.pop_front();
+      }
+      TF_TRY(StreamVersion(replica_, version, request, std::exchange(first_index, 0), send));
       next = Next(next);
     }
     return {};

@@ -12,6 +12,8 @@ namespace {
 constexpr double kSmallEntryBytes = 64;
 // Chunks vary in size, and one that passes the limit has been read for nothing.
 constexpr double kChunkFill = 0.9;
+// History is read in runs of this size, and the time is looked at between them.
+constexpr std::size_t kRunBytes = 1 << 20;
 
 Result<AnchorPath> PathOf(const Header& header, const Snapshot& anchor) {
   if (header.version > anchor.header().version) {
@@ -19,6 +21,16 @@ Result<AnchorPath> PathOf(const Header& header, const Snapshot& anchor) {
   }
   if (header.version == anchor.header().version) return AnchorPath{};
   return anchor.ProveInclusion(header.accumulator_size);
+}
+
+Status SetPaths(std::span<HistoryVersion> versions, const Snapshot& anchor) {
+  std::vector<std::uint64_t> leaves;
+  for (const HistoryVersion& version : versions) {
+    if (version.header != anchor.header()) leaves.push_back(version.header.accumulator_size);
+  }
+  TF_ASSIGN(std::vector<AnchorPath> paths, anchor.ProveInclusions(leaves));
+  for (std::size_t i = 0; i < paths.size(); ++i) versions[i].path = std::move(paths[i]);
+  return {};
 }
 
 }  // namespace
@@ -95,23 +107,25 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
   TF_ASSIGN(batch.parent, engine_.HeaderAt(request.after));
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
 
+  const Version last = std::min(request.last, Version{Number(request.after) + kMaxBatchVersions});
   Header previous = batch.parent;
-  for (std::size_t bytes = 0;;) {
+  std::size_t bytes = 0;
+  do {
     TF_ASSIGN(const auto snapshot, engine_.ReadAt(Next(previous.version)));
-    TF_ASSIGN(ByteList transactions, snapshot->Transactions());
-    bytes += kHeaderBytes + transactions.bytes().size();
-
-    HistoryVersion& version = batch.versions.emplace_back();
-    version.header = snapshot->header();
-    version.block = MakeBlock(version.header.version, previous.block, std::move(transactions));
-    const bool last = version.header.version == request.last || bytes >= request.limit_bytes ||
-                      batch.versions.size() == kMaxBatchVersions || out_of_time();
-    if (last || request.prove_each) {
-      TF_ASSIGN(version.path, PathOf(version.header, *anchor));
+    TF_ASSIGN(std::vector<VersionRecords> run,
+              snapshot->RecordsOnward(last, std::min(kRunBytes, request.limit_bytes)));
+    const std::size_t before = batch.versions.size();
+    for (VersionRecords& read : run) {
+      bytes += kHeaderBytes + read.records.transactions.bytes().size();
+      batch.versions.push_back({read.header, MakeBlock(read.header.version, previous.block,
+                                                       std::move(read.records.transactions))});
+      previous = read.header;
+      if (bytes >= request.limit_bytes) break;
     }
-    if (last) return batch;
-    previous = version.header;
-  }
+    if (request.prove_each) TF_TRY(SetPaths(std::span(batch.versions).subspan(before), *anchor));
+  } while (previous.version < last && bytes < request.limit_bytes && !out_of_time());
+  if (!request.prove_each) TF_TRY(SetPaths(std::span(batch.versions).last(1), *anchor));
+  return batch;
 }
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {

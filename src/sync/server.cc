@@ -15,7 +15,7 @@ namespace {
 
 // An engine in this process never times out.
 constexpr Duration kNoTimeout{};
-// Each version takes several reads in a row, so on a slow disk a full batch would come too late.
+// On a slow disk a full batch would come too late.
 constexpr Duration kBatchTime = std::chrono::milliseconds(200);
 
 template <typename Reply>

@@ -52,8 +52,11 @@ TEST(Replica, ARetryGetsTheOriginalReceiptAtAnyNode) {
     ASSERT_OK(first);
     ASSERT_OK(again);
     EXPECT_EQ(again->receipts, first->receipts);
-    EXPECT_EQ(*s.replica(kC)->FindReceipt({"payer", 1}, kPatience), first->receipts[0]);
-    EXPECT_EQ(*s.replica(kC)->FindReceipt({"payer", 5}, kPatience), std::nullopt);
+    const auto fresh = s.replica(kC)->ReadFresh(kPatience);
+    ASSERT_OK(fresh);
+    ReceiptFinder finder(*s.replica(kC)->engine(), (*fresh)->header().version);
+    EXPECT_EQ(*finder.Find({"payer", 1}), first->receipts[0]);
+    EXPECT_EQ(*finder.Find({"payer", 5}), std::nullopt);
   });
 }
 

@@ -97,6 +97,16 @@ std::size_t ExpectSnapshotMatches(const Snapshot& snapshot, const Model& model, 
   const Result<BlockRecords> records = snapshot.Records();
   if (records.status().code() != Code::kPruned && compare.Answered(records, "records")) {
     compare.Expect(*records == model.block(version).records, "records");
+    const Result<std::vector<VersionRecords>> run = snapshot.RecordsOnward(model.tip(), 4 << 10);
+    if (compare.Answered(run, "a run of records")) {
+      compare.Expect(!run->empty(), "a run's length");
+      Version next = version;
+      for (const VersionRecords& one : *run) {
+        compare.Expect(one.header == model.header(next) && one.records == model.block(next).records,
+                       "a run of records");
+        next = Next(next);
+      }
+    }
   }
   if (const auto frontier = snapshot.Frontier(); compare.Answered(frontier, "the frontier")) {
     std::vector<Hash> expected;

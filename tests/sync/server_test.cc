@@ -4,6 +4,7 @@
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
 #include "sync/fixture.h"
+#include "sync/history_fetch.h"
 #include "sync/throttle.h"
 
 namespace tallyfold {
@@ -101,6 +102,33 @@ TEST(Server, ChunksFitTheLimitAndFillMuchOfIt) {
       return Status();
     }));
     EXPECT_GT(bytes / chunks, kLimit / 3);
+  });
+}
+
+TEST(Server, OldHistoryTakesAFewSmallReadsAVersionEvenWithEveryPath) {
+  Simulate(1, [&](Runtime& runtime) {
+    constexpr std::uint64_t kVersions = 600;
+    LedgerShape shape{.versions = kVersions};
+    shape.engine.memory_bytes = 64 << 20;
+    shape.engine.tuning = {};
+    ServingLedger ledger(runtime, shape);
+    for (const bool prove_each : {false, true}) {
+      ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
+      const Disk::Counters before = ledger.node().disk().counters();
+      SyncSession session(runtime, ledger.Peers(1), {.requests = 1});
+      Version next{1};
+      ASSERT_OK(FetchHistory(session, {.anchor = ledger.newest(), .prove_each = prove_each},
+                             [&](const HistoryBatch& batch) {
+                               for (const HistoryVersion& version : batch.versions) {
+                                 EXPECT_EQ(version.header, ledger.model().header(next));
+                                 next = Next(next);
+                               }
+                               return Status();
+                             }));
+      EXPECT_EQ(next, Next(ledger.model().tip()));
+      const Disk::Counters after = ledger.node().disk().counters();
+      EXPECT_LT(after.reads - before.reads, kVersions * (prove_each ? 5 : 1));
+    }
   });
 }
 

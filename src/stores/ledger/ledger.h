@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "stores/ledger/ledger_cache.h"
 #include "stores/ledger/ledger_store.h"
@@ -59,6 +60,9 @@ class Ledger {
   // Valid while the ledger lives and the version is retained.
   Result<AccumulatorFrame> Accumulator(Version version);
   Result<VersionRecords> Records(Version version);
+  // See Snapshot::RecordsOnward.
+  Result<std::vector<VersionRecords>> RecordsOfRun(Version first, Version last,
+                                                   std::size_t limit_bytes);
   Result<StoredTransaction> RecordsOf(Version version, std::size_t index);
   // The same version from memory, if it is recent.
   std::shared_ptr<const LedgerVersion> Recent(Version version) const {

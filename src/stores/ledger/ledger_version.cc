@@ -43,7 +43,11 @@ std::string LedgerVersion::EncodeFrame(LedgerPart part, RecordCodec& codec) cons
 }
 
 std::size_t LedgerVersion::memory_bytes() const {
-  std::size_t bytes = sizeof(*this) + accumulator_frame.size();
+  return sizeof(*this) + accumulator_frame.size() + RecordsBytes(records);
+}
+
+std::size_t RecordsBytes(const BlockRecords& records) {
+  std::size_t bytes = 0;
   for (const ByteList* list :
        {&records.transactions, &records.outcomes, &records.events, &records.write_sets}) {
     bytes += list->bytes().size() + list->size() * sizeof(std::size_t);

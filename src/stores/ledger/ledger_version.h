@@ -49,6 +49,9 @@ struct LedgerVersion {
   std::size_t memory_bytes() const;
 };
 
+// Roughly the memory that the lists take.
+std::size_t RecordsBytes(const BlockRecords& records);
+
 // Fills the lists that a record store's frame holds.
 Status DecodeRecordFrame(LedgerPart part, std::string_view payload, RecordCodec& codec,
                          BlockRecords& records);
