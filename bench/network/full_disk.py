@@ -107,6 +107,13 @@ def main() -> int:
         if one.after["role"] == "validator"
     }
     roots = {one.after["header"]["state_root"] for one in validators.values()}
+    crashed = [
+        name
+        for name, status in before.items()
+        if status["role"] == "validator" and name not in validators
+    ]
+    if crashed:
+        sys.exit(f"these validators ended or restarted unasked: {', '.join(crashed)}")
     victim = validators.pop(arguments.victim)
     report = {
         "load": summary,

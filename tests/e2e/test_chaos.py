@@ -1,14 +1,16 @@
 """Short chaos runs, tested by the separate checker, and the checker's own planted violations."""
 
 import json
+import os
 import signal
 import subprocess
 import time
 
 import pytest
-from harness import DENIED, EXISTS, INVALID, PATIENCE_SECONDS, ROOT, spawn, wait_for
+from harness import BINARY, DENIED, EXISTS, INVALID, PATIENCE_SECONDS, ROOT, spawn, tallyfold, wait_for
 
 CHECKER = ROOT / "tools/checker"
+HOST = ROOT / "bench/network/host"
 SHAPE = ("--accounts", 2000, "--block-interval", "50ms")
 FAULTS = {
     *("kill", "power-cut", "full-disk", "failed-write", "failed-sync", "slow-disk", "pause"),
@@ -41,11 +43,15 @@ def notes(record):
     return [json.loads(line) for line in whole_lines]
 
 
-def check(record):
-    """Gives the checker's summary, with its checks by name."""
+def run_checker(record, *archives):
     # Tests run side by side, and one at a time may build.
     subprocess.run(["flock", CHECKER / "build", CHECKER / "build"], check=True)
-    result = subprocess.run([CHECKER / "checker", record], capture_output=True, text=True)
+    return subprocess.run([HOST, "check", record, *archives], capture_output=True, text=True)
+
+
+def check(record, *archives):
+    """Gives the checker's summary, with its checks by name."""
+    result = run_checker(record, *archives)
     assert result.returncode == 0, result.stderr
     summary = json.loads(result.stdout)
     return summary | {"checks": {entry["name"]: entry["made"] for entry in summary["checks"]}}
@@ -93,11 +99,56 @@ def test_a_network_is_observed_while_others_break_it(make_cluster, record, clean
     cluster.start("v1")
     tell("fault-end")
     finish(run)
+    incomplete = run_checker(record)
+    assert incomplete.returncode == 1
+    assert "v0's final stores were not verified" in incomplete.stderr
     cluster.run("chaos", "collect", "--record", record)
 
     summary = check(record)
     assert summary["faults"] == {"power-cut": 1}
     assert summary["checks"]["quorum-durable"] == 1
+
+
+def test_each_host_strikes_its_own_members_and_all_lose_power_together(
+    tmp_path, record, base_port, adopt, cleanup
+):
+    hosts, plan = ("127.0.0.2", "127.0.0.3"), tmp_path / "plan"
+    shape = ("--validators", 7, "--followers", 2, "--threads", 2, "--base-port", base_port, *SHAPE)
+    tallyfold("cluster", "plan", "--dir", plan, "--hosts", ",".join(hosts), *shape)
+    environment = os.environ | {"TALLYFOLD_BINARY": str(BINARY)}
+    options = ("--seconds", "1000", "--gap", "500ms", "--round", "20s")
+    strikes = []
+    for host in hosts:
+        command = [HOST, "strike", plan / host, adopt(tmp_path / host).directory, *options]
+        strikes.append(subprocess.Popen(command, env=environment, stderr=subprocess.PIPE))
+        cleanup.callback(strikes[-1].kill)
+    run = start("observe", adopt(plan), record)
+    cleanup.callback(run.kill)
+
+    def all_were_dark():
+        texts = [path.read_text() for path in tmp_path.glob("*/notes/*")]
+        lines = [json.loads(line) for text in texts for line in text.split("\n")[:-1]]
+        dark = set()
+        for note in sorted(lines, key=lambda note: note["time_us"]):
+            if note["event"] == "start":
+                dark.discard(note["node"])
+            elif note["event"] == "fault-end" and note["kind"] == "blackout":
+                dark.add(note["node"])
+            if len(dark) == 11:
+                return True
+        return False
+
+    wait_for(all_were_dark, "a blackout")
+    for strike in strikes:
+        finish(strike)
+    finish(run)
+    archives = [tmp_path / f"{host}.tar.gz" for host in hosts]
+    for host, archive in zip(hosts, archives, strict=True):
+        subprocess.run([HOST, "collect", tmp_path / host, archive], env=environment, check=True)
+
+    summary = check(record, *archives)
+    assert summary["faults"]["blackout"] >= 11
+    assert summary["checks"]["quorum-durable"] >= 2
 
 
 def test_a_cluster_or_a_record_that_does_not_suit_is_refused(make_cluster, record):

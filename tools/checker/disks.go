@@ -11,7 +11,7 @@ const storeCount = 22
 // lie unnoticed for as long as a scrub takes, and an old image can bring it back.
 func (r *record) damagedStores(node string, before instant) (stores []string) {
 	for _, damage := range r.notesOf(node, "damaged") {
-		if damage.Time <= before {
+		if damage.Time <= before && damage.Store != "" {
 			stores = append(stores, damage.Store)
 		}
 	}
@@ -72,7 +72,7 @@ func (a *audit) testDisks(node member) {
 				"%v has term %d and version %d in its vote log, after %d and %d", who, nowTerm, nowVersion, term, version)
 			term, version = nowTerm, nowVersion
 		default:
-			if found.Event == "disk-replaced" || strings.Contains("votes", found.Store) {
+			if found.Event == "disk-replaced" || found.Store == "votes" {
 				term, version = 0, 0
 			}
 		}
@@ -132,9 +132,27 @@ func (a *audit) testVotes(who witness, frames []voteFrame) {
 	}
 }
 
+// blackouts gives each note that found the last validator without power, before any had started.
+func (a *audit) blackouts() (moments []*note) {
+	validators, dark := map[string]bool{}, map[string]bool{}
+	for _, validator := range a.run.validators() {
+		validators[validator.Name] = true
+	}
+	for _, noted := range a.notesOf("", "fault-end", "start") {
+		if noted.Event == "start" {
+			delete(dark, noted.Node)
+		} else if noted.Kind == "blackout" && validators[noted.Node] {
+			if dark[noted.Node] = true; len(dark) == len(validators) {
+				moments = append(moments, noted)
+			}
+		}
+	}
+	return moments
+}
+
 // testQuorumDurable looks at the disks each time that everything has lost power, and at the end.
 func (a *audit) testQuorumDurable() {
-	moments := a.notesOf("", "all-down")
+	moments := a.blackouts()
 	if verified := a.notesOf("", "verified"); len(verified) >= len(a.run.nodes()) {
 		moments = append(moments, verified[len(verified)-1])
 	}

@@ -236,8 +236,7 @@ func (a *audit) testEnding() {
 			"%s ends %q at version %d of %d: %s", node.Name, final.GetState(), final.GetVersion(), last, final.GetReason()) {
 			a.expect(converges, seen.streamed, "%s would not stream its history at the end", node.Name)
 		}
-		if a.run.Injects {
-			a.expect(recordComplete, len(a.notesOf(node.Name, "verified")) > 0, "%s's stores were not verified", node.Name)
-		}
+		verified := anyBetween(a.notesOf(node.Name, "verified"), a.timeOf("healed"), forever)
+		a.expect(recordComplete, verified, "%s's final stores were not verified: add the notes of `chaos collect`", node.Name)
 	}
 }

@@ -223,6 +223,21 @@ var lifecyclePlants = []plant{
 		s.vote()
 		s.note(before)
 	}},
+	{"a term that is forgotten after damage to no store", votesConsistent, func(s *specimen) {
+		before := s.diskOf("v0")
+		s.vote()
+		s.note(note{Event: "damaged", Node: "v0"})
+		s.note(before)
+	}},
+	{"a blackout that loses an acknowledged version", quorumDurable, func(s *specimen) {
+		early := encodeHeader(s.headerOf(s.audit().acknowledged.before(forever) - 1))
+		for _, validator := range s.run.validators() {
+			disk := s.diskOf(validator.Name)
+			disk.Header = early
+			s.note(disk)
+			s.note(note{Event: "fault-end", Node: validator.Name, Kind: "blackout"})
+		}
+	}},
 	{"two stubs in one term", termsUnique, func(s *specimen) {
 		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm})
 		s.show("stub1", &api.NodeStatus{State: "ordering", Term: farTerm})
@@ -235,6 +250,10 @@ var lifecyclePlants = []plant{
 		lost := &api.Transaction{Client: proto.String("unheard"), Sequence: proto.Uint64(1)}
 		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{lost}}, &api.SubmitReply{})
 		s.called[len(s.called)-1].code = "unavailable"
+	}},
+	{"an observed run whose disks were not collected", recordComplete, func(s *specimen) {
+		s.run.Injects = false
+		s.lastNote("v0", "verified").Event = ""
 	}},
 	{"a run that was cut short", recordComplete, func(s *specimen) { s.lastNote("", "ended").Event = "" }},
 }

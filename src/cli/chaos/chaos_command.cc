@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/chaos/ending.h"
+#include "cli/chaos/host_rounds.h"
 #include "cli/chaos/nemesis.h"
 #include "cli/chaos/readers.h"
 #include "cli/cluster/survey.h"
@@ -27,16 +28,21 @@ struct Arguments {
   std::uint64_t seed = 1;
   Duration patience = 2min;
   Duration gap = 1s;
+  Duration round = 90s;
   std::vector<std::string> faults;
 };
 
 // With `all`, a member that runs on another host is an error.
-Result<std::vector<Machine>> FindMachines(const Path& cluster, const Network& network, bool all) {
-  std::vector<Machine> machines;
-  for (const Member& member : network.members) {
-    Result<Machine> machine = Machine::Find(cluster, network, member);
+Result<Machines> FindMachines(const Path& cluster, const Network& network, bool all) {
+  Machines machines;
+  for (MemberIndex member = 0; member < network.members.size(); ++member) {
+    Result<Machine> machine = Machine::Find(cluster, network, network.members[member]);
     if (!all && machine.status().code() == Code::kNotFound) continue;
-    TF_ASSIGN(machines.emplace_back(), std::move(machine));
+    TF_ASSIGN(machines[member], std::move(machine));
+  }
+  if (machines.empty()) {
+    return Error(Code::kInvalid, "{} holds no member: name this host's own directory",
+                 cluster.string());
   }
   return machines;
 }
@@ -74,10 +80,10 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
 }
 
-Status CheckFaultsAllowed(const Path& cluster, const Network& network) {
+Status CheckFaultsAllowed(const Path& cluster, const Network& network, const Machines& machines) {
   std::vector<const Member*> members;
-  members.reserve(network.members.size());
-  for (const Member& member : network.members) members.push_back(&member);
+  members.reserve(machines.size());
+  for (const auto& [member, machine] : machines) members.push_back(&network.members[member]);
   for (const Sighting& sighting : Survey(cluster, members)) {
     if (sighting.status.process().faults_allowed()) continue;
     return Error(Code::kDenied, "{} is {}, and takes no faults: use `cluster up --allow-faults`",
@@ -105,6 +111,19 @@ void CatchInterrupts() {
   sigaction(SIGTERM, &action, nullptr);
 }
 
+// Other hosts may still be starting. A node that never serves fails the checks at the end.
+void AwaitServing(Session& session, Duration patience) {
+  std::vector<MemberIndex> waiting = session.nodes();
+  const auto serves = [&](MemberIndex node) {
+    const auto status = session.Send(node, &v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+    return status.ok() && status->state() == "serving";
+  };
+  session.Await(patience, [&] {
+    while (!waiting.empty() && serves(waiting.back())) waiting.pop_back();
+    return waiting.empty();
+  });
+}
+
 void WatchUntilDone(Session& session, const Writers& writers, double seconds) {
   const Time began = session.runtime().Now();
   const Time end = began + std::chrono::round<Duration>(seconds * 1s);
@@ -120,17 +139,19 @@ void WatchUntilDone(Session& session, const Writers& writers, double seconds) {
 
 Status Run(const Arguments& arguments, bool injects) {
   TF_ASSIGN(Target target, FindTarget(arguments));
-  std::vector<Machine> machines;
+  Machines machines;
   if (injects) {
     TF_ASSIGN(machines, FindMachines(arguments.cluster, target.network, true));
-    TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network));
+    TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network, machines));
   }
   const Workload workload(fmt::format("{:06x}-", NewRealRuntime()->Random() >> 40),
                           target.network.opening.generated_accounts, arguments.clients);
   TF_TRY(DescribeRun(arguments, target.network, workload, injects));
-  Session session(std::move(target), arguments.record);
+  const Path record = arguments.record;
+  Session session(std::move(target), record / "calls.gz", record / "notes.jsonl");
   // The members that it restarts become its children, and nothing waits for them.
   std::signal(SIGCHLD, SIG_IGN);
+  AwaitServing(session, arguments.patience);
   CatchInterrupts();
 
   Dice dice(arguments.seed);
@@ -140,7 +161,7 @@ Status Run(const Arguments& arguments, bool injects) {
   std::uint64_t last = 0;
   {
     const Readers readers(session, workload, writers, arguments.read_rate, dice.Fork());
-    Arena arena{session, machines, writers, arguments.patience};
+    Arena arena{session, machines, &writers, arguments.patience};
     std::optional<Nemesis> nemesis;
     if (injects) nemesis.emplace(arena, ChosenKinds(arguments), arguments.gap, dice.Fork());
     WatchUntilDone(session, writers, arguments.seconds);
@@ -163,22 +184,59 @@ Status Run(const Arguments& arguments, bool injects) {
   return {};
 }
 
+// No two hosts run one member, so their notes can be copied into one record.
+Result<Path> NewHostNotes(const Arguments& arguments, const Machines& machines) {
+  TF_TRY(MakeDirectories(arguments.record));
+  const std::string member = machines.begin()->second.directory().filename();
+  return Path(arguments.record) / fmt::format("notes-{}-{}.jsonl", member, Timestamp());
+}
+
+Status StrikeHost(const Arguments& arguments) {
+  TF_ASSIGN(Target target, FindTarget(arguments));
+  TF_ASSIGN(const Machines machines, FindMachines(arguments.cluster, target.network, false));
+  TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network, machines));
+  TF_ASSIGN(const Path notes, NewHostNotes(arguments, machines));
+  // The checker compares the times of calls closely, so it takes only those of the observer.
+  Session session(std::move(target), "/dev/null", notes);
+  std::signal(SIGCHLD, SIG_IGN);
+  CatchInterrupts();
+  TF_TRY(PlayRounds(session, machines,
+                    {.kinds = ChosenKinds(arguments),
+                     .duration = std::chrono::round<Duration>(arguments.seconds * 1s),
+                     .round = arguments.round,
+                     .gap = arguments.gap,
+                     .patience = arguments.patience,
+                     .seed = arguments.seed},
+                    interrupted));
+  return session.notes().Close();
+}
+
 Status Collect(const Arguments& arguments) {
   TF_ASSIGN(const Network network, LoadClusterNetwork(arguments.cluster));
   TF_ASSIGN(const auto machines, FindMachines(arguments.cluster, network, false));
-  TF_TRY(MakeDirectories(arguments.record));
-  NoteFile notes(Path(arguments.record) / fmt::format("notes-{}.jsonl", Timestamp()));
+  TF_ASSIGN(const Path path, NewHostNotes(arguments, machines));
+  NoteFile notes(path);
   TF_TRY(RecordFinalDisks(machines, notes));
   return notes.Close();
 }
 
-void AddClientOptions(Command& command, Arguments& arguments) {
+void AddRunOptions(Command& command, Arguments& arguments) {
   command.Add("--seconds", arguments.seconds, "How long to run").Between(0.01, 1e7);
+  command.Add("--seed", arguments.seed, "Picks the traffic and the faults");
+  command.Add("--patience", arguments.patience, "How long the network may take to converge");
+}
+
+void AddClientOptions(Command& command, Arguments& arguments) {
   command.Add("--rate", arguments.rate, "Transactions a second").Between(1, 1e7);
   command.Add("--read-rate", arguments.read_rate, "About this many reads a second").Between(1, 1e5);
   command.Add("--clients", arguments.clients, "Each has one submission in flight").Between(1, 1024);
-  command.Add("--seed", arguments.seed, "Picks the traffic and the faults");
-  command.Add("--patience", arguments.patience, "How long the network may take to converge");
+}
+
+void AddFaultOptions(Command& command, Arguments& arguments) {
+  command.Add("--gap", arguments.gap, "The mean time from one fault's start to the next's");
+  std::vector<std::string> kinds;
+  for (const FaultKind& kind : FaultKinds()) kinds.emplace_back(kind.name);
+  command.Add("--faults", arguments.faults, "Only these kinds").OneOf(kinds);
 }
 
 }  // namespace
@@ -197,16 +255,21 @@ void AddChaosCommands(Command program) {
   };
 
   Command run = declare("run", "Break a cluster on this machine under load, then stop it");
+  AddRunOptions(run, *arguments);
   AddClientOptions(run, *arguments);
-  run.Add("--gap", arguments->gap, "The mean time from one fault's start to the next's");
-  std::vector<std::string> kinds;
-  for (const chaos::FaultKind& kind : chaos::FaultKinds()) kinds.emplace_back(kind.name);
-  run.Add("--faults", arguments->faults, "Only these kinds").OneOf(kinds);
+  AddFaultOptions(run, *arguments);
   run.Run([arguments] { return chaos::Run(*arguments, true); });
 
   Command observe = declare("observe", "Only run the clients, while others inject the faults");
+  AddRunOptions(observe, *arguments);
   AddClientOptions(observe, *arguments);
   observe.Run([arguments] { return chaos::Run(*arguments, false); });
+
+  Command strike = declare("strike", "Break this host's members, while another host observes");
+  AddRunOptions(strike, *arguments);
+  AddFaultOptions(strike, *arguments);
+  strike.Add("--round", arguments->round, "How often all the hosts strike together");
+  strike.Run([arguments] { return chaos::StrikeHost(*arguments); });
 
   declare("collect", "Stop this host's members, and record their disks").Run([arguments] {
     return chaos::Collect(*arguments);

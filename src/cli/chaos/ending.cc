@@ -71,7 +71,10 @@ void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_
   });
 }
 
-Status RecordFinalDisks(const std::vector<Machine>& machines, NoteFile& notes) {
+Status RecordFinalDisks(const Machines& by_member, NoteFile& notes) {
+  std::vector<Machine> machines;
+  machines.reserve(by_member.size());
+  for (const auto& [member, machine] : by_member) machines.push_back(machine);
   std::vector<Path> directories(machines.size());
   std::ranges::transform(machines, directories.begin(), &Machine::directory);
   TF_TRY(StopProcesses(directories));

@@ -18,6 +18,6 @@ void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_
                         Duration patience);
 
 // Stops the members, and notes what their disks and logs hold.
-Status RecordFinalDisks(const std::vector<Machine>& machines, NoteFile& notes);
+Status RecordFinalDisks(const Machines& machines, NoteFile& notes);
 
 }  // namespace tallyfold::chaos

@@ -2,6 +2,8 @@
 
 // A member whose process and files are on this machine.
 
+#include <cstddef>
+#include <map>
 #include <string>
 
 #include "cli/chaos/record.h"
@@ -43,5 +45,8 @@ class Machine {
   Path data_;  // Empty on a stub.
   Hash ledger_;
 };
+
+// By the member's place in the network. Those on other hosts are left out.
+using Machines = std::map<std::size_t, Machine>;
 
 }  // namespace tallyfold::chaos

@@ -1,7 +1,6 @@
 #include "cli/chaos/nemesis.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace tallyfold::chaos {
 namespace {
@@ -12,12 +11,25 @@ bool LosesData(Aim aim) {
 
 }  // namespace
 
+std::size_t UnderAThird(std::size_t count) { return count == 0 ? 0 : (count - 1) / 3; }
+
+void StrikeAll(Arena& arena, const FaultKind& kind, const std::vector<MemberIndex>& victims,
+               Duration duration, std::uint64_t seed) {
+  arena.session.ForEach(victims, victims.size(), [&](MemberIndex member) {
+    Victim victim(arena, member);
+    victim.Note("fault", {{"kind", kind.name}});
+    Strike strike{arena, victim, Dice(seed + member), duration, victims};
+    kind.strike(strike);
+    victim.Note("fault-end", {{"kind", kind.name}});
+  });
+}
+
 Nemesis::Nemesis(Arena& arena, std::vector<FaultKind> kinds, Duration gap, Dice dice)
     : arena_(arena),
       session_(arena.session),
       kinds_(std::move(kinds)),
       gap_(gap),
-      uses_(arena.machines.size()),
+      uses_(session_.network().members.size()),
       director_(session_.runtime().Spawn("nemesis", [this, dice] { Direct(dice); })) {}
 
 Nemesis::~Nemesis() {
@@ -64,11 +76,12 @@ FaultKind Nemesis::DrawKind(Dice& dice) const {
 std::vector<MemberIndex> Nemesis::Claim(Aim aim, Dice& dice) {
   std::vector<MemberIndex> members;
   if (aim == Aim::kEverything) {
-    members.resize(uses_.size());
-    std::iota(members.begin(), members.end(), 0);
+    members = arena_.LocalMembers();
   } else if (aim == Aim::kStub) {
     const auto ordering = arena_.FindOrderingStub();
-    members = {ordering && !dice.OneIn(8) ? ordering->first : dice.Pick(session_.stubs())};
+    const std::vector<MemberIndex> stubs = arena_.Local(session_.stubs());
+    const bool orders_here = ordering && arena_.machines.contains(ordering->first);
+    members = {orders_here && !dice.OneIn(8) ? ordering->first : dice.Pick(stubs)};
   } else {
     return ClaimNodes(aim, dice);
   }
@@ -77,8 +90,8 @@ std::vector<MemberIndex> Nemesis::Claim(Aim aim, Dice& dice) {
 
 std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
   const std::size_t validators = session_.validator_count();
-  const std::size_t tolerated = (validators - 1) / 3;
-  std::vector<MemberIndex> candidates = session_.nodes();
+  const std::size_t tolerated = UnderAThird(arena_.LocalValidators().size());
+  std::vector<MemberIndex> candidates = arena_.Local(session_.nodes());
   std::ranges::shuffle(candidates, dice.generator());
   const bool over_a_third = aim == Aim::kOverAThird;
   const std::size_t wanted =
@@ -94,7 +107,9 @@ std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
   for (const MemberIndex node : candidates) {
     if (chosen.size() == wanted || uses_[node].busy) continue;
     if (node < validators) {
-      if ((!may_stall && busy >= tolerated) || (LosesData(aim) && lost >= tolerated)) continue;
+      const bool may_lose =
+          arena_.writers != nullptr ? lost < tolerated : node < UnderAThird(validators);
+      if ((!may_stall && busy >= tolerated) || (LosesData(aim) && !may_lose)) continue;
       ++busy;
       if (LosesData(aim)) ++lost;
     } else if (over_a_third) {
@@ -122,32 +137,20 @@ void Nemesis::Release(const std::vector<MemberIndex>& members) {
 
 void Nemesis::Play(const FaultKind& kind, const std::vector<MemberIndex>& victims, Dice dice) {
   const Duration duration = dice.Between(100ms, dice.OneIn(8) ? 10s : 3s);
-  const std::uint64_t seed = dice.Below(UINT64_MAX);
-  const auto for_each = [&](const std::function<void(Victim&, MemberIndex)>& body) {
-    session_.ForEach(victims, victims.size(), [&](MemberIndex member) {
-      Victim victim(arena_, member);
-      body(victim, member);
-    });
-  };
-  for_each([&](Victim& victim, MemberIndex member) {
-    victim.Note("fault", {{"kind", kind.name}});
-    Strike strike{arena_, victim, Dice(seed + member), duration, victims};
-    kind.strike(strike);
-    victim.Note("fault-end", {{"kind", kind.name}});
-  });
+  StrikeAll(arena_, kind, victims, duration, dice.Below(UINT64_MAX));
   if (kind.aim == Aim::kEverything) {
-    session_.notes().Add("all-down", "");
     for (const MemberIndex member : victims) Victim(arena_, member).Start();
   }
 
   std::vector<MemberIndex> validators = victims;
   std::erase_if(validators,
                 [this](MemberIndex node) { return node >= session_.validator_count(); });
-  if (LosesData(kind.aim) && !validators.empty()) {
+  if (LosesData(kind.aim) && !validators.empty() && arena_.writers != nullptr) {
     AwaitRejoin(validators, kind.aim == Aim::kNodesThatLoseDataUnseen);
   } else if (kind.aim != Aim::kStub && (kind.aim == Aim::kEverything || !dice.OneIn(3))) {
     // Otherwise the next fault may meet the node while it recovers.
-    for_each([&](Victim& victim, MemberIndex /*member*/) {
+    session_.ForEach(victims, victims.size(), [&](MemberIndex member) {
+      Victim victim(arena_, member);
       if (victim.machine().has_disk()) victim.AwaitState("serving", 20s);
     });
   }
@@ -173,8 +176,8 @@ void Nemesis::AwaitRejoin(const std::vector<MemberIndex>& validators, bool resta
     return ordering && ordering->second >= term;
   });
   const Time replaced = session_.runtime().Now();
-  Until([&] { return arena_.writers.progress().latest_first_sent > replaced; });
-  await_serving(arena_.writers.progress().version);
+  Until([&] { return arena_.writers->progress().latest_first_sent > replaced; });
+  await_serving(arena_.writers->progress().version);
 }
 
 void Nemesis::RestartStubs() {
@@ -196,8 +199,8 @@ void Nemesis::Until(const std::function<bool()>& condition) {
 }
 
 void Nemesis::ReviveIdleMembers() {
-  for (MemberIndex member = 0; member < uses_.size(); ++member) {
-    if (arena_.machines[member].running() || !TryClaim({member})) continue;
+  for (const auto& [member, machine] : arena_.machines) {
+    if (machine.running() || !TryClaim({member})) continue;
     Victim(arena_, member).ReviveIfCrashed();
     Release({member});
   }

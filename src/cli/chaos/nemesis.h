@@ -5,6 +5,8 @@
 // Fewer than a third of the validators are ever lost. One counts as lost from when a fault that can
 // cost it data begins until a stub has taken a term that is at least its own, both stubs have been
 // restarted if it could not tell them, and it has committed a transaction first sent after that.
+// Where each host has a nemesis, none knows what the others have done. Then only the first
+// validators, fewer than a third, ever lose data.
 
 #include <cstdint>
 #include <list>
@@ -15,6 +17,13 @@
 #include "cli/chaos/faults.h"
 
 namespace tallyfold::chaos {
+
+// The most that is still less than a third of `count`.
+std::size_t UnderAThird(std::size_t count);
+
+// Runs a fault on all its victims at once, and returns when it has ended on each.
+void StrikeAll(Arena& arena, const FaultKind& kind, const std::vector<MemberIndex>& victims,
+               Duration duration, std::uint64_t seed);
 
 class Nemesis {
  public:

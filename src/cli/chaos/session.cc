@@ -6,10 +6,8 @@
 
 namespace tallyfold::chaos {
 
-Session::Session(Target target, const Path& record_directory)
-    : target_(std::move(target)),
-      calls_(record_directory / "calls.gz"),
-      notes_(record_directory / "notes.jsonl") {
+Session::Session(Target target, const Path& calls_file, const Path& notes_file)
+    : target_(std::move(target)), calls_(calls_file), notes_(notes_file) {
   for (const Member& member : network().members) {
     (member.role == Role::kStub ? stubs_ : nodes_).push_back(channels_.size());
     channels_.push_back(OpenChannel(member.endpoint, target_.client.identity));

@@ -29,7 +29,7 @@ inline constexpr Duration kCallTimeout = 3s;
 // over, since the checker must see each attempt. Any thread may call it.
 class Session {
  public:
-  Session(Target target, const Path& record_directory);
+  Session(Target target, const Path& calls_file, const Path& notes_file);
 
   const Network& network() const { return target_.network; }
   const std::string& NameOf(MemberIndex member) const;

@@ -20,6 +20,24 @@ v1::InjectFaultRequest RequestFor(const std::string& command) {
 
 }  // namespace
 
+std::vector<MemberIndex> Arena::Local(std::vector<MemberIndex> members) const {
+  std::erase_if(members, [this](MemberIndex member) { return !machines.contains(member); });
+  return members;
+}
+
+std::vector<MemberIndex> Arena::LocalMembers() const {
+  std::vector<MemberIndex> members;
+  members.reserve(machines.size());
+  for (const auto& [member, machine] : machines) members.push_back(member);
+  return members;
+}
+
+std::vector<MemberIndex> Arena::LocalValidators() const {
+  std::vector<MemberIndex> members = LocalMembers();
+  std::erase_if(members, [this](MemberIndex node) { return node >= session.validator_count(); });
+  return members;
+}
+
 std::optional<std::pair<MemberIndex, std::uint64_t>> Arena::FindOrderingStub() const {
   std::optional<std::pair<MemberIndex, std::uint64_t>> found;
   for (const MemberIndex stub : session.stubs()) {

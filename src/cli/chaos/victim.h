@@ -12,11 +12,16 @@ namespace tallyfold::chaos {
 // What every fault works with.
 struct Arena {
   Session& session;
-  const std::vector<Machine>& machines;  // By member.
-  const Writers& writers;
+  const Machines& machines;
+  const Writers* writers =
+      nullptr;  // Null where the clients, and other faults, run on other hosts.
   Duration patience{};
   std::atomic<bool> healing = false;  // Faults now undo themselves without delay.
 
+  // Those of the members that run on this host.
+  std::vector<MemberIndex> Local(std::vector<MemberIndex> members) const;
+  std::vector<MemberIndex> LocalMembers() const;
+  std::vector<MemberIndex> LocalValidators() const;
   // The stub that orders in the highest term, with that term.
   std::optional<std::pair<MemberIndex, std::uint64_t>> FindOrderingStub() const;
 };
@@ -27,7 +32,7 @@ class Victim {
  public:
   Victim(Arena& arena, MemberIndex member) : arena_(arena), member_(member) {}
 
-  const Machine& machine() const { return arena_.machines[member_]; }
+  const Machine& machine() const { return arena_.machines.at(member_); }
   void Note(std::string_view event, const Json& details = Json::object());
   // Notes a step of the harness that failed, which makes the run count for nothing.
   void Expect(const Status& status);
