@@ -21,7 +21,7 @@ def main() -> int:
             report[role] = describe(group)
     if stubs := [one for one in unbroken if one.change("counters", "blocks_ordered") > 0]:
         report["stub"] = describe(stubs)
-        for counter in ("blocks_ordered", "terms_taken", "reminders_sent"):
+        for counter in ("blocks_ordered", "terms_taken", "reminders_sent", "retries_shared"):
             report["stub"][counter] = sum(int(one.change("counters", counter)) for one in stubs)
     report["states"] = Counter(status["state"] for status in after.values())
     print(json.dumps(report))

@@ -16,8 +16,9 @@ constexpr std::size_t kUnconfirmedOffers = 65'536;
 // Keeps several blocks within the window. One offer may be larger.
 constexpr std::size_t kFullBlockBytes = kWindowBytes / 4;
 
-std::size_t SizeOf(const wire::Offer& offer) {
-  return sizeof(offer) + ListBytes(offer.transactions);
+std::size_t SizeOf(const Original& original) {
+  return sizeof(original) + ListBytes(original.offer.transactions) +
+         original.waiters.size() * sizeof(Original::Waiter);
 }
 
 }  // namespace
@@ -29,9 +30,18 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     return;
   }
   ++stream->expected;
+  const Original::Waiter waiter{{from, offer.stream.id}, offer.number};
+  if (const std::shared_ptr<Original> original = originals_.Find(offer)) {
+    ++context_.status.retries_shared;
+    if (original->block) return Tell(waiter, *original);
+    original->waiters.push_back(waiter);
+    bytes_ += sizeof(waiter);
+    return;
+  }
   transactions_ += offer.transactions.size();
-  bytes_ += SizeOf(offer);
-  queue_.push_back({{from, offer.stream.id}, std::move(offer)});
+  queue_.push_back(std::make_shared<Original>(Original{std::move(offer), {waiter}}));
+  bytes_ += SizeOf(*queue_.back());
+  originals_.Add(queue_.back());
 }
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
@@ -54,31 +64,30 @@ BlockPointer Intake::Cut(const wire::BlockId& parent) {
                context_.options.block_transactions &&
            ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes;
   };
-  std::vector<std::pair<StreamId, Placement>> taken;
+  std::vector<std::shared_ptr<Original>> taken;
   do {
-    const Queued queued = Pop();
-    taken.emplace_back(
-        queued.stream,
-        Placement{queued.offer.number, {}, static_cast<std::uint32_t>(transactions.size())});
-    transactions.Append(queued.offer.transactions);
+    Original& original = *taken.emplace_back(Pop());
+    original.first_index = static_cast<std::uint32_t>(transactions.size());
+    transactions.Append(original.offer.transactions);
   } while (next_fits());
 
   BlockPointer block = MakeBlock(Next(parent.version), parent.hash, std::move(transactions));
-  for (auto& [stream, placement] : taken) {
-    placement.block = wire::IdOf(*block);
-    Place(stream, placement);
+  for (const std::shared_ptr<Original>& original : taken) {
+    Place(*original, wire::IdOf(*block));
+    unacknowledged_.push_back(original);
   }
   return block;
 }
 
-void Intake::PlaceFront(const wire::BlockId& block) {
-  const Queued queued = Pop();
-  Place(queued.stream, {queued.offer.number, block});
-}
+void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block); }
 
 void Intake::Report(Version acknowledged) {
   if (!std::exchange(has_news_, false) && acknowledged == acknowledged_) return;
   acknowledged_ = acknowledged;
+  while (!unacknowledged_.empty() && unacknowledged_.front()->block->version <= acknowledged) {
+    originals_.Remove(*unacknowledged_.front());
+    unacknowledged_.pop_front();
+  }
   for (auto& [id, stream] : streams_) {
     if (stream.unreported > 0 || stream.told < std::min(stream.awaited, acknowledged)) {
       Send(id, stream, stream.unreported, std::nullopt);
@@ -107,20 +116,25 @@ Intake::Stream* Intake::StreamOf(NodeId from, const wire::Stream& named) {
   return &stream;
 }
 
-Intake::Queued Intake::Pop() {
-  Queued queued = std::move(queue_.front());
+std::shared_ptr<Original> Intake::Pop() {
+  std::shared_ptr<Original> original = std::move(queue_.front());
   queue_.pop_front();
-  transactions_ -= queued.offer.transactions.size();
-  bytes_ -= SizeOf(queued.offer);
-  return queued;
+  transactions_ -= original->offer.transactions.size();
+  bytes_ -= SizeOf(*original);
+  return original;
 }
 
-void Intake::Place(const StreamId& stream, const Placement& placement) {
-  const auto found = streams_.find(stream);
+void Intake::Place(Original& original, const wire::BlockId& block) {
+  original.block = block;
+  for (const Original::Waiter& waiter : original.waiters) Tell(waiter, original);
+}
+
+void Intake::Tell(const Original::Waiter& waiter, const Original& placed) {
+  const auto found = streams_.find(waiter.stream);
   if (found == streams_.end()) return;
-  found->second.placements.push_back(placement);
+  found->second.placements.push_back({waiter.number, *placed.block, placed.first_index});
   ++found->second.unreported;
-  found->second.awaited = std::max(found->second.awaited, placement.block.version);
+  found->second.awaited = std::max(found->second.awaited, placed.block->version);
   has_news_ = true;
 }
 

@@ -6,10 +6,12 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "orderer/originals.h"
 #include "orderer/stub_context.h"
 
 namespace tallyfold::orderer {
@@ -26,7 +28,7 @@ class Intake {
 
   bool empty() const { return queue_.empty(); }
   std::size_t transactions() const { return transactions_; }
-  const wire::Offer& front() const { return queue_.front().offer; }
+  const wire::Offer& front() const { return queue_.front()->offer; }
   bool HasFullBlock() const;
 
   // Takes a whole block if that is first, and otherwise as many offers as fill a block.
@@ -38,7 +40,6 @@ class Intake {
   void Report(Version acknowledged);
 
  private:
-  using StreamId = std::pair<NodeId, std::uint64_t>;
   using Placement = wire::Placements::Placement;
   struct Stream {
     std::uint64_t opened = 0;  // Orders the streams by age.
@@ -48,15 +49,12 @@ class Intake {
     Version awaited{};                 // The highest version that it was placed in.
     Version told{};                    // The last acknowledgement that it was sent.
   };
-  struct Queued {
-    StreamId stream;
-    wire::Offer offer;
-  };
 
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
-  Queued Pop();
-  void Place(const StreamId& stream, const Placement& placement);
+  std::shared_ptr<Original> Pop();
+  void Place(Original& original, const wire::BlockId& block);
+  void Tell(const Original::Waiter& waiter, const Original& placed);
   void Send(const StreamId& id, Stream& stream, std::size_t placements,
             std::optional<std::uint64_t> resend_from);
 
@@ -64,7 +62,9 @@ class Intake {
   const Term term_;
   std::map<StreamId, Stream> streams_;
   std::uint64_t streams_opened_ = 0;
-  std::deque<Queued> queue_;
+  Originals originals_;
+  std::deque<std::shared_ptr<Original>> queue_;
+  std::deque<std::shared_ptr<Original>> unacknowledged_;
   std::size_t transactions_ = 0;
   std::size_t bytes_ = 0;
   Version acknowledged_{};

@@ -23,7 +23,8 @@ struct OrdererOptions {
   std::optional<SigningKey> key;
   Timing timing;
   // The least time between blocks that are not full. By default it is 0.2 ms for each validator,
-  // and 4 ms or more. The stub stretches it by itself when commits are slow.
+  // and 4 ms or more, and a small block waits up to 25 ms for the last to be acknowledged. The stub
+  // stretches it by itself when commits are slow.
   std::optional<Duration> block_interval;
   // A block is full at this many transactions. One submission is never split.
   std::size_t block_transactions = 10'000;
@@ -48,6 +49,7 @@ struct OrdererStatus {
   std::uint64_t terms_taken = 0;
   std::uint64_t blocks_ordered = 0;
   std::uint64_t transactions_ordered = 0;
+  std::uint64_t retries_shared = 0;  // Given their original's place, and not ordered again.
   std::uint64_t reminders_sent = 0;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;

@@ -17,6 +17,10 @@ using std::chrono::nanoseconds;
 constexpr Duration kTimePerByte = nanoseconds(100);
 // When commits are slow, blocks are spaced so that about this many are under way.
 constexpr int kBlocksUnderWay = 6;
+// Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
+// That keeps weak machines from filling their cores with blocks, and costs fast ones little.
+constexpr std::size_t kSmallBlockTransactions = 1000;
+constexpr Duration kLongestGathering = milliseconds(25);
 
 // It falls faster than it rises, so that one slow spell is soon forgotten.
 void Smooth(Duration& average, Duration sample, Duration longest) {
@@ -69,10 +73,9 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
 }
 
 void Sequencer::OnWant(NodeId from, const wire::Want& want) {
-  wire::Supply supply{GatherWanted(want, [this](const wire::BlockId& id) {
-    const Slot* const slot = SlotAt(id.version);
-    return slot != nullptr && slot->block->hash == id.hash ? slot->block : nullptr;
-  })};
+  const Time now = context_.runtime.Now();
+  wire::Supply supply{
+      GatherWanted(want, [&](const wire::BlockId& id) { return TakeForSupply(id, from, now); })};
   if (want.certificate_above && certified() > *want.certificate_above) {
     supply.certificate = certificate_;
   }
@@ -113,7 +116,7 @@ Time Sequencer::Drive(Time now) {
   status.queued_transactions = intake_.transactions();
 
   const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom(now);
-  return std::min({heartbeat_at_, review_at_, waits_to_cut ? cut_at_ : Time::max()});
+  return std::min({heartbeat_at_, review_at_, waits_to_cut ? NextCut() : Time::max()});
 }
 
 Sequencer::Slot* Sequencer::SlotAt(Version version) {
@@ -133,6 +136,17 @@ bool Sequencer::WindowHasRoom(Time now) {
          now < oldest->ordered_at + context_.timing.takeover;
 }
 
+// On a slow network a member asks again before the answer has reached it. So it gets a block again
+// only once the block is twice as old as when it was last sent.
+BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Time now) {
+  Slot* const slot = SlotAt(id.version);
+  if (slot == nullptr || slot->block->hash != id.hash) return nullptr;
+  Time& again_at = slot->supply_again_at.try_emplace(asker, now).first->second;
+  if (now < again_at) return nullptr;
+  again_at = now + std::min(now - slot->ordered_at, 2 * context_.timing.takeover);
+  return slot->block;
+}
+
 void Sequencer::FetchInherited(Time now) {
   if (now > supplied_at_ + 2 * context_.timing.takeover) {
     ended_ = "no validator supplied a block that must be ordered again";
@@ -148,7 +162,7 @@ void Sequencer::FetchInherited(Time now) {
 }
 
 void Sequencer::CutBlocks(Time now) {
-  while (!intake_.empty() && WindowHasRoom(now) && (now >= cut_at_ || intake_.HasFullBlock())) {
+  while (!intake_.empty() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
     Order(intake_.Cut(head_), now);
     cut_at_ = now + BlockInterval();
@@ -181,6 +195,13 @@ void Sequencer::Order(BlockPointer block, Time now) {
   context_.status.transactions_ordered += block->transactions.size();
   slots_.push_back({block, now, {context_.genesis, term_, context_.workers}});
   Broadcast({.block = std::move(block)}, now);
+}
+
+Time Sequencer::NextCut() const {
+  const bool gathers = !context_.options.block_interval && !slots_.empty() &&
+                       head_.version > acknowledged_ &&
+                       intake_.transactions() < kSmallBlockTransactions;
+  return gathers ? std::max(cut_at_, slots_.back().ordered_at + kLongestGathering) : cut_at_;
 }
 
 Duration Sequencer::BlockInterval() const {
@@ -241,8 +262,13 @@ void Sequencer::Review(Time now) {
   Roster::Due due{.patience = timing.retry + time_to_certify_ + transfer};
   const Time long_ago = now - due.patience;
   if (began_ <= long_ago) due.committed = inherited_version_;
+  // A reminder overtakes the newest blocks, so naming those would make them be fetched twice.
+  wire::BlockId overdue = slots_.empty() ? head_ : wire::ParentOf(*slots_.front().block);
   for (const Slot& slot : slots_) {
-    if (slot.ordered_at <= long_ago) due.voted = slot.block->version;
+    if (slot.ordered_at <= long_ago) {
+      overdue = wire::IdOf(*slot.block);
+      due.voted = overdue.version;
+    }
     if (slot.certified_at && *slot.certified_at <= long_ago) due.committed = slot.block->version;
   }
   std::vector<NodeId> recipients = roster_.Review(due, now);
@@ -255,7 +281,7 @@ void Sequencer::Review(Time now) {
     }
   }
   if (recipients.empty()) return;
-  const wire::Bytes reminder = Sign({});
+  const wire::Bytes reminder = Sign({.head = overdue});
   for (const NodeId recipient : recipients) context_.messenger.Send(recipient, reminder);
 }
 
@@ -263,7 +289,6 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.stub = context_.options.self;
   bulletin.term = term_;
   bulletin.serial = ++serial_;
-  bulletin.head = head_;
   bulletin.certified = certified();
   bulletin.acknowledged = acknowledged_;
   return wire::SignBulletin(bulletin, *context_.options.key);
@@ -272,6 +297,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
 void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
   const std::vector<NodeId>& route = roster_.route();
   const std::size_t fan_out = std::min(context_.options.fan_out, route.size());
+  bulletin.head = head_;
   bulletin.route = route;
   bulletin.fan_out = static_cast<std::uint32_t>(fan_out);
   const wire::Bytes bytes = Sign(std::move(bulletin));

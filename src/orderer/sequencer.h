@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -44,16 +45,19 @@ class Sequencer {
     Time ordered_at;
     Tally tally;
     std::optional<Time> certified_at;
+    std::map<NodeId, Time> supply_again_at;
   };
 
   Slot* SlotAt(Version version);
   Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
   bool WindowHasRoom(Time now);
 
+  BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void FetchInherited(Time now);
   void CutBlocks(Time now);
   bool AnswerRepeatedBlock();
   void Order(BlockPointer block, Time now);
+  Time NextCut() const;
   Duration BlockInterval() const;
 
   void CertifyHighest(Time now);

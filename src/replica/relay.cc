@@ -29,8 +29,7 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
   PassOn(bulletin, bytes);
 
   if (!news_ || id > std::pair{news_->term, news_->serial}) {
-    news_ = {bulletin.term, bulletin.serial,       bulletin.stub,     from,
-             now,           bulletin.head.version, bulletin.certified};
+    news_ = {bulletin.term, bulletin.serial, bulletin.stub, from, now, bulletin.certified};
     parent_heard_ = now;
   }
   return true;

@@ -33,7 +33,6 @@ class Relay {
     NodeId stub{};
     NodeId sender{};
     Time heard;
-    Version head{};
     Version certified{};
   };
   const std::optional<News>& news() const { return news_; }

@@ -169,6 +169,7 @@ void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
   Add(*out.mutable_counters(), {{"terms_taken", status.terms_taken},
                                 {"blocks_ordered", status.blocks_ordered},
                                 {"transactions_ordered", status.transactions_ordered},
+                                {"retries_shared", status.retries_shared},
                                 {"reminders_sent", status.reminders_sent}});
   Add(*out.mutable_gauges(), {{"queued_transactions", status.queued_transactions},
                               {"validators_heard", status.validators_heard}});

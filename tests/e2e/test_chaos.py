@@ -7,7 +7,17 @@ import subprocess
 import time
 
 import pytest
-from harness import BINARY, DENIED, EXISTS, INVALID, PATIENCE_SECONDS, ROOT, spawn, tallyfold, wait_for
+from harness import (
+    BINARY,
+    DENIED,
+    EXISTS,
+    INVALID,
+    PATIENCE_SECONDS,
+    ROOT,
+    spawn,
+    tallyfold,
+    wait_for,
+)
 
 CHECKER = ROOT / "tools/checker"
 HOST = ROOT / "bench/network/host"

@@ -220,6 +220,92 @@ TEST(Ordering, SustainedOverloadIsRefusedAndWhatIsLetInIsAcknowledged) {
   });
 }
 
+TEST(Ordering, RetriesOfASubmissionThatIsUnderWayShareItsPlace) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    StarveDisks(s);
+    const std::uint64_t ordered = s.StubStatusOf(kStub).transactions_ordered;
+    s.PayLater(kA);  // The next is first queued behind this one, and later in a block.
+    s.Sleep(milliseconds(2));
+    const Submission payment = s.NextPayment();
+    std::vector<Acknowledgement> answers;
+    for (const NodeId node : s.replicas()) {
+      s.replica(node)->Submit(payment, kPatience, [&](const Result<Acknowledgement>& answer) {
+        ASSERT_OK(answer);
+        s.oracle().CheckAcknowledged(payment, *answer);
+        answers.push_back(*answer);
+      });
+      if (node != kA) s.Sleep(milliseconds(100));
+    }
+    s.Await([&] { return answers.size() == s.replicas().size(); });
+    for (const Acknowledgement& answer : answers) {
+      EXPECT_EQ(answer.version, answers[0].version);
+      EXPECT_EQ(answer.receipts.at(0).outcome, Outcome::kOk);
+    }
+    EXPECT_EQ(s.StubStatusOf(kStub).transactions_ordered, ordered + 2);
+  });
+}
+
+TEST(Ordering, OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay) {
+  Scenario::Run(TwoLevels(), [](Scenario& s) {
+    s.BringAll();
+    s.network().SetWeather({.delay = milliseconds(350)});
+    const auto offer_payments = [&] {
+      for (int tick = 0; tick < 200; ++tick) {
+        s.PayLater(kA);
+        s.Sleep(milliseconds(20));
+      }
+    };
+    offer_payments();
+    const NodeId stub = s.stubs().front();
+    std::map<std::pair<NodeId, Version>, int> copies;
+    s.on_message = [&](NodeId from, NodeId to, const wire::Message& message) {
+      const auto* supply = std::get_if<wire::Supply>(&message);
+      if (supply == nullptr || from != stub) return;
+      for (const BlockPointer& block : supply->blocks) ++copies[{to, block->version}];
+    };
+    offer_payments();
+    s.on_message = nullptr;
+    EXPECT_FALSE(copies.empty());
+    for (const auto& [what, count] : copies) ASSERT_EQ(count, 1);
+  });
+}
+
+TEST(Ordering, ASmallBlockGathersWhileTheLastIsUnderWay) {
+  Scenario::Run({.disk_latency = milliseconds(3)}, [](Scenario& s) {
+    s.BringAll();
+    const Version first = s.Pay(kA);
+    for (int tick = 0; tick < 500; ++tick) {
+      s.PayLater(kA);
+      s.Sleep(milliseconds(1));
+      const OrdererStatus stub = s.StubStatusOf(kStub);
+      ASSERT_LE(Number(stub.ordered) - Number(stub.acknowledged), 2);
+    }
+    EXPECT_GE(Number(s.oracle().certified()), Number(first) + 500 / 30);
+  });
+}
+
+// Every vote must reach the stub, so only the pace of blocks can keep its traffic level.
+TEST(Ordering, TheStubsTrafficDoesNotGrowWithTheValidators) {
+  const auto received_with = [](std::size_t validators) {
+    std::uint64_t bytes = 0;
+    Scenario::Run({.validators = validators, .disk_latency = {}}, [&](Scenario& s) {
+      s.BringAll();
+      s.Pay(kA);
+      const NodeId stub = s.stubs().front();
+      const std::uint64_t before = s.StubStatusOf(stub).bytes_received;
+      for (int tick = 0; tick < 100; ++tick) {
+        s.PayLater(kA);
+        s.Sleep(milliseconds(2));
+      }
+      bytes = s.StubStatusOf(stub).bytes_received - before;
+    });
+    return bytes;
+  };
+  EXPECT_LT(received_with(60), received_with(20) * 11 / 10);
+}
+
 TEST(Ordering, CommitsPauseUnderHalfASecondWhenAThirdLosePowerRelaysFirst) {
   Scenario::Run(TwoLevels(), [](Scenario& s) {
     s.BringAll();

@@ -1,0 +1,55 @@
+#pragma once
+
+// Recognises a client's retry of a submission that is not yet acknowledged, so that it shares the
+// original's place. Ordering it again would add work just when the network is too slow to answer.
+//
+// A retry is shared only if running it again could not change its outcome. So it must be the same
+// bytes, numbered upwards by one client, and nothing with a lower number of that client's may have
+// come since the original: that could have closed a gap which made the original fail.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "replica/wire.h"
+
+namespace tallyfold::orderer {
+
+using StreamId = std::pair<NodeId, std::uint64_t>;
+
+// An offer that the stub has taken.
+struct Original {
+  // An offer that waits to hear where this one went: itself, or a retry.
+  struct Waiter {
+    StreamId stream;
+    std::uint64_t number = 0;
+  };
+
+  wire::Offer offer;
+  std::vector<Waiter> waiters;
+  std::optional<wire::BlockId> block;  // Once it has been placed.
+  std::uint32_t first_index = 0;
+};
+
+// One thread at a time may use it. An original's offer must not change while it is here.
+class Originals {
+ public:
+  // Null unless the offer is a retry that may share a place.
+  std::shared_ptr<Original> Find(const wire::Offer& offer) const;
+  // Takes every offer that will be ordered, in that order.
+  void Add(const std::shared_ptr<Original>& original);
+  void Remove(const Original& original);
+
+ private:
+  // The client, as a view of the original's own bytes, and the number of its last transaction.
+  using Key = std::pair<std::string_view, std::uint64_t>;
+  static std::optional<Key> KeyOf(const wire::Offer& offer);
+
+  std::map<Key, std::shared_ptr<Original>> by_key_;
+};
+
+}  // namespace tallyfold::orderer
