@@ -1,7 +1,6 @@
 #include "stores/paged/bucket_cache.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 namespace tallyfold::paged {
@@ -13,30 +12,48 @@ constexpr std::uint64_t kUsesPerCooling = 16;
 constexpr std::size_t kSampledSlots = 16;
 // Shrinking gives up after this many samples in a row that held nothing to evict.
 constexpr std::size_t kFruitlessSamples = 16;
+// Clean buckets may stay whole within this part of the limit.
+constexpr std::size_t kLimitPerCleanWholeByte = 16;
+constexpr std::size_t kMostLeaving = 64;
 
 }  // namespace
 
-void BucketCache::Put(NodeId id, BucketRef bucket) {
-  Node& node = nodes_[id];
-  memory_bytes_ += bucket->memory_bytes();
-  if (node.link == 0) {
-    slots_.push_back({std::move(bucket), id});
-    node.link = slots_.size();
-  } else {
-    memory_bytes_ -= std::exchange(slots_[node.link - 1].bucket, std::move(bucket))->memory_bytes();
-  }
+BucketCache::~BucketCache() {
+  for (const PackedSlot& slot : packed_) pool_.Free(slot.block, slot.size_bytes);
 }
 
-BucketRef BucketCache::Remove(NodeId id) {
-  const std::uint32_t link = nodes_[id].link;
-  if (link == 0) return {};
-  std::swap(slots_[link - 1], slots_.back());
-  nodes_[slots_[link - 1].node].link = link;
-  nodes_[id].link = 0;
-  BucketRef bucket = std::move(slots_.back().bucket);
-  slots_.pop_back();
-  memory_bytes_ -= bucket->memory_bytes();
-  return bucket;
+void BucketCache::Put(NodeId id, BucketRef bucket) {
+  Node& node = nodes_[id];
+  whole_bytes_ += bucket->memory_bytes();
+  if (IsWhole(node)) {
+    whole_bytes_ -= std::exchange(whole_[SlotOf(node)].bucket, std::move(bucket))->memory_bytes();
+    return;
+  }
+  Remove(id);
+  whole_.push_back({std::move(bucket), id});
+  node.link = whole_.size();
+}
+
+template <typename Slot>
+Slot BucketCache::TakeSlot(std::vector<Slot>& slots, NodeId id) {
+  Node& node = nodes_[id];
+  Slot& slot = slots[SlotOf(node)];
+  std::swap(slot, slots.back());
+  nodes_[slot.node].link = node.link;
+  node.link = 0;
+  Slot taken = std::move(slots.back());
+  slots.pop_back();
+  return taken;
+}
+
+void BucketCache::Remove(NodeId id) {
+  if (IsWhole(nodes_[id])) {
+    whole_bytes_ -= TakeSlot(whole_, id).bucket->memory_bytes();
+  } else if (IsPacked(nodes_[id])) {
+    const PackedSlot slot = TakeSlot(packed_, id);
+    packed_bytes_ -= slot.memory_bytes();
+    pool_.Free(slot.block, slot.size_bytes);
+  }
 }
 
 void BucketCache::CountUse(Node& node) {
@@ -46,22 +63,63 @@ void BucketCache::CountUse(Node& node) {
   nodes_[next_to_cool_].heat /= 2;
 }
 
-void BucketCache::Shrink(std::size_t limit_bytes, std::vector<BucketRef>& evicted) {
-  std::size_t fruitless = 0;
-  while (memory_bytes_ > limit_bytes && fruitless < kFruitlessSamples) {
-    std::optional<NodeId> coldest;
-    unsigned least_heat = UINT8_MAX + 1;
-    for (std::size_t i = std::min(kSampledSlots, slots_.size()); i > 0; --i) {
-      if (++next_slot_ >= slots_.size()) next_slot_ = 0;
-      const Slot& slot = slots_[next_slot_];
-      const Node& node = nodes_[slot.node];
-      if (node.heat >= least_heat || node.dirty() || slot.bucket.shared()) continue;
-      coldest = slot.node;
-      least_heat = node.heat;
-    }
-    fruitless = coldest ? 0 : fruitless + 1;
-    if (coldest) evicted.push_back(Remove(*coldest));
+template <typename Slot, typename Eligible>
+const Slot* BucketCache::Coldest(const std::vector<Slot>& slots, std::size_t& next,
+                                 Eligible eligible) const {
+  const Slot* coldest = nullptr;
+  unsigned least_heat = UINT8_MAX + 1;
+  for (std::size_t i = std::min(kSampledSlots, slots.size()); i > 0; --i) {
+    if (++next >= slots.size()) next = 0;
+    const Slot& slot = slots[next];
+    const std::uint8_t heat = nodes_[slot.node].heat;
+    if (heat >= least_heat || !eligible(slot)) continue;
+    coldest = &slot;
+    least_heat = heat;
   }
+  return coldest;
+}
+
+const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
+  const auto idle = [this](const WholeSlot& slot) {
+    return !nodes_[slot.node].dirty() && !slot.bucket.shared();
+  };
+  for (std::size_t i = 0; i < kFruitlessSamples; ++i) {
+    if (const WholeSlot* coldest = Coldest(whole_, next_whole_, idle)) return coldest;
+  }
+  return nullptr;
+}
+
+bool BucketCache::ChooseToPack(std::size_t limit_bytes, std::size_t dirty_bytes,
+                               std::vector<Leaving>& leaving) {
+  const std::size_t whole_limit_bytes = dirty_bytes + limit_bytes / kLimitPerCleanWholeByte;
+  std::size_t leaving_bytes = 0;
+  bool any_idle = true;
+  while (memory_bytes() > limit_bytes + leaving_bytes && leaving.size() < kMostLeaving) {
+    if (any_idle && (packed_.empty() || whole_bytes_ > whole_limit_bytes + leaving_bytes)) {
+      const WholeSlot* coldest = ColdestIdle();
+      any_idle = coldest != nullptr;
+      if (!any_idle) continue;
+      leaving.push_back({coldest->node, coldest->bucket});
+      leaving_bytes += coldest->bucket->memory_bytes();
+    } else if (packed_.empty()) {
+      break;
+    } else {
+      Remove(Coldest(packed_, next_packed_, [](const PackedSlot&) { return true; })->node);
+    }
+  }
+  return !leaving.empty();
+}
+
+void BucketCache::Pack(const Leaving& leaving) {
+  Node& node = nodes_[leaving.node];
+  if (!Holds(node, leaving.bucket)) return;
+  Remove(leaving.node);
+  const PackedSlot slot{static_cast<char*>(pool_.Allocate(leaving.packed.size())),
+                        static_cast<std::uint32_t>(leaving.packed.size()), leaving.node};
+  std::ranges::copy(leaving.packed, slot.block);
+  packed_bytes_ += slot.memory_bytes();
+  packed_.push_back(slot);
+  node.link = kPackedBit | packed_.size();
 }
 
 }  // namespace tallyfold::paged

@@ -1,60 +1,118 @@
 #pragma once
 
+// The buckets of one shard that are in memory, in two forms:
+//
+//   whole    ready for use, with the hashes of its cells. Every dirty bucket is whole
+//   packed   only its body, compressed. It saves the read, and is hashed again like a page
+//
+// While there is room every bucket stays whole. After that the clean ones are packed, except for a
+// few in heavy use, since several packed buckets fit where one whole one did.
+//
+// Every bucket has a count of its recent uses, cached or not, and the least used goes first: skewed
+// traffic brings a stream of keys that are seen once, which would flush the hot ones out of a cache
+// that went by recency.
+
 #include <cstddef>
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <vector>
 
+#include "stores/paged/block_pool.h"
 #include "stores/paged/bucket.h"
 #include "stores/paged/nodes.h"
+#include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 
-// The buckets of one shard that are in memory. Every bucket has a count of its recent uses, cached
-// or not, and the least used goes first: skewed traffic brings a stream of keys that are seen once,
-// which would flush the hot ones out of a cache that went by recency. Not thread-safe.
+// Not thread-safe.
 class BucketCache {
  public:
-  explicit BucketCache(Nodes& nodes) : nodes_(nodes) {}
+  BucketCache(Nodes& nodes, BlockPool& pool) : nodes_(nodes), pool_(pool) {}
+  BucketCache(const BucketCache&) = delete;
+  BucketCache& operator=(const BucketCache&) = delete;
+  ~BucketCache();
 
-  std::size_t size() const { return slots_.size(); }
-  std::size_t memory_bytes() const { return memory_bytes_; }
+  std::size_t whole_count() const { return whole_.size(); }
+  std::size_t memory_bytes() const { return whole_bytes_ + packed_bytes_; }
 
-  // Null if the bucket is not in memory.
+  // Null unless the bucket is whole.
   BucketRef Find(const Node& node) const {
-    return node.link == 0 ? BucketRef() : slots_[node.link - 1].bucket;
+    return IsWhole(node) ? whole_[SlotOf(node)].bucket : BucketRef();
   }
-  // Between them these make a later Find quick.
+  // Empty unless the bucket is packed.
+  std::string_view FindPacked(const Node& node) const {
+    return IsPacked(node) ? packed_[SlotOf(node)].bytes() : std::string_view();
+  }
+  // Between them these make a later Find or FindPacked quick.
   void PrefetchSlot(const Node& node) const {
-    if (node.link != 0) __builtin_prefetch(&slots_[node.link - 1]);
+    if (IsWhole(node)) __builtin_prefetch(&whole_[SlotOf(node)]);
+    if (IsPacked(node)) __builtin_prefetch(&packed_[SlotOf(node)]);
   }
   void PrefetchBucket(const Node& node) const {
-    if (node.link != 0) __builtin_prefetch(slots_[node.link - 1].bucket.get());
+    if (IsWhole(node)) __builtin_prefetch(whole_[SlotOf(node)].bucket.get());
+    if (IsPacked(node)) PrefetchMemory(FindPacked(node).data(), FindPacked(node).size());
   }
-  // The bucket must be in memory.
+  // The bucket must be whole.
   std::size_t MemoryOf(const Node& node) const {
-    return slots_[node.link - 1].bucket->memory_bytes();
+    return whole_[SlotOf(node)].bucket->memory_bytes();
   }
   bool Holds(const Node& node, const BucketRef& bucket) const {
-    return !node.inner() && node.link != 0 && slots_[node.link - 1].bucket == bucket;
+    return !node.inner() && IsWhole(node) && whole_[SlotOf(node)].bucket == bucket;
   }
+  // Replaces the bucket in either form.
   void Put(NodeId id, BucketRef bucket);
-  BucketRef Remove(NodeId id);
+  void Remove(NodeId id);
   void CountUse(Node& node);
 
-  // Evicts down to `limit_bytes`, as far as dirty buckets and those in use allow. The caller frees
-  // what is added to `evicted` once it holds no lock.
-  void Shrink(std::size_t limit_bytes, std::vector<BucketRef>& evicted);
+  // Shrinking takes two steps, so that the caller can compress without its lock.
+  struct Leaving {
+    NodeId node;
+    BucketRef bucket;
+    std::string packed;
+  };
+  // Drops packed buckets, or adds a few whole ones to `leaving`, to get down to `limit_bytes`.
+  // Returns false once it is there, or as near as dirty buckets and those in use allow.
+  bool ChooseToPack(std::size_t limit_bytes, std::size_t dirty_bytes,
+                    std::vector<Leaving>& leaving);
+  // Does nothing if the bucket has changed since it was chosen.
+  void Pack(const Leaving& leaving);
 
  private:
-  struct Slot {
+  // A bucket's link is one more than its slot, with this bit set if it is packed.
+  static constexpr std::uint32_t kPackedBit = 1U << 31;
+  static bool IsPacked(const Node& node) { return (node.link & kPackedBit) != 0; }
+  static bool IsWhole(const Node& node) { return node.link != 0 && !IsPacked(node); }
+  static std::size_t SlotOf(const Node& node) { return (node.link & ~kPackedBit) - 1; }
+
+  struct WholeSlot {
     BucketRef bucket;
     NodeId node;
   };
+  struct PackedSlot {
+    char* block;  // From the pool.
+    std::uint32_t size_bytes;
+    NodeId node;
+
+    std::string_view bytes() const { return {block, size_bytes}; }
+    std::size_t memory_bytes() const { return BlockPool::Footprint(size_bytes) + sizeof(*this); }
+  };
+
+  template <typename Slot>
+  Slot TakeSlot(std::vector<Slot>& slots, NodeId id);
+  // The least used of the next few slots that `eligible` accepts.
+  template <typename Slot, typename Eligible>
+  const Slot* Coldest(const std::vector<Slot>& slots, std::size_t& next, Eligible eligible) const;
+  const WholeSlot* ColdestIdle();
 
   Nodes& nodes_;
-  std::vector<Slot> slots_;
-  std::size_t memory_bytes_ = 0;
-  std::size_t next_slot_ = 0;
+  BlockPool& pool_;
+  std::vector<WholeSlot> whole_;
+  std::vector<PackedSlot> packed_;
+  std::size_t whole_bytes_ = 0;
+  std::size_t packed_bytes_ = 0;
+  std::size_t next_whole_ = 0;
+  std::size_t next_packed_ = 0;
   std::uint64_t uses_ = 0;
   NodeId next_to_cool_ = 0;
 };

@@ -29,8 +29,8 @@ struct Node {
   Kind kind = Kind::kBucket;
   bool changed = false;   // Since the last checkpoint was captured.
   std::uint8_t heat = 0;  // How often a bucket has been used lately, whether cached or not.
-  // An inner node's left child, which the right one follows. For a bucket, one more than its slot
-  // in the cache, or zero.
+  // An inner node's left child, which the right one follows. For a bucket, where the cache
+  // keeps it, or zero.
   std::uint32_t link = 0;
   //   kBucket    the address of its page, or zero while it is dirty
   //   kInner     the position of the record that split it, or zero if the base has it split

@@ -17,20 +17,32 @@ constexpr std::size_t kGapBytesPerRound = 4 << 20;
 constexpr std::size_t kPagesPerTask = 64;
 constexpr std::size_t kKeysPerBatch = 64;
 
-Status Decode(std::span<BucketHandle* const> handles, std::span<const Extent> extents) {
+std::string Unpacked(BucketHandle& handle) {
+  std::string body(handle.page.address.length() - FileFamily::kSealBytes, '\0');
+  TF_CHECK(handle.tree->compressor().Unpack(std::exchange(handle.packed, {}), body));
+  return body;
+}
+
+// Each handle has its page in `pages`, unless it has a packed body.
+Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {
   std::vector<BucketBody> bodies;
+  std::vector<std::string> unpacked;
   bodies.reserve(handles.size());
+  unpacked.reserve(handles.size());
   for (std::size_t i = 0; i < handles.size(); ++i) {
-    const BucketHandle& handle = *handles[i];
-    TF_ASSIGN(const std::string_view body,
-              handle.tree->pages().BodyOf(handle.page, extents[i].bytes));
-    bodies.push_back({handle.place, body, &handle.tree->pool()});
+    BucketHandle& handle = *handles[i];
+    bodies.push_back({.place = handle.place, .pool = &handle.tree->pool()});
+    if (handle.packed.empty()) {
+      TF_ASSIGN(bodies.back().bytes, handle.tree->pages().BodyOf(handle.page, pages[i]));
+    } else {
+      bodies.back().bytes = unpacked.emplace_back(Unpacked(handle));
+    }
   }
   TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
   for (std::size_t i = 0; i < handles.size(); ++i) {
     if (buckets[i]->root != handles[i]->root) {
       return Error(Code::kCorrupt, "the page at {} of {} does not match the Merkle tree",
-                   extents[i].offset, extents[i].file->path());
+                   handles[i]->page.address.offset(), handles[i]->page.file->path());
     }
     handles[i]->bucket = std::move(buckets[i]);
   }
@@ -49,14 +61,21 @@ void Admit(std::span<BucketHandle* const> handles) {
 Status LoadRound(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
   std::vector<Extent> extents;
   extents.reserve(handles.size());
-  for (const BucketHandle* handle : handles) extents.push_back(handle->page.extent());
+  for (const BucketHandle* handle : handles) {
+    if (handle->packed.empty()) extents.push_back(handle->page.extent());
+  }
   TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(disk, extents, options.gap_bytes));
+  std::vector<std::string_view> pages(handles.size());
+  auto extent = extents.begin();
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    if (handles[i]->packed.empty()) pages[i] = extent++->bytes;
+  }
 
   const std::size_t per_task = options.workers == nullptr ? handles.size() : kPagesPerTask;
   const auto task = [&](std::size_t index) -> Status {
     const std::size_t begin = index * per_task;
     const std::size_t count = std::min(per_task, handles.size() - begin);
-    TF_TRY(Decode(handles.subspan(begin, count), std::span(extents).subspan(begin, count)));
+    TF_TRY(Decode(handles.subspan(begin, count), std::span(pages).subspan(begin, count)));
     if (options.cache) Admit(handles.subspan(begin, count));
     return {};
   };

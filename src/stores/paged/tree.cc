@@ -53,7 +53,7 @@ std::size_t Tree::CacheLimit() const {
 
 bool Tree::WhollyCached() const {
   const std::lock_guard lock(mutex_);
-  return 2 * cache_.size() > nodes_.size() && cache_.memory_bytes() < CacheLimit() / 8 * 7;
+  return 2 * cache_.whole_count() > nodes_.size() && cache_.memory_bytes() < CacheLimit() / 8 * 7;
 }
 
 BucketHandle Tree::HandleOf(NodeId id, const Place& place) {
@@ -62,6 +62,7 @@ BucketHandle Tree::HandleOf(NodeId id, const Place& place) {
   if (handle.bucket == nullptr) {
     handle.page = pages_.Hold(id, node.page());
     handle.root = node.subtree;
+    handle.packed = cache_.FindPacked(node);
   }
   return handle;
 }
@@ -89,8 +90,8 @@ Located Tree::Locate(std::span<const std::uint64_t> tops) {
 }
 
 void Tree::Admit(std::span<BucketHandle* const> handles) {
-  std::vector<BucketRef> evicted;
-  const std::lock_guard lock(mutex_);
+  std::vector<BucketRef> spare;
+  std::unique_lock lock(mutex_);
   for (BucketHandle* handle : handles) {
     const Node& node = nodes_[handle->page.node];
     // File numbers are used again, so an address alone may by now mean another page.
@@ -98,14 +99,25 @@ void Tree::Admit(std::span<BucketHandle* const> handles) {
         pages_.Hold(handle->page.node, node.page()).file != handle->page.file) {
       continue;
     }
-    if (node.link == 0) {
-      cache_.Put(handle->page.node, handle->bucket);
-    } else {
+    if (BucketRef cached = cache_.Find(node); cached != nullptr) {
       // Another thread was first. Only its copy keeps the bucket in the cache.
-      evicted.push_back(std::exchange(handle->bucket, cache_.Find(node)));
+      spare.push_back(std::exchange(handle->bucket, std::move(cached)));
+    } else {
+      cache_.Put(handle->page.node, handle->bucket);
     }
   }
-  cache_.Shrink(CacheLimit(), evicted);
+  Trim(std::move(lock));
+}
+
+void Tree::Trim(std::unique_lock<std::mutex> lock) {
+  std::vector<BucketCache::Leaving> leaving;
+  while (cache_.ChooseToPack(CacheLimit(), dirty_bytes_, leaving)) {
+    lock.unlock();
+    for (BucketCache::Leaving& one : leaving) one.packed = compressor_.Pack(one.bucket->body());
+    lock.lock();
+    for (const BucketCache::Leaving& one : leaving) cache_.Pack(one);
+    leaving.clear();
+  }
 }
 
 // Walks the touched part of the tree, and plans each new hash after those of its children.
@@ -191,7 +203,6 @@ Revision Tree::Plan(std::span<BucketHandle> handles, std::vector<BucketRef> buck
 void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
   // These are freed after the lock is released.
   std::vector<Undo> expired;
-  std::vector<BucketRef> evicted;
   Undo undo{
       .version = tip.version, .edits = std::move(revision.edits), .memory_bytes = sizeof(Undo)};
   undo.memory_bytes += undo.edits.capacity() * sizeof(Revision::Edit);
@@ -228,8 +239,7 @@ void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
     expired.push_back(std::move(recent_.front()));
     recent_.pop_front();
   }
-  cache_.Shrink(CacheLimit(), evicted);
-  lock.unlock();
+  Trim(std::move(lock));
   for (const Undo& old : expired) {
     for (const Revision::Edit& edit : old.edits) __builtin_prefetch(edit.old_bucket.get());
   }

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "stores/compressor.h"
 #include "stores/paged/bucket.h"
 #include "stores/paged/bucket_cache.h"
 #include "stores/paged/nodes.h"
@@ -32,6 +33,7 @@ struct BucketHandle {
   // The page is set only if the bucket is not, and then so is the root that the page must have.
   PageHandle page;
   Subtree root;
+  std::string packed;  // The page's body, compressed, if the cache has that.
 };
 
 // The buckets of some ascending hashes, each once. The Nth holds hashes starts[N] to starts[N + 1].
@@ -109,6 +111,7 @@ class Tree {
   PageFiles& pages() const { return pages_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
   BlockPool& pool() { return pool_; }
+  Compressor& compressor() { return compressor_; }
 
   // Any thread may call these.
 
@@ -209,15 +212,18 @@ class Tree {
   void SetDirty(NodeId id, BucketRef bucket);
   void Graft(Revision::Split split);
   std::size_t CacheLimit() const;
+  // Brings the cache within its limit, and releases the lock.
+  void Trim(std::unique_lock<std::mutex> lock);
 
   const Place place_;
   PageFiles& pages_;
   const std::size_t memory_bytes_;
   BlockPool pool_{memory_bytes_};
+  Compressor compressor_;
 
   mutable std::mutex mutex_;  // Guards everything below.
   Nodes nodes_{pool_};
-  BucketCache cache_{nodes_};
+  BucketCache cache_{nodes_, pool_};
   Tip tip_;
   std::uint64_t key_count_ = 0;
   std::deque<Undo> recent_;  // Consecutive versions, ending at the tip.
