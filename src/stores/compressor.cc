@@ -62,10 +62,16 @@ std::string Compressor::Pack(std::string_view plain) {
   return {packed.get(), length};
 }
 
-bool Compressor::Unpack(std::string_view packed, std::span<char> plain) {
-  return plain.size() == contexts_->unpacking.With([&](ZSTD_DCtx* context) {
+std::optional<std::string> Compressor::Unpack(std::string_view packed, std::size_t limit_bytes) {
+  // An unknown size and a malformed frame are both reported as huge sizes.
+  const std::uint64_t size_bytes = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  if (size_bytes > limit_bytes) return std::nullopt;
+  std::string plain(size_bytes, '\0');
+  const std::size_t length = contexts_->unpacking.With([&](ZSTD_DCtx* context) {
     return ZSTD_decompressDCtx(context, plain.data(), plain.size(), packed.data(), packed.size());
   });
+  if (length != size_bytes) return std::nullopt;
+  return plain;
 }
 
 }  // namespace tallyfold

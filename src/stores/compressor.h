@@ -1,7 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
-#include <span>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,8 +17,8 @@ class Compressor {
 
   // One zstd frame, which may be a little longer than `plain`.
   std::string Pack(std::string_view plain);
-  // Whether `packed` is a frame that fills `plain` exactly.
-  [[nodiscard]] bool Unpack(std::string_view packed, std::span<char> plain);
+  // Empty unless `packed` is one frame, of no more than `limit_bytes` unpacked.
+  std::optional<std::string> Unpack(std::string_view packed, std::size_t limit_bytes);
 
  private:
   struct Contexts;

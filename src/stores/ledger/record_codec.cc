@@ -1,7 +1,7 @@
 #include "stores/ledger/record_codec.h"
 
 #include <algorithm>
-#include <memory>
+#include <optional>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -167,16 +167,14 @@ std::string RecordCodec::Compress(std::string plain) {
 
 Result<std::vector<ByteList>> RecordCodec::DecodePiece(const Piece& piece, std::string_view stored,
                                                        std::size_t list_count) {
-  std::unique_ptr<char[]> buffer;
-  std::string_view plain = stored;
+  std::optional<std::string> unpacked;
   if (piece.stored_bytes < piece.plain_bytes) {
-    buffer = std::make_unique_for_overwrite<char[]>(piece.plain_bytes);
-    if (!compressor_.Unpack(stored, {buffer.get(), piece.plain_bytes})) {
+    unpacked = compressor_.Unpack(stored, piece.plain_bytes);
+    if (!unpacked || unpacked->size() != piece.plain_bytes) {
       return Error(Code::kCorrupt, "a piece does not decompress");
     }
-    plain = {buffer.get(), piece.plain_bytes};
   }
-  Reader reader(plain);
+  Reader reader(unpacked ? *unpacked : stored);
   std::vector<ByteList> lists(list_count);
   for (ByteList& list : lists) {
     list = reader.ReadByteList();

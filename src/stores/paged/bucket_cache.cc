@@ -14,7 +14,9 @@ constexpr std::size_t kSampledSlots = 16;
 constexpr std::size_t kFruitlessSamples = 16;
 // Clean buckets may stay whole within this part of the limit.
 constexpr std::size_t kLimitPerCleanWholeByte = 16;
-constexpr std::size_t kMostLeaving = 64;
+constexpr std::size_t kMostChosen = 64;
+// What a packed bucket takes beyond its page, on average.
+constexpr std::size_t kPackedExtraBytes = 48;
 
 }  // namespace
 
@@ -89,37 +91,48 @@ const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
   return nullptr;
 }
 
-bool BucketCache::ChooseToPack(std::size_t limit_bytes, std::size_t dirty_bytes,
-                               std::vector<Leaving>& leaving) {
-  const std::size_t whole_limit_bytes = dirty_bytes + limit_bytes / kLimitPerCleanWholeByte;
-  std::size_t leaving_bytes = 0;
-  bool any_idle = true;
-  while (memory_bytes() > limit_bytes + leaving_bytes && leaving.size() < kMostLeaving) {
-    if (any_idle && (packed_.empty() || whole_bytes_ > whole_limit_bytes + leaving_bytes)) {
-      const WholeSlot* coldest = ColdestIdle();
-      any_idle = coldest != nullptr;
-      if (!any_idle) continue;
-      leaving.push_back({coldest->node, coldest->bucket});
-      leaving_bytes += coldest->bucket->memory_bytes();
-    } else if (packed_.empty()) {
-      break;
-    } else {
-      Remove(Coldest(packed_, next_packed_, [](const PackedSlot&) { return true; })->node);
-    }
-  }
-  return !leaving.empty();
+// Packing begins before the cache is full. Blocks that are freed here and there leave no room for
+// blocks of another size, so a cache that first filled with whole buckets would pass its limit.
+std::size_t BucketCache::WholeLimit(const Budget& budget) const {
+  const std::size_t bucket_count = (nodes_.size() + 1) / 2;
+  const std::size_t others_bytes =
+      (bucket_count - whole_.size()) * (budget.page_bytes / bucket_count + kPackedExtraBytes);
+  return std::max(budget.limit_bytes - std::min(budget.limit_bytes, others_bytes),
+                  budget.dirty_bytes + budget.limit_bytes / kLimitPerCleanWholeByte);
 }
 
-void BucketCache::Pack(const Leaving& leaving) {
-  Node& node = nodes_[leaving.node];
-  if (!Holds(node, leaving.bucket)) return;
-  Remove(leaving.node);
-  const PackedSlot slot{static_cast<char*>(pool_.Allocate(leaving.packed.size())),
-                        static_cast<std::uint32_t>(leaving.packed.size()), leaving.node};
-  std::ranges::copy(leaving.packed, slot.block);
+std::vector<Packing> BucketCache::Shrink(const Budget& budget) {
+  std::vector<Packing> chosen;
+  std::size_t chosen_bytes = 0;
+  const std::size_t whole_limit_bytes = std::min(WholeLimit(budget), budget.limit_bytes);
+  while (whole_bytes_ > whole_limit_bytes + chosen_bytes && chosen.size() < kMostChosen) {
+    const WholeSlot* coldest = ColdestIdle();
+    if (coldest == nullptr) break;
+    chosen.push_back({coldest->node, coldest->bucket});
+    chosen_bytes += coldest->bucket->memory_bytes();
+  }
+  while (chosen.empty() && !packed_.empty() && memory_bytes() > budget.limit_bytes) {
+    Remove(Coldest(packed_, next_packed_, [](const PackedSlot&) { return true; })->node);
+  }
+  return chosen;
+}
+
+void BucketCache::Pack(const Packing& packing) {
+  Node& node = nodes_[packing.node];
+  if (!Holds(node, packing.bucket)) return;
+  Remove(packing.node);
+  const PackedSlot slot{static_cast<char*>(pool_.Allocate(packing.packed.size())),
+                        static_cast<std::uint32_t>(packing.packed.size()), packing.node};
+  std::ranges::copy(packing.packed, slot.block);
   packed_bytes_ += slot.memory_bytes();
   packed_.push_back(slot);
   node.link = kPackedBit | packed_.size();
+}
+
+void BucketCache::Offer(const Packing& packing, const Budget& budget) {
+  // The cache and the offer hold one reference each. Any other is a block that is about to use it.
+  const bool idle = packing.bucket->references.load(std::memory_order_relaxed) == 2;
+  if (idle && whole_bytes_ > WholeLimit(budget)) Pack(packing);
 }
 
 }  // namespace tallyfold::paged

@@ -5,8 +5,8 @@
 //   whole    ready for use, with the hashes of its cells. Every dirty bucket is whole
 //   packed   only its body, compressed. It saves the read, and is hashed again like a page
 //
-// While there is room every bucket stays whole. After that the clean ones are packed, except for a
-// few in heavy use, since several packed buckets fit where one whole one did.
+// Several packed buckets fit where one whole one does. So clean buckets stay whole only as far as
+// all the others could still be held packed, except for a few that are in heavy use.
 //
 // Every bucket has a count of its recent uses, cached or not, and the least used goes first: skewed
 // traffic brings a stream of keys that are seen once, which would flush the hot ones out of a cache
@@ -24,6 +24,13 @@
 #include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
+
+// A whole bucket on its way to being packed. It is compressed without the tree's lock.
+struct Packing {
+  NodeId node;
+  BucketRef bucket;
+  std::string packed;
+};
 
 // Not thread-safe.
 class BucketCache {
@@ -65,18 +72,18 @@ class BucketCache {
   void Remove(NodeId id);
   void CountUse(Node& node);
 
-  // Shrinking takes two steps, so that the caller can compress without its lock.
-  struct Leaving {
-    NodeId node;
-    BucketRef bucket;
-    std::string packed;
+  struct Budget {
+    std::size_t limit_bytes;
+    std::size_t dirty_bytes;
+    std::uint64_t page_bytes;  // Of all the shard's buckets, as they are stored.
   };
-  // Drops packed buckets, or adds a few whole ones to `leaving`, to get down to `limit_bytes`.
-  // Returns false once it is there, or as near as dirty buckets and those in use allow.
-  bool ChooseToPack(std::size_t limit_bytes, std::size_t dirty_bytes,
-                    std::vector<Leaving>& leaving);
+  // Drops packed buckets, and returns a few whole ones to pack. Returns none once the cache is
+  // within its budget, or as near as dirty buckets and those in use allow.
+  std::vector<Packing> Shrink(const Budget& budget);
   // Does nothing if the bucket has changed since it was chosen.
-  void Pack(const Leaving& leaving);
+  void Pack(const Packing& packing);
+  // A bucket that was compressed anyway. It is packed if too many are whole.
+  void Offer(const Packing& packing, const Budget& budget);
 
  private:
   // A bucket's link is one more than its slot, with this bit set if it is packed.
@@ -104,6 +111,7 @@ class BucketCache {
   template <typename Slot, typename Eligible>
   const Slot* Coldest(const std::vector<Slot>& slots, std::size_t& next, Eligible eligible) const;
   const WholeSlot* ColdestIdle();
+  std::size_t WholeLimit(const Budget& budget) const;
 
   Nodes& nodes_;
   BlockPool& pool_;

@@ -13,6 +13,7 @@ namespace {
 // A lap takes at most about this many checkpoints.
 constexpr std::size_t kSlicesPerLap = 128;
 constexpr std::size_t kWholeSliceNodes = 32768;
+constexpr std::size_t kPagesPerRound = 2048;
 constexpr std::size_t kCleanRoundBytes = 2 << 20;
 // Cleaning must outpace the pages that die, however few a checkpoint writes.
 constexpr std::uint64_t kCleanedPerDirtyByte = 2;
@@ -131,11 +132,27 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
     TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(family_.disk(), extents, kScanGapBytes));
     std::vector<PageFiles::Page> copies;
     for (std::size_t i = 0; i < round.size(); ++i) {
-      TF_ASSIGN(const std::string_view body, pages_.BodyOf(round[i], extents[i].bytes));
-      copies.push_back({round[i].node, body});
+      TF_ASSIGN(const std::string_view body, pages_.Unseal(round[i], extents[i].bytes));
+      copies.push_back({round[i].node, body, round[i].address.packed()});
     }
     TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(copies));
     tree_.Moved(round, addresses);
+  }
+  return {};
+}
+
+Status Checkpoints::WritePages(std::span<Packing> buckets, std::string& nodes) {
+  std::vector<PageFiles::Page> pages;
+  pages.reserve(buckets.size());
+  for (Packing& dirty : buckets) {
+    dirty.packed = pages_.Pack(dirty.bucket->body());
+    pages.push_back({dirty.node, dirty.packed, /*packed=*/true});
+  }
+  TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(pages));
+  tree_.Written(buckets, addresses);
+  for (std::size_t i = 0; i < buckets.size(); ++i) {
+    const Packing written = std::move(buckets[i]);
+    Nodes::EncodeBucket(written.node, written.bucket->root, addresses[i], nodes);
   }
   return {};
 }
@@ -156,19 +173,12 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end),
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
-  Capture& capture = draft.capture;
-  std::vector<PageFiles::Page> pages;
-  pages.reserve(capture.dirty.size());
-  for (const Capture::Dirty& dirty : capture.dirty) {
-    pages.push_back({dirty.node, dirty.bucket->body()});
+  for (std::span<Packing> rest = draft.capture.dirty; !rest.empty();) {
+    const auto round = rest.first(std::min(rest.size(), kPagesPerRound));
+    rest = rest.subspan(round.size());
+    TF_TRY(WritePages(round, draft.capture.nodes));
   }
-  TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(pages));
-  tree_.Written(capture.dirty, addresses);
-  for (std::size_t i = 0; i < addresses.size(); ++i) {
-    Nodes::EncodeBucket(capture.dirty[i].node, capture.dirty[i].bucket->root, addresses[i],
-                        capture.nodes);
-  }
-  capture.dirty.clear();
+  draft.capture.dirty = {};
   TF_TRY(pages_.Sync());
   return draft;
 }

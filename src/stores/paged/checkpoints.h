@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <deque>
 #include <mutex>
+#include <span>
 #include <string>
 
 #include "stores/paged/files.h"
@@ -69,6 +70,8 @@ class Checkpoints {
   };
 
   Result<Draft> WriteSlice(std::size_t least_nodes);
+  // Lets go of the buckets, and appends their nodes' records.
+  Status WritePages(std::span<Packing> buckets, std::string& nodes);
   Status RemoveUnneeded();
   Status Clean(std::uint64_t budget_bytes);
 

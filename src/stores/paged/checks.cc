@@ -81,7 +81,7 @@ Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
   for (const PageHandle& page : pages) extents.push_back(page.extent());
   TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(shard_->disk(), extents, 0));
   for (std::size_t i = 0; i < pages.size(); ++i) {
-    TF_TRY(shard_->tree().pages().BodyOf(pages[i], extents[i].bytes).status());
+    TF_TRY(shard_->tree().pages().Unseal(pages[i], extents[i].bytes).status());
   }
   return buffer.size();
 }

@@ -1,6 +1,7 @@
 #include "stores/paged/page_files.h"
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -10,6 +11,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kWriteBytes = 1 << 20;
+constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
 // Files grow with the state, so that their number stays about the same.
 constexpr std::uint64_t kFilesPerLiveSet = 8;
 constexpr std::uint64_t kLeastFileBytes = 128 << 10;
@@ -59,8 +61,15 @@ PageHandle PageFiles::Hold(NodeId node, PageAddress address) const {
   return {node, address, files_.at(address.file()).file};
 }
 
-Result<std::string_view> PageFiles::BodyOf(const PageHandle& page, std::string_view bytes) const {
+Result<std::string_view> PageFiles::Unseal(const PageHandle& page, std::string_view bytes) const {
   return family_.Unseal(bytes, page.node, page.file->path());
+}
+
+Result<std::string> PageFiles::Unpack(const PageHandle& page, std::string_view packed) const {
+  std::optional<std::string> body = compressor_.Unpack(packed, kLargestBodyBytes);
+  if (body) return *std::move(body);
+  return Error(Code::kCorrupt, "the page at {} of {} does not decompress", page.address.offset(),
+               page.file->path());
 }
 
 Status PageFiles::Count(PageAddress address) {
@@ -80,7 +89,7 @@ void PageFiles::Free(PageAddress address) {
 }
 
 std::uint64_t PageFiles::FileTargetBytes() const {
-  return std::clamp(live_bytes_ / kFilesPerLiveSet, least_file_bytes_, kLargestFileBytes);
+  return std::clamp(live_bytes() / kFilesPerLiveSet, least_file_bytes_, kLargestFileBytes);
 }
 
 Status PageFiles::StartFile() {
@@ -115,7 +124,7 @@ Result<std::vector<PageAddress>> PageFiles::Write(std::span<const Page> pages) {
       family_.Seal(bytes, begin, page.node);
       TF_CHECK((bytes.size() - begin) >> PageAddress::kLengthBits == 0);
       addresses.push_back(
-          PageAddress::Of(current_number_, current_->size_bytes + begin, bytes.size() - begin));
+          PageAddress::Of(current_number_, current_->size_bytes + begin, page.packed, bytes.size() - begin));
     }
     bytes_unsynced_ = true;
     TF_TRY(WritePadded(*current_->file, current_->size_bytes, bytes));

@@ -1,8 +1,8 @@
 #pragma once
 
-// A shard's pages. A page is a bucket's body and a checksum, about a kilobyte for accounts. Pages
-// are packed end to end and only ever appended, so a checkpoint is a few large writes. Space comes
-// back when a whole file holds no page that the durable checkpoint names.
+// A shard's pages. A page is a bucket's body, compressed, and a checksum: a few hundred bytes for
+// accounts. Pages lie end to end and are only ever appended, so a checkpoint is a few large writes.
+// Space comes back when a whole file holds no page that the durable checkpoint names.
 
 #include <atomic>
 #include <bitset>
@@ -12,9 +12,11 @@
 #include <memory>
 #include <mutex>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "stores/compressor.h"
 #include "stores/paged/files.h"
 #include "tallyfold/tuning.h"
 
@@ -22,19 +24,24 @@ namespace tallyfold::paged {
 
 using NodeId = std::uint32_t;
 
-// A file's number, an offset and a length in one word. Zero is no page.
+// A file's number, an offset, whether the page is compressed, and its length, in one word. Zero is
+// no page.
 struct PageAddress {
   static constexpr int kFileBits = 10;
   static constexpr int kOffsetBits = 34;
-  static constexpr int kLengthBits = 20;
+  static constexpr int kLengthBits = 19;
+  static constexpr int kOffsetShift = kLengthBits + 1;
 
   std::uint64_t word = 0;
 
-  static PageAddress Of(std::uint64_t file, std::uint64_t offset, std::uint64_t length) {
-    return {(file << kOffsetBits | offset) << kLengthBits | length};
+  static PageAddress Of(std::uint64_t file, std::uint64_t offset, bool packed,
+                        std::uint64_t length) {
+    return {(file << kOffsetBits | offset) << kOffsetShift | std::uint64_t{packed} << kLengthBits |
+            length};
   }
-  std::size_t file() const { return word >> (kOffsetBits + kLengthBits); }
-  std::uint64_t offset() const { return (word >> kLengthBits) % (std::uint64_t{1} << kOffsetBits); }
+  std::size_t file() const { return word >> (kOffsetBits + kOffsetShift); }
+  std::uint64_t offset() const { return (word >> kOffsetShift) % (std::uint64_t{1} << kOffsetBits); }
+  bool packed() const { return (word >> kLengthBits) % 2 == 1; }
   std::size_t length() const { return word % (1 << kLengthBits); }
 
   friend auto operator<=>(const PageAddress&, const PageAddress&) = default;
@@ -51,7 +58,7 @@ struct PageHandle {
   Extent extent() const { return {file.get(), address.offset(), address.length()}; }
 };
 
-// Any thread may call Hold, BodyOf and total_bytes. One at a time may call the rest.
+// Any thread may call the const methods up to live_bytes. One at a time may call the rest.
 class PageFiles {
  public:
   PageFiles(FileFamily family, const Tuning& tuning);
@@ -62,8 +69,12 @@ class PageFiles {
 
   // The address must have been counted or written, and not freed.
   PageHandle Hold(NodeId node, PageAddress address) const;
-  Result<std::string_view> BodyOf(const PageHandle& page, std::string_view bytes) const;
+  // What the page holds, if its checksum is right.
+  Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
+  std::string Pack(std::string_view body) const { return compressor_.Pack(body); }
+  Result<std::string> Unpack(const PageHandle& page, std::string_view packed) const;
   std::uint64_t total_bytes() const { return total_bytes_; }
+  std::uint64_t live_bytes() const { return live_bytes_; }
 
   // Counts a page that the checkpoint names. kCorrupt if no file holds it.
   Status Count(PageAddress address);
@@ -72,6 +83,7 @@ class PageFiles {
   struct Page {
     NodeId node;
     std::string_view body;
+    bool packed = false;  // Whether the body is as Pack gave it.
   };
   // The pages can be read on return, and are durable after Sync.
   Result<std::vector<PageAddress>> Write(std::span<const Page> pages);
@@ -97,10 +109,11 @@ class PageFiles {
 
   const FileFamily family_;
   const std::uint64_t least_file_bytes_;
+  mutable Compressor compressor_;
   mutable std::mutex mutex_;
   std::map<std::size_t, Held> files_;  // Its keys change under mutex_.
   std::atomic<std::uint64_t> total_bytes_ = 0;
-  std::uint64_t live_bytes_ = 0;
+  std::atomic<std::uint64_t> live_bytes_ = 0;
   Held* current_ = nullptr;  // The file that is being appended to.
   std::size_t current_number_ = 0;
   bool bytes_unsynced_ = false;

@@ -17,26 +17,21 @@ constexpr std::size_t kGapBytesPerRound = 4 << 20;
 constexpr std::size_t kPagesPerTask = 64;
 constexpr std::size_t kKeysPerBatch = 64;
 
-std::string Unpacked(BucketHandle& handle) {
-  std::string body(handle.page.address.length() - FileFamily::kSealBytes, '\0');
-  TF_CHECK(handle.tree->compressor().Unpack(std::exchange(handle.packed, {}), body));
-  return body;
+// From the cache's packed copy if the handle has that, or else from `page`.
+Result<std::string> BodyOf(BucketHandle& handle, std::string_view page) {
+  const PageFiles& files = handle.tree->pages();
+  if (!handle.packed.empty()) return files.Unpack(handle.page, std::string(std::move(handle.packed)));
+  TF_ASSIGN(const std::string_view stored, files.Unseal(handle.page, page));
+  return handle.page.address.packed() ? files.Unpack(handle.page, stored) : std::string(stored);
 }
 
-// Each handle has its page in `pages`, unless it has a packed body.
 Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {
+  std::vector<std::string> unpacked(handles.size());
   std::vector<BucketBody> bodies;
-  std::vector<std::string> unpacked;
   bodies.reserve(handles.size());
-  unpacked.reserve(handles.size());
   for (std::size_t i = 0; i < handles.size(); ++i) {
-    BucketHandle& handle = *handles[i];
-    bodies.push_back({.place = handle.place, .pool = &handle.tree->pool()});
-    if (handle.packed.empty()) {
-      TF_ASSIGN(bodies.back().bytes, handle.tree->pages().BodyOf(handle.page, pages[i]));
-    } else {
-      bodies.back().bytes = unpacked.emplace_back(Unpacked(handle));
-    }
+    TF_ASSIGN(unpacked[i], BodyOf(*handles[i], pages[i]));
+    bodies.push_back({handles[i]->place, unpacked[i], &handles[i]->tree->pool()});
   }
   TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
   for (std::size_t i = 0; i < handles.size(); ++i) {

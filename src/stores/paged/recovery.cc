@@ -215,9 +215,11 @@ Status Shard::Build(std::string& outline) {
     TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
 
     std::vector<PageFiles::Page> pages;
-    for (const BucketBody& body : bodies) {
-      pages.push_back({tree_.Prepare(body.place), body.bytes});
-      PutByte(outline, body.place.depth);
+    std::vector<std::string> packed(bodies.size());
+    for (std::size_t i = 0; i < bodies.size(); ++i) {
+      if (write_pages) packed[i] = pages_.Pack(bodies[i].bytes);
+      pages.push_back({tree_.Prepare(bodies[i].place), packed[i], /*packed=*/true});
+      PutByte(outline, bodies[i].place.depth);
     }
     std::vector<PageAddress> addresses(pages.size());
     if (write_pages) {

@@ -51,6 +51,12 @@ std::size_t Tree::CacheLimit() const {
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
 
+BucketCache::Budget Tree::CacheBudget() const {
+  return {.limit_bytes = CacheLimit(),
+          .dirty_bytes = dirty_bytes_,
+          .page_bytes = pages_.live_bytes()};
+}
+
 bool Tree::WhollyCached() const {
   const std::lock_guard lock(mutex_);
   return 2 * cache_.whole_count() > nodes_.size() && cache_.memory_bytes() < CacheLimit() / 8 * 7;
@@ -110,13 +116,13 @@ void Tree::Admit(std::span<BucketHandle* const> handles) {
 }
 
 void Tree::Trim(std::unique_lock<std::mutex> lock) {
-  std::vector<BucketCache::Leaving> leaving;
-  while (cache_.ChooseToPack(CacheLimit(), dirty_bytes_, leaving)) {
+  while (true) {
+    std::vector<Packing> chosen = cache_.Shrink(CacheBudget());
     lock.unlock();
-    for (BucketCache::Leaving& one : leaving) one.packed = compressor_.Pack(one.bucket->body());
+    if (chosen.empty()) return;
+    for (Packing& one : chosen) one.packed = pages_.Pack(one.bucket->body());
     lock.lock();
-    for (const BucketCache::Leaving& one : leaving) cache_.Pack(one);
-    leaving.clear();
+    for (const Packing& one : chosen) cache_.Pack(one);
   }
 }
 
@@ -387,14 +393,16 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
   return capture;
 }
 
-void Tree::Written(std::span<const Capture::Dirty> buckets, std::span<const PageAddress> pages) {
+void Tree::Written(std::span<const Packing> buckets, std::span<const PageAddress> pages) {
   const std::lock_guard lock(mutex_);
+  BucketCache::Budget budget = CacheBudget();
   for (std::size_t i = 0; i < buckets.size(); ++i) {
     Node& node = nodes_[buckets[i].node];
     if (cache_.Holds(node, buckets[i].bucket)) {
       --dirty_buckets_;
-      dirty_bytes_ -= buckets[i].bucket->memory_bytes();
+      budget.dirty_bytes = dirty_bytes_ -= buckets[i].bucket->memory_bytes();
       node.location = pages[i].word;
+      cache_.Offer(buckets[i], budget);
     } else {
       freed_.push_back(pages[i]);
     }

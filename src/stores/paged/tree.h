@@ -15,7 +15,6 @@
 #include <string>
 #include <vector>
 
-#include "stores/compressor.h"
 #include "stores/paged/bucket.h"
 #include "stores/paged/bucket_cache.h"
 #include "stores/paged/nodes.h"
@@ -95,11 +94,7 @@ struct Capture {
   Tip tip;
   std::uint64_t key_count = 0;
   std::size_t node_count = 0;
-  struct Dirty {
-    NodeId node;
-    BucketRef bucket;
-  };
-  std::vector<Dirty> dirty;
+  std::vector<Packing> dirty;
   std::string nodes;               // The records of all but the dirty buckets.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
 };
@@ -111,7 +106,6 @@ class Tree {
   PageFiles& pages() const { return pages_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
   BlockPool& pool() { return pool_; }
-  Compressor& compressor() { return compressor_; }
 
   // Any thread may call these.
 
@@ -185,7 +179,7 @@ class Tree {
   // Includes the nodes from `begin` to `end` even if they have not changed.
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
   // Marks as clean each bucket that has not changed again.
-  void Written(std::span<const Capture::Dirty> buckets, std::span<const PageAddress> pages);
+  void Written(std::span<const Packing> buckets, std::span<const PageAddress> pages);
   // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.
   std::vector<PageHandle> PagesIn(const FileSet& files, NodeId& next, std::size_t limit_bytes);
   void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
@@ -212,6 +206,7 @@ class Tree {
   void SetDirty(NodeId id, BucketRef bucket);
   void Graft(Revision::Split split);
   std::size_t CacheLimit() const;
+  BucketCache::Budget CacheBudget() const;
   // Brings the cache within its limit, and releases the lock.
   void Trim(std::unique_lock<std::mutex> lock);
 
@@ -219,7 +214,6 @@ class Tree {
   PageFiles& pages_;
   const std::size_t memory_bytes_;
   BlockPool pool_{memory_bytes_};
-  Compressor compressor_;
 
   mutable std::mutex mutex_;  // Guards everything below.
   Nodes nodes_{pool_};
