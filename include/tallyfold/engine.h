@@ -174,14 +174,19 @@ class Engine {
 
   // Commits version 0 of an empty engine. Its certificate is empty.
   virtual Result<Header> Initialize(const GenesisState& genesis) = 0;
-  // Reads at the newest prepared version. The hashes are ascending and distinct. It may also run
-  // beside Prepare, and then gives either value of each key that the block being prepared writes.
-  virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
   // Computes the next version's roots and starts its 22 writes. It never waits for a commit, so
   // the caller bounds how far it prepares ahead.
   virtual Result<Header> Prepare(const ExecutedBlock& block) = 0;
+  // The same for the next several versions. It gives the same headers for less work, and one round
+  // of syncs covers them all. If any of the blocks is malformed, none is prepared.
+  virtual Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks) = 0;
 
-  // These two may run on other threads, beside the three above.
+  // Reads at the newest prepared version. The hashes are ascending and distinct. Any threads may
+  // call it, also beside the two above. A key then reads as at some version that was the newest, or
+  // was being prepared, during the call.
+  virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
+
+  // These two may run on other threads, beside those above.
 
   // Waits until all 22 stores have synced `version`, and returns the highest that they have.
   virtual Result<Version> WaitSynced(Version version) = 0;

@@ -35,8 +35,10 @@ WorkerPool::~WorkerPool() {
   threads_.clear();
 }
 
-void WorkerPool::ForEach(std::size_t count, const std::function<void(std::size_t)>& body) {
-  if (count <= 1 || threads_.empty()) {
+void WorkerPool::ForEach(std::size_t count, const std::function<void(std::size_t)>& body,
+                         std::size_t threads) {
+  threads = std::min({threads, count, width()});
+  if (threads <= 1) {
     for (std::size_t index = 0; index < count; ++index) body(index);
     return;
   }
@@ -44,10 +46,10 @@ void WorkerPool::ForEach(std::size_t count, const std::function<void(std::size_t
   std::unique_lock lock(mutex_);
   open_loops_.push_back(&loop);
   lock.unlock();
-  if (count > threads_.size()) {
+  if (threads == width()) {
     work_offered_->NotifyAll();
   } else {
-    for (std::size_t i = 1; i < count; ++i) work_offered_->NotifyOne();
+    for (std::size_t i = 1; i < threads; ++i) work_offered_->NotifyOne();
   }
   loop.Run();
   lock.lock();
@@ -55,9 +57,10 @@ void WorkerPool::ForEach(std::size_t count, const std::function<void(std::size_t
   loop.workers_left->Wait(lock, [&] { return loop.workers == 0; });
 }
 
-Status WorkerPool::TryEach(std::size_t count, const std::function<Status(std::size_t)>& body) {
+Status WorkerPool::TryEach(std::size_t count, const std::function<Status(std::size_t)>& body,
+                           std::size_t threads) {
   std::vector<Status> outcomes(count);
-  ForEach(count, [&](std::size_t index) { outcomes[index] = body(index); });
+  ForEach(count, [&](std::size_t index) { outcomes[index] = body(index); }, threads);
   for (const Status& outcome : outcomes) TF_TRY(outcome);
   return {};
 }

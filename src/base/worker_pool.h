@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,11 +23,14 @@ class WorkerPool {
 
   std::size_t width() const { return threads_.size() + 1; }
 
-  // Calls body(0) to body(count - 1), and returns when all have ended.
-  void ForEach(std::size_t count, const std::function<void(std::size_t)>& body);
+  // Calls body(0) to body(count - 1), and returns when all have ended. It wakes enough workers to
+  // make `threads` with the caller, so a loop with little work in it can spare their waking.
+  void ForEach(std::size_t count, const std::function<void(std::size_t)>& body,
+               std::size_t threads = SIZE_MAX);
 
   // Runs every index even after one fails, and returns the error of the lowest.
-  Status TryEach(std::size_t count, const std::function<Status(std::size_t)>& body);
+  Status TryEach(std::size_t count, const std::function<Status(std::size_t)>& body,
+                 std::size_t threads = SIZE_MAX);
 
   // Covers [0, count) with calls of body(begin, end) on up to `grain` items each.
   void ForRanges(std::size_t count, std::size_t grain,

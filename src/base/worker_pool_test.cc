@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "base/check.h"
 #include "support/expect.h"
@@ -31,6 +32,14 @@ TEST(WorkerPool, AFailureStopsNothingAndTheLowestIsReported) {
   });
   EXPECT_EQ(ran, 20);
   EXPECT_EQ(status.message(), "6");
+}
+
+TEST(WorkerPool, ALoopForOneThreadStaysOnTheCaller) {
+  const auto runtime = NewRealRuntime();
+  WorkerPool pool(*runtime, "test", 4);
+  std::vector<std::thread::id> threads(100);
+  pool.ForEach(threads.size(), [&](std::size_t i) { threads[i] = std::this_thread::get_id(); }, 1);
+  EXPECT_EQ(std::ranges::count(threads, std::this_thread::get_id()), threads.size());
 }
 
 }  // namespace

@@ -8,6 +8,9 @@
 namespace tallyfold {
 namespace {
 
+// Hashing fewer leaves than this costs less than waking a thread.
+constexpr std::size_t kLeavesPerThread = 500;
+
 Status CheckBlock(const ExecutedBlock& block) {
   std::size_t total_bytes = 0;
   for (const ByteList* list :
@@ -63,59 +66,85 @@ Committer::~Committer() {
   round_thread_.reset();
 }
 
-Result<Header> Committer::Prepare(const ExecutedBlock& block) {
+Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* const> blocks) {
   TF_TRY(error());
-  TF_TRY(CheckBlock(block));
   TF_CHECK(tip_.has_value());
+  std::vector<Header> headers;
+  if (blocks.empty()) return headers;
+  std::vector<std::span<const Update>> updates;
+  std::size_t transactions = 0;
+  for (const ExecutedBlock* block : blocks) {
+    TF_TRY(CheckBlock(*block));
+    updates.emplace_back(block->updates);
+    transactions += block->transactions->size();
+  }
+
+  std::vector<Hash> state_roots;
+  std::vector<std::vector<Hash>> leaves(blocks.size());
+  std::vector<BlockRecords> records(blocks.size());
+  WorkerPool& workers = *site_.workers;
+  // Step 0 is the state's, and each later one is a block's.
+  const auto step = [&](std::size_t index) -> Status {
+    if (index-- == 0) {
+      TF_ASSIGN(state_roots, stores_.Watch(stores_.state().ApplyRun(Next(tip_->version), updates)));
+      return {};
+    }
+    const ExecutedBlock& block = *blocks[index];
+    leaves[index] = VersionLeafHashes(*tip_, block, &workers);
+    records[index] = {*block.transactions, *block.outcomes, *block.events, *block.write_sets};
+    return {};
+  };
+  TF_TRY(Latch(workers.TryEach(1 + blocks.size(), step, 1 + transactions / kLeavesPerThread)));
+
+  std::vector<LedgerVersion> versions;
+  for (std::size_t i = 0; i < blocks.size(); ++i) {
+    versions.push_back(
+        Extend(blocks[i]->block_hash, state_roots[i], std::move(leaves[i]), std::move(records[i])));
+    headers.push_back(*tip_);
+  }
+  Stage(std::move(versions));
+  return headers;
+}
+
+LedgerVersion Committer::Extend(const Hash& block_hash, const Hash& state_root,
+                                std::vector<Hash> leaves, BlockRecords records) {
   const Header& parent = *tip_;
   AccumulatorLead lead{.header = {.ledger = parent.ledger,
                                   .validators = parent.validators,
                                   .version = Next(parent.version),
                                   .parent = HeaderHash(parent),
-                                  .block = block.block_hash},
+                                  .block = block_hash,
+                                  .state_root = state_root},
                        .parent = parent,
                        .start = frontier_};
-  Header& header = lead.header;
-  CompletedNodes nodes;
-  BlockRecords records;
-
-  WorkerPool& workers = *site_.workers;
-  const auto apply_to_state = [&]() -> Status {
-    TF_ASSIGN(header.state_root,
-              stores_.Watch(stores_.state().Apply(header.version, block.updates)));
-    return {};
-  };
-  const auto append_to_accumulator = [&]() -> Status {
-    nodes = frontier_.Append(VersionLeafHashes(parent, block, &workers), &workers);
-    header.accumulator_root = frontier_.Root();
-    header.accumulator_size = frontier_.size();
-    return {};
-  };
-  const auto copy_records = [&]() -> Status {
-    records = {*block.transactions, *block.outcomes, *block.events, *block.write_sets};
-    return {};
-  };
-  const std::array<std::function<Status()>, 3> steps = {apply_to_state, append_to_accumulator,
-                                                        copy_records};
-  TF_TRY(Latch(workers.TryEach(steps.size(), [&](std::size_t step) { return steps[step](); })));
-
-  Stage(LedgerVersion::Of(lead, nodes, std::move(records)));
-  return header;
+  // In a run, the parent's header was not yet known when the other leaves were hashed.
+  leaves.front() = HeaderLeafHash(parent);
+  const CompletedNodes nodes = frontier_.Append(leaves, site_.workers.get());
+  lead.header.accumulator_root = frontier_.Root();
+  lead.header.accumulator_size = frontier_.size();
+  tip_ = lead.header;
+  return LedgerVersion::Of(lead, nodes, std::move(records));
 }
 
 void Committer::PrepareFirst(LedgerVersion version, Frontier frontier) {
   TF_CHECK(!tip_.has_value());
+  tip_ = version.summary.header;
   frontier_ = std::move(frontier);
-  Stage(std::move(version));
+  std::vector<LedgerVersion> versions;
+  versions.push_back(std::move(version));
+  Stage(std::move(versions));
 }
 
-void Committer::Stage(LedgerVersion version) {
-  tip_ = version.summary.header;
-  stores_.ledger().Stage(std::move(version));
+void Committer::Stage(std::vector<LedgerVersion> versions) {
+  std::vector<Header> headers;
+  for (LedgerVersion& version : versions) {
+    headers.push_back(version.summary.header);
+    stores_.ledger().Stage(std::move(version));
+  }
   {
     const std::lock_guard lock(mutex_);
-    uncommitted_.push_back(*tip_);
-    staged_ = tip_->version;
+    uncommitted_.insert(uncommitted_.end(), headers.begin(), headers.end());
+    staged_ = headers.back().version;
   }
   staged_or_stopping_->NotifyOne();
 }

@@ -3,7 +3,8 @@
 // The commit protocol. A version passes three steps, and each step overlaps with the other two on
 // other versions:
 //
-//   Prepare   computes the roots, and stages the version in the memory of all 22 stores
+//   Prepare   computes the roots, and stages the version in the memory of all 22 stores; under
+//             backlog one call covers a run of versions
 //   a round   writes and syncs, in parallel, all that the 22 have staged; under backlog one round
 //             covers many versions
 //   Commit    once the caller has a certificate, writes the overall marker, and only then lets
@@ -26,6 +27,8 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "base/blocking_mutex.h"
 #include "engine/gate.h"
@@ -48,7 +51,7 @@ class Committer {
   // Waits for the round that is under way, so that no write can land after a rollback.
   ~Committer();
 
-  Result<Header> Prepare(const ExecutedBlock& block);
+  Result<std::vector<Header>> Prepare(std::span<const ExecutedBlock* const> blocks);
   // The same for the first version of a genesis or a restore, which the state has already staged.
   void PrepareFirst(LedgerVersion version, Frontier frontier);
 
@@ -64,7 +67,10 @@ class Committer {
   CommitPoint prepared() const;
 
  private:
-  void Stage(LedgerVersion version);
+  // Extends the accumulator, and gives the ledger's part of the version after the tip.
+  LedgerVersion Extend(const Hash& block_hash, const Hash& state_root, std::vector<Hash> leaves,
+                       BlockRecords records);
+  void Stage(std::vector<LedgerVersion> versions);
   void RunRounds();
   // Forgets the prepared headers up to this one, and gives the proof that the stores have it.
   Result<StoresSynced> TakePrepared(const Header& header);

@@ -1,5 +1,7 @@
 #include "tallyfold/engine.h"
 
+#include <array>
+
 #include "base/check.h"
 #include "engine/lifecycle.h"
 #include "engine/snapshot.h"
@@ -56,9 +58,14 @@ class LocalEngine final : public Engine {
   }
 
   Result<Header> Prepare(const ExecutedBlock& block) override {
+    TF_ASSIGN(const std::vector<Header> headers, PrepareRun(std::array{&block}));
+    return headers.front();
+  }
+
+  Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
     TF_TRY(lifecycle_.AdmitBlock());
-    return session->committer->Prepare(block);
+    return session->committer->Prepare(blocks);
   }
 
   Result<Version> WaitSynced(Version version) override {

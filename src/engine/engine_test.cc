@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <deque>
 
 #include "support/test_ledger.h"
 #include "tallyfold/verify.h"
@@ -60,6 +62,33 @@ TEST(Engine, OneMarkerCommitsSeveralVersionsAndNoneShowsBefore) {
   EXPECT_GT(report.stores.front().cut_bytes, 0);
   EXPECT_NE(report.ToString().find("transactions  cut"), std::string::npos) << report.ToString();
   ledger.CatchUp(*ledger.engine, Version{8});
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, ARunGivesTheSameVersionsInOneRoundOfSyncs) {
+  TestLedger ledger;
+  ledger.Start();
+  for (const std::size_t length : {1, 2, 9, 80}) {
+    std::deque<TestBlock> blocks;
+    std::deque<ExecutedBlock> executed;
+    std::vector<const ExecutedBlock*> run;
+    std::vector<Header> expected;
+    while (run.size() < length) {
+      expected.push_back(ledger.model.Apply(blocks.emplace_back(ledger.history.NextBlock())));
+      run.push_back(&executed.emplace_back(blocks.back().Executed()));
+    }
+    const ExecutedBlock malformed;
+    ASSERT_TRUE(HasCode(ledger.engine->PrepareRun(std::array{run[0], &malformed}), Code::kInvalid));
+
+    const std::uint64_t rounds = ledger.engine->statistics().sync_rounds;
+    const Result<std::vector<Header>> headers = ledger.engine->PrepareRun(run);
+    ASSERT_OK(headers);
+    EXPECT_EQ(*headers, expected);
+    ASSERT_OK(ledger.engine->Commit(expected.back(), {}));
+    EXPECT_EQ(ledger.engine->statistics().sync_rounds, rounds + 1);
+  }
+  ledger.ExpectMatchesModel();
+  ledger.Reopen();
   ledger.ExpectMatchesModel();
 }
 

@@ -226,20 +226,6 @@ Subtree RootOf(const EntryList& entries, std::size_t depth) {
   return RootOf({entries.key_hashes, LeafHashes(entries), depth});
 }
 
-void AppendSiblings(const LeafRun& run, std::size_t index, std::vector<Hash>& siblings) {
-  TF_CHECK(index < run.key_hashes.size());
-  std::vector<LeafRun> beside;
-  for (LeafRun path = run; path.key_hashes.size() > 1;) {
-    const auto [left, right] = Children(path);
-    const bool goes_right = run.key_hashes[index].Bit(path.depth);
-    beside.push_back(goes_right ? left : right);
-    path = goes_right ? right : left;
-  }
-  std::vector<Subtree> roots(beside.size());
-  RootsOf(beside, roots);
-  for (const Subtree& root : roots) siblings.push_back(root.hash);
-}
-
 void TrimSiblings(std::vector<Hash>& siblings) {
   while (!siblings.empty() && siblings.back() == kEmptyHash) siblings.pop_back();
 }

@@ -81,10 +81,6 @@ void RootsOf(std::span<const LeafRun> runs, std::span<Subtree> out);
 // The subtree `depth` levels down that holds exactly these entries.
 Subtree RootOf(const EntryList& entries, std::size_t depth);
 
-// Appends the hashes beside the path from the run's root down to its leaf `index`, top first.
-// A run of one leaf appends nothing.
-void AppendSiblings(const LeafRun& run, std::size_t index, std::vector<Hash>& siblings);
-
 // A leaf floats past empty siblings, so a path that was collected down to a fixed depth must
 // drop those at its end before it is a proof.
 void TrimSiblings(std::vector<Hash>& siblings);

@@ -1,5 +1,7 @@
 #include "merkle/sparse_tree.h"
 
+#include <algorithm>
+
 #include "support/expect.h"
 #include "support/model.h"
 
@@ -12,6 +14,21 @@ KeyValues StateOf(std::size_t size) {
     state[std::to_string(size) + "/" + std::to_string(i)] = std::string(i % 90, 'v');
   }
   return state;
+}
+
+// Appends the roots of the runs beside the path down to the leaf `index`, top first.
+void AppendSiblings(LeafRun run, std::size_t index, std::vector<Hash>& siblings) {
+  const Hash target = run.key_hashes[index];
+  while (run.key_hashes.size() > 1) {
+    const std::size_t middle = std::ranges::count(
+        run.key_hashes, false, [&](const Hash& key) { return key.Bit(run.depth); });
+    const LeafRun left{run.key_hashes.first(middle), run.leaf_hashes.first(middle), run.depth + 1};
+    const LeafRun right{run.key_hashes.subspan(middle), run.leaf_hashes.subspan(middle),
+                        run.depth + 1};
+    const bool goes_right = target.Bit(run.depth);
+    siblings.push_back(RootOf(goes_right ? left : right).hash);
+    run = goes_right ? right : left;
+  }
 }
 
 TEST(SparseTreeTest, RootsMatchTheModel) {

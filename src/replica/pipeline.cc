@@ -1,6 +1,7 @@
 #include "replica/pipeline.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/check.h"
@@ -8,6 +9,9 @@
 
 namespace tallyfold {
 namespace {
+
+// A run takes no more blocks once it has this much, which is about 10,000 transfers.
+constexpr std::size_t kRunBytes = 384 << 10;
 
 // While some blocks are being planned, or their pages hashed, others keep the disk busy.
 std::size_t PrefetchThreads(Engine& engine) { return engine.workers().width() >= 8 ? 4 : 2; }
@@ -40,6 +44,7 @@ Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
       can_commit_(runtime.NewCondition()),
       pushed_(CommittedVersion(engine)),
       executed_(pushed_),
+      prepared_(pushed_),
       synced_(pushed_),
       marked_(pushed_) {
   for (std::size_t i = 0; i < PrefetchThreads(engine); ++i)
@@ -82,11 +87,12 @@ Status Pipeline::PrefetchLoop() {
     if (stopped_) return {};
     const BlockPointer block = std::move(ordered_.front());
     ordered_.pop_front();
+    Prefetched prefetched{.reads = {.version = prepared_}};
     lock.unlock();
 
-    Prefetched prefetched;
     TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_.workers()));
     TF_ASSIGN(prefetched.pin, engine_.Prefetch(prefetched.plan.key_hashes));
+    TF_ASSIGN(prefetched.reads.values, engine_.ReadTip(prefetched.plan.read_hashes));
 
     lock.lock();
     prefetched_.emplace(block->version, std::move(prefetched));
@@ -95,42 +101,45 @@ Status Pipeline::PrefetchLoop() {
 }
 
 Status Pipeline::ExecuteLoop() {
+  Executor executor(engine_.workers());
   while (true) {
     std::unique_lock lock(mutex_);
     can_execute_->Wait(lock, [this] {
-      return stopped_ || (unprepared_.size() <= 1 && prefetched_.contains(Next(executed_)));
+      return stopped_ || (next_run_bytes_ < kRunBytes && prefetched_.contains(Next(executed_)));
     });
     if (stopped_) return {};
     Prefetched next = std::move(prefetched_.extract(Next(executed_)).mapped());
-    const std::shared_ptr<const PendingBlock> parent =
-        unprepared_.empty() ? nullptr : unprepared_.front().pending;
     lock.unlock();
 
-    TF_ASSIGN(auto pending, ExecuteNext(engine_, next.plan, parent.get()));
+    TF_ASSIGN(auto pending, executor.Execute(next.plan, std::move(next.reads)));
 
     const std::lock_guard relock(mutex_);
     executed_ = Next(executed_);
-    unprepared_.push_back({std::move(pending), std::move(next)});
+    next_run_bytes_ += pending->block->transactions.bytes().size();
+    next_run_.push_back({std::move(pending), std::move(next)});
     can_prepare_->NotifyOne();
-    can_prefetch_->NotifyOne();
+    if (!ordered_.empty()) can_prefetch_->NotifyOne();
   }
 }
 
 Status Pipeline::PrepareLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_prepare_->Wait(lock, [this] { return stopped_ || !unprepared_.empty(); });
+    can_prepare_->Wait(lock, [this] { return stopped_ || !next_run_.empty(); });
     if (stopped_) return {};
-    const Executed next{unprepared_.front().pending, std::move(unprepared_.front().source)};
+    const std::vector<Executed> run = std::exchange(next_run_, {});
+    if (std::exchange(next_run_bytes_, 0) >= kRunBytes) can_execute_->NotifyOne();
     lock.unlock();
 
-    TF_ASSIGN(AppliedBlock applied, PrepareBlock(engine_, *next.pending));
+    std::vector<const PendingBlock*> pending;
+    pending.reserve(run.size());
+    for (const Executed& executed : run) pending.push_back(executed.pending.get());
+    TF_ASSIGN(std::vector<AppliedBlock> applied, PrepareBlocks(engine_, pending));
 
     const std::lock_guard relock(mutex_);
-    unprepared_.pop_front();
-    unsynced_.push_back(std::move(applied));
+    prepared_ = applied.back().header.version;
+    std::ranges::move(applied, std::back_inserter(unsynced_));
     can_sync_->NotifyOne();
-    can_execute_->NotifyOne();
   }
 }
 

@@ -2,8 +2,11 @@
 
 // Carries ordered blocks to durable versions. The stages overlap, each on its own threads:
 //
-//   Push -> plan and prefetch -> execute -> prepare -> 22 syncs -> on_synced
+//   Push -> plan, prefetch and read -> execute -> prepare -> 22 syncs -> on_synced
 //   Commit (once the caller has a certificate) -> overall marker -> on_committed
+//
+// Blocks that are executed while others are being prepared go on together, as one run. So under
+// backlog the threads meet, the stores sync and a certificate is checked once for several blocks.
 //
 // The first error stops every stage. The way out is to destroy the pipeline, call Engine::Abort,
 // and start another.
@@ -53,9 +56,10 @@ class Pipeline {
   struct Prefetched {
     BlockPlan plan;
     std::unique_ptr<Pin> pin;
+    Reads reads;
   };
   struct Executed {
-    std::shared_ptr<const PendingBlock> pending;
+    std::unique_ptr<const PendingBlock> pending;
     Prefetched source;
   };
 
@@ -81,11 +85,13 @@ class Pipeline {
   bool stopped_ = false;
   Version pushed_;
   Version executed_;
+  Version prepared_;
   Version synced_;
   Version marked_;  // The highest version whose marker has been started.
   std::deque<BlockPointer> ordered_;
   std::map<Version, Prefetched> prefetched_;
-  std::deque<Executed> unprepared_;  // Two at most, of which the first is being prepared.
+  std::vector<Executed> next_run_;
+  std::size_t next_run_bytes_ = 0;
   std::deque<AppliedBlock> unsynced_;
   std::map<Version, Committed> certified_;
 

@@ -1,6 +1,7 @@
 #include "settlement/execution.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "base/check.h"
@@ -196,13 +197,20 @@ class Recorder {
   std::size_t next_key_ = 0;
 };
 
-// Both lists are in ascending order of key hash.
-void Overlay(std::span<const Update> updates, std::span<const Hash> key_hashes,
-             std::span<Value> values) {
-  auto update = updates.begin();
-  for (std::size_t i = 0; i < key_hashes.size(); ++i) {
-    while (update != updates.end() && update->key_hash < key_hashes[i]) ++update;
-    if (update != updates.end() && update->key_hash == key_hashes[i]) values[i] = update->value;
+// Both lists of hashes are ascending. The steps have no branch to mispredict.
+void Overlay(std::span<const Hash> written, std::span<const std::uint64_t> big_endian_numbers,
+             std::span<const Hash> read, std::span<Value> values) {
+  for (std::size_t from = 0, to = 0; from < written.size() && to < read.size();) {
+    const std::uint64_t written_top = written[from].top();
+    const std::uint64_t read_top = read[to].top();
+    if (written_top != read_top) {
+      from += written_top < read_top ? 1 : 0;
+      to += written_top < read_top ? 0 : 1;
+    } else if (written[from] == read[to]) {
+      values[to++] = BytesOf(big_endian_numbers[from++]);
+    } else {
+      ++(written[from] < read[to] ? from : to);
+    }
   }
 }
 
@@ -272,14 +280,25 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
   return execution;
 }
 
-Result<std::unique_ptr<PendingBlock>> ExecuteNext(Engine& engine, const BlockPlan& plan,
-                                                  const PendingBlock* parent) {
-  TF_ASSIGN(std::vector<Value> values, engine.ReadTip(plan.read_hashes));
-  if (parent != nullptr) Overlay(parent->executed.updates, plan.read_hashes, values);
+Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, Reads reads) {
+  while (!recent_.empty() && recent_.front().version <= reads.version) recent_.pop_front();
+  TF_CHECK(Number(reads.version) + recent_.size() + 1 == Number(plan.block->version));
+  for (const Written& written : recent_) {
+    Overlay(written.key_hashes, written.big_endian_numbers, plan.read_hashes, reads.values);
+  }
   auto pending = std::make_unique<PendingBlock>();
   pending->block = plan.block;
-  TF_ASSIGN(pending->execution, ExecuteBlock(plan, values, engine.workers()));
+  TF_ASSIGN(pending->execution, ExecuteBlock(plan, reads.values, workers_));
   Execution& execution = pending->execution;
+
+  Written& written = recent_.emplace_back(plan.block->version);
+  written.big_endian_numbers = execution.big_endian_numbers;
+  written.key_hashes.reserve(written.big_endian_numbers.size());
+  for (const Update& update : execution.updates) {
+    if (!update.key.starts_with(kRecordPrefix)) written.key_hashes.push_back(update.key_hash);
+  }
+  TF_CHECK(written.key_hashes.size() == written.big_endian_numbers.size());
+
   pending->executed = {.block_hash = plan.block->hash,
                        .transactions = &plan.block->transactions,
                        .outcomes = &execution.outcomes,
@@ -289,15 +308,27 @@ Result<std::unique_ptr<PendingBlock>> ExecuteNext(Engine& engine, const BlockPla
   return pending;
 }
 
-Result<AppliedBlock> PrepareBlock(Engine& engine, const PendingBlock& pending) {
-  TF_ASSIGN(const Header header, engine.Prepare(pending.executed));
-  TF_CHECK(header.version == pending.block->version);
-  return AppliedBlock{pending.block, header, pending.execution.outcomes};
+Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
+                                                std::span<const PendingBlock* const> pending) {
+  std::vector<const ExecutedBlock*> executed;
+  executed.reserve(pending.size());
+  for (const PendingBlock* one : pending) executed.push_back(&one->executed);
+  TF_ASSIGN(const std::vector<Header> headers, engine.PrepareRun(executed));
+  std::vector<AppliedBlock> applied;
+  for (std::size_t i = 0; i < pending.size(); ++i) {
+    TF_CHECK(headers[i].version == pending[i]->block->version);
+    applied.push_back({pending[i]->block, headers[i], pending[i]->execution.outcomes});
+  }
+  return applied;
 }
 
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan) {
-  TF_ASSIGN(const auto pending, ExecuteNext(engine, plan, nullptr));
-  return PrepareBlock(engine, *pending);
+  Reads reads{.version = Previous(plan.block->version)};
+  TF_ASSIGN(reads.values, engine.ReadTip(plan.read_hashes));
+  TF_ASSIGN(const std::unique_ptr<const PendingBlock> pending,
+            Executor(engine.workers()).Execute(plan, std::move(reads)));
+  TF_ASSIGN(std::vector<AppliedBlock> applied, PrepareBlocks(engine, std::array{pending.get()}));
+  return std::move(applied.front());
 }
 
 }  // namespace tallyfold

@@ -9,6 +9,7 @@
 // The first two are pure, and their results do not depend on the number of workers.
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <span>
 #include <string>
@@ -73,12 +74,38 @@ struct PendingBlock {
   ExecutedBlock executed;
 };
 
-// Reads and executes a block. Every earlier block must be prepared, but for `parent`, which
-// another thread may be preparing meanwhile.
-Result<std::unique_ptr<PendingBlock>> ExecuteNext(Engine& engine, const BlockPlan& plan,
-                                                  const PendingBlock* parent);
-Result<AppliedBlock> PrepareBlock(Engine& engine, const PendingBlock& pending);
-// Both steps, for a block whose parent is prepared.
+// The values of a plan's read_hashes. Each is as it was at `version`, or at some later one that is
+// still before the plan's block.
+struct Reads {
+  Version version{};
+  std::vector<Value> values;
+};
+
+// Executes consecutive blocks, which may have been read before those ahead of them were prepared.
+// It remembers what the last few wrote, and lays that over the reads. For one thread.
+class Executor {
+ public:
+  explicit Executor(WorkerPool& workers) : workers_(workers) {}
+
+  // The reads are no older than the last call's, and every block since them has come through here.
+  Result<std::unique_ptr<PendingBlock>> Execute(const BlockPlan& plan, Reads reads);
+
+ private:
+  // The accounts and clients that one block wrote, in ascending order of key hash.
+  struct Written {
+    Version version{};
+    std::vector<Hash> key_hashes;
+    std::vector<std::uint64_t> big_endian_numbers;
+  };
+
+  WorkerPool& workers_;
+  std::deque<Written> recent_;
+};
+
+// Prepares consecutive blocks, of which the first follows the engine's tip.
+Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
+                                                std::span<const PendingBlock* const> pending);
+// Reads, executes and prepares a block whose parent is prepared.
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan);
 
 }  // namespace tallyfold

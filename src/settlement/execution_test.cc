@@ -170,6 +170,37 @@ TEST_P(ExecutionTest, MatchesThePlainRulesOnRandomHistories) {
   EXPECT_EQ(outcomes_seen_.size(), 8U);
 }
 
+TEST_P(ExecutionTest, StaleReadsGiveTheSameResult) {
+  Executor executor(workers_);
+  std::vector<std::map<std::string, std::string>> states(1);  // By version.
+  std::size_t oldest = 0;
+  for (std::size_t version = 1; version <= 60; ++version) {
+    ByteList transactions;
+    std::vector<Writes> expected;
+    while (random_() % 50 != 0) {
+      const Transaction transaction = RandomTransaction();
+      transactions.Add(EncodeTransaction(transaction));
+      plain_.Run(transaction);
+      expected.push_back(plain_.writes);
+    }
+    const auto plan = PlanBlock(MakeBlock(Version{version}, {}, transactions), workers_);
+    const auto any_since_oldest = [&] { return oldest + random_() % (version - oldest); };
+    if (random_() % 4 == 0) oldest = any_since_oldest();
+    Reads reads{.version = Version{oldest}};
+    for (const Slot slot : plan->read_slots) {
+      const auto& state = states[any_since_oldest()];
+      const auto found = state.find(std::string(plan->keys[slot]));
+      reads.values.push_back(found == state.end() ? Value() : found->second);
+    }
+
+    const auto pending = executor.Execute(*plan, std::move(reads));
+    for (std::size_t i = 0; i < expected.size(); ++i) {
+      ASSERT_EQ(WritesOf((*pending)->execution.write_sets[i]), expected[i]) << version;
+    }
+    states.push_back(plain_.state);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Workers, ExecutionTest, testing::Values(1, 2, 5));
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.h"
 #include "base/worker_pool.h"
 #include "stores/store.h"
 #include "tallyfold/engine.h"
@@ -74,14 +75,24 @@ class State {
   // marker leads to BeginLoad again, with no cut.
   virtual Result<Hash> FinishLoad() = 0;
 
-  // Committing. One thread at a time calls Apply, and Prefetch and ReadTip may run beside it. A key
-  // that the running Apply writes may then read as either value. Hashes are ascending and distinct.
+  // Committing. One thread at a time applies, and any threads may call Prefetch and ReadTip beside
+  // it. A key then reads as at some version that was the tip, or was being applied, during the
+  // call. Hashes are ascending and distinct.
 
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
   virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
   // Stages the next version in all 17 stores and returns its root. It must not wait for a
   // version to be committed.
   virtual Result<Hash> Apply(Version version, std::span<const Update> updates) = 0;
+  // The same for consecutive versions, which a layout may do faster than one by one.
+  virtual Result<std::vector<Hash>> ApplyRun(Version first,
+                                             std::span<const std::span<const Update>> run) {
+    std::vector<Hash> roots;
+    for (const std::span<const Update> updates : run) {
+      TF_ASSIGN(roots.emplace_back(), Apply(Version{Number(first) + roots.size()}, updates));
+    }
+    return roots;
+  }
   // The overall marker for `version` is durable, so a checkpoint may now hold it.
   virtual void OnCommitted(Version version) = 0;
 

@@ -133,31 +133,48 @@ class PagedState final : public State {
   }
 
   Result<Hash> Apply(Version version, std::span<const Update> updates) override {
+    TF_ASSIGN(const std::vector<Hash> roots, ApplyRun(version, {&updates, 1}));
+    return roots.front();
+  }
+
+  // Each shard goes through the whole run by itself, so the threads meet only once.
+  Result<std::vector<Hash>> ApplyRun(Version first,
+                                     std::span<const std::span<const Update>> run) override {
     TF_CHECK(checkpointer_ != nullptr);
     TF_TRY(failure_);
-    TF_CHECK(version == Next(tip_));
+    TF_CHECK(first == Next(tip_));
     TF_TRY(checkpointer_->WaitForRoom());
-    const auto starts = ShardStarts(updates, &Update::key_hash);
-    std::array<Subtree, kShardCount> roots;
+    std::vector<std::array<std::size_t, kShardCount + 1>> starts;
+    std::size_t update_count = 0;
+    for (const std::span<const Update> updates : run) {
+      starts.push_back(ShardStarts(updates, &Update::key_hash));
+      update_count += updates.size();
+    }
+    std::vector<std::array<Subtree, kShardCount>> shard_roots(run.size());
     failure_ = EachShard(
         [&](std::size_t index) -> Status {
-          TF_ASSIGN(roots[index],
-                    shards_[index]->Apply(version, ShardPart(updates, starts, index), committed_));
+          for (std::size_t i = 0; i < run.size(); ++i) {
+            TF_ASSIGN(shard_roots[i][index],
+                      shards_[index]->Apply(Version{Number(first) + i},
+                                            ShardPart(run[i], starts[i], index), committed_));
+          }
           return {};
         },
-        updates.size() / kUpdatesPerTask);
+        update_count / kUpdatesPerTask);
     TF_TRY(failure_);
 
-    const auto crown = std::make_shared<const Crown>(roots);
-    merkle_.log().Stage(version, crown->Encode());
-    {
+    std::vector<Hash> roots;
+    for (const auto& version_roots : shard_roots) {
+      const auto crown = std::make_shared<const Crown>(version_roots);
+      merkle_.log().Stage(Next(tip_), crown->Encode());
+      roots.push_back(crown->root());
       const std::lock_guard lock(mutex_);
       crowns_.push_back(crown);
       if (crowns_.size() > kRecentCrowns) crowns_.pop_front();
-      tip_ = version;
+      tip_ = Next(tip_);
     }
     checkpointer_->OnApplied();
-    return crown->root();
+    return roots;
   }
 
   void OnCommitted(Version version) override {
