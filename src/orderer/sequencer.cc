@@ -215,7 +215,7 @@ void Sequencer::CertifyHighest(Time now) {
   for (auto slot = slots_.rbegin(); slot != slots_.rend() && slot->block->version > certified();
        ++slot) {
     if (std::optional<Certificate> certificate = slot->tally.Certify()) {
-      Smooth(time_to_certify_, now - slot->ordered_at, context_.timing.takeover / 4);
+      Smooth(time_to_certify_, now - slot->ordered_at, context_.timing.takeover);
       return Publish(*std::move(certificate), now);
     }
   }

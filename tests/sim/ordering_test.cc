@@ -257,7 +257,6 @@ TEST(Ordering, OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay) {
         s.Sleep(milliseconds(20));
       }
     };
-    offer_payments();
     const NodeId stub = s.stubs().front();
     std::map<std::pair<NodeId, Version>, int> copies;
     s.on_message = [&](NodeId from, NodeId to, const wire::Message& message) {
@@ -269,6 +268,12 @@ TEST(Ordering, OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay) {
     s.on_message = nullptr;
     EXPECT_FALSE(copies.empty());
     for (const auto& [what, count] : copies) ASSERT_EQ(count, 1);
+
+    // It learns how long votes take, and stops taking every validator for late.
+    for (int round = 0; round < 2; ++round) offer_payments();
+    const std::uint64_t reminders = s.StubStatusOf(stub).reminders_sent;
+    offer_payments();
+    EXPECT_LT(s.StubStatusOf(stub).reminders_sent, reminders + s.replicas().size());
   });
 }
 
