@@ -17,6 +17,7 @@
 #include "stores/paged/repair.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/state_view.h"
+#include "stores/paged/warmer.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -359,8 +360,9 @@ class PagedState final : public State {
       tip_ = version;
       crowns_ = {std::make_shared<const Crown>(crown)};
     }
-    if (!options_.read_only)
-      checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
+    if (options_.read_only) return;
+    checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
+    warmer_.emplace(*options_.runtime, shards_);
   }
 
   Status CheckReadable(Version version) const {
@@ -441,7 +443,9 @@ class PagedState final : public State {
   std::map<Version, std::weak_ptr<TierMemo>> leases_;  // Guarded by mutex_.
   Version promised_floor_{};                           // Guarded by mutex_.
 
-  std::unique_ptr<Checkpointer> checkpointer_;  // Last, so that it stops first.
+  // Last, so that they stop first.
+  std::unique_ptr<Checkpointer> checkpointer_;
+  std::optional<Warmer> warmer_;
 };
 
 }  // namespace
