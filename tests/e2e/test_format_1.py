@@ -19,6 +19,10 @@ def inspect(data):
     return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
 
 
+def formats_of(data):
+    return [int.from_bytes((data / f"marker.{copy}").read_bytes()[8:12], "big") for copy in (0, 1)]
+
+
 def goes_on(saved, data, name):
     """Replays the saved blocks and one more over `data`, and returns the new version's line."""
     text = (saved / "blocks.jsonl").read_text() + block_lines([[open_account(name, 1)]])
@@ -54,6 +58,8 @@ def test_a_validators_vote_log_and_checkpoints_open(saved):
     data = saved / "validator"
     tallyfold("verify", "--data", data)
     before = inspect(data)["version"]
+    assert formats_of(data) == [1, 1]
     command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
     assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
+    assert formats_of(data) == [2, 2]
     tallyfold("verify", "--data", data)
