@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Syncs a follower from two validators under load, and prints what it measured as JSON lines.
+"""Syncs a follower from validators under load, and prints what it measured as JSON lines.
 
 The steps are: measure the disk, age the state, sync once undisturbed, catch up by replay, sync
 again through kills and power cuts, prune, and back up and restore. It fails if the follower ever
 answers before it has verified its snapshot, or ends at another root than its sources.
 
-It needs fio, and room for three copies of the state and their history.
+It needs fio, and room for a copy of the state and its history for each node.
 """
 
 import argparse
@@ -20,12 +20,11 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-SOURCES = ("v0", "v1")
 SYNCER = "f0"
 MEGA = 1e6
 NEVER = 10**12
@@ -36,12 +35,12 @@ def report(step: str, **figures: object) -> None:
     print(json.dumps({"step": step, **rounded}), flush=True)
 
 
-def wait_for(condition: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + 1800
-    while not condition():
-        if time.monotonic() > deadline:
-            raise SystemExit(f"gave up waiting for {what}")
-        time.sleep(0.02)
+@contextlib.contextmanager
+def killed_at_exit(process: subprocess.Popen[bytes]) -> Iterator[None]:
+    try:
+        yield
+    finally:
+        process.kill()
 
 
 class DiskLimits:
@@ -72,7 +71,16 @@ class Cluster:
         self.options = options
         self.directory: Path = options.dir / "cluster"
         self.data = self.directory / SYNCER / "data"
+        self.sources = [f"v{index}" for index in range(options.sources)]
         self.started = self.shown = time.monotonic()
+
+    def polls(self, what: str) -> Iterator[float]:
+        """Gives the seconds so far, again and again, and ends the run when patience does."""
+        started = time.monotonic()
+        while (seconds := time.monotonic() - started) < self.options.patience:
+            yield seconds
+            time.sleep(0.02)
+        raise SystemExit(f"gave up waiting for {what}")
 
     def command(self, *arguments: object) -> list[str]:
         return [str(part) for part in (self.options.binary, *arguments)]
@@ -93,7 +101,7 @@ class Cluster:
         status = self.ask(node, "status", "--json")
         if (now := time.monotonic()) > self.shown + 10:
             self.shown = now
-            fields = (node, status.get("state"), status.get("reason"))
+            fields = (node, status.get("state"), status.get("reason"), status.get("sync", ""))
             print(f"{now - self.started:.0f} s:", *fields, file=sys.stderr)
         return status
 
@@ -105,7 +113,14 @@ class Cluster:
 
     def up(self) -> None:
         options = self.options
-        shape = ["--validators", len(SOURCES), "--followers", 1, "--base-port", options.base_port]
+        shape = [
+            "--validators",
+            options.sources,
+            "--followers",
+            1,
+            "--base-port",
+            options.base_port,
+        ]
         shape += ["--accounts", options.accounts, "--records", options.records]
         shape += ["--memory", options.memory, "--threads", options.threads]
         # Any retention window keeps the follower from building a second copy for older history.
@@ -114,11 +129,13 @@ class Cluster:
         if options.steps == ["catch-up"]:
             self.wait_until_serving(SYNCER)
         self.manage("stop", SYNCER)
-        for node in SOURCES:
+        for node in self.sources:
             self.wait_until_serving(node)
 
     def wait_until_serving(self, node: str) -> None:
-        wait_for(lambda: self.status(node).get("state") == "serving", f"{node} to serve")
+        for _ in self.polls(f"{node} to serve"):
+            if self.status(node).get("state") == "serving":
+                return
 
     def wipe_syncer(self) -> None:
         self.manage("stop", SYNCER)
@@ -139,10 +156,10 @@ class Cluster:
             summary.update(json.loads(process.communicate()[0]))
 
     def check_roots(self) -> str:
-        def headers() -> list[Any]:
-            return [self.status(node).get("header") for node in (*SOURCES, SYNCER)]
-
-        wait_for(lambda: len({json.dumps(header) for header in headers()}) == 1, "one root")
+        for _ in self.polls("one root"):
+            headers = [self.status(node).get("header") for node in (*self.sources, SYNCER)]
+            if headers[0] and all(header == headers[0] for header in headers):
+                break
         return str(json.loads(self.manage("status", "--json"))["nodes"][0]["state_root"])
 
 
@@ -174,21 +191,25 @@ def age(cluster: Cluster) -> None:
 def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
     cluster.wipe_syncer()
     began: dict[str, float] = {}
+    resident: dict[str, float] = {}
     payload = 0
     with cluster.load(cluster.options.rate) as load:
-        before = cluster.counters(*SOURCES)
+        before = cluster.counters(*cluster.sources)
         started = time.monotonic()
         cluster.manage("start", SYNCER)
-        while (status := cluster.status(SYNCER)).get("state") != "serving":
+        for _ in cluster.polls("the follower to serve"):
+            status = cluster.status(SYNCER)
             sync = status.get("sync", {})
-            began.setdefault(sync.get("phase", ""), time.monotonic() - started)
-            if "version" in status:
-                began.setdefault("live", time.monotonic() - started)
-            if sync.get("phase") == "snapshot":
+            phase = "live" if "version" in status else sync.get("phase", "starting")
+            began.setdefault(phase, time.monotonic() - started)
+            resident_mb = int(status.get("process", {}).get("resident_bytes", 0)) // 10**6
+            resident[phase] = max(resident.get(phase, 0), resident_mb)
+            if phase == "snapshot":
                 payload = int(sync.get("total", 0))
-            time.sleep(0.02)
+            if status.get("state") == "serving":
+                break
         seconds = time.monotonic() - started
-        theirs, ours = cluster.counters(*SOURCES) - before, cluster.counters(SYNCER)
+        theirs, ours = cluster.counters(*cluster.sources) - before, cluster.counters(SYNCER)
     cluster.check_roots()
     both = theirs + ours
     disk_seconds = limits.seconds_for(
@@ -201,12 +222,14 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
         verifying_at=began.get("verifying"),
         live_at=began.get("live"),
         payload_mb_per_second=payload / seconds / MEGA,
+        caught_up_per_second=ours["transactions_committed"] / max(seconds - began["live"], 0.02),
         source_reads=theirs["disk_reads"],
         source_read_mb=theirs["disk_read_bytes"] / MEGA,
         written_mb=ours["disk_written_bytes"] / MEGA,
         read_back_mb=ours["disk_read_bytes"] / MEGA,
         share_of_disk_limit=disk_seconds / seconds,
         peak_rss_mb=int(status["process"]["peak_resident_bytes"]) / MEGA,
+        rss_mb_by_phase=resident,
         load_per_second=load["txns_per_second"],
         load_p99_ms=load["p99_ms"],
     )
@@ -225,10 +248,10 @@ def timed_catch_up(cluster: Cluster) -> None:
     report("catch_up", transactions=count, seconds=seconds, per_second=count / seconds)
 
 
-def watch_until(cluster: Cluster, share: float) -> tuple[Json, Json]:
-    """Returns the first progress seen, and the first at `share` of the snapshot or beyond."""
-    first: Json = {}
-    while True:
+def watch_until(cluster: Cluster, share: float) -> Json:
+    """Returns the first progress seen at `share` of the snapshot or beyond."""
+    sync: Json = {}
+    for _ in cluster.polls("the snapshot to advance"):
         answered = cluster.ask(SYNCER, "get", "--json", "account", "n0000000000")
         status = cluster.status(SYNCER)
         if "version" in status:
@@ -238,9 +261,9 @@ def watch_until(cluster: Cluster, share: float) -> tuple[Json, Json]:
         sync = status.get("sync", {})
         if sync.get("phase") == "snapshot" and int(sync.get("total", 0)) > 0:
             sync["share"] = int(sync.get("done", 0)) / int(sync["total"])
-            first = first or sync
         if sync.get("phase") == "verifying" or sync.get("share", -1) >= share:
-            return first, sync
+            break
+    return sync
 
 
 def interrupted_sync(cluster: Cluster) -> None:
@@ -257,7 +280,7 @@ def interrupted_sync(cluster: Cluster) -> None:
             with subprocess.Popen(command, stdout=log, stderr=log) as process:
                 try:
                     # The last interruption strikes the read-back.
-                    _, seen = watch_until(cluster, 2 if turn == count - 1 else 0.9 * turn / count)
+                    seen = watch_until(cluster, 2 if turn == count - 1 else 0.9 * turn / count)
                     targets.add(seen["target"])
                     phases.append(seen["phase"])
                     if turn % 2 == 0:
@@ -301,7 +324,9 @@ def timed_pruning(cluster: Cluster) -> None:
     started = changed = time.monotonic()
     cluster.wait_until_serving("v1")
     with cluster.load(cluster.options.rate) as load:
-        while time.monotonic() < changed + 10:
+        for _ in cluster.polls("pruning to end"):
+            if time.monotonic() > changed + 10:
+                break
             time.sleep(0.2)
             if (now := disk_bytes()) < last - 100 * MEGA:
                 changed = time.monotonic()
@@ -319,11 +344,12 @@ def timed_command(cluster: Cluster, step: str, *arguments: object) -> None:
     command = cluster.command(*arguments, "--memory", cluster.options.memory)
     started = time.monotonic()
     peak_kib = 0
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-        while process.poll() is None:
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process, killed_at_exit(process):
+        for _ in cluster.polls(step):
+            if process.poll() is not None:
+                break
             status = Path(f"/proc/{process.pid}/status").read_text()
             peak_kib = max([peak_kib, *map(int, re.findall(r"VmHWM:\s*(\d+)", status))])
-            time.sleep(0.02)
     if process.returncode != 0:
         raise SystemExit(f"{step} failed")
     report(step, seconds=time.monotonic() - started, peak_rss_mb=peak_kib * 1024 / MEGA)
@@ -351,6 +377,8 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="a new directory, which is removed afterwards")
     add("--binary", type=Path, default=Path(__file__).parents[1] / "build/tallyfold")
+    add("--sources", type=int, default=2, help="validators: pruning and backup need two")
+    add("--patience", type=float, default=1800, help="seconds to wait for any one thing")
     add("--accounts", type=int, default=1_000_000)
     add("--records", type=int, default=2_000_000, help="of 512 bytes each")
     add("--memory", default="1GiB", help="for each process")
@@ -376,6 +404,8 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     options.dir.mkdir()
+    # The nodes are stopped on this signal too.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     cluster = Cluster(options)
     try:
         limits = DiskLimits(options.dir)
