@@ -13,9 +13,13 @@
 #include "base/text.h"
 
 namespace tallyfold {
+namespace {
+
+constexpr std::uint64_t kProgramBytes = 24 << 20;
+
+}  // namespace
 
 Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
-  constexpr std::uint64_t kProgramBytes = 24 << 20;
   constexpr std::uint64_t kLeastBytes = 48 << 20;
   if (process_bytes < kLeastBytes) {
     return Error(Code::kInvalid, "{} of memory is too little: the least is {}",
@@ -29,6 +33,19 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
   const std::uint64_t blocks_bytes =
       std::max(std::clamp(rest / 4, least_blocks_bytes, kAmpleBlocksBytes), rest / 8);
   return rest - std::min(blocks_bytes, rest / 2);
+}
+
+Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys) {
+  constexpr std::uint64_t kTreeBytesPerKey = 3;
+  // The least cache, buffers and blocks in flight. A very small state needs less of them all.
+  constexpr std::uint64_t kWorkingBytes = 64 << 20;
+  const std::uint64_t tree_bytes = kTreeBytesPerKey * std::min(keys, std::uint64_t{1} << 56);
+  const std::uint64_t least_bytes =
+      kProgramBytes + tree_bytes + std::min(kWorkingBytes, 2 * tree_bytes);
+  if (process_bytes >= least_bytes) return {};
+  return Error(Code::kInvalid,
+               "{} of memory is too little for {} keys: give --memory {}MiB or more",
+               FormatSize(process_bytes), keys, (least_bytes >> 20) + 1);
 }
 
 std::size_t DefaultThreads() {

@@ -19,6 +19,9 @@ enum class Blocks : std::uint8_t { kOfAnySize, kCutToFit };
 // flight and the allocator's slack. A bound that leaves too little is kInvalid.
 Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks = Blocks::kOfAnySize);
 
+// The state's tree stays in memory. kInvalid if that of so many keys cannot fit the bound.
+Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys);
+
 // One for each core that the process may use, up to one for each shard.
 std::size_t DefaultThreads();
 // The same, but fewer under a small bound on the process, since each thread has buffers.

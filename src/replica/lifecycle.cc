@@ -190,7 +190,8 @@ void Lifecycle::Open() {
   const auto open = [this, found, reads_votes = context_.is_validator() && !voter_.open()] {
     TF_ASSIGN(found->opened, storage_.Open());
     if (reads_votes) {
-      TF_ASSIGN(found->votes, voter_.Recover());
+      const std::optional<Committed> marked = storage_.engine()->committed();
+      TF_ASSIGN(found->votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
     }
     return Status();
   };

@@ -62,11 +62,11 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
 VoteLog::VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledger)
     : disk_(disk), directory_(JoinPath(data_directory, "votes")), ledger_(ledger) {}
 
-Result<VoteRecord> VoteLog::Recover() {
+Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   if (!generations.empty()) highest_ = generations.back();
   for (std::size_t i = generations.size(); i-- > 0;) {
-    TF_ASSIGN(std::optional<VoteRecord> record, ReadGeneration(generations[i]));
+    TF_ASSIGN(std::optional<VoteRecord> record, ReadGeneration(generations[i], marked));
     if (!record) continue;
     current_ = generations[i];
     return *std::move(record);
@@ -119,7 +119,8 @@ Result<std::vector<std::uint64_t>> VoteLog::ListGenerations() const {
   return generations;
 }
 
-Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generation) const {
+Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generation,
+                                                          CommitPoint marked) const {
   Log log(disk_, OptionsOf(generation));
   std::optional<VoteRecord> record;
   const Status read = [&]() -> Status {
@@ -133,6 +134,7 @@ Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generati
       TF_ASSIGN(const VoteRecord addition, DecodeVoteRecord(frame->payload));
       if (!record) record.emplace();
       record->Merge(addition);
+      if (marked) record->voted.erase(record->voted.begin(), record->voted.upper_bound(*marked));
     }
   }();
   if (read.code() == Code::kCorrupt || read.code() == Code::kPruned ||

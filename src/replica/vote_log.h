@@ -50,8 +50,9 @@ class VoteLog {
  public:
   VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledger);
 
-  // Writes nothing. A log that is missing or unreadable gives a record that is `lost`.
-  Result<VoteRecord> Recover();
+  // Writes nothing. A log that is missing or unreadable gives a record that is `lost`. The votes
+  // that a durable marker at `marked` covers are left out, since they may not fit in memory.
+  Result<VoteRecord> Recover(CommitPoint marked = {});
   // Starts a new generation. It must come after Recover, and after any error, before Append does.
   Status Replace(const VoteRecord& everything);
   Status Append(const VoteRecord& addition);
@@ -65,7 +66,8 @@ class VoteLog {
  private:
   LogOptions OptionsOf(std::uint64_t generation) const;
   Result<std::vector<std::uint64_t>> ListGenerations() const;
-  Result<std::optional<VoteRecord>> ReadGeneration(std::uint64_t generation) const;
+  Result<std::optional<VoteRecord>> ReadGeneration(std::uint64_t generation,
+                                                   CommitPoint marked) const;
   Status RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const;
   Status Write(const VoteRecord& record);
 

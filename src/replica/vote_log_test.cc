@@ -58,6 +58,15 @@ class VoteLogTest : public testing::Test {
   Term promised_{};
 };
 
+TEST_F(VoteLogTest, RecoveryLeavesOutTheVotesThatTheMarkerCovers) {
+  Reset(1);
+  ASSERT_OK(Run(9));
+  const VoteRecord record = *VoteLog(*disk_, "/data", {}).Recover(Version{7});
+  EXPECT_EQ(record.term, Term{9});
+  ASSERT_EQ(record.voted.size(), 2);
+  EXPECT_EQ(record.voted.begin()->first, Version{8});
+}
+
 TEST_F(VoteLogTest, Gap05_KeepsEveryPromiseThroughAPowerCutAtEveryIo) {
   Reset(0);
   ASSERT_OK(Run(7));

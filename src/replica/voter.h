@@ -27,7 +27,7 @@ class Voter {
   Voter(Context& context, const Committer& committer);
 
   // Blocks, and may run on any thread. Open then takes what it gives.
-  Result<VoteRecord> Recover() { return log_.Recover(); }
+  Result<VoteRecord> Recover(CommitPoint marked) { return log_.Recover(marked); }
   void Open(VoteRecord recovered);
   bool open() const { return open_; }
   void Stop();

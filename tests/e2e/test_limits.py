@@ -13,6 +13,7 @@ import subprocess
 import pytest
 from harness import (
     BINARY,
+    INVALID,
     LOCKED,
     MISMATCH,
     PATIENCE_SECONDS,
@@ -107,6 +108,11 @@ def peak_bytes_of_replay(data, blocks, memory):
             return int(status.read().split("VmHWM:")[1].split()[0]) * KIB
 
 
+def bench(data, accounts, *options):
+    shape = ("--data", data, "--accounts", accounts, "--skew", "uniform", "--json")
+    return json.loads(tallyfold("bench", *shape, *options).stdout)
+
+
 @pytest.mark.skipif(b"libjemalloc" not in BINARY.read_bytes(), reason="a sanitizer's allocator")
 class TestMemory:
     def test_a_state_larger_than_memory_stays_within_it(self, tmp_path):
@@ -116,6 +122,24 @@ class TestMemory:
             for version in range(250)
         ]
         assert peak_bytes_of_replay(tmp_path / "data", blocks, "128MiB") <= 128 * MIB
+
+    def test_the_first_start_after_a_sharp_cut_stays_within_it(self, tmp_path):
+        ample = ("--memory", "4GiB", "--block", 10_000, "--seconds", 3)
+        bench(tmp_path, 1_000_000, *ample)
+        cut = ("--memory", "96MiB", "--block", 10, "--seconds", 0.1)
+        assert bench(tmp_path, 1_000_000, *cut)["peak_rss_bytes"] <= 96 * MIB
+
+    def test_the_benchmark_reports_its_own_peak_and_not_its_parents(self, tmp_path):
+        ballast = b"x" * (256 * MIB)
+        figures = bench(tmp_path, 2_000_000, "--memory", "128MiB", "--seconds", 2)
+        assert figures["peak_rss_bytes"] <= 128 * MIB < len(ballast)
+
+    @pytest.mark.parametrize("command", [("bench", "--data"), ("cluster", "up", "--dir")])
+    def test_a_new_state_whose_tree_cannot_fit_is_refused(self, tmp_path, command):
+        shape = ("--accounts", 20_000_000, "--memory", "128MiB")
+        refused = tallyfold(*command, tmp_path / "new", *shape, code=INVALID)
+        assert "--memory 146MiB or more" in refused.stderr
+        assert not (tmp_path / "new").exists()
 
     def test_the_largest_blocks_stay_within_what_the_manual_asks_for(self, tmp_path):
         assert peak_bytes_of_replay(tmp_path / "a", most_transactions(), "256MiB") <= 256 * MIB

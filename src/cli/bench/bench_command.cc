@@ -13,6 +13,7 @@
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
+#include "rpc/node_status.h"
 #include "settlement/opening_state.h"
 
 namespace tallyfold {
@@ -53,13 +54,16 @@ struct Usage {
     rusage kernel{};
     getrusage(RUSAGE_SELF, &kernel);
     const auto seconds = [](const timeval& time) { return time.tv_sec + 1e-6 * time.tv_usec; };
+    // The peak in `kernel` starts from that of the parent process.
+    v1::Process process;
+    DescribeProcess(process);
     const Disk::Counters own = disk.counters();
     const double unseen_read_bytes = std::max(0.0, 512.0 * kernel.ru_inblock - own.read_bytes);
     return {.cpu_seconds = seconds(kernel.ru_utime) + seconds(kernel.ru_stime),
             .disk_reads = own.reads + unseen_read_bytes / kPageBytes,
             .written_bytes = std::max<double>(own.written_bytes, 512.0 * kernel.ru_oublock),
             .stored_bytes = static_cast<double>(engine.statistics().disk_bytes),
-            .peak_rss_bytes = static_cast<std::uint64_t>(kernel.ru_maxrss) << 10};
+            .peak_rss_bytes = process.peak_resident_bytes()};
   }
 };
 
@@ -147,6 +151,7 @@ class Benchmark {
     }
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
     TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options_.memory_bytes));
+    TF_TRY(CheckTreeFits(options_.memory_bytes, options_.accounts));
     member.engine = {.directory = options_.directory,
                      .memory_bytes = engine_bytes,
                      .threads = options_.engine_threads(),

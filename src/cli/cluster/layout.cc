@@ -136,6 +136,8 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
                                 const std::function<Path(const std::string&)>& directory_of_host) {
   if (shape.segment_bytes != 0) TF_TRY(CheckSegmentSize(shape.segment_bytes));
   if (shape.memory_bytes != 0) TF_TRY(EngineMemory(shape.memory_bytes).status());
+  TF_TRY(CheckTreeFits(shape.memory_bytes == 0 ? kDefaultMemoryBytes : shape.memory_bytes,
+                       shape.accounts.value_or(0) + shape.records.value_or(0)));
   TF_ASSIGN(const std::vector<Placed> members, PlaceMembers(shape, hosts));
   Network network;
   if (!shape.ledger_id.empty()) network.ledger_id = shape.ledger_id;

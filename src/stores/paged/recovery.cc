@@ -20,7 +20,10 @@ constexpr std::uint64_t kSmallBaseBytes = 64 << 10;
 constexpr std::size_t kBuildBatchBytes = 256 << 10;
 // Decoded and sorted, a batch of frames takes several times its size.
 constexpr std::size_t kMemoryPerReplayedByte = 32;
-constexpr std::size_t kLeastShedBytes = 1 << 20;
+// A batch rewrites buckets of about 2 KB each, and the new ones may take a quarter of the cache.
+constexpr std::size_t kCacheBytesPerReplayedBucket = 8 << 10;
+constexpr std::size_t kLeastReplayedBuckets = 256;
+constexpr std::size_t kLeastShedBytes = 512 << 10;
 constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 
 // Cuts a stream of ascending entries into buckets that cover a shard.
@@ -266,6 +269,7 @@ Status Shard::Replay(Version version) {
   LogScanner scanner(log(), at.log_position);
   std::vector<Frame> frames;
   std::size_t batch_bytes = 0;
+  std::size_t most_frames = SIZE_MAX;
   while (at.version < version) {
     TF_ASSIGN(std::optional<Frame> frame, scanner.Next());
     // A tree that was built from the base starts before the base's own frame.
@@ -276,12 +280,22 @@ Status Shard::Replay(Version version) {
     at.version = frame->info.version();
     batch_bytes += sizeof(Frame) + frame->payload.size();
     frames.push_back(*std::move(frame));
-    if (batch_bytes < batch_limit_bytes && at.version < version) continue;
+    if (batch_bytes < batch_limit_bytes && frames.size() < most_frames && at.version < version) {
+      continue;
+    }
 
-    TF_TRY(ReplayFrames(frames));
+    for (std::span<const Frame> rest = frames; !rest.empty();) {
+      const std::span<const Frame> part = rest.first(std::min(rest.size(), most_frames));
+      TF_ASSIGN(const bool replayed, ReplayFrames(part));
+      if (!replayed) {
+        most_frames = part.size() / 2;
+        continue;
+      }
+      rest = rest.subspan(part.size());
+      if (part.back().info.version() < version) TF_TRY(ShedDirtyBuckets());
+    }
     frames.clear();
     batch_bytes = 0;
-    if (at.version < version) TF_TRY(ShedDirtyBuckets());
   }
   return {};
 }
@@ -290,15 +304,16 @@ Status Shard::Replay(Version version) {
 // in memory if the disk is full (C6).
 Status Shard::ShedDirtyBuckets() {
   const Tree::Summary tree = tree_.summary();
-  if (options_.read_only || tree.dirty_bytes <= std::max(tree.cache_limit_bytes, kLeastShedBytes)) {
-    return {};
-  }
+  const std::size_t limit_bytes = std::max(tree.cache_limit_bytes / 4 * 3, kLeastShedBytes);
+  if (options_.read_only || tree.dirty_bytes <= limit_bytes) return {};
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
-  return free_bytes < 4 * kShardCount * tree.dirty_bytes ? Status() : checkpoints_.WriteWhole();
+  if (free_bytes < 4 * kShardCount * tree.dirty_bytes) return {};
+  TF_ASSIGN(const Checkpoints::Draft draft, checkpoints_.Write());
+  return checkpoints_.Publish(draft);
 }
 
 // Many versions collapse into one rewrite, so a bucket is hashed once however often it changed.
-Status Shard::ReplayFrames(std::span<const Frame> frames) {
+Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
   struct TierMark {
     Place place;
     Version version;
@@ -329,6 +344,9 @@ Status Shard::ReplayFrames(std::span<const Frame> frames) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
   Located located = tree_.Locate(batch.tops);
+  const std::size_t affordable = std::max(
+      kLeastReplayedBuckets, tree_.summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
+  if (frames.size() > 1 && located.handles.size() > affordable) return false;
   TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
   const std::uint64_t horizon = base()->log_position();
   TF_ASSIGN(Rewritten rewritten,
@@ -357,7 +375,7 @@ Status Shard::ReplayFrames(std::span<const Frame> frames) {
   for (const TierMark& tier : tiers) {
     TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, horizon));
   }
-  return {};
+  return true;
 }
 
 }  // namespace tallyfold::paged

@@ -89,7 +89,8 @@ class Shard final : public LogStore {
   Status Build(std::string& outline);
   Status Replay(Version version);
   Status ShedDirtyBuckets();
-  Status ReplayFrames(std::span<const Frame> frames);
+  // Does nothing, and returns false, if several frames touch more buckets than fit in memory.
+  Result<bool> ReplayFrames(std::span<const Frame> frames);
 
   const StateOptions& options_;
   const Place place_;
