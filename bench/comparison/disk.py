@@ -20,7 +20,3 @@ def reads_per_second(directory: Path) -> float:
         return float(json.loads(output_of(command))["jobs"][0]["read"]["iops"])
     finally:
         file.unlink(missing_ok=True)
-
-
-def describe(directory: Path) -> str:
-    return f"The disk gives {reads_per_second(directory):,.0f} random reads of 4 KiB a second."

@@ -5,13 +5,12 @@ from collections import defaultdict
 from dataclasses import dataclass
 from html import escape
 
-from comparison.results import Run, by_setting, median_of
+from comparison.results import LATENCY_GOAL_MS, Run, by_setting, median_of
 
 PANEL_WIDTH = 460
 PANEL_HEIGHT = 320
 LEGEND_HEIGHT = 56
 COLUMNS = 2
-LATENCY_GOAL_MS = 100
 COLOURS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"]
 
 

@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -51,11 +51,17 @@ class System:
             words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
         return words
 
+    def load_command(self, case: Case, data: Path) -> list[str]:
+        # With no more memory than this, a state is not read into the cache after it is loaded.
+        lean = replace(case, memory_bytes=min(case.memory_bytes, 2048 * MIB))
+        return self.command(lean, data) + ["--seconds", "0"]
 
+
+TALLYFOLD = System("tallyfold", BUILD / "tallyfold")
 SYSTEMS = {
     system.name: system
     for system in (
-        System("tallyfold", BUILD / "tallyfold"),
+        TALLYFOLD,
         System("tallyfold-rocksdb", BUILD / "tallyfold-rocksdb"),
         System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True, fixed_bytes=768 * MIB),
         System(
@@ -69,7 +75,8 @@ SYSTEMS = {
 
 
 def build(systems: list[System]) -> None:
-    if any(system.program.parent == BUILD for system in systems):
+    subprocess.run([ROOT / "scripts/install-packages", "baselines"], check=True)
+    if any(not system.is_peer for system in systems):
         subprocess.run([ROOT / "scripts/build", "--baselines"], check=True, stdout=2)
     if any(system.is_peer for system in systems):
         cargo = ["cargo", "build", "--release", "--locked", "--target-dir", str(PEERS_BUILD)]

@@ -14,10 +14,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use measure::{Usage, directory_bytes, percentile_ms};
-use workload::{Block, Skew, Workload, sorted_keys};
+use workload::{Block, KEYS_PER_BATCH, Skew, Workload, key_batches};
 
 const OPENING_BALANCE: u64 = 1_000_000_000;
-const KEYS_PER_LOAD: usize = 500_000;
 /// A state is read once before the run if the memory has this much for each account.
 const CACHED_BYTES_PER_ACCOUNT: u64 = 256;
 
@@ -95,9 +94,7 @@ pub fn run(options: &Options, store: &mut impl Store) -> Result<()> {
         return Ok(());
     }
     if options.is_cached() {
-        for keys in sorted_keys(options.accounts) {
-            keys.chunks(KEYS_PER_LOAD).try_for_each(|keys| store.warm(keys))?;
-        }
+        key_batches(options.accounts).iter().try_for_each(|keys| store.warm(keys))?;
     }
 
     let (sender, blocks) = sync_channel(16);
@@ -124,6 +121,7 @@ pub fn run(options: &Options, store: &mut impl Store) -> Result<()> {
         "peak_rss_bytes": after.peak_rss_bytes,
         "disk_reads_per_txn": (after.read_pages - before.read_pages) as f64 / transfers,
         "bytes_written_per_txn": (after.written_bytes - before.written_bytes) as f64 / transfers,
+        "cpu_cores": (after.cpu_seconds - before.cpu_seconds) / seconds,
     });
     println!("{figures}");
     Ok(())
@@ -136,14 +134,11 @@ fn load(options: &Options, store: &mut impl Store) -> Result<()> {
         ensure!(loaded == accounts, "the directory holds {loaded} accounts");
         return Ok(());
     }
-    // Ascending keys load fastest. A thin spread goes first, because an ordered index that is
-    // empty ahead of a new key searches all of that emptiness for its successor.
-    let spread: Vec<Key> =
-        sorted_keys(options.accounts.min(KEYS_PER_LOAD as u64)).flatten().collect();
-    for keys in std::iter::once(spread).chain(sorted_keys(options.accounts)) {
-        for keys in keys.chunks(KEYS_PER_LOAD) {
-            store.insert(keys, OPENING_BALANCE).context("loading")?;
-        }
+    // A thin spread goes first, because an ordered index that is empty ahead of a new key searches
+    // all of that emptiness for its successor.
+    let spread = key_batches(options.accounts.min(KEYS_PER_BATCH as u64));
+    for keys in spread.into_iter().chain(key_batches(options.accounts)) {
+        store.insert(&keys, OPENING_BALANCE).context("loading")?;
     }
     Ok(fs::write(marker, accounts)?)
 }

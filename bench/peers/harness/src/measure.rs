@@ -11,6 +11,7 @@ pub struct Usage {
     pub read_pages: u64,
     pub written_bytes: u64,
     pub peak_rss_bytes: u64,
+    pub cpu_seconds: f64,
 }
 
 impl Usage {
@@ -19,6 +20,7 @@ impl Usage {
             read_pages: counter("/proc/self/io", "read_bytes:")? / 4096,
             written_bytes: counter("/proc/self/io", "write_bytes:")?,
             peak_rss_bytes: counter("/proc/self/status", "VmHWM:")? * 1024,
+            cpu_seconds: cpu_seconds()?,
         })
     }
 }
@@ -27,6 +29,15 @@ fn counter(path: &str, name: &str) -> Result<u64> {
     let text = fs::read_to_string(path)?;
     let number = text.split_whitespace().skip_while(|word| *word != name).nth(1);
     Ok(number.with_context(|| format!("{path} has no {name}"))?.parse()?)
+}
+
+fn cpu_seconds() -> Result<f64> {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let text = fs::read_to_string("/proc/self/stat")?;
+    let (_, after_name) = text.rsplit_once(')').context("/proc/self/stat has no name")?;
+    let user_and_system = after_name.split_whitespace().skip(11).take(2);
+    let ticks: Result<f64, _> = user_and_system.map(str::parse::<f64>).sum();
+    Ok(ticks? / TICKS_PER_SECOND)
 }
 
 pub fn directory_bytes(path: &Path) -> Result<u64> {

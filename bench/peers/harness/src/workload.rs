@@ -9,6 +9,8 @@ use sha2::{Digest, Sha256};
 
 use crate::Key;
 
+pub const KEYS_PER_BATCH: usize = 500_000;
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Skew {
     Zipf,
@@ -20,14 +22,13 @@ fn key_of(account: u64) -> Key {
     Sha256::digest(account.to_be_bytes()).into()
 }
 
-/// Every account's key in ascending order, a sixteenth at a time.
-pub fn sorted_keys(accounts: u64) -> impl Iterator<Item = Vec<Key>> {
-    (0..16).map(move |part| {
-        let all = (0..accounts).into_par_iter().map(key_of);
-        let mut keys: Vec<Key> = all.filter(|key| key[0] >> 4 == part).collect();
-        keys.par_sort_unstable();
-        keys
-    })
+/// Every account's key, in ascending batches. A batch holds a narrow run from each 64th of the
+/// keys: narrow runs touch few pages, and NOMT shares its work out by the first six bits.
+pub fn key_batches(accounts: u64) -> Vec<Vec<Key>> {
+    let mut keys: Vec<Key> = (0..accounts).into_par_iter().map(key_of).collect();
+    keys.par_sort_unstable_by_key(|key| u32::from_be_bytes([key[0], key[1], key[2], key[3]]) << 6);
+    keys.par_chunks_mut(KEYS_PER_BATCH).for_each(|batch| batch.sort_unstable());
+    keys.chunks(KEYS_PER_BATCH).map(<[Key]>::to_vec).collect()
 }
 
 pub struct Block {
