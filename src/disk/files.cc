@@ -20,7 +20,7 @@ std::string_view WithoutTrailingSlashes(std::string_view path) {
 
 Status Replace(File& file, std::string_view bytes) {
   const AlignedBuffer buffer(RoundUp(bytes.size(), file.sector_bytes()));
-  std::fill(std::ranges::copy(bytes, buffer.data()).out, buffer.data() + buffer.size(), 0);
+  std::ranges::fill(buffer.span().subspan(bytes.copy(buffer.data(), bytes.size())), '\0');
   TF_TRY(file.Write(0, buffer.span()));
   return file.Truncate(bytes.size());
 }

@@ -72,7 +72,8 @@ PlannedBucket::PlannedBucket(BlockPool& pool, std::string_view body, const Bucke
       owner_(bucket_),
       cell_roots_(parts.cell_roots) {
   TF_CHECK(parts.cell_ends.back() == body.size());
-  std::ranges::copy(body, reinterpret_cast<char*>(bucket_ + 1));
+  // With g++ 12, std::ranges::copy would move these a byte at a time.
+  body.copy(reinterpret_cast<char*>(bucket_ + 1), body.size());
   std::array<HashPlan::Future, kCellCount> level = cell_roots_;
   for (std::size_t width = kCellCount / 2; width > 0; width /= 2) {
     for (std::size_t i = 0; i < width; ++i) level[i] = plan.Join(level[2 * i], level[2 * i + 1]);

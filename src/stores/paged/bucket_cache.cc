@@ -123,7 +123,7 @@ void BucketCache::Pack(const Packing& packing) {
   Remove(packing.node);
   const PackedSlot slot{static_cast<char*>(pool_.Allocate(packing.packed.size())),
                         static_cast<std::uint32_t>(packing.packed.size()), packing.node};
-  std::ranges::copy(packing.packed, slot.block);
+  packing.packed.copy(slot.block, packing.packed.size());
   packed_bytes_ += slot.memory_bytes();
   packed_.push_back(slot);
   node.link = kPackedBit | packed_.size();

@@ -53,11 +53,11 @@ class BucketCache {
   }
   // Between them these make a later Find or FindPacked quick.
   void PrefetchSlot(const Node& node) const {
-    if (IsWhole(node)) __builtin_prefetch(&whole_[SlotOf(node)]);
-    if (IsPacked(node)) __builtin_prefetch(&packed_[SlotOf(node)]);
+    if (IsWhole(node)) PrefetchLine(&whole_[SlotOf(node)]);
+    if (IsPacked(node)) PrefetchLine(&packed_[SlotOf(node)]);
   }
   void PrefetchBucket(const Node& node) const {
-    if (IsWhole(node)) __builtin_prefetch(whole_[SlotOf(node)].bucket.get());
+    if (IsWhole(node)) PrefetchLine(whole_[SlotOf(node)].bucket.get());
     if (IsPacked(node)) PrefetchMemory(FindPacked(node).data(), FindPacked(node).size());
   }
   // The bucket must be whole.

@@ -64,7 +64,10 @@ Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
   Reader reader(bytes);
   while (!reader.done()) {
     const std::string_view start = reader.rest();
-    Entry& entry = entries.emplace_back();
+    // Copying a blank one is several times faster than the instruction that g++ would clear it
+    // with.
+    static constexpr Entry kBlank;
+    Entry& entry = entries.emplace_back(kBlank);
     const std::uint64_t tag = reader.ReadVarint();
     const auto coding = static_cast<Coding>(tag % (1 << kCodingBits));
     entry.chain = reader.ReadRaw(tag >> kCodingBits);

@@ -96,7 +96,7 @@ Result<std::string> FileFamily::ReadWhole(std::uint64_t number) const {
 
 Status WritePadded(File& file, std::uint64_t offset, std::string_view bytes) {
   const AlignedBuffer buffer(RoundUp(bytes.size(), kPageBytes));
-  std::ranges::copy(bytes, buffer.data());
+  bytes.copy(buffer.data(), bytes.size());
   std::memset(buffer.data() + bytes.size(), 0, buffer.size() - bytes.size());
   return file.Write(offset, buffer.span());
 }

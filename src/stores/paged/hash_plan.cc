@@ -1,38 +1,27 @@
 #include "stores/paged/hash_plan.h"
 
-#include <algorithm>
-
 namespace tallyfold::paged {
 
-inline const Hash* HashPlan::Add(std::vector<NodeJob>& jobs, const Hash* left, const Hash* right) {
-  if (used_results_ == results_.size() * kBlockResults) [[unlikely]] {
-    results_.push_back(std::make_unique<std::array<Hash, kBlockResults>>());
+void HashPlan::TakeResultBlock() {
+  if (used_blocks_ == result_blocks_.size()) {
+    result_blocks_.push_back(std::make_unique<std::array<Hash, kBlockResults>>());
   }
-  if (jobs.capacity() == 0) [[unlikely]]
-    jobs.reserve(width_);
-  const std::size_t index = used_results_++;
-  // Filling it in place avoids a copy that would stall on the three stores before it.
-  NodeJob& job = jobs.emplace_back();
-  job.left = left;
-  job.right = right;
-  job.out = &(*results_[index / kBlockResults])[index % kBlockResults];
-  return job.out;
+  next_result_ = result_blocks_[used_blocks_++]->data();
+  results_end_ = next_result_ + kBlockResults;
 }
 
-HashPlan::Future HashPlan::Join(Future left, Future right) {
-  if (!JoinIsInner(left.shape, right.shape)) {
-    return left.shape == Subtree::Shape::kEmpty ? right : left;
-  }
-  const std::uint32_t below = std::max(left.height, right.height);
-  if (below >= joins_by_height_.size()) joins_by_height_.resize(below + 8);
-  return {Add(joins_by_height_[below], left.hash, right.hash), below + 1, Subtree::Shape::kInner};
+void HashPlan::AddRanksThrough(std::size_t rank) {
+  constexpr std::size_t kUsualRanks = 32;
+  jobs_by_rank_.reserve(kUsualRanks);
+  jobs_by_rank_.resize(rank + 1);
+  jobs_by_rank_[rank].reserve(width_);
 }
 
 HashPlan::Future HashPlan::Over(std::span<const Leaf> leaves, std::size_t depth) {
-  if (leaves.empty()) return {};
-  if (leaves.size() == 1) {
-    return {Add(leaves_, leaves[0].key_hash, leaves[0].value_hash), 0, Subtree::Shape::kLeaf};
-  }
+  if (leaves.size() <= 1)
+    return leaves.empty()
+               ? Future()
+               : Future{Add(kLeafRank, leaves[0].key_hash, leaves[0].value_hash), kLeafRank};
   // Counting has no branch to mispredict, and the runs are short.
   std::size_t left_count = 0;
   for (const Leaf& leaf : leaves) left_count += leaf.key_hash->Bit(depth) ? 0 : 1;
@@ -41,12 +30,10 @@ HashPlan::Future HashPlan::Over(std::span<const Leaf> leaves, std::size_t depth)
 }
 
 void HashPlan::Run() {
-  Sha256Nodes(kLeafTag, leaves_);
-  leaves_.clear();
-  for (std::vector<NodeJob>& joins : joins_by_height_) {
-    if (joins.empty()) break;
-    Sha256Nodes(kInnerTag, joins);
-    joins.clear();
+  for (std::size_t rank = 0; rank < jobs_by_rank_.size(); ++rank) {
+    if (jobs_by_rank_[rank].empty()) continue;
+    Sha256Nodes(rank == kLeafRank ? kLeafTag : kInnerTag, jobs_by_rank_[rank]);
+    jobs_by_rank_[rank].clear();
   }
 }
 

@@ -16,6 +16,7 @@
 #include "stores/paged/block_pool.h"
 #include "stores/paged/page_files.h"
 #include "stores/paged/place.h"
+#include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
 
@@ -80,7 +81,7 @@ class Nodes {
     return tier.kind == Node::Kind::kChained ? chained_[tier.location].chain : std::string_view();
   }
   void PrefetchChain(const Node& tier) const {
-    if (tier.kind == Node::Kind::kChained) __builtin_prefetch(&chained_[tier.location].chain);
+    if (tier.kind == Node::Kind::kChained) PrefetchLine(&chained_[tier.location].chain);
   }
   std::string& MutableChain(Node& tier);
 
