@@ -41,6 +41,7 @@ class BucketCache {
   ~BucketCache();
 
   std::size_t whole_count() const { return whole_.size(); }
+  std::size_t packed_count() const { return packed_.size(); }
   std::size_t memory_bytes() const { return whole_bytes_ + packed_bytes_; }
 
   // Null unless the bucket is whole.

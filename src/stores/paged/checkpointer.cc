@@ -15,8 +15,8 @@ constexpr double kOneToStart = 2;
 constexpr double kMeanToHold = 1.5;
 constexpr double kOneToHold = 4;
 
-constexpr std::size_t kWorkersPerThread = 4;
-constexpr std::size_t kMostThreads = 4;
+constexpr std::size_t kWorkersPerThread = 2;
+constexpr std::size_t kMostThreads = 8;
 constexpr Duration kRequestPatience = std::chrono::seconds(1);
 
 }  // namespace
@@ -47,8 +47,13 @@ Checkpointer::~Checkpointer() {
 
 void Checkpointer::OnApplied() {
   const std::lock_guard lock(mutex_);
-  for (std::size_t i = 0; i < kShardCount; ++i) standings_[i].backlog = shards_[i]->Backlog();
-  if (Choose()) work_offered_->NotifyOne();
+  for (std::size_t i = 0; i < kShardCount; ++i) Assess(i);
+  if (HasWork()) work_offered_->NotifyOne();
+}
+
+void Checkpointer::Assess(std::size_t shard) {
+  standings_[shard].backlog = shards_[shard]->Backlog();
+  standings_[shard].crowded = shards_[shard]->checkpoints().ShouldWriteEarly();
 }
 
 void Checkpointer::OnCommitted(Version version) {
@@ -69,6 +74,14 @@ std::optional<std::size_t> Checkpointer::Choose() const {
   const bool due = furthest && (total >= kMeanToStart * kShardCount ||
                                 standings_[*furthest].backlog >= kOneToStart);
   return due ? furthest : std::nullopt;
+}
+
+std::optional<std::size_t> Checkpointer::ChooseCrowded() const {
+  for (std::size_t i = 0; i < kShardCount; ++i) {
+    const std::size_t shard = (last_chosen_ + 1 + i) % kShardCount;
+    if (standings_[shard].crowded && !standings_[shard].busy) return shard;
+  }
+  return std::nullopt;
 }
 
 bool Checkpointer::MustWait() const {
@@ -105,20 +118,22 @@ void Checkpointer::Request(std::size_t shard, Version version) {
 void Checkpointer::Work() {
   std::unique_lock lock(mutex_);
   while (true) {
-    work_offered_->Wait(lock, [this] { return stopping_ || (error_.ok() && Choose()); });
+    work_offered_->Wait(lock, [this] { return stopping_ || (error_.ok() && HasWork()); });
     if (stopping_) return;
-    const std::size_t index = *Choose();
+    const std::optional<std::size_t> due = Choose();
+    const std::size_t index = last_chosen_ = due ? *due : *ChooseCrowded();
     standings_[index].busy = true;
     standings_[index].requested = false;
     ++busy_threads_;
-    if (Choose()) work_offered_->NotifyOne();
+    if (HasWork()) work_offered_->NotifyOne();
     lock.unlock();
-    const Status outcome = Checkpoint(*shards_[index]);
+    Shard& shard = *shards_[index];
+    const Status outcome = due ? Checkpoint(shard) : shard.checkpoints().WriteEarly();
     lock.lock();
     if (error_.ok())
       error_ = outcome.During(fmt::format("checkpointing {}", shards_[index]->name()));
     standings_[index].busy = false;
-    standings_[index].backlog = shards_[index]->Backlog();
+    Assess(index);
     --busy_threads_;
     progressed_->NotifyAll();
   }

@@ -2,7 +2,8 @@
 
 // Decides when each shard is checkpointed. Whenever the shards' mean backlog passes a mark, the one
 // furthest behind goes next. That staggers them, so the writes come as an even stream, and recovery
-// finds each shard on average half way between two checkpoints.
+// finds each shard on average half way between two checkpoints. While no checkpoint is due, the
+// same threads write pages early for shards that are short of memory.
 
 #include <array>
 #include <cstddef>
@@ -35,13 +36,17 @@ class Checkpointer {
   struct Standing {
     double backlog = 0;
     bool requested = false;
+    bool crowded = false;  // Its pages should be written early.
     bool busy = false;
   };
 
   void Work();
   Status Checkpoint(Shard& shard);
   // These need mutex_.
+  void Assess(std::size_t shard);
   std::optional<std::size_t> Choose() const;
+  std::optional<std::size_t> ChooseCrowded() const;
+  bool HasWork() const { return Choose() || ChooseCrowded(); }
   bool MustWait() const;
 
   Runtime& runtime_;
@@ -54,6 +59,7 @@ class Checkpointer {
   std::array<Standing, kShardCount> standings_;
   Version committed_;
   std::size_t busy_threads_ = 0;
+  std::size_t last_chosen_ = 0;
   std::vector<Version> awaited_;  // The versions of checkpoints that wait for a commit.
   Status error_;
   bool stopping_ = false;

@@ -14,9 +14,12 @@ namespace {
 constexpr std::size_t kSlicesPerLap = 128;
 constexpr std::size_t kWholeSliceNodes = 32768;
 constexpr std::size_t kPagesPerRound = 2048;
+// Pages are written early once their buckets take this part of the cache, and fill a fair write.
+constexpr std::size_t kCachePerEarlyByte = 24;
+constexpr std::uint64_t kLeastEarlyBytes = 128 << 10;
 constexpr std::size_t kCleanRoundBytes = 2 << 20;
 // Cleaning must outpace the pages that die, however few a checkpoint writes.
-constexpr std::uint64_t kCleanedPerDirtyByte = 2;
+constexpr std::uint64_t kCleanedPerChangedByte = 2;
 constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
 
 void PutHeader(std::string& out, const CheckpointHeader& header) {
@@ -53,7 +56,8 @@ Checkpoints::Checkpoints(FileFamily family, Tree& tree, const Tuning& tuning)
     : family_(std::move(family)),
       tree_(tree),
       pages_(tree.pages()),
-      least_slice_nodes_(tuning.bucket_keys) {}
+      least_slice_nodes_(tuning.bucket_keys),
+      least_early_bytes_(std::min(kLeastEarlyBytes, tuning.segment_bytes / kShardCount)) {}
 
 Result<bool> Checkpoints::Restore() {
   TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
@@ -141,20 +145,28 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
   return {};
 }
 
-Status Checkpoints::WritePages(std::span<Packing> buckets, std::string& nodes) {
+Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<Packing> buckets) {
   std::vector<PageFiles::Page> pages;
   pages.reserve(buckets.size());
   for (Packing& dirty : buckets) {
     dirty.packed = pages_.Pack(dirty.bucket->body());
     pages.push_back({dirty.node, dirty.packed, /*packed=*/true});
   }
-  TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(pages));
+  TF_ASSIGN(std::vector<PageAddress> addresses, pages_.Write(pages));
   tree_.Written(buckets, addresses);
-  for (std::size_t i = 0; i < buckets.size(); ++i) {
-    const Packing written = std::move(buckets[i]);
-    Nodes::EncodeBucket(written.node, written.bucket->root, addresses[i], nodes);
-  }
-  return {};
+  return addresses;
+}
+
+bool Checkpoints::ShouldWriteEarly() const {
+  const Tree::Summary tree = tree_.summary();
+  return tree.cache_packs &&
+         tree.untaken_bytes >
+             std::max(tree.cache_limit_bytes / kCachePerEarlyByte, least_early_bytes_);
+}
+
+Status Checkpoints::WriteEarly() {
+  std::vector<Packing> dirty = tree_.TakeDirty(kPagesPerRound);
+  return WritePages(dirty).status();
 }
 
 Result<Checkpoints::Draft> Checkpoints::Write() {
@@ -164,7 +176,7 @@ Result<Checkpoints::Draft> Checkpoints::Write() {
 
 Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   const Tree::Summary before = tree_.summary();
-  TF_TRY(Clean(std::max(kLeastCleanBytes, before.dirty_bytes * kCleanedPerDirtyByte)));
+  TF_TRY(Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte)));
 
   // Nodes that are made after this are captured because they changed.
   const std::size_t end =
@@ -176,7 +188,11 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   for (std::span<Packing> rest = draft.capture.dirty; !rest.empty();) {
     const auto round = rest.first(std::min(rest.size(), kPagesPerRound));
     rest = rest.subspan(round.size());
-    TF_TRY(WritePages(round, draft.capture.nodes));
+    TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
+    for (std::size_t i = 0; i < round.size(); ++i) {
+      const Packing written = std::move(round[i]);
+      Nodes::EncodeBucket(written.node, written.bucket->root, addresses[i], draft.capture.nodes);
+    }
   }
   draft.capture.dirty = {};
   TF_TRY(pages_.Sync());

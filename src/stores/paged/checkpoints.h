@@ -4,6 +4,9 @@
 // those that changed, and the next slice of the rest. The slices go round the tree, so the files
 // of the last lap hold every node, and no checkpoint ever has to copy the whole tree.
 //
+// When memory is short, pages are also written early, between checkpoints, so that their buckets
+// can be packed. No checkpoint names those pages until the next, so a crash only leaves them dead.
+//
 //   crash during         recovery
 //   pages, or the wait   takes the checkpoint before, whose pages are all still there
 //   the file of nodes    takes either, since the file is named only once it is whole
@@ -55,6 +58,10 @@ class Checkpoints {
   // Checkpoints a committed tip, as often as it takes to hold every node.
   Status WriteWhole();
 
+  bool ShouldWriteEarly() const;
+  // After an error the shard must be opened again.
+  Status WriteEarly();
+
   // Where recovery would start to replay.
   Tip durable() const;
   std::uint64_t disk_bytes() const;
@@ -70,8 +77,7 @@ class Checkpoints {
   };
 
   Result<Draft> WriteSlice(std::size_t least_nodes);
-  // Lets go of the buckets, and appends their nodes' records.
-  Status WritePages(std::span<Packing> buckets, std::string& nodes);
+  Result<std::vector<PageAddress>> WritePages(std::span<Packing> buckets);
   Status RemoveUnneeded();
   Status Clean(std::uint64_t budget_bytes);
 
@@ -79,6 +85,7 @@ class Checkpoints {
   Tree& tree_;
   PageFiles& pages_;
   const std::size_t least_slice_nodes_;
+  const std::size_t least_early_bytes_;
   Sweep sweep_;
 
   mutable std::mutex mutex_;

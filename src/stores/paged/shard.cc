@@ -11,6 +11,8 @@
 namespace tallyfold::paged {
 namespace {
 
+// Recovery holds the changed buckets whole, and a running shard only the dirty ones.
+constexpr double kChangedShareOfCache = 0.5;
 constexpr double kDirtyShareOfCache = 0.25;
 // A change record and its share of tier records, without the key and value.
 constexpr std::size_t kLogBytesPerUpdate = 96;
@@ -74,11 +76,12 @@ double Shard::Backlog() const {
   const std::uint64_t replay_from = checkpoints_.durable().log_position;
   const Tree::Summary tree = tree_.summary();
   const Tuning& tuning = options_.tuning;
-  // However many pages are dirty, recovery need not do worse than read through all the files.
-  const double reads = std::min(tree.dirty_buckets, pages_.total_bytes() / kScanGapBytes);
+  // However many buckets have changed, recovery need not do worse than read through all the files.
+  const double reads = std::min(tree.changed_buckets, pages_.total_bytes() / kScanGapBytes);
   const double log_bytes = tree.tip.log_position - replay_from;
   return std::max({reads * kShardCount / tuning.replay_reads,
                    log_bytes * kShardCount / tuning.replay_bytes,
+                   tree.changed_bytes / (tree.cache_limit_bytes * kChangedShareOfCache),
                    tree.dirty_bytes / (tree.cache_limit_bytes * kDirtyShareOfCache)});
 }
 

@@ -29,14 +29,18 @@ Tree::Tree(const Place& place, PageFiles& pages, std::size_t memory_bytes)
 
 Tree::Summary Tree::summary() const {
   const std::lock_guard lock(mutex_);
-  return {.tip = tip_,
-          .root = nodes_[kRootNode].subtree,
-          .key_count = key_count_,
-          .node_count = nodes_.size(),
-          .changed_nodes = changed_.size(),
-          .dirty_buckets = dirty_buckets_,
-          .dirty_bytes = dirty_bytes_,
-          .cache_limit_bytes = CacheLimit()};
+  return {
+      .tip = tip_,
+      .root = nodes_[kRootNode].subtree,
+      .key_count = key_count_,
+      .node_count = nodes_.size(),
+      .changed_nodes = changed_.size(),
+      .changed_buckets = changed_buckets_,
+      .changed_bytes = changed_bytes_,
+      .dirty_bytes = dirty_bytes_,
+      .untaken_bytes = changed_bytes_ / (changed_.size() + 1) * (changed_.size() - taken_nodes_),
+      .cache_limit_bytes = CacheLimit(),
+      .cache_packs = cache_.packed_count() > 0};
 }
 
 void Tree::SetAside(std::size_t bytes) {
@@ -52,9 +56,8 @@ std::size_t Tree::CacheLimit() const {
 }
 
 BucketCache::Budget Tree::CacheBudget() const {
-  return {.limit_bytes = CacheLimit(),
-          .dirty_bytes = dirty_bytes_,
-          .page_bytes = pages_.live_bytes()};
+  return {
+      .limit_bytes = CacheLimit(), .dirty_bytes = dirty_bytes_, .page_bytes = pages_.live_bytes()};
 }
 
 bool Tree::WhollyCached() const {
@@ -260,15 +263,17 @@ void Tree::Vacate(Node& node) {
   if (!node.dirty()) {
     freed_.push_back(node.page());
   } else if (node.link != 0) {
-    --dirty_buckets_;
     dirty_bytes_ -= cache_.MemoryOf(node);
   }
 }
 
 void Tree::SetDirty(NodeId id, BucketRef bucket) {
   nodes_[id].location = 0;
-  ++dirty_buckets_;
   dirty_bytes_ += bucket->memory_bytes();
+  if (!nodes_[id].changed) {
+    ++changed_buckets_;
+    changed_bytes_ += bucket->memory_bytes();
+  }
   cache_.Put(id, std::move(bucket));
   MarkChanged(id);
 }
@@ -376,7 +381,6 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
   const std::lock_guard lock(mutex_);
   Capture capture{.tip = tip_, .key_count = key_count_, .node_count = nodes_.size()};
   capture.freed.swap(freed_);
-  capture.dirty.reserve(dirty_buckets_);
   for (NodeId id = begin; id < end; ++id) {
     if (!nodes_[id].changed) nodes_.Encode(id, capture.nodes);
   }
@@ -390,7 +394,18 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
     }
   }
   changed_.clear();
+  changed_buckets_ = changed_bytes_ = taken_nodes_ = 0;
   return capture;
+}
+
+std::vector<Packing> Tree::TakeDirty(std::size_t limit) {
+  std::vector<Packing> taken;
+  const std::lock_guard lock(mutex_);
+  while (taken_nodes_ < changed_.size() && taken.size() < limit) {
+    const NodeId id = changed_[taken_nodes_++];
+    if (nodes_[id].dirty()) taken.push_back({id, cache_.Find(nodes_[id])});
+  }
+  return taken;
 }
 
 void Tree::Written(std::span<const Packing> buckets, std::span<const PageAddress> pages) {
@@ -399,7 +414,6 @@ void Tree::Written(std::span<const Packing> buckets, std::span<const PageAddress
   for (std::size_t i = 0; i < buckets.size(); ++i) {
     Node& node = nodes_[buckets[i].node];
     if (cache_.Holds(node, buckets[i].bucket)) {
-      --dirty_buckets_;
       budget.dirty_bytes = dirty_bytes_ -= buckets[i].bucket->memory_bytes();
       node.location = pages[i].word;
       cache_.Offer(buckets[i], budget);

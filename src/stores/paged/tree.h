@@ -114,10 +114,14 @@ class Tree {
     Subtree root;
     std::uint64_t key_count = 0;
     std::size_t node_count = 0;
+    // Since the last checkpoint was captured. Recovery would have to make these buckets again.
     std::size_t changed_nodes = 0;
-    std::size_t dirty_buckets = 0;
-    std::size_t dirty_bytes = 0;
+    std::size_t changed_buckets = 0;
+    std::size_t changed_bytes = 0;
+    std::size_t dirty_bytes = 0;    // Of the buckets that have no page.
+    std::size_t untaken_bytes = 0;  // About how much TakeDirty has yet to give.
     std::size_t cache_limit_bytes = 0;
+    bool cache_packs = false;  // Whether the buckets have outgrown the cache.
   };
   Summary summary() const;
   // Takes memory that the shard holds elsewhere out of the cache's share.
@@ -178,6 +182,9 @@ class Tree {
 
   // Includes the nodes from `begin` to `end` even if they have not changed.
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
+  // Up to `limit` dirty buckets, in the order that they first changed. Between two checkpoints it
+  // gives each only once, so one that keeps changing is not written again and again.
+  std::vector<Packing> TakeDirty(std::size_t limit);
   // Marks as clean each bucket that has not changed again.
   void Written(std::span<const Packing> buckets, std::span<const PageAddress> pages);
   // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.
@@ -224,8 +231,10 @@ class Tree {
   std::size_t recent_bytes_ = 0;
   std::size_t set_aside_bytes_ = 0;
   std::vector<NodeId> changed_;
+  std::size_t changed_buckets_ = 0;
+  std::size_t changed_bytes_ = 0;
+  std::size_t taken_nodes_ = 0;  // How far TakeDirty has gone through changed_.
   std::vector<PageAddress> freed_;
-  std::size_t dirty_buckets_ = 0;
   std::size_t dirty_bytes_ = 0;
 };
 
