@@ -74,7 +74,7 @@ BlockPointer Intake::Cut(const wire::BlockId& parent) {
   BlockPointer block = MakeBlock(Next(parent.version), parent.hash, std::move(transactions));
   for (const std::shared_ptr<Original>& original : taken) {
     Place(*original, wire::IdOf(*block));
-    unacknowledged_.push_back(original);
+    remembered_.push_back(original);
   }
   return block;
 }
@@ -84,14 +84,17 @@ void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block); }
 void Intake::Report(Version acknowledged) {
   if (!std::exchange(has_news_, false) && acknowledged == acknowledged_) return;
   acknowledged_ = acknowledged;
-  while (!unacknowledged_.empty() && unacknowledged_.front()->block->version <= acknowledged) {
-    originals_.Remove(*unacknowledged_.front());
-    unacknowledged_.pop_front();
-  }
   for (auto& [id, stream] : streams_) {
     if (stream.unreported > 0 || stream.told < std::min(stream.awaited, acknowledged)) {
       Send(id, stream, stream.unreported, std::nullopt);
     }
+  }
+}
+
+void Intake::ForgetThrough(Version version) {
+  while (!remembered_.empty() && remembered_.front()->block->version <= version) {
+    originals_.Remove(*remembered_.front());
+    remembered_.pop_front();
   }
 }
 

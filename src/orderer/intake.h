@@ -38,6 +38,8 @@ class Intake {
 
   // Tells replicas of their new placements, and of acknowledgements that they are waiting for.
   void Report(Version acknowledged);
+  // Retries of what these versions hold will be ordered again.
+  void ForgetThrough(Version version);
 
  private:
   using Placement = wire::Placements::Placement;
@@ -64,7 +66,7 @@ class Intake {
   std::uint64_t streams_opened_ = 0;
   Originals originals_;
   std::deque<std::shared_ptr<Original>> queue_;
-  std::deque<std::shared_ptr<Original>> unacknowledged_;
+  std::deque<std::shared_ptr<Original>> remembered_;  // Those that are in blocks, in order.
   std::size_t transactions_ = 0;
   std::size_t bytes_ = 0;
   Version acknowledged_{};

@@ -1,6 +1,6 @@
 #pragma once
 
-// Recognises a client's retry of a submission that is not yet acknowledged, so that it shares the
+// Recognises a client's retry of a submission that is still under way, so that it shares the
 // original's place. Ordering it again would add work just when the network is too slow to answer.
 //
 // A retry is shared only if running it again could not change its outcome. So it must be the same

@@ -17,6 +17,8 @@ using std::chrono::nanoseconds;
 constexpr Duration kTimePerByte = nanoseconds(100);
 // When commits are slow, blocks are spaced so that about this many are under way.
 constexpr int kBlocksUnderWay = 6;
+// How long a slow network's retries are recognised for, in takeover times.
+constexpr int kLongestMemory = 15;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
 // That keeps weak machines from filling their cores with blocks, and costs fast ones little.
 constexpr std::size_t kSmallBlockTransactions = 1000;
@@ -106,6 +108,7 @@ Time Sequencer::Drive(Time now) {
     FetchInherited(now);
   }
   intake_.Report(acknowledged_);
+  intake_.ForgetThrough(Answered(now));
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
   if (now >= review_at_) Review(now);
 
@@ -247,6 +250,20 @@ void Sequencer::Acknowledge(Time now) {
     slot_bytes_ -= BlockBytes(*slots_.front().block);
     slots_.pop_front();
   }
+}
+
+// On a slow network, nodes answer their clients and pass on retries well after a quorum has
+// committed.
+Version Sequencer::Answered(Time now) {
+  const Duration takeover = context_.timing.takeover;
+  if (time_to_acknowledge_ < takeover / 2) return acknowledged_;
+  Version version = acknowledged_;
+  for (const Slot* slot = SlotAt(version);
+       slot != nullptr && now < slot->ordered_at + kLongestMemory * takeover;
+       slot = SlotAt(version)) {
+    version = Previous(version);
+  }
+  return version;
 }
 
 void Sequencer::Review(Time now) {

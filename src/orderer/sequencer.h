@@ -63,6 +63,8 @@ class Sequencer {
   void CertifyHighest(Time now);
   void Publish(Certificate certificate, Time now);
   void Acknowledge(Time now);
+  // The newest version whose clients have probably all had their answers.
+  Version Answered(Time now);
   void Review(Time now);
 
   wire::Bytes Sign(wire::Bulletin bulletin);

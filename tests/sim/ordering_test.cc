@@ -247,6 +247,29 @@ TEST(Ordering, RetriesOfASubmissionThatIsUnderWayShareItsPlace) {
   });
 }
 
+TEST(Ordering, OnASlowNetworkARetryIsSharedForAWhileAfterItsAcknowledgement) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    StarveDisks(s);
+    s.Pay(kA, 10);
+    const Submission payment = s.NextPayment();
+    const auto submit = [&](NodeId node) {
+      const Result<Acknowledgement> answer = s.replica(node)->Submit(payment, kPatience);
+      ASSERT_OK(answer);
+      s.oracle().CheckAcknowledged(payment, *answer);
+      EXPECT_EQ(answer->receipts.at(0).outcome, Outcome::kOk);
+    };
+    submit(kA);
+    const Version version = s.oracle().certified();
+    s.Sleep(seconds(3));
+    submit(kB);
+    EXPECT_EQ(s.oracle().certified(), version);
+    s.Sleep(seconds(15));
+    submit(kC);
+    EXPECT_EQ(s.oracle().certified(), Next(version));
+  });
+}
+
 TEST(Ordering, OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay) {
   Scenario::Run(TwoLevels(), [](Scenario& s) {
     s.BringAll();
