@@ -14,7 +14,7 @@ use commonware_storage::merkle::{full::Config as MerkleConfig, mmb};
 use commonware_storage::qmdb::any::batch::Slot;
 use commonware_storage::qmdb::current::{FixedConfig, ordered::fixed::partitioned};
 use commonware_storage::qmdb::floor::Proportional;
-use commonware_storage::translator::FourCap as Translator;
+use commonware_storage::translator::FourCap;
 use commonware_utils::{NZU64, NZUsize};
 use peer_harness::{Durable, Key, Options, Store, cores};
 use tokio::runtime::Handle;
@@ -32,7 +32,7 @@ type Db<const P: usize> = partitioned::Db<
     Digest,
     u64,
     Sha256,
-    Translator,
+    FourCap,
     P,
     BITMAP_CHUNK_BYTES,
     Rayon,
@@ -70,7 +70,7 @@ async fn open<const P: usize>(context: &Context, options: &Options) -> Result<Db
             replay_buffer: buffer_bytes,
         },
         grafted_metadata_partition: "grafted-metadata".into(),
-        translator: Translator::default(),
+        translator: FourCap,
         init_cache: Some(NZUsize!(1 << 18)),
         init_buffer: buffer_bytes,
         // Opening reads each overwritten operation, one at a time in each task.
