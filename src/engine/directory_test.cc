@@ -76,6 +76,22 @@ TEST_F(Directory, InspectsANodeThatIsCommitting) {
   }
 }
 
+TEST_F(Directory, VerifyReadsALongHistoryInBatches) {
+  constexpr std::size_t kVersions = 1200;
+  ledger.options.tuning = {};
+  ledger.Start();
+  ledger.CommitBlocks(kVersions);
+  ledger.Close();
+
+  const std::uint64_t reads_before = ledger.disk->counters().reads;
+  const Result<Verification> verification = Verify();
+  ASSERT_OK(verification);
+  EXPECT_EQ(verification->versions, kVersions + 1);
+  EXPECT_EQ(verification->transactions,
+            ledger.model.header(Version{kVersions}).accumulator_size - kVersions);
+  EXPECT_LT(ledger.disk->counters().reads - reads_before, kVersions);
+}
+
 TEST_F(Directory, VerifyNamesTheStoreOfAnyFlippedByte) {
   ledger.Start();
   ledger.CommitBlocks(20);

@@ -55,7 +55,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
-                        .committed_root = std::bind_front(&Ledger::StateRoot, &set->ledger_)}));
+                        .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));
   for (Store* store : set->state_->stores()) set->stores_.push_back(store);
   TF_CHECK(std::ranges::equal(set->stores_, StoreNames(), {}, &Store::name));

@@ -28,8 +28,9 @@ struct StateOptions {
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
   Tuning tuning;
-  // The state root in a committed version's header. If set, old versions are checked against it.
-  std::function<Result<Hash>(Version)> committed_root;
+  // The state roots in the headers of some consecutive committed versions. If set, old versions
+  // are checked against them.
+  std::function<Result<std::vector<Hash>>(Version first, std::size_t count)> committed_roots;
 };
 
 // What a repair of the state may draw on.

@@ -57,6 +57,8 @@ class Ledger {
 
   Result<VersionSummary> Summary(Version version);
   Result<Hash> StateRoot(Version version);
+  // A run of several is read from the metadata alone, so it is for use after VerifyLedger.
+  Result<std::vector<Hash>> StateRoots(Version first, std::size_t count);
   // Valid while the ledger lives and the version is retained.
   Result<AccumulatorFrame> Accumulator(Version version);
   Result<VersionRecords> Records(Version version);

@@ -1,6 +1,7 @@
 // Reading many versions in a row, with large reads of each store.
 
 #include <algorithm>
+#include <deque>
 
 #include "base/check.h"
 #include "stores/ledger/ledger.h"
@@ -12,16 +13,72 @@ using Payloads = std::array<std::string, kLedgerParts.size()>;
 
 constexpr std::size_t kVerifyReadBytes = 1 << 20;
 constexpr std::size_t kRunBytesPerReadByte = 16;
+// Two batches are in memory at a time, beside the versions that the workers have unpacked.
+constexpr std::size_t kBatchBytesPerWorker = 512 << 10;
 
-struct ScannedVersion {
+// One store's frames from `first` on. For one thread, which stops at the first error.
+class PayloadScanner {
+ public:
+  PayloadScanner(LedgerStore& store, Version first, std::size_t read_bytes)
+      : store_(store), read_bytes_(read_bytes), version_(first) {}
+
+  Result<std::string> Next() {
+    Result<std::optional<Frame>> frame = NextFrame();
+    if (!frame.ok()) {
+      return frame.status().During(
+          fmt::format("version {} of {}", Number(version_), store_.name()));
+    }
+    if (!*frame || (*frame)->info.version() != version_) {
+      return Error(Code::kCorrupt, "{} lacks version {}", store_.name(), Number(version_));
+    }
+    version_ = tallyfold::Next(version_);
+    return std::move((*frame)->payload);
+  }
+
+ private:
+  Result<std::optional<Frame>> NextFrame() {
+    if (!scanner_) {
+      TF_ASSIGN(const FrameInfo first, store_.log().Find(version_));
+      scanner_.emplace(store_.log(), first.position, read_bytes_);
+    }
+    return scanner_->Next();
+  }
+
+  LedgerStore& store_;
+  const std::size_t read_bytes_;
+  Version version_;
+  std::optional<LogScanner> scanner_;
+};
+
+// The same for all five stores.
+class LedgerScanner {
+ public:
+  LedgerScanner(Ledger& ledger, Version first, std::size_t read_bytes) {
+    for (const LedgerPart part : kLedgerParts) {
+      stores_.emplace_back(ledger.store(part), first, read_bytes);
+    }
+  }
+
+  Result<Payloads> Next() {
+    Payloads payloads;
+    for (std::size_t i = 0; i < payloads.size(); ++i) {
+      TF_ASSIGN(payloads[i], stores_[i].Next());
+    }
+    return payloads;
+  }
+
+ private:
+  std::deque<PayloadScanner> stores_;
+};
+
+struct CheckedVersion {
   VersionSummary summary;
+  std::optional<Header> parent;
   VersionRecords stored;
 };
 
 // Builds the version again from its stored records, and compares the other two stores with that.
-// `previous` is the version before, unless this one is the first.
-Result<ScannedVersion> CheckVersion(Payloads payloads, const std::optional<Header>& previous,
-                                    Ledger& ledger, WorkerPool* workers) {
+Result<CheckedVersion> CheckVersion(Payloads payloads, Ledger& ledger, WorkerPool* workers) {
   const std::string& accumulator = payloads[IndexOf(LedgerPart::kAccumulator)];
   TF_ASSIGN(const AccumulatorFrame frame, AccumulatorFrame::Open(ReaderOf(accumulator)));
   const AccumulatorLead& lead = frame.lead();
@@ -29,11 +86,8 @@ Result<ScannedVersion> CheckVersion(Payloads payloads, const std::optional<Heade
   if (payloads[IndexOf(LedgerPart::kMetadata)] != EncodeSummary(summary)) {
     return Error(Code::kCorrupt, "the metadata and the accumulator hold different headers");
   }
-  if (previous && lead.parent != previous) {
-    return Error(Code::kCorrupt, "the metadata does not follow from the version before");
-  }
   TF_TRY(frame.End().status());
-  if (!summary.has_records) return ScannedVersion{summary};
+  if (!summary.has_records) return CheckedVersion{summary, lead.parent};
 
   VersionRecords stored{.header = lead.header,
                         .parent = lead.parent.value_or(Header{}),
@@ -51,55 +105,90 @@ Result<ScannedVersion> CheckVersion(Payloads payloads, const std::optional<Heade
     return Error(Code::kCorrupt, "the accumulator's nodes are not those of the records");
   }
   stored.records = std::move(rebuilt.records);
-  return ScannedVersion{summary, std::move(stored)};
+  return CheckedVersion{summary, lead.parent, std::move(stored)};
 }
 
-// Gives the checked versions from `first` on. For one thread, which stops at the first error.
-class LedgerScanner {
+// Checks a batch of versions in parallel, while one thread reads the next batch.
+class LedgerVerifier {
  public:
-  LedgerScanner(Ledger& ledger, Version first, std::size_t read_bytes, WorkerPool* workers)
-      : ledger_(ledger), read_bytes_(read_bytes), workers_(workers), version_(first) {}
+  LedgerVerifier(Ledger& ledger, Version first, Version last)
+      : ledger_(ledger),
+        last_(last),
+        batch_bytes_(kBatchBytesPerWorker * ledger.workers().width()),
+        scanner_(ledger, first, kVerifyReadBytes),
+        next_read_(first),
+        next_checked_(first) {}
 
-  Result<ScannedVersion> Next() {
-    Payloads payloads;
-    for (const LedgerPart part : kLedgerParts) {
-      const std::string& name = ledger_.store(part).name();
-      Result<std::optional<Frame>> frame = NextFrame(part);
-      if (!frame.ok()) {
-        return frame.status().During(fmt::format("version {} of {}", Number(version_), name));
-      }
-      if (!*frame || (*frame)->info.version() != version_) {
-        return Error(Code::kCorrupt, "{} lacks version {}", name, Number(version_));
-      }
-      payloads[IndexOf(part)] = std::move((*frame)->payload);
+  Status Run() {
+    Batch batch;
+    while (next_checked_ <= last_) {
+      // A very large version gets the memory to itself.
+      const bool reads_ahead = batch.bytes <= 2 * batch_bytes_;
+      Batch next;
+      std::vector<CheckedVersion> checked(batch.versions.size());
+      TF_TRY(ledger_.workers().TryEach(checked.size() + 1, [&](std::size_t task) -> Status {
+        if (task == 0) return reads_ahead ? Read(next) : Status();
+        return Check(task - 1, std::move(batch.versions[task - 1]), checked[task - 1]);
+      }));
+      for (const CheckedVersion& version : checked) TF_TRY(Link(version));
+      batch = std::move(next);
     }
-    Result<ScannedVersion> scanned =
-        CheckVersion(std::move(payloads), previous_, ledger_, workers_);
-    if (!scanned.ok()) return scanned.status().During(fmt::format("version {}", Number(version_)));
-    previous_ = scanned->summary.header;
-    version_ = tallyfold::Next(version_);
-    return scanned;
+    return {};
   }
 
-  const std::optional<Header>& previous() const { return previous_; }
+  const std::optional<Header>& newest() const { return newest_; }
+  std::uint64_t transactions() const { return transactions_; }
 
  private:
-  Result<std::optional<Frame>> NextFrame(LedgerPart part) {
-    std::optional<LogScanner>& scanner = scanners_[IndexOf(part)];
-    if (!scanner) {
-      const Log& log = ledger_.store(part).log();
-      TF_ASSIGN(const FrameInfo first, log.Find(version_));
-      scanner.emplace(log, first.position, read_bytes_);
+  struct Batch {
+    std::vector<Payloads> versions;
+    std::uint64_t bytes = 0;  // Once unpacked.
+  };
+
+  Status Read(Batch& batch) {
+    for (; next_read_ <= last_ && batch.bytes < batch_bytes_; next_read_ = Next(next_read_)) {
+      TF_ASSIGN(Payloads payloads, scanner_.Next());
+      batch.bytes += sizeof(CheckedVersion) + payloads[IndexOf(LedgerPart::kAccumulator)].size();
+      for (const LedgerPart part : kRecordParts) {
+        // The check reports a frame that has no index.
+        const Result<std::uint64_t> bytes = RecordCodec::PlainBytes(payloads[IndexOf(part)]);
+        if (bytes.ok()) batch.bytes += *bytes;
+      }
+      batch.versions.push_back(std::move(payloads));
     }
-    return scanner->Next();
+    return {};
+  }
+
+  Status Check(std::size_t index, Payloads payloads, CheckedVersion& outline) {
+    const Result<CheckedVersion> checked =
+        CheckVersion(std::move(payloads), ledger_, &ledger_.workers());
+    if (!checked.ok()) {
+      return checked.status().During(fmt::format("version {}", Number(next_checked_) + index));
+    }
+    outline = {checked->summary, checked->parent};
+    return {};
+  }
+
+  Status Link(const CheckedVersion& version) {
+    if (newest_ && version.parent != newest_) {
+      return Error(Code::kCorrupt,
+                   "version {}: the metadata does not follow from the version before",
+                   Number(next_checked_));
+    }
+    newest_ = version.summary.header;
+    transactions_ += version.summary.transaction_count;
+    next_checked_ = Next(next_checked_);
+    return {};
   }
 
   Ledger& ledger_;
-  const std::size_t read_bytes_;
-  WorkerPool* const workers_;
-  Version version_;
-  std::optional<Header> previous_;
-  std::array<std::optional<LogScanner>, kLedgerParts.size()> scanners_;
+  const Version last_;
+  const std::size_t batch_bytes_;
+  LedgerScanner scanner_;
+  Version next_read_;
+  Version next_checked_;
+  std::optional<Header> newest_;
+  std::uint64_t transactions_ = 0;
 };
 
 std::size_t MemoryOf(const VersionRecords& version) {
@@ -115,15 +204,17 @@ Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version 
   std::optional<LedgerScanner> scanner;
   const auto read = [&](Version version) -> Result<VersionRecords> {
     if (!scanner && Recent(version) == nullptr) {
-      // The check takes no workers, which commits need more.
-      scanner.emplace(*this, version, std::max(kPageBytes, limit_bytes / kRunBytesPerReadByte),
-                      nullptr);
+      scanner.emplace(*this, version, std::max(kPageBytes, limit_bytes / kRunBytesPerReadByte));
     }
     if (scanner) {
-      Result<ScannedVersion> scanned = scanner->Next();
-      if (scanned.ok() && scanned->summary.has_records) {
-        cache_.AddSummary(scanned->summary);
-        return std::move(scanned->stored);
+      Result<Payloads> payloads = scanner->Next();
+      // The check takes no workers, which commits need more.
+      Result<CheckedVersion> checked =
+          payloads.ok() ? CheckVersion(*std::move(payloads), *this, nullptr) : payloads.status();
+      if (checked.ok() && checked->summary.has_records &&
+          (run.empty() || checked->parent == run.back().header)) {
+        cache_.AddSummary(checked->summary);
+        return std::move(checked->stored);
       }
       // Reading the version by itself tells which store is at fault, and reports the damage.
       scanner.reset();
@@ -142,6 +233,22 @@ Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version 
   return run;
 }
 
+Result<std::vector<Hash>> Ledger::StateRoots(Version first, std::size_t count) {
+  if (count == 1) {
+    TF_ASSIGN(const Hash root, StateRoot(first));
+    return std::vector{root};
+  }
+  PayloadScanner scanner(store(LedgerPart::kMetadata), first,
+                         std::min(kVerifyReadBytes, count * kPageBytes));
+  std::vector<Hash> roots;
+  while (roots.size() < count) {
+    TF_ASSIGN(const std::string payload, scanner.Next());
+    TF_ASSIGN(const VersionSummary summary, DecodeSummary(payload));
+    roots.push_back(summary.header.state_root);
+  }
+  return roots;
+}
+
 Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& last) {
   TF_TRY(ledger.workers().TryEach(kLedgerParts.size(), [&](std::size_t index) {
     LedgerStore& store = ledger.store(kLedgerParts[index]);
@@ -151,16 +258,12 @@ Result<std::uint64_t> VerifyLedger(Ledger& ledger, Version floor, const Header& 
     return store.log().CheckLabels(first->position);
   }));
 
-  LedgerScanner scanner(ledger, floor, kVerifyReadBytes, &ledger.workers());
-  std::uint64_t transactions = 0;
-  for (Version version = floor; version <= last.version; version = Next(version)) {
-    TF_ASSIGN(const ScannedVersion scanned, scanner.Next());
-    transactions += scanned.summary.transaction_count;
-  }
-  if (scanner.previous() != last) {
+  LedgerVerifier verifier(ledger, floor, last.version);
+  TF_TRY(verifier.Run());
+  if (verifier.newest() != last) {
     return Error(Code::kCorrupt, "the metadata does not end with the overall marker's header");
   }
-  return transactions;
+  return verifier.transactions();
 }
 
 }  // namespace tallyfold

@@ -109,8 +109,7 @@ Result<std::vector<ByteList>> RecordCodec::Decode(std::string_view payload,
                                                   std::size_t list_count) {
   TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(ReaderOf(payload)));
   std::vector<ByteList> lists(list_count);
-  std::uint64_t plain_bytes = 0;
-  for (const Piece& piece : pieces) plain_bytes += piece.plain_bytes;
+  TF_ASSIGN(const std::uint64_t plain_bytes, PlainBytes(payload));
   // The last list is the long one. Growing it by steps would hold it twice.
   lists.back().Reserve(0, std::min<std::uint64_t>(plain_bytes, kMaxBlockRecordsBytes));
   for (const Piece& piece : pieces) {
@@ -120,6 +119,13 @@ Result<std::vector<ByteList>> RecordCodec::Decode(std::string_view payload,
     for (std::size_t list = 0; list < list_count; ++list) lists[list].Append(parts[list]);
   }
   return lists;
+}
+
+Result<std::uint64_t> RecordCodec::PlainBytes(std::string_view payload) {
+  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(ReaderOf(payload)));
+  std::uint64_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.plain_bytes;
+  return bytes;
 }
 
 Result<std::vector<std::string>> RecordCodec::DecodeItems(const PayloadReader& read,

@@ -37,6 +37,8 @@ class RecordCodec {
   // The lists have one size. The result depends only on them.
   std::string Encode(std::span<const ByteList* const> lists);
   Result<std::vector<ByteList>> Decode(std::string_view payload, std::size_t list_count);
+  // About how much memory Decode would give back.
+  static Result<std::uint64_t> PlainBytes(std::string_view payload);
   // One transaction's item from each list.
   Result<std::vector<std::string>> DecodeItems(const PayloadReader& read, std::size_t list_count,
                                                std::size_t index);

@@ -12,7 +12,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::uint64_t kStepBytes = 1 << 20;
-constexpr std::size_t kVersionsPerRun = 256;
+constexpr std::size_t kVersionsPerRun = 1024;
 
 Status Interrupted() { return Error(Code::kCancelled, "checking was interrupted"); }
 
@@ -114,11 +114,14 @@ Status CheckShardFiles(Shard& shard, Version floor, const std::atomic<bool>& int
   return {};
 }
 
-Status CheckCrown(const StateOptions& options, Version version, const Crown& crown) {
-  if (!options.committed_root) return {};
-  TF_ASSIGN(const Hash root, options.committed_root(version));
-  if (root == crown.root()) return {};
-  return Error(Code::kCorrupt, "merkle and the header disagree at version {}", Number(version));
+Status CheckCrowns(const StateOptions& options, Version first, std::span<const Crown> crowns) {
+  if (!options.committed_roots) return {};
+  TF_ASSIGN(const std::vector<Hash> roots, options.committed_roots(first, crowns.size()));
+  for (std::size_t i = 0; i < crowns.size(); ++i) {
+    if (roots[i] == crowns[i].root()) continue;
+    return Error(Code::kCorrupt, "merkle and the header disagree at version {}", Number(first) + i);
+  }
+  return {};
 }
 
 Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shards, Version first,
@@ -129,13 +132,14 @@ Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shard
   // The shards go through a run of versions in parallel.
   while (first <= last) {
     if (interrupted) return Interrupted();
+    const Version run_start = first;
     std::vector<Crown> crowns;
     for (; first <= last && crowns.size() < kVersionsPerRun; first = Next(first)) {
       TF_ASSIGN(const Frame frame, merkle_frames.Next());
       TF_ASSIGN(const Crown crown, Crown::Decode(frame.payload));
-      TF_TRY(CheckCrown(options, first, crown));
       crowns.push_back(crown);
     }
+    TF_TRY(CheckCrowns(options, run_start, crowns));
     TF_TRY(options.workers->TryEach(shards.size(), [&](std::size_t index) -> Status {
       for (const Crown& crown : crowns) {
         TF_ASSIGN(const Frame frame, shard_frames[index].Next());

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "stores/paged/crown.h"
 #include "stores/paged/shard.h"
@@ -43,8 +44,8 @@ Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<b
 // Checks all of the shard's files, but for the frames from the floor on.
 Status CheckShardFiles(Shard& shard, Version floor, const std::atomic<bool>& interrupted);
 
-// Compares a crown from the Merkle store with its version's header.
-Status CheckCrown(const StateOptions& options, Version version, const Crown& crown);
+// Compares consecutive crowns from the Merkle store with their versions' headers.
+Status CheckCrowns(const StateOptions& options, Version first, std::span<const Crown> crowns);
 
 // Decodes every frame from `first` to `last`, and checks that the shards, the Merkle store and the
 // headers agree on each version's root.

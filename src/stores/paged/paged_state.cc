@@ -389,7 +389,7 @@ class PagedState final : public State {
       if (cached.second != nullptr && cached.first == version) return cached.second;
     }
     TF_ASSIGN(const Crown crown, ReadCrown(version));
-    TF_TRY(CheckCrown(options_, version, crown));
+    TF_TRY(CheckCrowns(options_, version, {&crown, 1}));
     const std::lock_guard lock(mutex_);
     cached = {version, std::make_shared<const Crown>(crown)};
     return cached.second;
