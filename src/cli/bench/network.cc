@@ -8,25 +8,24 @@ namespace tallyfold::bench {
 namespace {
 
 constexpr std::size_t kValidators = 120;
-constexpr std::size_t kSigningThreads = 4;
 constexpr NodeId kSelf{0};
+
+std::string LabelOf(std::size_t validator) { return fmt::format("bench validator {}", validator); }
 
 }  // namespace
 
 Network::Network(Runtime& runtime)
     : runtime_(runtime),
       stub_key_(SigningKey::Insecure("bench stub")),
-      signers_(runtime, "bench-sign", kSigningThreads),
       has_mail_(runtime.NewCondition()) {
   for (std::size_t i = 0; i < kValidators; ++i) {
-    validator_keys_.push_back(SigningKey::Insecure(fmt::format("bench validator {}", i)));
-    genesis_.validators.push_back(validator_keys_.back().public_key());
+    genesis_.validators.push_back(validators_.emplace_back(LabelOf(i)).public_key());
   }
   genesis_.stubs = {stub_key_.public_key()};
 }
 
 ReplicaOptions Network::MemberOptions() const {
-  return {.genesis = genesis_, .self = kSelf, .key = validator_keys_[Number(kSelf)]};
+  return {.genesis = genesis_, .self = kSelf, .key = SigningKey::Insecure(LabelOf(Number(kSelf)))};
 }
 
 void Network::Connect(Replica& replica) {
@@ -97,15 +96,15 @@ void Network::Answer(const std::deque<Sent>& batch) {
   if (newest) Announce(nullptr, Certify(newest->votes.back(), newest->term));
 }
 
-Certificate Network::Certify(const wire::Ballot::Signed& vote, Term term) {
+Certificate Network::Certify(const wire::Ballot::Signed& vote, Term term) const {
   Certificate certificate{
       .header = vote.header, .term = term, .votes = std::vector<Vote>(genesis_.quorum())};
   const std::string message = VoteMessage(vote.header, term);
-  signers_.ForEach(certificate.votes.size(), [&](std::size_t i) {
+  for (std::size_t i = 0; i < certificate.votes.size(); ++i) {
     const NodeId validator = Genesis::Validator(i);
     certificate.votes[i] = {validator,
-                            validator == kSelf ? vote.signature : validator_keys_[i].Sign(message)};
-  });
+                            validator == kSelf ? vote.signature : validators_[i].Sign(message)};
+  }
   return certificate;
 }
 

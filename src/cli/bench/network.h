@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/worker_pool.h"
+#include "cli/bench/stand_in.h"
 #include "replica/replica.h"
 #include "replica/wire.h"
 
@@ -42,14 +42,13 @@ class Network final : public Transport {
 
   void Serve();
   void Answer(const std::deque<Sent>& batch);
-  Certificate Certify(const wire::Ballot::Signed& vote, Term term);
+  Certificate Certify(const wire::Ballot::Signed& vote, Term term) const;
   void Announce(const BlockPointer& block, const std::optional<Certificate>& certificate);
 
   Runtime& runtime_;
-  std::vector<SigningKey> validator_keys_;
+  std::vector<StandIn> validators_;
   const SigningKey stub_key_;
   Genesis genesis_;
-  WorkerPool signers_;
   Replica* replica_ = nullptr;
 
   std::mutex mutex_;
