@@ -138,8 +138,11 @@ class Tree::Planner {
   void Run(const Place& root) {
     futures_.reserve(revision_.edits.capacity());
     Visit(kRootNode, root);
-    for (Revision::Tier& tier : revision_.tiers) tier.chain = nodes_.ChainOf(nodes_[tier.node]);
+    for (const Revision::Tier& tier : revision_.tiers) {
+      PrefetchLine(nodes_.ChainOf(nodes_[tier.node]).data());
+    }
     plan_.Run();
+    for (Revision::Tier& tier : revision_.tiers) tier.chain = nodes_.ChainOf(nodes_[tier.node]);
     for (std::size_t i = 0; i < futures_.size(); ++i) {
       revision_.edits[i].subtree = futures_[i].Get();
     }
@@ -160,33 +163,42 @@ class Tree::Planner {
     nodes_.FindBuckets(tops_);
   }
 
-  // The next bucket lies under `place`. Returns the index of the node's edit.
-  std::uint32_t Visit(NodeId id, const Place& place) {
+  // The next bucket lies under `place`. The node's edit comes last. Edits are filled in where they
+  // lie, since a copy would stall on the small stores before it.
+  HashPlan::Future Visit(NodeId id, const Place& place) {
     const Node& node = nodes_[id];
     if (!node.inner()) {
       if (next_ % kLookAhead == 0) PrefetchPaths();
-      futures_.push_back(HashPlan::Known(revision_.buckets[next_]->root));
-      revision_.edits.push_back({.node = id, .old_bucket = std::move(handles_[next_++].bucket)});
-      return revision_.edits.size() - 1;
+      const HashPlan::Future root = HashPlan::Known(revision_.buckets[next_]->root);
+      AddEdit(id, root).old_bucket = std::move(handles_[next_++].bucket);
+      return root;
     }
     if (IsTier(place)) {
       nodes_.PrefetchChain(node);
       revision_.tiers.push_back({id, place, node.subtree});
     }
-    Revision::Edit edit{.node = id};
-    std::array<HashPlan::Future, 2> children;
-    for (const bool right : {false, true}) {
+    const auto visit_child = [&](bool right, std::uint32_t& edit_index) {
       const Place below = place.Child(right);
-      if (next_ < handles_.size() && handles_[next_].place.bits <= below.last()) {
-        edit.children[right] = Visit(node.child(right), below);
-        children[right] = futures_.back();
-      } else {
-        children[right] = HashPlan::Known(nodes_[node.child(right)].subtree);
+      if (next_ == handles_.size() || handles_[next_].place.bits > below.last()) {
+        return HashPlan::Known(nodes_[node.child(right)].subtree);
       }
-    }
-    futures_.push_back(plan_.Join(children[0], children[1]));
-    revision_.edits.push_back(std::move(edit));
-    return revision_.edits.size() - 1;
+      const HashPlan::Future child = Visit(node.child(right), below);
+      edit_index = revision_.edits.size() - 1;
+      return child;
+    };
+    std::uint32_t left_edit = Revision::kUntouched;
+    std::uint32_t right_edit = Revision::kUntouched;
+    const HashPlan::Future left = visit_child(false, left_edit);
+    const HashPlan::Future joined = plan_.Join(left, visit_child(true, right_edit));
+    AddEdit(id, joined).children = {left_edit, right_edit};
+    return joined;
+  }
+
+  Revision::Edit& AddEdit(NodeId id, HashPlan::Future subtree) {
+    futures_.emplace_back(subtree.hash, subtree.rank);
+    Revision::Edit& edit = revision_.edits.emplace_back();
+    edit.node = id;
+    return edit;
   }
 
   const Nodes& nodes_;
@@ -204,6 +216,7 @@ Revision Tree::Plan(std::span<BucketHandle> handles, std::vector<BucketRef> buck
   // Paths share their tops, and part ways where there are as many nodes as paths.
   const std::size_t lone_levels = std::bit_width(nodes_.size() / handles.size());
   revision.edits.reserve(handles.size() * (lone_levels + 1));
+  revision.tiers.reserve(2 * handles.size());
   Planner(nodes_, handles, revision).Run(place_);
   revision.root = revision.edits.back().subtree;
   return revision;
