@@ -41,7 +41,8 @@ TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
     ASSERT_TRUE(HasCode(DecodeMarkerCopy(bytes), Code::kCorrupt));
     byte ^= 2;
   }
-  EXPECT_TRUE(HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, 2)), Code::kNewerFormat));
+  EXPECT_TRUE(
+      HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDataFormat + 1)), Code::kNewerFormat));
 }
 
 // Each write is stopped by a kill or an error that leaves its bytes in the cache, and the last by a

@@ -11,13 +11,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/worker_pool.h"
-#include "stores/compressor.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
 
@@ -32,7 +32,8 @@ PayloadReader ReaderOf(std::string_view payload);
 // Any thread may call it.
 class RecordCodec {
  public:
-  explicit RecordCodec(WorkerPool& workers) : workers_(workers) {}
+  explicit RecordCodec(WorkerPool& workers);
+  ~RecordCodec();
 
   // The lists have one size. The result depends only on them.
   std::string Encode(std::span<const ByteList* const> lists);
@@ -45,6 +46,7 @@ class RecordCodec {
 
  private:
   struct Piece;
+  struct Contexts;
 
   static Result<std::vector<Piece>> ReadIndex(const PayloadReader& read);
   std::string Compress(std::string plain);
@@ -52,7 +54,7 @@ class RecordCodec {
                                             std::size_t list_count);
 
   WorkerPool& workers_;
-  Compressor compressor_;
+  const std::unique_ptr<Contexts> contexts_;
 };
 
 }  // namespace tallyfold

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "stores/paged/packing.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -149,7 +150,7 @@ Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<Packing> buck
   std::vector<PageFiles::Page> pages;
   pages.reserve(buckets.size());
   for (Packing& dirty : buckets) {
-    dirty.packed = pages_.Pack(dirty.bucket->body());
+    dirty.packed = PackBody(dirty.bucket->body());
     pages.push_back({dirty.node, dirty.packed, /*packed=*/true});
   }
   TF_ASSIGN(std::vector<PageAddress> addresses, pages_.Write(pages));

@@ -1,7 +1,6 @@
 #include "stores/paged/page_files.h"
 
 #include <algorithm>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -11,7 +10,6 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kWriteBytes = 1 << 20;
-constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
 // Files grow with the state, so that their number stays about the same.
 constexpr std::uint64_t kFilesPerLiveSet = 8;
 constexpr std::uint64_t kLeastFileBytes = 128 << 10;
@@ -65,13 +63,6 @@ Result<std::string_view> PageFiles::Unseal(const PageHandle& page, std::string_v
   return family_.Unseal(bytes, page.node, page.file->path());
 }
 
-Result<std::string> PageFiles::Unpack(const PageHandle& page, std::string_view packed) const {
-  std::optional<std::string> body = compressor_.Unpack(packed, kLargestBodyBytes);
-  if (body) return *std::move(body);
-  return Error(Code::kCorrupt, "the page at {} of {} does not decompress", page.address.offset(),
-               page.file->path());
-}
-
 Status PageFiles::Count(PageAddress address) {
   const auto found = files_.find(address.file());
   if (found == files_.end() || address.length() < FileFamily::kSealBytes ||
@@ -123,8 +114,8 @@ Result<std::vector<PageAddress>> PageFiles::Write(std::span<const Page> pages) {
       bytes.append(page.body);
       family_.Seal(bytes, begin, page.node);
       TF_CHECK((bytes.size() - begin) >> PageAddress::kLengthBits == 0);
-      addresses.push_back(
-          PageAddress::Of(current_number_, current_->size_bytes + begin, page.packed, bytes.size() - begin));
+      addresses.push_back(PageAddress::Of(current_number_, current_->size_bytes + begin,
+                                          page.packed, bytes.size() - begin));
     }
     bytes_unsynced_ = true;
     TF_TRY(WritePadded(*current_->file, current_->size_bytes, bytes));

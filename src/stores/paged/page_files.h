@@ -1,6 +1,6 @@
 #pragma once
 
-// A shard's pages. A page is a bucket's body, compressed, and a checksum: a few hundred bytes for
+// A shard's pages. A page is a bucket's body, packed, and a checksum: a few hundred bytes for
 // accounts. Pages lie end to end and are only ever appended, so a checkpoint is a few large writes.
 // Space comes back when a whole file holds no page that the durable checkpoint names.
 
@@ -12,11 +12,9 @@
 #include <memory>
 #include <mutex>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
-#include "stores/compressor.h"
 #include "stores/paged/files.h"
 #include "tallyfold/tuning.h"
 
@@ -24,7 +22,7 @@ namespace tallyfold::paged {
 
 using NodeId = std::uint32_t;
 
-// A file's number, an offset, whether the page is compressed, and its length, in one word. Zero is
+// A file's number, an offset, whether the page is packed, and its length, in one word. Zero is
 // no page.
 struct PageAddress {
   static constexpr int kFileBits = 10;
@@ -40,7 +38,9 @@ struct PageAddress {
             length};
   }
   std::size_t file() const { return word >> (kOffsetBits + kOffsetShift); }
-  std::uint64_t offset() const { return (word >> kOffsetShift) % (std::uint64_t{1} << kOffsetBits); }
+  std::uint64_t offset() const {
+    return (word >> kOffsetShift) % (std::uint64_t{1} << kOffsetBits);
+  }
   bool packed() const { return (word >> kLengthBits) % 2 == 1; }
   std::size_t length() const { return word % (1 << kLengthBits); }
 
@@ -71,8 +71,6 @@ class PageFiles {
   PageHandle Hold(NodeId node, PageAddress address) const;
   // What the page holds, if its checksum is right.
   Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
-  std::string Pack(std::string_view body) const { return compressor_.Pack(body); }
-  Result<std::string> Unpack(const PageHandle& page, std::string_view packed) const;
   std::uint64_t total_bytes() const { return total_bytes_; }
   std::uint64_t live_bytes() const { return live_bytes_; }
 
@@ -83,7 +81,7 @@ class PageFiles {
   struct Page {
     NodeId node;
     std::string_view body;
-    bool packed = false;  // Whether the body is as Pack gave it.
+    bool packed = false;  // Whether the body is as PackBody gave it.
   };
   // The pages can be read on return, and are durable after Sync.
   Result<std::vector<PageAddress>> Write(std::span<const Page> pages);
@@ -109,7 +107,6 @@ class PageFiles {
 
   const FileFamily family_;
   const std::uint64_t least_file_bytes_;
-  mutable Compressor compressor_;
   mutable std::mutex mutex_;
   std::map<std::size_t, Held> files_;  // Its keys change under mutex_.
   std::atomic<std::uint64_t> total_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "stores/paged/packing.h"
 #include "stores/paged/prefetch.h"
 
 namespace tallyfold::paged {
@@ -15,14 +16,21 @@ constexpr std::size_t kMostPagesPerRound = 4096;
 constexpr std::size_t kShardMemoryPerPage = 16 << 10;
 constexpr std::size_t kGapBytesPerRound = 4 << 20;
 constexpr std::size_t kPagesPerTask = 64;
+constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
 constexpr std::size_t kKeysPerBatch = 64;
 
 // From the cache's packed copy if the handle has that, or else from `page`.
 Result<std::string> BodyOf(BucketHandle& handle, std::string_view page) {
-  const PageFiles& files = handle.tree->pages();
-  if (!handle.packed.empty()) return files.Unpack(handle.page, std::string(std::move(handle.packed)));
-  TF_ASSIGN(const std::string_view stored, files.Unseal(handle.page, page));
-  return handle.page.address.packed() ? files.Unpack(handle.page, stored) : std::string(stored);
+  const std::string cached = std::move(handle.packed);
+  std::string_view packed = cached;
+  if (packed.empty()) {
+    TF_ASSIGN(packed, handle.tree->pages().Unseal(handle.page, page));
+    if (!handle.page.address.packed()) return std::string(packed);
+  }
+  std::optional<std::string> body = UnpackBody(packed, kLargestBodyBytes);
+  if (body) return *std::move(body);
+  return Error(Code::kCorrupt, "the page at {} of {} does not unpack", handle.page.address.offset(),
+               handle.page.file->path());
 }
 
 Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "merkle/sha256_lanes.h"
+#include "stores/paged/packing.h"
 #include "stores/paged/page_reader.h"
 #include "stores/paged/record.h"
 #include "stores/paged/rewrite.h"
@@ -220,7 +221,7 @@ Status Shard::Build(std::string& outline) {
     std::vector<PageFiles::Page> pages;
     std::vector<std::string> packed(bodies.size());
     for (std::size_t i = 0; i < bodies.size(); ++i) {
-      if (write_pages) packed[i] = pages_.Pack(bodies[i].bytes);
+      if (write_pages) packed[i] = PackBody(bodies[i].bytes);
       pages.push_back({tree_.Prepare(bodies[i].place), packed[i], /*packed=*/true});
       PutByte(outline, bodies[i].place.depth);
     }

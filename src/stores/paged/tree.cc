@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "stores/paged/chain.h"
 #include "stores/paged/hash_plan.h"
+#include "stores/paged/packing.h"
 #include "stores/paged/record.h"
 
 namespace tallyfold::paged {
@@ -123,7 +124,7 @@ void Tree::Trim(std::unique_lock<std::mutex> lock) {
     std::vector<Packing> chosen = cache_.Shrink(CacheBudget());
     lock.unlock();
     if (chosen.empty()) return;
-    for (Packing& one : chosen) one.packed = pages_.Pack(one.bucket->body());
+    for (Packing& one : chosen) one.packed = PackBody(one.bucket->body());
     lock.lock();
     for (const Packing& one : chosen) cache_.Pack(one);
   }
