@@ -132,6 +132,12 @@ class Cluster:
         for node in self.sources:
             self.wait_until_serving(node)
 
+    def resume(self) -> None:
+        for member in ("stub0", "stub1", *self.sources):
+            self.manage("start", member)
+        for node in self.sources:
+            self.wait_until_serving(node)
+
     def wait_until_serving(self, node: str) -> None:
         for _ in self.polls(f"{node} to serve"):
             if self.status(node).get("state") == "serving":
@@ -183,9 +189,15 @@ def age(cluster: Cluster) -> None:
     if options.age_seconds > 0:
         with cluster.load(rate=0, skew="uniform") as aging:
             time.sleep(options.age_seconds)
-    with cluster.load(options.rate) as quiet:
-        time.sleep(10)
-    report("age", transfers=aging["transactions"], load_p99_ms=quiet["p99_ms"])
+    report("age", transfers=aging["transactions"])
+
+
+def timed_load(cluster: Cluster) -> None:
+    """What clients see with no sync, once the first seconds have warmed the caches."""
+    for seconds in (3, 5):
+        with cluster.load(cluster.options.rate) as load:
+            time.sleep(seconds)
+    report("load", load_p99_ms=load["p99_ms"])
 
 
 def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
@@ -376,6 +388,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="a new directory, which is removed afterwards")
+    add("--keep", action="store_true", help="keep the directory, and reuse one that was kept")
     add("--binary", type=Path, default=Path(__file__).parents[1] / "build/tallyfold")
     add("--sources", type=int, default=2, help="validators: pruning and backup need two")
     add("--patience", type=float, default=1800, help="seconds to wait for any one thing")
@@ -393,7 +406,7 @@ def parse_options() -> argparse.Namespace:
     steps = ["sync", "catch-up", "interrupted", "pruning", "backup"]
     add(
         "--steps",
-        nargs="+",
+        nargs="*",
         choices=steps,
         default=steps,
         help="catch-up needs sync, or to be alone",
@@ -403,7 +416,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    options.dir.mkdir()
+    options.dir.mkdir(exist_ok=options.keep)
     # The nodes are stopped on this signal too.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     cluster = Cluster(options)
@@ -415,8 +428,13 @@ def main() -> None:
             write_mb=limits.write_bytes / MEGA,
             reads=limits.reads,
         )
-        cluster.up()
-        age(cluster)
+        if cluster.directory.exists():
+            cluster.resume()
+        else:
+            cluster.up()
+            age(cluster)
+        if options.steps:
+            timed_load(cluster)
         if "sync" in options.steps:
             timed_sync(cluster, limits)
         if "catch-up" in options.steps:
@@ -429,7 +447,8 @@ def main() -> None:
             timed_backup(cluster)
     finally:
         subprocess.run(cluster.command("cluster", "down", "--dir", cluster.directory))
-    shutil.rmtree(options.dir)
+    if not options.keep:
+        shutil.rmtree(options.dir)
 
 
 if __name__ == "__main__":
