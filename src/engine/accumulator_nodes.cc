@@ -12,7 +12,14 @@ AccumulatorNodes::AccumulatorNodes(const View& view, const Header& header)
 Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
   TF_ASSIGN(const Version version, VersionOf(leaf_index));
   if (frames_.contains(version)) return {};
-  TF_ASSIGN(AccumulatorFrame frame, view_.StoresAt(version).ledger().Accumulator(version));
+  Ledger& ledger = view_.StoresAt(version).ledger();
+  TF_ASSIGN(AccumulatorFrame frame, ledger.Accumulator(version));
+  // The search trusted the metadata alone.
+  const AccumulatorLead& lead = frame.lead();
+  if (leaf_index >= lead.header.accumulator_size ||
+      (leaf_index < lead.start.size() && version != view_.floor())) {
+    return ledger.Disagreement(version, "the metadata and the accumulator differ in size");
+  }
   frames_.emplace(version, std::move(frame));
   return {};
 }
@@ -36,9 +43,9 @@ Result<Hash> AccumulatorNodes::Read(AccumulatorNode node) {
 }
 
 Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
-  // Blocks tend to be of like size, so every other probe is a guess from the sizes on each side.
-  // The probes between those halve the range, which bounds the search whatever the sizes are.
-  for (bool guess = true;; guess = !guess) {
+  // Blocks tend to be of like size, so most probes are a guess from the sizes on each side. Every
+  // fourth halves the range, which bounds the search whatever the sizes are.
+  for (std::size_t probes = 1;; ++probes) {
     const auto above = versions_by_size_.upper_bound(leaf_index);
     TF_CHECK(above != versions_by_size_.end());
     const auto [high_size, high] = *above;
@@ -51,9 +58,9 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
     const auto [low_size, low] = *std::prev(above);
     const std::uint64_t span = Number(high) - Number(low);
     if (span == 1) return high;
-    const double share = guess ? static_cast<double>(leaf_index - low_size) /
-                                     static_cast<double>(high_size - low_size)
-                               : 0.5;
+    const double share = probes % 4 != 0 ? static_cast<double>(leaf_index - low_size) /
+                                               static_cast<double>(high_size - low_size)
+                                         : 0.5;
     const auto step = static_cast<std::uint64_t>(share * static_cast<double>(span));
     TF_TRY(Probe(Version{Number(low) + std::clamp<std::uint64_t>(step, 1, span - 1)}));
   }
@@ -61,7 +68,7 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
 
 Status AccumulatorNodes::Probe(Version version) {
   Ledger& ledger = view_.StoresAt(version).ledger();
-  TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
+  TF_ASSIGN(const VersionSummary summary, ledger.UncheckedSummary(version));
   const auto [entry, added] = versions_by_size_.emplace(summary.header.accumulator_size, version);
   const auto next = std::next(entry);
   if (added && next != versions_by_size_.end() && version < next->second &&

@@ -10,8 +10,8 @@ namespace tallyfold::replica {
 namespace {
 
 constexpr std::size_t kMostProofs = 2 * kWindowVersions;
-// An executed transfer holds about 3 KB until it commits. Together they get a fifth of the memory.
-constexpr std::uint64_t kMemoryPerTransactionBytes = 16 << 10;
+// An executed transfer holds 3 to 14 KB until it commits, mostly in the buckets that it replaced.
+constexpr std::uint64_t kMemoryPerTransactionBytes = 32 << 10;
 
 }  // namespace
 
@@ -139,11 +139,24 @@ void Committer::AddProof(Proof proof) {
   if (known == proofs_.end() || !known->second.checked || proof.path.empty()) {
     proofs_.insert_or_assign(version, std::move(proof));
   }
-  // A node that lags needs the oldest, to commit what it has, and the newest, to know where to go.
-  if (proofs_.size() > kMostProofs) {
-    const auto spare = std::prev(proofs_.end(), 2);
-    proofs_.erase(spare->first == version && spare->second.checked ? std::prev(spare) : spare);
+  if (proofs_.size() > kMostProofs) DropSpareProof();
+}
+
+// A node that lags needs the oldest, to commit what it has, and the newest, to know where to go.
+// The versions between two proofs must be held uncommitted together, so the rest are thinned evenly
+// where their blocks are in memory: up to the tip, and near the newest.
+void Committer::DropSpareProof() {
+  const auto worth = [this](auto proof) {
+    const double gap = Number(std::next(proof)->first) - Number(std::prev(proof)->first);
+    const std::uint64_t age =
+        proof->first <= chain_.tip().version ? 0 : Number(certified()) - Number(proof->first);
+    return std::pair(proof->second.checked, gap / static_cast<double>(kWindowVersions + age));
+  };
+  auto spare = std::next(proofs_.begin());
+  for (auto proof = spare; std::next(proof) != proofs_.end(); ++proof) {
+    if (worth(proof) < worth(spare)) spare = proof;
   }
+  proofs_.erase(spare);
 }
 
 bool Committer::Check(Proof& proof) {

@@ -81,6 +81,7 @@ class Committer {
   };
 
   void AddProof(Proof proof);
+  void DropSpareProof();
   bool Check(Proof& proof);
   void CompareWithCommitted(Proof proof);
   void CompareWithVotes(const Certificate& votes);

@@ -16,8 +16,9 @@ constexpr std::size_t kAttemptsBeforeHistory = 3;
 SyncOptions HistoryOptions(const Context& context) {
   SyncOptions options;
   options.memory_bytes = context.MemoryShare(16, 1 << 20, 64 << 20);
-  options.requests = std::clamp<std::size_t>(context.options.engine.threads, 2, 8);
-  options.piece_bytes = context.MemoryShare(256, 64 << 10, 2 << 20);
+  options.requests = std::clamp<std::size_t>(context.options.engine.threads, 4, 8);
+  // A batch commits only whole, and until then holds hundreds of times its size.
+  options.piece_bytes = context.MemoryShare(4096, 64 << 10, 2 << 20);
   options.pool.first_timeout = 2 * context.timing.takeover;
   // Long enough for the pool to double that timeout twice, for peers that are merely slow.
   options.pool.patience = 15 * context.timing.takeover;

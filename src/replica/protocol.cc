@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "replica/window.h"
+#include "sync/throttle.h"
 
 namespace tallyfold::replica {
 
@@ -150,8 +151,11 @@ Time Protocol::DriveClients(Time now) {
 bool Protocol::CommitsAreLate(Time now) const {
   const Version next = Next(committer_.chain().base().version);
   const Chain::Link* const link = committer_.chain().At(next);
-  return committer_.certified() >= next && link != nullptr && link->arrived &&
-         now > *link->arrived + context_.timing.retry;
+  if (link == nullptr || !link->arrived) return false;
+  return IsLate({.age = now - *link->arrived,
+                 .synced = link->header.has_value(),
+                 .certified = committer_.certified() >= next},
+                committer_.latency().Quantile(0.5), context_.timing.retry);
 }
 
 }  // namespace tallyfold::replica

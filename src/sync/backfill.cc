@@ -45,31 +45,36 @@ Result<std::set<Version>> LowerFloors(SyncSession& session, Version floor) {
   return floors;
 }
 
+struct Goal {
+  Header anchor;
+  ReplayPolicy replay;
+};
+
 // Takes the archive from wherever it is, unless it is empty, up to the anchor.
-Status Continue(SyncSession& session, Engine& archive, const Header& anchor) {
+Status Continue(SyncSession& session, Engine& archive, const Goal& goal) {
   if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
     TF_TRY(RestoreSnapshot(session, archive, *target));
   }
-  const HistoryRange range{.after = archive.committed()->header.version, .anchor = anchor};
+  const HistoryRange range{.after = archive.committed()->header.version, .anchor = goal.anchor};
   return FetchHistory(session, range, [&](const HistoryBatch& batch) {
-    return ReplayHistory(archive, batch.versions, /*certificate=*/{});
+    return ReplayHistory(archive, batch.versions, goal.replay);
   });
 }
 
-Status StartAt(SyncSession& session, Engine& archive, Version floor, const Header& anchor) {
+Status StartAt(SyncSession& session, Engine& archive, Version floor, const Goal& goal) {
   session.pool().Reconsider();
-  TF_ASSIGN(SnapshotHead head, LeaseSnapshot(session, floor, anchor));
+  TF_ASSIGN(SnapshotHead head, LeaseSnapshot(session, floor, goal.anchor));
   TF_TRY(archive.BeginRestore(
       {.committed = {.header = head.header}, .frontier = std::move(head.frontier)}));
-  return Continue(session, archive, anchor);
+  return Continue(session, archive, goal);
 }
 
 Status Build(SyncSession& session, Engine& archive, const std::set<Version>& floors,
-             const Header& anchor) {
+             const Goal& goal) {
   Status status(Code::kPruned, "no source holds the older history");
-  if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, anchor);
+  if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, goal);
   for (const Version floor : floors) {
-    if (status.code() == Code::kPruned) status = StartAt(session, archive, floor, anchor);
+    if (status.code() == Code::kPruned) status = StartAt(session, archive, floor, goal);
   }
   return status;
 }
@@ -80,7 +85,7 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
   {
     TF_ASSIGN(const std::unique_ptr<Engine> archive,
               Engine::Open(options, disk, session.runtime()));
-    TF_TRY(Build(session, *archive, floors, anchor));
+    TF_TRY(Build(session, *archive, floors, {anchor, {options.memory_bytes}}));
   }
   session.ReleaseLease();
   session.meter().Begin(SyncPhase::kVerifying, anchor.version);

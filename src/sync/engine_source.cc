@@ -12,8 +12,9 @@ namespace {
 constexpr double kSmallEntryBytes = 64;
 // Chunks vary in size, and one that passes the limit has been read for nothing.
 constexpr double kChunkFill = 0.9;
-// History is read in runs of this size, and the time is looked at between them.
-constexpr std::size_t kRunBytes = 1 << 20;
+// History is read in runs of this many bytes of blocks, and the time is looked at between them.
+constexpr std::size_t kRunBytes = 256 << 10;
+constexpr std::size_t kRecordBytesPerBlockByte = 4;
 
 Result<AnchorPath> PathOf(const Header& header, const Snapshot& anchor) {
   if (header.version > anchor.header().version) {
@@ -113,7 +114,8 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
   do {
     TF_ASSIGN(const auto snapshot, engine_.ReadAt(Next(previous.version)));
     TF_ASSIGN(std::vector<VersionRecords> run,
-              snapshot->RecordsOnward(last, std::min(kRunBytes, request.limit_bytes)));
+              snapshot->RecordsOnward(
+                  last, std::min(kRunBytes, request.limit_bytes) * kRecordBytesPerBlockByte));
     const std::size_t before = batch.versions.size();
     for (VersionRecords& read : run) {
       bytes += kHeaderBytes + read.records.transactions.bytes().size();

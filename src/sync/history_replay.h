@@ -1,16 +1,25 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <span>
-#include <string_view>
+#include <string>
 
 #include "sync/source.h"
 
 namespace tallyfold {
 
+struct ReplayPolicy {
+  // The engine's. It sets how much may be prepared and not yet committed.
+  std::uint64_t memory_bytes = 0;
+  // What a marker at this version holds as its evidence. If unset, that is nothing.
+  std::function<Result<std::string>(const HistoryVersion&)> certificate_of;
+};
+
 // Rule S4: executes proved versions in order on top of the engine's commit point, with the code of
-// a live commit, and commits them under one marker with `certificate`. Fails with kMismatch if a
-// header comes out differently. After an error the engine needs an Abort.
+// a live commit, and commits them a run at a time. Fails with kMismatch if a header comes out
+// differently. After an error the engine needs an Abort.
 Status ReplayHistory(Engine& engine, std::span<const HistoryVersion> versions,
-                     std::string_view certificate);
+                     const ReplayPolicy& policy);
 
 }  // namespace tallyfold

@@ -14,6 +14,11 @@ constexpr Duration kBurst = std::chrono::milliseconds(50);
 
 }  // namespace
 
+bool IsLate(const WaitingBlock& block, Duration usual, Duration patience) {
+  return (block.certified && block.age > patience) ||
+         (!block.synced && block.age > std::max(patience / 2, 2 * usual));
+}
+
 Throttle::Throttle(Runtime& runtime, ThrottleOptions options)
     : runtime_(runtime),
       options_(std::move(options)),

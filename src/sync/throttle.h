@@ -10,6 +10,16 @@
 
 namespace tallyfold {
 
+// The oldest block that a node has not committed.
+struct WaitingBlock {
+  Duration age{};
+  bool synced = false;
+  bool certified = false;
+};
+// Whether the node itself holds the block up: for longer than `patience` although it is certified,
+// or in its own stores for far longer than its commits usually take.
+bool IsLate(const WaitingBlock& block, Duration usual, Duration patience);
+
 // Keeps the work done for other nodes from slowing this node's commits. Any thread may call it.
 class Throttle {
  public:

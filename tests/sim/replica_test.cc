@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "replica/window.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {
@@ -273,6 +274,43 @@ TEST(Replica, CatchesUpFromPeersWhoseDisksAreSlow) {
     }
     s.Start(kD);
     s.AwaitServing({kD}, last);
+  });
+}
+
+TEST(Replica, OvertakesALedgerThatGoesOnThoughItsPeersReadSlowly) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Stop(kD, Ending::kKill);
+    s.Pay(kA, 1200);
+    for (const NodeId peer : {kA, kB, kC}) {
+      s.disk(peer).Inject({.kind = Fault::Kind::kSlow,
+                           .operations = Operations::kRead,
+                           .times = Fault::kForever,
+                           .delay = milliseconds(4)});
+    }
+    s.Start(kD);
+    for (int paid = 0; paid < 1200 && s.StatusOf(kD).state != ReplicaState::kServing; ++paid) {
+      s.Pay(kA);
+    }
+    EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kServing);
+  });
+}
+
+TEST(Replica, ANodeThatLagsHoldsFewVersionsUncommitted) {
+  const auto cramp = [](ReplicaOptions& options) { options.engine.memory_bytes = 256 << 10; };
+  Scenario::Run({.adjust_replica = cramp}, [](Scenario& s) {
+    s.BringAll();
+    s.disk(kD).Inject({.kind = Fault::Kind::kHold, .path = "/state_00"});
+    const Version last = s.Pay(kA, 500);
+    s.disk(kD).Release();
+    std::uint64_t most_held = 0;
+    for (int step = 0; step < 100'000 && s.CommittedAt(kD) < last; ++step) {
+      const EngineStatistics now = s.replica(kD)->engine()->statistics();
+      most_held = std::max(most_held, Number(*now.prepared) - Number(*now.committed));
+      s.Sleep(std::chrono::microseconds(100));
+    }
+    EXPECT_EQ(s.CommittedAt(kD), last);
+    EXPECT_LE(most_held, kWindowVersions);
   });
 }
 

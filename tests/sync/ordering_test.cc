@@ -8,6 +8,7 @@
 #include "sync/backfill.h"
 #include "sync/fixture.h"
 #include "sync/history_fetch.h"
+#include "sync/history_replay.h"
 
 namespace tallyfold {
 namespace {
@@ -89,6 +90,30 @@ TEST(Ordering, HistoryWaitsForASlowConsumer) {
     }));
     EXPECT_EQ(reached, ledger.model().tip());
     EXPECT_GT(consumed, 50);
+  });
+}
+
+TEST(Ordering, ABatchThatOutgrowsTheMemoryIsCommittedInRuns) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.versions = kMaxBatchVersions});
+    const Result<HistoryBatch> batch = ledger.Connect()->ReadHistory(
+        {.last = ledger.model().tip(), .anchor = ledger.model().tip(), .limit_bytes = 8 << 20},
+        std::chrono::seconds(1));
+    ASSERT_OK(batch);
+    for (const std::uint64_t memory_bytes : {1 << 20, 1 << 30}) {
+      TestNode node(runtime, 1);
+      ASSERT_OK(node.Open());
+      ASSERT_OK(node.engine().Initialize(ledger.genesis()));
+      std::size_t markers = 0;
+      const auto certificate_of = [&](const HistoryVersion& version) {
+        ++markers;
+        return TestCertificate(version.header);
+      };
+      ASSERT_OK(ReplayHistory(node.engine(), batch->versions, {memory_bytes, certificate_of}));
+      EXPECT_EQ(markers > 1, memory_bytes == 1 << 20);
+      EXPECT_OK(CheckTestCertificate(*node.engine().committed()));
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    }
   });
 }
 

@@ -157,6 +157,17 @@ TEST(Throttle, HoldsItsReadersAndItsRateAndGivesWayToCommits) {
   });
 }
 
+TEST(Throttle, GivesWayOnlyToDelaysOfTheNodesOwnMaking) {
+  const auto is_late = [](const WaitingBlock& block, int usual_ms) {
+    return IsLate(block, milliseconds(usual_ms), milliseconds(50));
+  };
+  EXPECT_FALSE(is_late({.age = milliseconds(20)}, 5));
+  EXPECT_TRUE(is_late({.age = milliseconds(30)}, 5));
+  EXPECT_FALSE(is_late({.age = milliseconds(30)}, 20));
+  EXPECT_FALSE(is_late({.age = seconds(9), .synced = true}, 5));
+  EXPECT_TRUE(is_late({.age = milliseconds(60), .synced = true, .certified = true}, 5));
+}
+
 TEST(Throttle, RefusesWhenTooManyWait) {
   Simulate(1, [&](Runtime& runtime) {
     Throttle throttle(runtime, {.readers = 1});

@@ -74,6 +74,11 @@ class Ledger {
   // These read one store, or the three of records, with no check against the others.
   Result<VersionSummary> StoredSummary(Version version);
   Result<BlockRecords> StoredRecords(Version version);
+  // From the cache if it is there, or else as StoredSummary.
+  Result<VersionSummary> UncheckedSummary(Version version) {
+    const std::optional<VersionSummary> cached = cache_.FindSummary(version);
+    return cached ? *cached : StoredSummary(version);
+  }
 
   // Frees what only versions below `floor` need. May be repeated.
   Status DropBelow(Version floor);

@@ -11,6 +11,8 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kFindBytes = 1 << 20;
+// Reading across a gap this small costs less than a second request.
+constexpr std::size_t kBridgedBytes = 8 << 10;
 
 }  // namespace
 
@@ -83,7 +85,7 @@ Result<EntryList> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
     extents.push_back({file_.get(), blocks_[index].offset, blocks_[index].length});
     total_bytes += blocks_[index].length;
   }
-  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(files_.data.disk(), extents, 0));
+  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
   EntryList entries;
   entries.values.Reserve(0, total_bytes);
   for (const Extent& extent : extents) {

@@ -224,9 +224,12 @@ Status ShardView::Fetch(std::span<Entry* const> entries) {
 
 Status ShardView::FetchInParts(std::span<const Entry> entries,
                                const std::function<Status(std::span<const Entry>)>& visit) {
+  const auto is_outside = [](const Entry& entry) { return entry.form == Entry::Form::kOutside; };
+  if (std::ranges::none_of(entries, is_outside)) return entries.empty() ? Status() : visit(entries);
   const std::size_t kept = bytes_.size();
+  std::vector<Entry> part;
   while (!entries.empty()) {
-    std::vector<Entry> part;
+    part.clear();
     for (std::size_t bytes = 0; part.size() < entries.size() && bytes < kRoundBytes;) {
       part.push_back(entries[part.size()]);
       bytes += part.back().size_bytes;
@@ -310,7 +313,13 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
     buckets.starts.push_back(buckets.entries.size());
   }
   HashKeys(buckets.entries);
-  TF_TRY(Rewind(PointersTo(std::span(buckets.entries))));
+  // Most entries have no history at all.
+  std::vector<Entry*> changed;
+  for (Entry& entry : buckets.entries) {
+    if (!entry.chain.empty()) changed.push_back(&entry);
+  }
+  TF_TRY(Rewind(changed));
+  if (std::ranges::all_of(buckets.entries, &Entry::present)) return buckets;
 
   std::size_t kept = 0;
   std::size_t next = 0;

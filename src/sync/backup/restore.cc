@@ -159,6 +159,9 @@ class Restorer {
     const Version start = engine.committed()->header.version;
     const Version end = std::min(version_, folder.manifest.version());
     if (start >= end) return {};
+    const ReplayPolicy policy{engine_options_.memory_bytes, [&](const HistoryVersion& version) {
+                                return CertificateOf(version.header, version.path, folder);
+                              }};
     return ReadHistory(context_, folder, start, end, [&](const HistoryBatch& batch) -> Status {
       const Header tip = engine.committed()->header;
       const std::uint64_t held = Number(tip.version) - Number(batch.parent.version);
@@ -168,10 +171,7 @@ class Restorer {
         return Error(Code::kMismatch, "{} does not continue the history at version {}", folder.path,
                      Number(tip.version));
       }
-      const auto versions = std::span(batch.versions).first(wanted).subspan(held);
-      TF_ASSIGN(const std::string certificate,
-                CertificateOf(versions.back().header, versions.back().path, folder));
-      return ReplayHistory(engine, versions, certificate);
+      return ReplayHistory(engine, std::span(batch.versions).first(wanted).subspan(held), policy);
     });
   }
 
