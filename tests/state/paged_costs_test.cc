@@ -72,6 +72,20 @@ TEST_F(PagedCosts, AColdProofOrUpdateReadsOnePage) {
   }
 }
 
+TEST_F(PagedCosts, ALongBacklogGivesUpItsRecentVersionsAndReadsStayRight) {
+  const Result<std::vector<StateProof>> before =
+      driver_.state().Prove(Version{0}, HashesOf({Account(1)}));
+  for (int version = 0; version < 400; ++version) {
+    ASSERT_OK(driver_.Apply(BlockOf({{Account(1), std::to_string(version)}})));
+  }
+  // The old value now comes from the base, where a recent version would have had it in memory.
+  const std::uint64_t reads_before = reads();
+  EXPECT_EQ(driver_.state().Get(Version{0}, HashesOf({Account(1)}))->front(), "00000000");
+  EXPECT_GT(reads(), reads_before);
+  EXPECT_EQ(driver_.state().Prove(Version{0}, HashesOf({Account(1)}))->front().leaf->siblings,
+            before->front().leaf->siblings);
+}
+
 TEST_F(PagedCosts, UpdatesToAFixedSetOfKeysGrowOnlyTheHistory) {
   const std::uint64_t loaded_bytes = BytesIn("/pages_") + BytesIn("/tree_");
   const std::uint64_t written_before = driver_.disk().counters().written_bytes;

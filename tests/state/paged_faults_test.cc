@@ -10,12 +10,24 @@
 #include "disk/files.h"
 #include "merkle/verify.h"
 #include "state/paged_rig.h"
+#include "stores/paged/repair.h"
 
 namespace tallyfold {
 namespace {
 
 using Kind = Fault::Kind;
 constexpr int kParts = 4;
+
+// Closes the state, and damages the first page in every 4 KiB of shard 0's files of pages.
+void DamagePages(PagedRig& rig) {
+  rig.driver.Close();
+  PagedRig::Image image = rig.Save("state_00/pages_");
+  ASSERT_FALSE(image.empty());
+  for (auto& [path, bytes] : image) {
+    for (std::size_t start = 0; start < bytes.size(); start += kPageBytes) bytes[start] ^= 1;
+  }
+  rig.Restore(image, "state_00/pages_");
+}
 
 // The parameters are the fault, and which of the sweep's points this case takes.
 class PagedSweep : public testing::TestWithParam<std::tuple<Kind, int>> {
@@ -95,6 +107,27 @@ TEST_P(PagedSweep, ARepairThatIsInterruptedCanBeMadeAgain) {
           rig.Restart();
         });
   }
+}
+
+TEST_P(PagedSweep, MendingPagesCanBeInterruptedToo) {
+  const auto repair = [](PagedRig& rig) {
+    return rig.driver.Repair(rig.model, /*with_peers=*/false).status();
+  };
+  Sweep(
+      "_00",
+      [&](PagedRig& rig) {
+        ASSERT_NO_FATAL_FAILURE(rig.CommitAndRebase());
+        ASSERT_NO_FATAL_FAILURE(rig.CommitBlocks(20));
+        DamagePages(rig);
+      },
+      repair,
+      [&](PagedRig& rig) {
+        rig.driver.Close();
+        rig.disk->ClearFaults();
+        if (rig.disk->down()) rig.disk->Restart();
+        ASSERT_OK(repair(rig));
+        rig.Restart();
+      });
 }
 
 INSTANTIATE_TEST_SUITE_P(, PagedSweep,
@@ -242,6 +275,50 @@ TEST(PagedRepair, ALargeShardThatIsNotSuspectedIsNotSearched) {
     ASSERT_NO_FATAL_FAILURE(rig.Restart());
     rig.ExpectWhole();
   });
+}
+
+TEST(PagedRepair, DamagedPagesAreMendedWithoutRebuildingTheRest) {
+  for (const bool rebased : {false, true}) {
+    PagedRig::Run(1, [&](PagedRig& rig) {
+      KeyValues genesis = rig.model.StateAt(Version{0});
+      for (const std::string& key : CrowdedKeys(3000, kShardBits)) genesis[key] = key;
+      rig.model = Model(genesis);
+      ASSERT_OK(rig.driver.Load(genesis));
+      ASSERT_NO_FATAL_FAILURE(rig.CommitBlocks(100));
+      if (rebased) {
+        ASSERT_OK(rig.driver.Prune(Version{70}));
+      }
+      const auto writes_to_repair = [&](const std::string& cause) {
+        const std::uint64_t before = rig.disk->counters().written_bytes;
+        EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, cause));
+        return rig.disk->counters().written_bytes - before;
+      };
+
+      ASSERT_NO_FATAL_FAILURE(DamagePages(rig));
+      const std::uint64_t mending = writes_to_repair(rig.Files("state_00/pages_").front());
+      ASSERT_NO_FATAL_FAILURE(rig.Restart());
+      ASSERT_NO_FATAL_FAILURE(rig.ExpectWhole());
+
+      rig.driver.Close();
+      rig.Restore({}, "state_00/pages_");
+      EXPECT_GT(mending, 0);
+      EXPECT_LT(mending, writes_to_repair("") / 4);
+    });
+  }
+}
+
+TEST(PagedRepair, TheFetchedPartsOfALostShardFollowItsData) {
+  const auto depth_after = [](std::uint64_t nth, std::size_t bytes) {
+    const paged::Place fetched{nth << 44, 20};
+    const paged::Place next = paged::NextPartToFetch(fetched, bytes);
+    EXPECT_EQ(next.bits, fetched.last() + 1);
+    return next.depth;
+  };
+  EXPECT_EQ(depth_after(1, 1000), 19);
+  EXPECT_EQ(depth_after(2, 1000), 20);  // A wider part cannot start there.
+  EXPECT_EQ(depth_after(1, 3 << 20), 20);
+  EXPECT_EQ(depth_after(1, 5 << 20), 21);
+  EXPECT_EQ(depth_after(1, 100 << 20), 25);
 }
 
 TEST(PagedScrub, APassFindsDamageThatNoReadHasMet) {

@@ -16,6 +16,13 @@ constexpr std::size_t kBridgedBytes = 8 << 10;
 
 }  // namespace
 
+void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to) {
+  for (std::size_t i = 0; i < from.size(); ++i) {
+    const std::uint64_t top = from.key_hashes[i].top();
+    if (first <= top && top <= last) to.Add(from.key_hashes[i], from.keys[i], from.values[i]);
+  }
+}
+
 Status DecodeBaseBlock(std::string_view bytes, EntryList& entries) {
   Reader reader(bytes);
   while (!reader.done()) {
@@ -105,6 +112,17 @@ Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) c
     bytes += blocks_[next_block].length;
   }
   return ReadBlocks(indexes);
+}
+
+Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const {
+  const auto inside = std::ranges::lower_bound(blocks_, first, {}, &BaseBlock::first_top);
+  EntryList entries;
+  for (std::size_t next = std::max<std::size_t>(inside - blocks_.begin(), 1) - 1;
+       next < blocks_.size() && blocks_[next].first_top <= last;) {
+    TF_ASSIGN(const EntryList block, Read(next, 1));
+    AppendRange(block, first, last, entries);
+  }
+  return entries;
 }
 
 Status Base::RewriteBlock(std::size_t index, const EntryList& entries) const {

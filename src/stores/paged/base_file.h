@@ -67,6 +67,8 @@ class Base {
 
   // For repair.
 
+  // The entries whose tops are from `first` to `last`.
+  Result<EntryList> ReadRange(std::uint64_t first, std::uint64_t last) const;
   // The same base, for a log that starts again with its version.
   Base AtLogStart() const { return {files_, version_, 0, file_, blocks_}; }
   // Durably puts a damaged block back. kCorrupt if the entries do not fill it exactly.
@@ -117,6 +119,9 @@ class BaseWriter {
   std::uint64_t end_ = 0;
   bool unsynced_ = false;
 };
+
+// Appends those of `from` whose tops are from `first` to `last`.
+void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to);
 
 // A block's entries, without their key hashes. Appends to `entries`.
 Status DecodeBaseBlock(std::string_view bytes, EntryList& entries);

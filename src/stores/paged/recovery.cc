@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -10,6 +9,7 @@
 #include "stores/paged/packing.h"
 #include "stores/paged/page_reader.h"
 #include "stores/paged/record.h"
+#include "stores/paged/replay_batch.h"
 #include "stores/paged/rewrite.h"
 #include "stores/paged/shard.h"
 
@@ -119,40 +119,6 @@ class BucketCutter {
   std::size_t next_ = 0;
 };
 
-// The changes of many frames, as one rewrite.
-struct Batch {
-  std::vector<Update> updates;
-  std::vector<Logged> logged;
-  std::vector<std::uint64_t> tops;
-};
-
-Batch InHashOrder(const std::vector<Update>& updates, const std::vector<Logged>& logged) {
-  std::vector<std::string_view> keys;
-  keys.reserve(updates.size());
-  for (const Update& update : updates) keys.push_back(update.key);
-  std::vector<Hash> hashes(keys.size());
-  Sha256Many(keys, hashes);
-
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> order;
-  order.reserve(keys.size());
-  for (const Hash& hash : hashes) order.emplace_back(hash.top(), order.size());
-  std::ranges::sort(order, [&](const auto& a, const auto& b) {
-    if (a.first != b.first) return a.first < b.first;
-    return std::tie(hashes[a.second], a.second) < std::tie(hashes[b.second], b.second);
-  });
-
-  Batch batch;
-  batch.updates.reserve(order.size());
-  batch.logged.reserve(order.size());
-  batch.tops.reserve(order.size());
-  for (const auto& [top, index] : order) {
-    batch.updates.push_back({hashes[index], updates[index].key, updates[index].value});
-    batch.logged.push_back(logged[index]);
-    batch.tops.push_back(top);
-  }
-  return batch;
-}
-
 }  // namespace
 
 Status Shard::DiscardCheckpoint() {
@@ -239,7 +205,15 @@ Status Shard::Build(std::string& outline) {
   return write_pages ? checkpoints_.WriteWhole() : Status();
 }
 
-Status Shard::Resume(Version version) {
+Result<BucketRef> Shard::BucketInBase(const Place& place) {
+  TF_ASSIGN(const EntryList entries, base()->ReadRange(place.bits, place.last()));
+  BucketCutter cutter(place, {place}, options_.tuning.bucket_keys, tree_.pool());
+  cutter.Add(entries);
+  TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
+  return std::move(buckets.front());
+}
+
+Status Shard::Resume(Version version, Pages pages) {
   TF_ASSIGN(Base::Opened opened, Base::Open(base_files_));
   // New chains will forget what lies before this base, so its name must not be only in cache.
   if (opened.base->log_position() > 0 && !options_.read_only) {
@@ -259,33 +233,24 @@ Status Shard::Resume(Version version) {
   if (log().begin_position() > opened.base->log_position()) {
     return Error(Code::kCorrupt, "its log does not reach back to its base");
   }
+  if (restored && pages == Pages::kMend) TF_TRY(MendPages());
   replayed_versions_ = Number(version) - Number(start.version);
   return Replay(version);
 }
 
-Status Shard::Replay(Version version) {
-  Tip at = tree_.summary().tip;
-  const std::size_t batch_limit_bytes =
-      std::min(kLargestReplayBatchBytes, memory_bytes_ / kMemoryPerReplayedByte);
-  LogScanner scanner(log(), at.log_position);
-  std::vector<Frame> frames;
-  std::size_t batch_bytes = 0;
-  std::size_t most_frames = SIZE_MAX;
-  while (at.version < version) {
-    TF_ASSIGN(std::optional<Frame> frame, scanner.Next());
-    // A tree that was built from the base starts before the base's own frame.
-    if (frame && frames.empty() && frame->info.version() == at.version) continue;
-    if (!frame || frame->info.version() != Next(at.version)) {
-      return Error(Code::kCorrupt, "its log lacks version {}", Number(Next(at.version)));
-    }
-    at.version = frame->info.version();
-    batch_bytes += sizeof(Frame) + frame->payload.size();
-    frames.push_back(*std::move(frame));
-    if (batch_bytes < batch_limit_bytes && frames.size() < most_frames && at.version < version) {
-      continue;
-    }
+std::size_t Shard::ReplayBatchBytes() const {
+  return std::min(kLargestReplayBatchBytes, memory_bytes_ / kMemoryPerReplayedByte);
+}
 
-    for (std::span<const Frame> rest = frames; !rest.empty();) {
+std::size_t Shard::AffordableBuckets() const {
+  return std::max(kLeastReplayedBuckets,
+                  tree_.summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
+}
+
+Status Shard::Replay(Version version) {
+  std::size_t most_frames = SIZE_MAX;
+  const auto replay = [&](std::span<const Frame> rest) -> Status {
+    while (!rest.empty()) {
       const std::span<const Frame> part = rest.first(std::min(rest.size(), most_frames));
       TF_ASSIGN(const bool replayed, ReplayFrames(part));
       if (!replayed) {
@@ -295,10 +260,9 @@ Status Shard::Replay(Version version) {
       rest = rest.subspan(part.size());
       if (part.back().info.version() < version) TF_TRY(ShedDirtyBuckets());
     }
-    frames.clear();
-    batch_bytes = 0;
-  }
-  return {};
+    return {};
+  };
+  return ScanFrames(log(), tree_.summary().tip, version, ReplayBatchBytes(), replay);
 }
 
 // Only a rebuild, or a start with less memory, has more dirty buckets than fit. Even that goes on
@@ -309,45 +273,23 @@ Status Shard::ShedDirtyBuckets() {
   if (options_.read_only || tree.dirty_bytes <= limit_bytes) return {};
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
   if (free_bytes < 4 * kShardCount * tree.dirty_bytes) return {};
+  return WriteCheckpoint();
+}
+
+Status Shard::WriteCheckpoint() {
   TF_ASSIGN(const Checkpoints::Draft draft, checkpoints_.Write());
   return checkpoints_.Publish(draft);
 }
 
 // Many versions collapse into one rewrite, so a bucket is hashed once however often it changed.
 Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
-  struct TierMark {
-    Place place;
-    Version version;
-    std::uint64_t position;
-  };
-  std::vector<Update> updates;
-  std::vector<Logged> logged;
-  std::vector<TierMark> tiers;
-  std::vector<Record> splits;
-  Subtree root;
-  for (const Frame& frame : frames) {
-    TF_ASSIGN(root, DecodeFrame(frame, [&](const Record& record) {
-                if (record.is_change()) {
-                  updates.push_back({.key = record.key});
-                  if (record.kind == Record::Kind::kPut) updates.back().value = record.value;
-                  logged.push_back({record.version, record.position, record.replaced});
-                } else if (record.kind == Record::Kind::kTier) {
-                  tiers.push_back({record.place, frame.info.version(), record.position});
-                } else {
-                  splits.push_back(record);
-                }
-              }));
-  }
-
-  const Batch batch = InHashOrder(updates, logged);
+  TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
   if (!batch.tops.empty() &&
       !(place_.Contains(batch.tops.front()) && place_.Contains(batch.tops.back()))) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
   Located located = tree_.Locate(batch.tops);
-  const std::size_t affordable = std::max(
-      kLeastReplayedBuckets, tree_.summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
-  if (frames.size() > 1 && located.handles.size() > affordable) return false;
+  if (frames.size() > 1 && located.handles.size() > AffordableBuckets()) return false;
   TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
   const std::uint64_t horizon = base()->log_position();
   TF_ASSIGN(Rewritten rewritten,
@@ -355,7 +297,7 @@ Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
                            located));
   Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
   const Progress& end = frames.back().info.progress;
-  if (revision.root != root) {
+  if (revision.root != batch.root) {
     return Error(Code::kCorrupt, "replay gives another root at version {}", Number(end.version));
   }
   revision.tiers.clear();
@@ -363,7 +305,7 @@ Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
   tree_.Publish(std::move(revision), {end.version, end.end_position}, end.version);
   tree_.ForgetRecent();
 
-  for (const Record& split : splits) {
+  for (const Record& split : batch.splits) {
     Located target = tree_.Locate({&split.place.bits, 1});
     if (target.handles[0].place != split.place) {
       return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
@@ -373,7 +315,7 @@ Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
               SplitBucket(*target.handles[0].bucket, split.place, split.outline));
     tree_.Split({split.place, split.position, std::move(parts)});
   }
-  for (const TierMark& tier : tiers) {
+  for (const ReplayBatch::TierMark& tier : batch.tiers) {
     TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, horizon));
   }
   return true;

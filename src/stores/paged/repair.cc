@@ -1,7 +1,8 @@
 // Mends the state's files from the nearest source that is whole:
 //
 //   damaged                  comes back from
-//   pages or a checkpoint    the shard's base and log
+//   a few pages              those buckets' part of the shard's base and log
+//   more, or a checkpoint    all of the shard's base and log
 //   a change log             the write sets after its last whole frame, applied again
 //   the Merkle store's log   the roots in the shards' frames
 //   a block of a base        peers, for just those keys
@@ -23,13 +24,12 @@
 #include "stores/paged/crown.h"
 #include "stores/paged/record.h"
 #include "stores/paged/shard.h"
-#include "stores/paged/shard_view.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kReadBytes = 1 << 20;
-// A shard is fetched in parts that start small and double until they are near this size.
+// A shard is fetched in parts that start small, and grow or shrink to be near this size.
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
 constexpr std::uint64_t kSegmentsInLargeShard = 4;
@@ -138,18 +138,21 @@ class Repairer {
     return *shards_[index];
   }
 
-  // Reading all of a large shard takes long, and the scrub will come to it anyway.
+  // Reading all of a large shard takes long, and the scrub will come to it anyway. So it is
+  // searched only if the cause names it, and then only in its pages if the cause is one of those.
   Result<bool> ResumeIfUnsuspected(std::size_t index) {
     Shard& shard = Reopen(index);
     const Progress& marked = repair_.marked[1 + index];
-    if (repair_.cause.empty() || repair_.cause.find(shard.name()) != std::string::npos)
-      return false;
+    const bool named = repair_.cause.find(shard.name()) != std::string::npos;
+    const bool in_pages = repair_.cause.find(shard.name() + "/pages_") != std::string::npos;
+    if (repair_.cause.empty() || (named && !in_pages)) return false;
     TF_ASSIGN(const Store::Found found, shard.Examine(marked));
     if (found.standing != Store::Standing::kAtMarker && found.standing != Store::Standing::kAhead) {
       return false;
     }
     TF_TRY(shard.Cut(marked));
-    Status resumed = shard.Resume(marked.version);
+    Status resumed =
+        shard.Resume(marked.version, in_pages ? Shard::Pages::kMend : Shard::Pages::kTrust);
     if (IsDamage(resumed)) return false;
     TF_TRY(resumed);
     return shard.disk_bytes() >= options_.tuning.segment_bytes * kSegmentsInLargeShard;
@@ -189,10 +192,7 @@ class Repairer {
     TF_TRY(Examine(shard, keep));
     TF_TRY(shard.Cut(keep));
     TF_TRY(shard.log().MendLabels());
-    TF_TRY(shard.Resume(keep.version));
-    // The base and the log have been read already, so only the pages are left to check.
-    const auto pass_on = [](ShardView::Buckets&) -> Result<bool> { return true; };
-    TF_TRY(ShardView(shard, keep.version).Scan(shard.place().bits, shard.place().last(), pass_on));
+    TF_TRY(shard.Resume(keep.version, Shard::Pages::kMend));
     TF_ASSIGN(const Frame frame, shard.log().ReadVersion(keep.version));
     TF_ASSIGN(const Subtree logged, RootIn(frame));
     if (shard.tree().summary().root != logged) {
@@ -244,11 +244,7 @@ class Repairer {
     EntryList entries;
     for (std::uint64_t nth = first >> (64 - depth); nth <= last >> (64 - depth); ++nth) {
       TF_ASSIGN(const EntryList fetched, repair_.fetch(base.version(), Prefix::Nth(nth, depth)));
-      for (std::size_t i = 0; i < fetched.size(); ++i) {
-        const std::uint64_t top = fetched.key_hashes[i].top();
-        if (top < first || top > last) continue;
-        entries.Add(fetched.key_hashes[i], fetched.keys[i], fetched.values[i]);
-      }
+      AppendRange(fetched, first, last, entries);
     }
     return base.RewriteBlock(index, entries);
   }
@@ -263,10 +259,7 @@ class Repairer {
     while (true) {
       TF_TRY(shard.LoadChunk(PrefixOf(part), entries));
       if (part.last() == shard.place().last()) break;
-      const std::size_t bytes = entries.keys.bytes().size() + entries.values.bytes().size();
-      const std::uint64_t start = part.last() + 1;
-      const std::size_t wanted_depth = part.depth - (bytes < kFetchBytes / 2 ? 1 : 0);
-      part = Place::Of(start, std::max<std::size_t>(wanted_depth, 64 - std::countr_zero(start)));
+      part = NextPartToFetch(part, entries.keys.bytes().size() + entries.values.bytes().size());
       TF_ASSIGN(entries, repair_.fetch(repair_.floor, PrefixOf(part)));
     }
     TF_TRY(shard.FinishLoad());
@@ -340,6 +333,14 @@ class Repairer {
 };
 
 }  // namespace
+
+Place NextPartToFetch(const Place& fetched, std::size_t bytes) {
+  const std::size_t wanted_depth =
+      fetched.depth + std::bit_width(bytes / kFetchBytes) - (bytes < kFetchBytes / 2 ? 1 : 0);
+  const std::uint64_t start = fetched.last() + 1;
+  const std::size_t least_depth = 64 - std::countr_zero(start);
+  return Place::Of(start, std::clamp(wanted_depth, least_depth, kMaxBucketDepth));
+}
 
 Result<std::vector<Progress>> RepairState(const StateOptions& options, const StateRepair& repair) {
   TF_CHECK(repair.marked.size() == 1 + kShardCount);

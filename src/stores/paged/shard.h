@@ -58,8 +58,12 @@ class Shard final : public LogStore {
 
   // Recovery, in recovery.cc. A shard resumes or loads only once.
 
+  enum class Pages : std::uint8_t {
+    kTrust,  // Until each is read.
+    kMend,   // Reads them all, and writes those that are damaged again.
+  };
   // Rebuilds the tree at `version` from the checkpoint, or else the base, and the log.
-  Status Resume(Version version);
+  Status Resume(Version version, Pages pages = Pages::kTrust);
   // Starts or takes up a load, and returns the chunks that are durable.
   Result<std::vector<Prefix>> BeginLoad(Version version);
   // Any thread may call it.
@@ -87,10 +91,18 @@ class Shard final : public LogStore {
   void SetBase(std::shared_ptr<const Base> base);
   // Plants the base's entries, in buckets that follow `outline` or, if it is empty, make it.
   Status Build(std::string& outline);
+  Result<BucketRef> BucketInBase(const Place& place);
+  // What one step of a replay may hold in memory.
+  std::size_t ReplayBatchBytes() const;
+  std::size_t AffordableBuckets() const;
   Status Replay(Version version);
+  Status WriteCheckpoint();
   Status ShedDirtyBuckets();
   // Does nothing, and returns false, if several frames touch more buckets than fit in memory.
   Result<bool> ReplayFrames(std::span<const Frame> frames);
+  // In page_repair.cc. The tree is at its checkpoint.
+  Result<std::vector<BucketHandle>> FindDamagedPages();
+  Status MendPages();
 
   const StateOptions& options_;
   const Place place_;

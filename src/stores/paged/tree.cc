@@ -18,6 +18,8 @@ namespace {
 // Committed versions stay recent within both of these.
 constexpr std::size_t kRecentVersions = 64;
 constexpr std::size_t kMemoryPerRecentByte = 32;
+// Past this even uncommitted ones go, and reads at the commit point rewind through the log.
+constexpr std::size_t kMemoryPerUncommittedByte = 3;
 // A tree that outgrows its memory still needs some cache to work at all.
 constexpr std::size_t kMemoryPerLeastCacheByte = 8;
 // A scan of the nodes lets others have the lock after this many.
@@ -254,10 +256,14 @@ void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
 
   recent_bytes_ += undo.memory_bytes;
   recent_.push_back(std::move(undo));
-  // The version before the committed one stays too, for readers that began just before a commit.
-  while (
-      !recent_.empty() && recent_.front().version < committed &&
-      (recent_.size() > kRecentVersions || recent_bytes_ > memory_bytes_ / kMemoryPerRecentByte)) {
+  const auto oldest_must_go = [&] {
+    // The version before the committed one stays too, for readers that began just before a commit.
+    if (recent_.front().version >= committed) {
+      return recent_.size() > 1 && recent_bytes_ > memory_bytes_ / kMemoryPerUncommittedByte;
+    }
+    return recent_.size() > kRecentVersions || recent_bytes_ > memory_bytes_ / kMemoryPerRecentByte;
+  };
+  while (!recent_.empty() && oldest_must_go()) {
     recent_bytes_ -= recent_.front().memory_bytes;
     expired.push_back(std::move(recent_.front()));
     recent_.pop_front();
