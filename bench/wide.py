@@ -199,7 +199,13 @@ class Suite:
                 for payee in self.random.choices(payees, k=200):
                     version = len(opening) + self.random.randrange(versions)
                     require(client.balance(f"account-{payee}", version=version).value, "a proof")
+            self.restart(cluster)
+            with Client(cluster, verify=False) as client:
+                self.statements("statement, after a restart", client, cluster, versions)
             self.prune(cluster, len(opening) + versions, accounts + len(payees))
+            with self.watch("submit, numbered", accounts + len(payees), cluster):
+                receipts, _ = self.run("submit", "--cluster", cluster, self.file)
+            require(len(receipts) == accounts + len(payees), "the receipts")
         finally:
             self.run("cluster", "down", "--dir", cluster)
 
@@ -212,24 +218,30 @@ class Suite:
                 names = [f"account-{payee}" for payee in (0, *self.random.choices(payees, k=99))]
                 found = client.read(accounts=names, version=opened + age).accounts
                 require(found["account-0"] == BALANCE - age * size, "an old balance")
-        with self.watch("statement", 10 * versions, cluster):
-            for _ in range(10):
-                require(len(list(client.statement("account-0"))) == versions + 1, "a statement")
+        self.statements("statement", client, cluster, versions)
         with self.watch("stream", len(payees), cluster):
             blocks = client.blocks(opened + 1, opened + versions)
             require(sum(len(block.transactions) for block in blocks) == len(payees), "the stream")
+
+    def statements(self, row: str, client: Client, cluster: Path, versions: int) -> None:
+        with self.watch(row, 10 * versions, cluster):
+            for _ in range(10):
+                require(len(list(client.statement("account-0"))) == versions + 1, "a statement")
+
+    def restart(self, cluster: Path) -> None:
+        self.run("cluster", "stop", "--dir", cluster, "v0")
+        self.run("cluster", "start", "--dir", cluster, "v0")
 
     def prune(self, cluster: Path, newest: int, units: int) -> None:
         def logs() -> int:
             return len(list((cluster / "v0/data/state_15").glob("*.log")))
 
-        self.run("cluster", "stop", "--dir", cluster, "v0")
         config = cluster / "v0/node.toml"
         config.write_text(
             re.sub("# *retain_versions.*", "retain_versions = 10", config.read_text())
         )
         before = logs()
-        self.run("cluster", "start", "--dir", cluster, "v0")
+        self.restart(cluster)
         with self.watch("prune all but 10 versions", units, cluster), Client(cluster) as client:
             # Shards go in order, and a shard's log goes once its next checkpoint is durable.
             wait_for(lambda: logs() < before, "pruning")

@@ -67,10 +67,9 @@ uniform traffic. It slowed as the state aged: 107,000, 94,900, then 90,400 on Zi
 million accounts took 41 s and 4.8 GB, and 73 s and 15.6 GB in the RocksDB layout, with three loads
 running at once. Commonware was killed for want of memory at 4 GiB, so it now gets 7.
 
-## Last comparison
+## Second comparison
 
-At 175b958, after execution was overlapped with the tree update. The figures are in
-[docs/performance.md](../docs/performance.md). These runs called the programs directly under
+At 175b958, after execution was overlapped with the tree update. These runs called the programs directly under
 `taskset`, with no control group, and their peak memory was within the case's. Every run, in order:
 
 | Run | tx/s | p99 ms |
@@ -94,3 +93,26 @@ compactions built up: 22,890, 18,336 and 16,541, and 11,909, 9,790 and 8,791.
 Not measured: large records at full size, Commonware on the large case, and long runs on aged state. One attempt
 at the first two ran out of time while it was setting up. Scaled down to 31 million accounts, with
 no memory limit and on a very busy machine, Commonware did 12,500 tx/s in one run of 2 s.
+
+## The missing figures
+
+At fa03811, the first time that `bench/compare` ran every system, each within its control group. One
+run of 6 s each, Zipf, flat out. `fio` gave 148,000 to 166,000 reads a second on that machine.
+
+| System | Cached tx/s | Large tx/s | Large reads/tx | Large peak MiB | Loading 100 million |
+|---|---|---|---|---|---|
+| Tallyfold | 401,000 | 118,000 | 0.68 | 940 | 103 s, 4.9 GB |
+| Commonware | 230,000 | 82,500 | 0.62 | 5,118 | 162 s, 14.0 GB |
+| RocksDB layout | 100,000 | 22,100 | 4.51 | 635 | 148 s, 15.6 GB |
+| `first-cluster` | 99,000 | 22,100 | 4.24 | 905 | 140 s, 15.6 GB |
+| NOMT | 20,900 | 14,200 | 1.81 | 1,055 | 672 s, 8.3 GB |
+
+The five loads ran side by side. A second run of Commonware, 15 s after 10 s of warm-up, gave 82,100
+tx/s with a peak of 5,427 MiB, so a short run does not flatter or starve it. The 12,500 tx/s seen on
+the busy machine had misled us: Commonware is the peer to beat in the large case too, and we had 1.4
+times its rate, not five.
+
+NOMT's load was slow because a batch of ascending keys falls to one of its 16 workers. A batch now
+takes a narrow run from each 64th of the keys.
+
+`cargo info qmdb` still finds no crate.

@@ -83,7 +83,7 @@ each divided by eight. A restored engine now leaves the eighth unused.
 | Blocks of 1 | 88 KiB a version on 4 KiB sectors: 30,000 versions took 2.6 GB | Kept. It is the price of cutting at any version ([the log](log.md)) |
 | Opening 2 million accounts | 580 bytes written for each, against 150 at a tenth of that | Kept. New keys are uniform, so each dirties a page once the dirty share of the cache is full |
 | Restoring history | Read 2.2 GB where `replay` read 65 MiB | The engine had only half of the memory |
-| Old proofs | 3 MiB read and 21 ms of CPU each, against 0.6 MiB and 6 ms at a tenth | Open |
-| Statements | 5 to 8 KiB read for each entry once the log has left the cache | Open |
+| Old proofs | 3 MiB read and 21 ms of CPU each, against 0.6 MiB and 6 ms at a tenth | [Halved](reading-history.md) |
+| Statements | 5 to 8 KiB read for each entry once the log has left the cache | Kept, but [the reads now overlap](reading-history.md) |
 | The stream | 100 KiB read for a version of 200 transfers once it has left the cache | Open. Each version is searched for in five logs, where a scan would do |
 | Backing up blocks of 1 | 1.8 ms of CPU and 145 KiB read a version, three times the CPU of committing it | Open. It reads versions as the stream does |

@@ -203,8 +203,8 @@ class LogScanner {
   LogScanner(const Log& log, std::uint64_t position, std::size_t read_ahead_bytes = 1 << 20);
   ~LogScanner();
 
-  // Gives nothing at the log's tip.
-  Result<std::optional<Frame>> Next();
+  // Gives nothing at the log's tip, or before a frame whose payload is larger than allowed.
+  Result<std::optional<Frame>> Next(std::uint64_t most_payload_bytes = UINT64_MAX);
 
  private:
   struct Cursor;

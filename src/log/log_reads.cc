@@ -189,7 +189,7 @@ LogScanner::LogScanner(const Log& log, std::uint64_t position, std::size_t read_
 
 LogScanner::~LogScanner() = default;
 
-Result<std::optional<Frame>> LogScanner::Next() {
+Result<std::optional<Frame>> LogScanner::Next(std::uint64_t most_payload_bytes) {
   Cursor& cursor = *cursor_;
   Log::Parts& log = *cursor.log.parts_;
   const std::uint64_t sector = SectorOf(cursor.position);
@@ -197,10 +197,13 @@ Result<std::optional<Frame>> LogScanner::Next() {
 
   Frame frame;
   if (const auto kept = log.InMemory(cursor.position)) {
+    if (kept->info.payload_bytes > most_payload_bytes) return std::nullopt;
     frame = *kept;
   } else {
     cursor.reader.set_limit(log.FlushedSector());
-    TF_ASSIGN(frame, cursor.reader.FrameAround(sector));
+    TF_ASSIGN(const FrameInfo info, cursor.reader.HeaderAround(sector));
+    if (info.payload_bytes > most_payload_bytes) return std::nullopt;
+    TF_ASSIGN(frame, cursor.reader.WithPayload(info));
   }
   if (frame.info.position != cursor.position ||
       (cursor.last && frame.info.previous() != cursor.last)) {

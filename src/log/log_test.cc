@@ -97,7 +97,10 @@ TEST_P(LogTest, EveryVersionIsFoundScannedAndRead) {
   LogScanner scanner(*log_, 0, 8192);
   std::vector<LogRead> reads;
   for (const FrameInfo& frame : frames_) {
-    EXPECT_EQ((*scanner.Next())->payload, PayloadOf(Number(frame.version())));
+    if (frame.payload_bytes > 0) {
+      EXPECT_FALSE(*scanner.Next(frame.payload_bytes - 1));
+    }
+    EXPECT_EQ((*scanner.Next(frame.payload_bytes))->payload, PayloadOf(Number(frame.version())));
     reads.push_back({log_.get(), frame.payload_position(), frame.payload_bytes + 5000});
   }
   EXPECT_FALSE(*scanner.Next());

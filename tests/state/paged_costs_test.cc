@@ -127,5 +127,50 @@ TEST_F(PagedCosts, AnOldValueOfAHotKeyTakesLogarithmicReads) {
   }
 }
 
+TEST_F(PagedCosts, AStatementReadsLittleMoreThanItLists) {
+  constexpr std::uint64_t kChanges = 1000;
+  for (std::uint64_t i = 1; i <= kChanges; ++i) {
+    ASSERT_NO_FATAL_FAILURE(Commit({Account(0)}, std::to_string(i)));
+  }
+  for (const std::size_t limit : {1, 10, 100, 700}) {
+    const std::uint64_t before = reads();
+    const auto changes = driver_.state().Changes(Version{800}, HashesOf({Account(0)})[0], limit);
+    ASSERT_OK(changes);
+    ASSERT_EQ(changes->size(), limit);
+    for (std::size_t i = 0; i < limit; ++i) EXPECT_EQ((*changes)[i].value, std::to_string(800 - i));
+    EXPECT_LT(reads() - before, 50 + 3 * limit);
+  }
+}
+
+TEST_F(PagedCosts, AnOldProofFindsTheFirstTierInTheNextFrames) {
+  // With so few keys in a bucket, the first tier is made of inner nodes, as in a large state.
+  StateDriver driver({.open = OpenPagedState, .tuning = {.bucket_keys = 4}});
+  KeyValues genesis;
+  for (std::size_t i = 0; i < kAccounts; ++i) genesis[Account(i)] = "00000000";
+  ASSERT_OK(driver.Load(genesis));
+  std::vector<Hash> roots(1);
+  while (roots.size() <= 300) {
+    const std::vector<std::string> keys = RandomAccounts(400);
+    const std::string value = std::to_string(roots.size());
+    std::vector<Write> writes;
+    writes.reserve(keys.size());
+    for (const std::string& key : keys) writes.push_back({key, value});
+    roots.push_back(*driver.Apply(BlockOf(writes)));
+    ASSERT_OK(driver.Commit(driver.tip()));
+  }
+  ASSERT_OK(driver.Recover(/*read_only=*/true));
+
+  constexpr std::size_t kProofs = 20;
+  const std::uint64_t before = driver.disk().counters().reads;
+  for (const std::string& key : RandomAccounts(kProofs)) {
+    const std::size_t version = 1 + random_() % 100;
+    const auto proofs = driver.state().Prove(Version{version}, HashesOf({key}));
+    ASSERT_OK(proofs);
+    EXPECT_OK(VerifyStateProof(roots[version], key, proofs->front()));
+  }
+  // Following each chain takes twice this.
+  EXPECT_LT((driver.disk().counters().reads - before) / kProofs, 150);
+}
+
 }  // namespace
 }  // namespace tallyfold

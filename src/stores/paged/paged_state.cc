@@ -14,6 +14,7 @@
 #include "stores/paged/checks.h"
 #include "stores/paged/crown.h"
 #include "stores/paged/page_reader.h"
+#include "stores/paged/read_helpers.h"
 #include "stores/paged/repair.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/state_view.h"
@@ -184,14 +185,14 @@ class PagedState final : public State {
   }
 
   Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) override {
-    return Read(version, [&](StateView& view) { return view.Get(key_hashes); });
+    return ReadKeys(version, key_hashes, &StateView::Get, nullptr);
   }
 
   Result<std::vector<StateProof>> Prove(Version version,
                                         std::span<const Hash> key_hashes) override {
     // Old proofs of one call share the upper tiers.
     TierMemo memo(kProofMemoBytes);
-    return Read(version, [&](StateView& view) { return view.Prove(key_hashes); }, &memo);
+    return ReadKeys(version, key_hashes, &StateView::Prove, &memo);
   }
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
@@ -200,12 +201,13 @@ class PagedState final : public State {
                 return view.Changes(key_hash, std::min(floor_.load(), version), limit);
               }));
     // Frames that were there before this state opened are trusted only if their roots agree.
-    for (const Snapshot::Change& change : changes) {
-      if (change.version >= opened_at_) continue;
+    const auto is_new = [this](const Snapshot::Change& it) { return it.version >= opened_at_; };
+    const std::span old(std::ranges::partition_point(changes, is_new), changes.end());
+    TF_TRY(helpers_.TryEach(old.size(), old.size(), [&](std::size_t index) {
       const Status agrees =
-          Read(change.version, [&](StateView& view) { return view.CheckFrame(key_hash); });
-      if (agrees.code() != Code::kPruned) TF_TRY(agrees);
-    }
+          Read(old[index].version, [&](StateView& view) { return view.CheckFrame(key_hash); });
+      return agrees.code() == Code::kPruned ? Status() : agrees;
+    }));
     return changes;
   }
 
@@ -350,6 +352,17 @@ class PagedState final : public State {
     return Settled(version, crown.get(), memo, query);
   }
 
+  template <typename T>
+  Result<std::vector<T>> ReadKeys(Version version, std::span<const Hash> key_hashes,
+                                  Result<std::vector<T>> (StateView::*query)(std::span<const Hash>),
+                                  TierMemo* memo) {
+    const auto ask = [&](std::span<const Hash> part) {
+      return Read(version, [&](StateView& view) { return (view.*query)(part); }, memo);
+    };
+    const bool is_old = version < opened_at_ || Number(version) + kRecentCrowns < Number(tip_);
+    return is_old && key_hashes.size() > 1 ? helpers_.ByShard<T>(key_hashes, ask) : ask(key_hashes);
+  }
+
   void Start(Version floor, Version version, const Crown& crown) {
     floor_ = floor;
     opened_at_ = version;
@@ -420,6 +433,7 @@ class PagedState final : public State {
 
   const StateOptions options_;
   LogStore merkle_;
+  ReadHelpers helpers_{options_};
   std::vector<std::unique_ptr<Shard>> shards_;
   Version opened_at_{};
   std::atomic<Version> floor_{};

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "merkle/sha256_lanes.h"
+#include "stores/paged/history_reads.h"
 #include "stores/paged/page_reader.h"
 
 namespace tallyfold::paged {
@@ -251,7 +252,11 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
   std::uint64_t position = HeadOf(entry.chain);
   std::optional<Digest> digest;
   if (entry.present()) digest = DigestOf(entry.value_hash);
+  ChainWalk walk(shard_.log(), base_->log_position(),
+                 kRecordHeadBytes + std::min<std::size_t>(entry.size_bytes, kPageBytes));
+  walk.Learn(LinksOf(entry.chain));
   TF_TRY(Seek({&entry.chain, 1}, [&](std::size_t, const Record& later) {
+    walk.Learn(later.links);
     position = later.links.newest();
     digest = later.replaced;
     return Status();
@@ -266,17 +271,21 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
     return Status();
   };
   bool reached_floor = false;
+  const auto take = [&](std::size_t, const Record& record) {
+    if (!record.is_change()) return WrongValue(shard_);
+    const bool put = record.kind == Record::Kind::kPut;
+    TF_TRY(add(record.version, put ? std::optional(record.value) : std::nullopt));
+    reached_floor = record.version <= floor;
+    position = record.links.newest();
+    digest = record.replaced;
+    return Status();
+  };
   while (changes.size() < limit && !reached_floor && !InBase(position)) {
-    const Wanted wanted{position, kRecordHeadBytes + std::min<std::size_t>(entry.size_bytes, 4096)};
-    TF_TRY(ReadRecords({&wanted, 1}, /*whole=*/true, [&](std::size_t, const Record& record) {
-      if (!record.is_change()) return WrongValue(shard_);
-      const bool put = record.kind == Record::Kind::kPut;
-      TF_TRY(add(record.version, put ? std::optional(record.value) : std::nullopt));
-      reached_floor = record.version <= floor;
-      position = record.links.newest();
-      digest = record.replaced;
-      return Status();
-    }));
+    TF_ASSIGN(const std::string_view start, walk.Read(position, limit - changes.size()));
+    TF_ASSIGN(const Record record, DecodeRecord(start, position));
+    const Wanted whole{position, std::min(record.size_bytes, 2 * kLargestEntryBytes)};
+    TF_TRY(record.size_bytes <= start.size() ? take(0, record)
+                                             : ReadRecords({&whole, 1}, /*whole=*/true, take));
   }
   if (changes.size() < limit && !reached_floor && digest) {
     TF_TRY(base_->Find(
@@ -336,22 +345,30 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
 // A tier record holds what its node was before, so the node at this version is in the first record
 // after it. With no such record the node has not changed.
 Status ShardView::ResolveTiers(std::span<OldPiece* const> pieces) {
-  std::vector<OldPiece*> unknown;
+  TF_ASSIGN(const std::uint64_t bound, Bound());
+  std::vector<OldPiece*> changed;
+  std::vector<Place> places;
   std::vector<std::string_view> chains;
   for (OldPiece* piece : pieces) {
     if (const auto known = memo_ != nullptr ? memo_->Find(piece->place) : std::nullopt) {
       piece->tier->subtree = *known;
-    } else {
-      unknown.push_back(piece);
+    } else if (HeadOf(piece->tier->chain) >= bound) {
+      changed.push_back(piece);
+      places.push_back(piece->place);
       chains.push_back(piece->tier->chain);
     }
   }
+  const auto resolve = [&](std::size_t index, const Record& record) {
+    changed[index]->tier->subtree = record.before;
+    chains[index] = {};
+    if (memo_ != nullptr) memo_->Add(record.place, record.before);
+  };
+  TF_TRY(ScanForTiers(shard_.log(), bound, places, resolve));
   return Seek(chains, [&](std::size_t index, const Record& record) {
-    if (record.kind != Record::Kind::kTier || record.place != unknown[index]->place) {
+    if (record.kind != Record::Kind::kTier || record.place != places[index]) {
       return WrongValue(shard_);
     }
-    unknown[index]->tier->subtree = record.before;
-    if (memo_ != nullptr) memo_->Add(record.place, record.before);
+    resolve(index, record);
     return Status();
   });
 }
