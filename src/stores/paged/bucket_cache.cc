@@ -14,6 +14,7 @@ constexpr std::size_t kSampledSlots = 16;
 constexpr std::size_t kFruitlessSamples = 16;
 // Clean buckets may stay whole within this part of the limit.
 constexpr std::size_t kLimitPerCleanWholeByte = 16;
+constexpr std::uint64_t kHotPerMeanHeat = 4;
 constexpr std::size_t kMostChosen = 64;
 // What a packed bucket takes beyond its page, on average.
 constexpr std::size_t kPackedExtraBytes = 48;
@@ -65,6 +66,13 @@ void BucketCache::CountUse(Node& node) {
   nodes_[next_to_cool_].heat /= 2;
 }
 
+bool BucketCache::IsHot(const Node& node) const {
+  // A lap of cooling takes two nodes' worth of uses for each bucket, and the mean swings between
+  // one lap's uses and two.
+  const std::uint64_t mean_heat = std::min(uses_ / BucketCount(), 3 * kUsesPerCooling);
+  return node.heat > kHotPerMeanHeat * (mean_heat + 1);
+}
+
 template <typename Slot, typename Eligible>
 const Slot* BucketCache::Coldest(const std::vector<Slot>& slots, std::size_t& next,
                                  Eligible eligible) const {
@@ -94,9 +102,8 @@ const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
 // Packing begins before the cache is full. Blocks that are freed here and there leave no room for
 // blocks of another size, so a cache that first filled with whole buckets would pass its limit.
 std::size_t BucketCache::WholeLimit(const Budget& budget) const {
-  const std::size_t bucket_count = (nodes_.size() + 1) / 2;
   const std::size_t others_bytes =
-      (bucket_count - whole_.size()) * (budget.page_bytes / bucket_count + kPackedExtraBytes);
+      (BucketCount() - whole_.size()) * (budget.page_bytes / BucketCount() + kPackedExtraBytes);
   return std::max(budget.limit_bytes - std::min(budget.limit_bytes, others_bytes),
                   budget.dirty_bytes + budget.limit_bytes / kLimitPerCleanWholeByte);
 }
@@ -132,7 +139,7 @@ void BucketCache::Pack(const Packing& packing) {
 void BucketCache::Offer(const Packing& packing, const Budget& budget) {
   // The cache and the offer hold one reference each. Any other is a block that is about to use it.
   const bool idle = packing.bucket->references.load(std::memory_order_relaxed) == 2;
-  if (idle && whole_bytes_ > WholeLimit(budget)) Pack(packing);
+  if (idle && !IsHot(nodes_[packing.node]) && whole_bytes_ > WholeLimit(budget)) Pack(packing);
 }
 
 }  // namespace tallyfold::paged

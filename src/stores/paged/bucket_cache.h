@@ -72,6 +72,8 @@ class BucketCache {
   void Put(NodeId id, BucketRef bucket);
   void Remove(NodeId id);
   void CountUse(Node& node);
+  // Whether it is used so much more than most that it will soon be needed again.
+  bool IsHot(const Node& node) const;
 
   struct Budget {
     std::size_t limit_bytes;
@@ -83,7 +85,7 @@ class BucketCache {
   std::vector<Packing> Shrink(const Budget& budget);
   // Does nothing if the bucket has changed since it was chosen.
   void Pack(const Packing& packing);
-  // A bucket that was compressed anyway. It is packed if too many are whole.
+  // A bucket that was compressed anyway. Unless it is hot, it is packed if too many are whole.
   void Offer(const Packing& packing, const Budget& budget);
 
  private:
@@ -112,6 +114,7 @@ class BucketCache {
   template <typename Slot, typename Eligible>
   const Slot* Coldest(const std::vector<Slot>& slots, std::size_t& next, Eligible eligible) const;
   const WholeSlot* ColdestIdle();
+  std::size_t BucketCount() const { return (nodes_.size() + 1) / 2; }
   std::size_t WholeLimit(const Budget& budget) const;
 
   Nodes& nodes_;

@@ -60,33 +60,36 @@ void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_h
   PutHash(out, key_hash);
 }
 
-Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
+void ReadEntry(Reader& reader, Entry& entry) {
+  const std::string_view start = reader.rest();
+  const std::uint64_t tag = reader.ReadVarint();
+  const auto coding = static_cast<Coding>(tag % (1 << kCodingBits));
+  entry.chain = reader.ReadRaw(tag >> kCodingBits);
+  if (coding == Coding::kKeyAndValue || coding == Coding::kKeyAndValueHash) {
+    entry.key = reader.ReadBytes();
+  } else {
+    entry.key_hash = reader.ReadHash();
+  }
+  if (coding == Coding::kKeyAndValue) {
+    entry.form = Entry::Form::kInline;
+    entry.value = reader.ReadBytes();
+    entry.size_bytes = entry.key.size() + entry.value.size();
+  } else if (coding != Coding::kDeleted) {
+    entry.form = Entry::Form::kOutside;
+    entry.value_hash = reader.ReadHash();
+    entry.size_bytes = reader.ReadVarint();
+    entry.position = HeadOf(entry.chain);
+  }
+  entry.encoded = start.substr(0, start.size() - reader.rest().size());
+}
+
+[[gnu::flatten]] Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
   Reader reader(bytes);
   while (!reader.done()) {
-    const std::string_view start = reader.rest();
     // Copying a blank one is several times faster than the instruction that g++ would clear it
     // with.
     static constexpr Entry kBlank;
-    Entry& entry = entries.emplace_back(kBlank);
-    const std::uint64_t tag = reader.ReadVarint();
-    const auto coding = static_cast<Coding>(tag % (1 << kCodingBits));
-    entry.chain = reader.ReadRaw(tag >> kCodingBits);
-    if (coding == Coding::kKeyAndValue || coding == Coding::kKeyAndValueHash) {
-      entry.key = reader.ReadBytes();
-    } else {
-      entry.key_hash = reader.ReadHash();
-    }
-    if (coding == Coding::kKeyAndValue) {
-      entry.form = Entry::Form::kInline;
-      entry.value = reader.ReadBytes();
-      entry.size_bytes = entry.key.size() + entry.value.size();
-    } else if (coding != Coding::kDeleted) {
-      entry.form = Entry::Form::kOutside;
-      entry.value_hash = reader.ReadHash();
-      entry.size_bytes = reader.ReadVarint();
-      entry.position = HeadOf(entry.chain);
-    }
-    entry.encoded = start.substr(0, start.size() - reader.rest().size());
+    ReadEntry(reader, entries.emplace_back(kBlank));
   }
   return reader.ok() ? Status() : reader.Finish("a bucket");
 }

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/coding.h"
 #include "merkle/sparse_tree.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
@@ -47,6 +48,8 @@ void PutEntry(std::string& out, std::string_view chain, const Hash& key_hash, st
               std::string_view value, const Hash& value_hash);
 void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_hash);
 
+// Sets only the fields that the entry has.
+void ReadEntry(Reader& reader, Entry& entry);
 // Appends to `entries`.
 Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries);
 

@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -30,6 +31,9 @@ constexpr std::size_t kLongestPiece = UINT8_MAX;
 constexpr std::size_t kLeastRows = 4;
 // Values move eight at a time, as one word.
 constexpr std::size_t kWordBytes = 8;
+// The ranges of this many columns are found together.
+constexpr std::size_t kLanes = 16;
+using Lanes [[gnu::vector_size(kLanes)]] = std::uint8_t;
 
 // The values of one column, with room after them for a whole last word.
 class Column {
@@ -122,16 +126,17 @@ struct Pieces {
 };
 
 std::array<Pieces, 2> Cut(std::string_view body) {
-  std::vector<Entry> entries;
-  entries.reserve(body.size() / 16);
-  TF_CHECK(DecodeEntries(body, entries).ok());
+  constexpr std::size_t kUsualEntries = 64;
   std::array<Pieces, 2> sides;
   for (Pieces& side : sides) {
-    side.lengths.reserve(entries.size());
-    side.offsets.reserve(entries.size());
+    side.lengths.reserve(kUsualEntries);
+    side.offsets.reserve(kUsualEntries);
   }
-  std::size_t offset = 0;
-  for (const Entry& entry : entries) {
+  Reader reader(body);
+  Entry entry;
+  for (std::size_t offset = 0; !reader.done();) {
+    ReadEntry(reader, entry);
+    TF_CHECK(reader.ok());
     const std::size_t head_end = entry.chain.data() + entry.chain.size() - body.data();
     const std::size_t end = offset + entry.encoded.size();
     // An entry that is too long for one head and tail takes several.
@@ -147,9 +152,38 @@ std::array<Pieces, 2> Cut(std::string_view body) {
   return sides;
 }
 
+// The rows are offsets in `bytes`, which must go on for kLanes past each of them.
+char* PutColumns(const char* bytes, std::span<const std::uint32_t> rows, std::size_t length,
+                 Column& column, char* out) {
+  Lanes least{};
+  Lanes most{};
+  for (std::size_t at = 0; at < length; ++at, ++bytes) {
+    const std::size_t lane = at % kLanes;
+    if (lane == 0) {
+      most = Lanes{};
+      least = ~most;
+      for (const std::uint32_t row : rows) {
+        Lanes values;
+        std::memcpy(&values, &bytes[row], kLanes);
+        least = values < least ? values : least;
+        most = values > most ? values : most;
+      }
+    }
+    if (least[lane] != most[lane]) {
+      std::uint8_t* value = column.values();
+      for (const std::uint32_t row : rows) *value++ = bytes[row];
+    }
+    out = column.Put(rows.size(), least[lane], most[lane], out);
+  }
+  return out;
+}
+
 }  // namespace
 
 std::string PackBody(std::string_view body) {
+  std::string padded;
+  padded.reserve(body.size() + kLanes);
+  padded.append(body).append(kLanes, '\0');
   const std::array<Pieces, 2> sides = Cut(body);
   const std::size_t count = sides[0].lengths.size();
   std::string packed;
@@ -160,30 +194,18 @@ std::string PackBody(std::string_view body) {
   char* out = &packed[count_bytes];
 
   Column column(count);
-  const auto put_column = [&](std::size_t rows, auto value_of) {
-    std::uint8_t* const values = column.values();
-    std::uint8_t least = UINT8_MAX;
-    std::uint8_t most = 0;
-    for (std::size_t i = 0; i < rows; ++i) {
-      const std::uint8_t value = value_of(i);
-      values[i] = value;
-      least = std::min(least, value);
-      most = std::max(most, value);
-    }
-    out = column.Put(rows, std::min(least, most), most, out);
-  };
   for (const Pieces& side : sides) {
-    put_column(count, [lengths = side.lengths.data()](std::size_t i) { return lengths[i]; });
+    std::ranges::copy(side.lengths, column.values());
+    const auto [least, most] =
+        std::ranges::minmax(std::span(column.values(), std::max<std::size_t>(count, 1)));
+    out = column.Put(count, least, most, out);
   }
   for (const Pieces& side : sides) {
     side.ForEachLength([&](std::size_t length, std::span<const std::uint32_t> rows) {
-      if (rows.size() < kLeastRows) {
+      if (rows.size() >= kLeastRows) {
+        out = PutColumns(padded.data(), rows, length, column, out);
+      } else {
         for (const std::uint32_t row : rows) out += body.copy(out, length, row);
-        return;
-      }
-      for (std::size_t at = 0; at < length; ++at) {
-        put_column(rows.size(),
-                   [bytes = &body[at], rows](std::size_t i) { return bytes[rows[i]]; });
       }
     });
   }

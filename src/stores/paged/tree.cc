@@ -423,7 +423,8 @@ std::vector<Packing> Tree::TakeDirty(std::size_t limit) {
   const std::lock_guard lock(mutex_);
   while (taken_nodes_ < changed_.size() && taken.size() < limit) {
     const NodeId id = changed_[taken_nodes_++];
-    if (nodes_[id].dirty()) taken.push_back({id, cache_.Find(nodes_[id])});
+    const Node& node = nodes_[id];
+    if (node.dirty() && !cache_.IsHot(node)) taken.push_back({id, cache_.Find(node)});
   }
   return taken;
 }

@@ -182,8 +182,8 @@ class Tree {
 
   // Includes the nodes from `begin` to `end` even if they have not changed.
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
-  // Up to `limit` dirty buckets, in the order that they first changed. Between two checkpoints it
-  // gives each only once, so one that keeps changing is not written again and again.
+  // Up to `limit` dirty buckets that are not hot, in the order that they first changed. Between two
+  // checkpoints it gives each only once, so one that keeps changing is not written again and again.
   std::vector<Packing> TakeDirty(std::size_t limit);
   // Marks as clean each bucket that has not changed again.
   void Written(std::span<const Packing> buckets, std::span<const PageAddress> pages);
