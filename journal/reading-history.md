@@ -36,7 +36,8 @@ A node with 500,000 accounts and 1,000 versions of 200 transfers, through gRPC:
 
 - An old proof needs up to 63 nodes of the first tier, and followed a skip list for each. Those nodes
   change in almost every version, so the next few frames hold nearly all of the wanted records. In a
-  test that counts them, a proof fell from 304 reads to 91.
+  test that counts them, a proof fell from 304 reads to 91. In `bench/state` it takes 340 to 450 at 10
+  to 100 million accounts, where the manual had 1,100 to 1,400.
 - Threads cost CPU: the old balances took 2.4 CPU seconds where they had taken 1.0 to 1.5. One round of
   reads over all 16 shards would avoid that, but each step of the search, the log's own included,
   would have to be turned inside out (reasoned, not built). The commits' workers were not an option,
