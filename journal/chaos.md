@@ -39,6 +39,20 @@ The options below were reasoned about, not measured.
   double the wait, as the program's own client does.
 - The checker first excused any `corrupt` error from a node that had ever had a bit flipped. That could
   have hidden the false damage below. The error must now name the damaged store, and the logs are searched too.
+- A record of `chaos observe` passed with no disk checked if `chaos collect` had been forgotten. It now fails.
+- A reversed test for a substring let a `damaged` note with no store excuse a lowered vote log, and any store's error.
+
+## Faults on several hosts
+
+A Python script struck each host at first. It knew 11 of the 18 faults, never looked at a disk after a
+crash, and its own bugs left false notes. `chaos strike` runs the scripts of `chaos run` instead. The
+options for the faults that need every host were only reasoned about.
+
+| Option | Objection |
+|---|---|
+| One nemesis, with an agent on each host | A service that kills processes and deletes data on request, to build and secure |
+| Hosts wait until they see all the others down | The first to start again hides that from the last to look |
+| **Agreed moments on the wall clock** | Chosen. The checker finds from the notes whether all were really down at once |
 
 ## What it found in the node
 

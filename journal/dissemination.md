@@ -62,3 +62,32 @@ retried, and for over a minute none was answered although the ledger kept commit
 size had been the wrong guess, since what a client feels is time. The stub now also holds back while the
 oldest block under way is over a second old, and a node refuses submissions once one has waited 2 s for
 a block.
+
+A sixth of the wait was also wrong for small networks on weak machines. The wait grows only once the
+quorum's cores are full, so that rule settles exactly there, and any slower validator falls behind.
+
+| Option | Result |
+|---|---|
+| A longer least gap for everyone | Reasoned only: fast machines would wait for nothing |
+| Follow the slowest validator | Reasoned only: one bad disk would then slow every client |
+| A small block waits for the last to be acknowledged, up to 25 ms | Chosen. It has nothing to tune, and blocks of 1,000 or more do not wait |
+
+Four validators had one core each and a busy disk, and one shared its core with a spinning process.
+At 15,000 tx/s, in three alternating pairs of 8 s:
+
+| | Blocks a second | A validator's cores | Ordered to committed, p50 | p99 |
+|---|---|---|---|---|
+| Every 4 ms | 180 to 190 | 0.78 to 0.88 | 18 to 26 ms | 344, 244, 344 ms |
+| Gathering | 76 to 95 | 0.61 to 0.65 | 11 to 13 ms | 344, 102, 290 ms |
+
+Two pairs without the spinning process had a worse p99 with gathering, 61 and 102 ms against 26 and 43.
+These tails say little. Other work shared the disk, and with the data in memory nearly all of the tail
+lay in the first two seconds, while 120 clients connected. Afterwards p99 was 8 to 18 ms either way.
+
+## The stub's inbound traffic
+
+It was 0.75 MB/s with 4 validators and 1.7 with 120, which looked like growth. But 0.68 of that is the
+transactions, and it was already 1.8 with 64. The least gap between blocks grows with the validators, so
+the stub never gets over 5,000 votes a second. A test in the simulation now holds it to that. Leaving the
+header out of a ballot would cut a vote from 290 bytes to about 100, but it changes a released message to
+save 1 MB/s, and was not built.

@@ -31,8 +31,8 @@ successive 20 s runs. The VMs were 85 to 95% busy, half of it in the kernel, on 
 to a virtual disk. The guess that a loop device under the data was to blame was wrong: without it the
 median fell from 36 to 18 ms but p99 was 205 to 410 ms, because the stub cut blocks faster and one VM
 fell behind. At 120 validators the stub cuts only 42 blocks a second, and the same VMs have room.
-The first 25 s are slower at every size. We put that down to first reads of each bucket, but did not
-prove it.
+The first 25 s are slower at every size. We put that down to first reads of each bucket, which [proved
+right](#a-cold-start).
 
 An earlier build, measured without a warm-up, saturated at 110,000, 107,000 and 115,000 tx/s with 4,
 16 and 64 validators. Its p99 at 15,000 tx/s was 205, 244 and 290 ms.
@@ -65,7 +65,7 @@ We reran with it, and tried two additions at the stub. Each variant had one 200 
 | And both | 40 s | 16 s | 4.1 s |
 
 None starved. The additions look better, but they were not kept: the machines differ by as much as the
-variants do, and nobody has measured what they cost flat out. They are the next thing to try.
+variants do, and nobody has measured what they cost flat out. [Another design](overload.md) replaced them.
 
 The checker found four `no-crash` violations in these four records, and nothing else. All four nodes
 had logged a clean stop by `chaos collect`, which we began while `host_faults.py` was still running.
@@ -74,3 +74,28 @@ had logged a clean stop by `chaos collect`, which we began while `host_faults.py
 
 The sixth run of 300 nodes on five machines was of commit 3fbcbaf: 150 s, 242 faults, 181,785
 transactions and no violation.
+
+## A cold start
+
+Four validators had two cores each of one machine, 5 million accounts and a block every 24 ms. The load
+of 15,000 tx/s began as soon as they served. One run each:
+
+| Seconds | Page reads a second | Cores | p99 | With the pages read ahead |
+|---|---|---|---|---|
+| 0 to 2 | 12,200 | 0.99 | 102 ms | 3,400 reads, 1.20 cores, 43 ms |
+| 4 to 6 | 6,500 | 0.72 | 43 ms | 105, 0.47, 13 ms |
+| 8 to 10 | 4,200 | 0.60 | 30 ms | 103, 0.45, 13 ms |
+| 20 to 22 | 1,500 | 0.49 | 26 ms | 101, 0.45, 18 ms |
+
+So it was the first read of each bucket, and a thread now reads them all in runs, if they fit. Doing that
+before serving would have spared the first two seconds as well, but would lengthen every restart.
+
+## What a block costs a small node
+
+120 validators on 16 cores and one disk, with 220 transfers a block, spent 19 ms of CPU each on a block:
+5.6 on the certificate's signatures, about 8 in the kernel writing and syncing 25 files, and 2 on links.
+Execution and hashing were under 2. Nearly every validator was also reminded of every block.
+
+With cheaper signature checks and [no repeated work](overload.md), 300 nodes on 16 cores hold 1,100 tx/s
+with the stub's own cadence, a block every 350 ms, where they had needed 1.5 s on 32 cores. The disk is
+now the limit, at about 45,000 writes a second: a file that grows costs several for each sync.
