@@ -17,7 +17,7 @@ constexpr std::size_t kLimitPerCleanWholeByte = 16;
 constexpr std::uint64_t kHotPerMeanHeat = 4;
 constexpr std::size_t kMostChosen = 64;
 // What a packed bucket takes beyond its page, on average.
-constexpr std::size_t kPackedExtraBytes = 48;
+constexpr std::size_t kPackedExtraBytes = 128;
 
 }  // namespace
 

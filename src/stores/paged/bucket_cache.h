@@ -105,7 +105,10 @@ class BucketCache {
     NodeId node;
 
     std::string_view bytes() const { return {block, size_bytes}; }
-    std::size_t memory_bytes() const { return BlockPool::Footprint(size_bytes) + sizeof(*this); }
+    // Packed buckets stay for long, and grow as their keys gain history, so their slabs have holes.
+    std::size_t memory_bytes() const {
+      return BlockPool::Footprint(size_bytes) / 6 * 7 + sizeof(*this);
+    }
   };
 
   template <typename Slot>
