@@ -140,6 +140,9 @@ were kept. The rest were dropped. That machine's own read rate was not measured 
 whether the device or the read path sets the limit is still open. On the development machine `fio`
 gave 97,000 to 146,000 reads a second from one 150 MB file.
 
+It was the device: see [Packing pages](packed-pages.md), which also changes the sizes and the cache
+described above.
+
 ## Fresh against aged
 
 `tallyfold bench` on 6 million accounts with `--memory 96MiB --threads 4`, Zipf, three turns of 3 s

@@ -3,7 +3,8 @@
 // The buckets of one shard that are in memory, in two forms:
 //
 //   whole    ready for use, with the hashes of its cells. Every dirty bucket is whole
-//   packed   only its body, compressed. It saves the read, and is hashed again like a page
+//   packed   only its body, as PackBody gives it. It saves the read, and is hashed again like a
+//   page
 //
 // Several packed buckets fit where one whole one does. So clean buckets stay whole only as far as
 // all the others could still be held packed, except for a few that are in heavy use.
@@ -25,7 +26,7 @@
 
 namespace tallyfold::paged {
 
-// A whole bucket on its way to being packed. It is compressed without the tree's lock.
+// A whole bucket on its way to being packed. The work is done without the tree's lock.
 struct Packing {
   NodeId node;
   BucketRef bucket;
@@ -85,7 +86,7 @@ class BucketCache {
   std::vector<Packing> Shrink(const Budget& budget);
   // Does nothing if the bucket has changed since it was chosen.
   void Pack(const Packing& packing);
-  // A bucket that was compressed anyway. Unless it is hot, it is packed if too many are whole.
+  // A bucket whose page was just written. Unless it is hot, it is packed if too many are whole.
   void Offer(const Packing& packing, const Budget& budget);
 
  private:

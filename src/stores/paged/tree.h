@@ -32,7 +32,7 @@ struct BucketHandle {
   // The page is set only if the bucket is not, and then so is the root that the page must have.
   PageHandle page;
   Subtree root;
-  std::string packed;  // The page's body, compressed, if the cache has that.
+  std::string packed;  // The cache's packed copy of the page, if it has one.
 };
 
 // The buckets of some ascending hashes, each once. The Nth holds hashes starts[N] to starts[N + 1].
