@@ -91,9 +91,9 @@ Codec Lz4() {
   return {"lz4",
           [](std::string_view body) {
             std::array<char, kRoomBytes> out;
-            const int size = static_cast<int>(body.size());
             return std::string(out.data(),
-                               LZ4_compress_default(body.data(), out.data(), size, kRoomBytes));
+                               LZ4_compress_default(body.data(), out.data(),
+                                                    static_cast<int>(body.size()), kRoomBytes));
           },
           [](std::string_view packed, std::size_t size) {
             std::string body(size, '\0');
