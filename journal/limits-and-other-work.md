@@ -85,5 +85,5 @@ each divided by eight. A restored engine now leaves the eighth unused.
 | Restoring history | Read 2.2 GB where `replay` read 65 MiB | The engine had only half of the memory |
 | Old proofs | 3 MiB read and 21 ms of CPU each, against 0.6 MiB and 6 ms at a tenth | [Halved](reading-history.md) |
 | Statements | 5 to 8 KiB read for each entry once the log has left the cache | Kept, but [the reads now overlap](reading-history.md) |
-| The stream | 100 KiB read for a version of 200 transfers once it has left the cache | Open. Each version is searched for in five logs, where a scan would do |
-| Backing up blocks of 1 | 1.8 ms of CPU and 145 KiB read a version, three times the CPU of committing it | Open. It reads versions as the stream does |
+| The stream | 100 KiB read for a version of 200 transfers once it has left the cache | Each version was searched for in five logs. It is now [a scan](sync-speed.md#why-a-large-sync-did-not-end) |
+| Backing up blocks of 1 | 1.8 ms of CPU and 145 KiB read a version, three times the CPU of committing it | The same scan: 0.2 ms and 49 KiB |

@@ -39,3 +39,39 @@ One validator taking 48 clients flat out, with uniform transfers and proved read
 **What is not bounded.** Below about 192 MiB a saturated node passes its bound, since the program and one
 round of work do not shrink. A block at the 64 MiB limit is held several times over. And gRPC reads a
 whole request before the node can refuse it.
+
+## The breaches that were left
+
+Each was traced with the heap profile at the peak. One run each, on a busy machine.
+
+**The first start after a cut.** I expected the replay of dirty buckets, and it was the smaller part.
+Of 186 MiB live, 141 were the vote log, whose recovery kept every block since its last trim, and trims
+are spaced by the old bound. It now drops the votes that the marker covers as it reads. The replay also
+sized its batches by log bytes, and now halves a batch that touches more buckets than fit. Four million
+accounts, written with 4 GiB:
+
+| New bound | Peak MiB before, after | Seconds to start before, after |
+|---|---|---|
+| 96 MiB | 230, 94 | 33, 29 |
+| 256 MiB | 331, 199 | 5.5, 10 |
+| 512 MiB | 525, 301 | 2.3, 2.7 |
+
+The time is the price of rewriting a bucket for nearly every change. A restart with the same bound took
+0.09 s either way. Passing over the log once for each range of hashes would be about three times as
+fast, by reasoning, and was not built for something that happens once.
+
+**Catch-up** reached 1,300 to 1,480 MB under a bound of 1 GiB. A transfer holds up to 14 KB until it
+commits, where 3 KB was assumed. Smaller batches of history changed nothing. The cause was that a node
+commits only at a certificate, and one that lagged kept the oldest 126 and the newest two, so it had to
+execute hundreds of versions in one piece. Certificates are now thinned evenly, and a smaller state of
+the same kind peaked at 390 MB. A shard also gives up uncommitted versions past a third of its memory,
+and reads then go through the log. Restores and older history commit in runs.
+
+**`bench` at 128 MiB.** The tree of 20 million accounts is 60 MiB, and the engine's share is 52, so
+this cannot be met and is now refused. 13 million took 126 to 129 MiB. `bench` also reported its
+parent's peak if that was higher, since `getrusage` carries it over `exec`.
+
+**Large blocks are still not bounded.** A 64 MiB block is held seven times: as transactions, as write
+sets, a copy of each, a frame of each, and the shards' frames. Refusing it would break the documented
+limits. Shrinking the cache for blocks of 8,000 transfers at 128 MiB was tried in `bench` and taken
+out: the peak stayed at 156 MiB, or 136 with no allocator slack at all.

@@ -62,3 +62,69 @@ Backup, restore and pruning have not been timed at 10 GB.
 History batches were first sized by bytes alone. In the simulation, on a disk that took 1.5 ms a read,
 serving 256 small versions outlasted the asker's timeout, and catch-up never ended. The server now ends
 a batch after 200 ms, and the client asks for about as many versions as last came.
+
+## Why a large sync did not end
+
+The script came first: two of its loops had no deadline, and nodes that showed no header counted as
+agreeing. With those mended, release 0.1.0 did reach serving on 100 million accounts, slowly, and
+more slowly each time as its sources aged. The same machine as above, with old and new in turn:
+
+| | 0.1.0, three runs | 0d82c33, three runs |
+|---|---|---|
+| Fetched at | 20 s, 30 s, about 45 s | 17.0, 17.5, 17.5 s |
+| Serving at | 68 s, 69 s, not within 70 s | 30.0, 29.6, 29.4 s |
+| Catch-up, transfers a second | 25,000, 32,000 | 71,000, 78,000, 87,000 |
+| Sources' reads | 14 and 16 GB | 5.8 to 6.5 GB |
+| Share of the disk's limit | 57%, 46% | 47%, 43%, 41% |
+| Peak memory | 864, 883 MB | 616 to 625 MB |
+| Clients' p99 before | 26, 29, 35 ms | 47, 41, 45 ms |
+| Clients' p99 during | 133, 80 ms | 101, 99, 99 ms |
+
+The new column includes compressed pages and preparing blocks in runs, which were other work. The share
+fell because the same sync now needs less of the disk. The p99 before the sync is worse, in the first
+seconds after a restart, and I did not trace that. The run that once took more than 220 s was not
+reproduced, so its cause is inferred: what follows are the ways found for a node never to catch up.
+
+The ledger makes about 200 versions a second, and a node must fetch faster than that.
+
+| Cause | Was | Now |
+|---|---|---|
+| Each version was searched for in five logs | A dozen reads in a row | One scan of each log: 0.9 reads a version |
+| A batch's one proof searched the accumulator, and checked each probe against two stores | 250 reads | About 125 for a whole small batch. Probes read the metadata alone, and mostly interpolate |
+| A small node kept two requests in flight | | Four |
+
+I had taken the first for the whole cause. A simulated test, with peers whose reads take 4 ms and a
+ledger that goes on, still failed after it was mended, and showed the other two. Starting with batches
+of 64 versions in place of 16 was tried, and gained little. The scan also serves backups and streams:
+backing up 10,000 blocks of one transaction went from 17.3 s and 146 KiB read a version to 1.0 s and
+49 KiB, on 4 KiB sectors.
+
+With 10 million aged accounts and `--memory 128MiB`, on a memory disk and a busy machine, one run each:
+serving came at 42 s with a peak of 162 MB, and then at 8.4 s with 98 MB.
+
+**The snapshot slows as it goes.** Every key that changes after the target must be rewound, at about
+two reads. Within one run the rate fell from 154 to 84 MB/s. By reasoning, if the sources can spare R
+reads a second and changes add k a second, the time grows by (e^(k/R) − 1) / (k/R). That is harmless
+until a throttle makes R small, which is why the throttle was not made stricter.
+
+## Speed against the sources' p99
+
+Records from two sources on the follower's disk, 2.1 GB with 5% rewritten, one run each on a busy
+machine:
+
+| Readers | A block is late | Fetched at | p99 before, during |
+|---|---|---|---|
+| 8 | Certified and 50 ms old | 6.5 s | 39, 75 ms |
+| 2 | The same | 13.4 s | 29, 38 ms |
+| 8 | Also if unsynced for 50 ms | 6.3 s | 41, 83 ms |
+| **8** | **Also if unsynced for 25 ms** | **5.6 s** | **36, 62 ms** |
+| 4 | The same | 6.8 s | 54, 59 ms |
+
+On one shared disk the two goals exclude each other: two readers nearly hold the p99, at half the rate.
+The first rule could never fire when the sources were the whole quorum, since their lateness also held
+back the certificate. The rule that was kept also asks for twice the node's median, so that a slow disk
+is not throttled for good. The gain is within the noise of these runs, and the 100 million accounts
+above still double the p99.
+
+Not built: reading shards back while others arrive (the read-back is 7 s of the 30), and exporting a
+page without hashing it, which would let a source send wrong data and not learn of its own damage.
