@@ -179,7 +179,14 @@ class Engine {
   virtual Result<Header> Prepare(const ExecutedBlock& block) = 0;
   // The same for the next several versions. It gives the same headers for less work, and one round
   // of syncs covers them all. If any of the blocks is malformed, none is prepared.
-  virtual Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks) = 0;
+  //
+  // It may call `on_room` once, on any thread, when some of its threads run out of work. From then
+  // on another thread may prepare the next run, and if this one fails then so does that.
+  virtual Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks,
+                                                 const std::function<void()>& on_room) = 0;
+  Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks) {
+    return PrepareRun(blocks, [] {});
+  }
 
   // Reads at the newest prepared version. The hashes are ascending and distinct. Any threads may
   // call it, also beside the two above. A key then reads as at some version that was the newest, or

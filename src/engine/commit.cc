@@ -1,6 +1,7 @@
 #include "engine/commit.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "merkle/ledger_leaves.h"
@@ -50,10 +51,14 @@ Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCount
       marker_files_(std::move(marker_files)),
       marker_(std::move(marker)),
       staged_or_stopping_(site.runtime.NewCondition()),
+      staged_or_failed_(site.runtime.NewCondition()),
       synced_or_failed_(site.runtime.NewCondition()),
       staged_(marker_.commit_point()),
       synced_(staged_) {
-  if (staged_) tip_ = marker_.committed.header;
+  if (staged_) {
+    tip_ = marker_.committed.header;
+    next_run_ = Next(*staged_);
+  }
   round_thread_ = site.runtime.Spawn("commit", [this] { RunRounds(); });
 }
 
@@ -66,9 +71,10 @@ Committer::~Committer() {
   round_thread_.reset();
 }
 
-Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* const> blocks) {
+Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* const> blocks,
+                                               const std::function<void()>& on_room) {
   TF_TRY(error());
-  TF_CHECK(tip_.has_value());
+  TF_CHECK(prepared().has_value());
   std::vector<Header> headers;
   if (blocks.empty()) return headers;
   std::vector<std::span<const Update>> updates;
@@ -79,6 +85,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
     transactions += block->transactions->size();
   }
 
+  const Version first = std::exchange(next_run_, Version{Number(next_run_) + blocks.size()});
   std::vector<Hash> state_roots;
   std::vector<std::vector<Hash>> leaves(blocks.size());
   std::vector<BlockRecords> records(blocks.size());
@@ -86,16 +93,17 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
   // Step 0 is the state's, and each later one is a block's.
   const auto step = [&](std::size_t index) -> Status {
     if (index-- == 0) {
-      TF_ASSIGN(state_roots, stores_.Watch(stores_.state().ApplyRun(Next(tip_->version), updates)));
+      TF_ASSIGN(state_roots, stores_.Watch(stores_.state().ApplyRun(first, updates, on_room)));
       return {};
     }
     const ExecutedBlock& block = *blocks[index];
-    leaves[index] = VersionLeafHashes(*tip_, block, &workers);
+    leaves[index] = VersionLeafHashes(Header{}, block, &workers);
     records[index] = {*block.transactions, *block.outcomes, *block.events, *block.write_sets};
     return {};
   };
   TF_TRY(Latch(workers.TryEach(1 + blocks.size(), step, 1 + transactions / kLeavesPerThread)));
 
+  TF_TRY(AwaitStaged(Previous(first)));
   std::vector<LedgerVersion> versions;
   for (std::size_t i = 0; i < blocks.size(); ++i) {
     versions.push_back(
@@ -104,6 +112,12 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
   }
   Stage(std::move(versions));
   return headers;
+}
+
+Status Committer::AwaitStaged(Version version) {
+  std::unique_lock lock(mutex_);
+  staged_or_failed_->Wait(lock, [&] { return !error_.ok() || staged_ == version; });
+  return staged_ == version ? Status() : error_;
 }
 
 LedgerVersion Committer::Extend(const Hash& block_hash, const Hash& state_root,
@@ -117,7 +131,7 @@ LedgerVersion Committer::Extend(const Hash& block_hash, const Hash& state_root,
                                   .state_root = state_root},
                        .parent = parent,
                        .start = frontier_};
-  // In a run, the parent's header was not yet known when the other leaves were hashed.
+  // The parent's header was not yet known when the other leaves were hashed.
   leaves.front() = HeaderLeafHash(parent);
   const CompletedNodes nodes = frontier_.Append(leaves, site_.workers.get());
   lead.header.accumulator_root = frontier_.Root();
@@ -129,6 +143,7 @@ LedgerVersion Committer::Extend(const Hash& block_hash, const Hash& state_root,
 void Committer::PrepareFirst(LedgerVersion version, Frontier frontier) {
   TF_CHECK(!tip_.has_value());
   tip_ = version.summary.header;
+  next_run_ = Next(tip_->version);
   frontier_ = std::move(frontier);
   std::vector<LedgerVersion> versions;
   versions.push_back(std::move(version));
@@ -147,6 +162,7 @@ void Committer::Stage(std::vector<LedgerVersion> versions) {
     staged_ = headers.back().version;
   }
   staged_or_stopping_->NotifyOne();
+  staged_or_failed_->NotifyAll();
 }
 
 void Committer::RunRounds() {
@@ -245,6 +261,7 @@ Status Committer::Latch(Status status) {
     if (!error_.ok()) return status;
     error_ = status;
   }
+  staged_or_failed_->NotifyAll();
   synced_or_failed_->NotifyAll();
   site_.runtime.Log(Severity::kWarning, "commits stop until a rollback: " + status.ToString());
   return status;

@@ -42,7 +42,7 @@ struct CommitCounters {
   std::atomic<std::uint64_t> marker_writes = 0;
 };
 
-// One thread at a time may prepare. Any thread may call the rest.
+// One thread at a time may prepare, but see Engine::PrepareRun. Any thread may call the rest.
 class Committer {
  public:
   // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
@@ -51,7 +51,8 @@ class Committer {
   // Waits for the round that is under way, so that no write can land after a rollback.
   ~Committer();
 
-  Result<std::vector<Header>> Prepare(std::span<const ExecutedBlock* const> blocks);
+  Result<std::vector<Header>> Prepare(std::span<const ExecutedBlock* const> blocks,
+                                      const std::function<void()>& on_room);
   // The same for the first version of a genesis or a restore, which the state has already staged.
   void PrepareFirst(LedgerVersion version, Frontier frontier);
 
@@ -67,6 +68,8 @@ class Committer {
   CommitPoint prepared() const;
 
  private:
+  // Waits for the run before this one.
+  Status AwaitStaged(Version version);
   // Extends the accumulator, and gives the ledger's part of the version after the tip.
   LedgerVersion Extend(const Hash& block_hash, const Hash& state_root, std::vector<Hash> leaves,
                        BlockRecords records);
@@ -82,7 +85,8 @@ class Committer {
   Gate& gate_;
   CommitCounters& counters_;
 
-  // The newest prepared version, for the thread that prepares.
+  Version next_run_{};  // Its first version. For the thread that is starting to prepare.
+  // The newest prepared version, for the thread whose run follows staged_.
   std::optional<Header> tip_;
   Frontier frontier_;
 
@@ -92,6 +96,7 @@ class Committer {
 
   mutable std::mutex mutex_;  // Guards everything below but the thread.
   const std::unique_ptr<Condition> staged_or_stopping_;
+  const std::unique_ptr<Condition> staged_or_failed_;
   const std::unique_ptr<Condition> synced_or_failed_;
   std::deque<Header> uncommitted_;
   CommitPoint staged_;

@@ -58,14 +58,15 @@ class LocalEngine final : public Engine {
   }
 
   Result<Header> Prepare(const ExecutedBlock& block) override {
-    TF_ASSIGN(const std::vector<Header> headers, PrepareRun(std::array{&block}));
+    TF_ASSIGN(const std::vector<Header> headers, PrepareRun(std::array{&block}, [] {}));
     return headers.front();
   }
 
-  Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks) override {
+  Result<std::vector<Header>> PrepareRun(std::span<const ExecutedBlock* const> blocks,
+                                         const std::function<void()>& on_room) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
     TF_TRY(lifecycle_.AdmitBlock());
-    return session->committer->Prepare(blocks);
+    return session->committer->Prepare(blocks, on_room);
   }
 
   Result<Version> WaitSynced(Version version) override {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "merkle/sha256.h"
 #include "support/test_ledger.h"
 #include "tallyfold/verify.h"
 
@@ -89,6 +90,61 @@ TEST(Engine, ARunGivesTheSameVersionsInOneRoundOfSyncs) {
   }
   ledger.ExpectMatchesModel();
   ledger.Reopen();
+  ledger.ExpectMatchesModel();
+}
+
+// Prepares each block on its own thread, which starts as soon as the one before makes room.
+std::vector<Status> PrepareOverlapping(TestLedger& ledger, std::span<const ExecutedBlock> blocks) {
+  if (blocks.empty()) return {};
+  std::vector<Status> outcomes;
+  std::unique_ptr<Thread> next;
+  const Status own = ledger.engine
+                         ->PrepareRun(std::array{&blocks.front()},
+                                      [&] {
+                                        next = ledger.runtime->Spawn("next", [&] {
+                                          outcomes = PrepareOverlapping(ledger, blocks.subspan(1));
+                                        });
+                                      })
+                         .status();
+  next.reset();
+  outcomes.insert(outcomes.begin(), own);
+  return outcomes;
+}
+
+TEST(Engine, OverlappingRunsGiveTheSameVersions) {
+  TestLedger ledger;
+  ledger.Start();
+  std::deque<TestBlock> blocks;
+  std::vector<ExecutedBlock> executed;
+  while (blocks.size() < 40) {
+    ledger.model.Apply(blocks.emplace_back(ledger.history.NextBlock()));
+    executed.push_back(blocks.back().Executed());
+  }
+  const std::vector<Status> outcomes = PrepareOverlapping(ledger, executed);
+  ASSERT_EQ(outcomes.size(), blocks.size());
+  for (const Status& outcome : outcomes) ASSERT_OK(outcome);
+  ASSERT_OK(ledger.engine->Commit(ledger.model.header(Version{40}), {}));
+  ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, ARunThatFailsAfterMakingRoomFailsTheNext) {
+  TestLedger ledger;
+  ledger.Start();
+  std::string key = "k";
+  while (ShardOf(Sha256(key)) != kShardCount - 1) key += "k";
+  BlockBuilder too_large;
+  too_large.AddTransaction("t");
+  ExecutedBlock failing = too_large.Build({});
+  const std::string value(16 << 20, 'v');
+  failing.updates = {{Sha256(key), key, value}};
+  BlockBuilder empty;
+
+  const std::vector<Status> outcomes =
+      PrepareOverlapping(ledger, std::array{failing, empty.Build({})});
+  ASSERT_EQ(outcomes.size(), 2);
+  for (const Status& outcome : outcomes) EXPECT_EQ(outcome.code(), Code::kInvalid);
+  ASSERT_OK(ledger.engine->Abort());
+  ledger.CommitBlocks(2);
   ledger.ExpectMatchesModel();
 }
 

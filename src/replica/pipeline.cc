@@ -1,7 +1,6 @@
 #include "replica/pipeline.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "base/check.h"
@@ -50,6 +49,7 @@ Pipeline::Pipeline(Engine& engine, Runtime& runtime, Listener listener)
   for (std::size_t i = 0; i < PrefetchThreads(engine); ++i)
     Start("prefetch", &Pipeline::PrefetchLoop);
   Start("execute", &Pipeline::ExecuteLoop);
+  Start("prepare", &Pipeline::PrepareLoop);
   Start("prepare", &Pipeline::PrepareLoop);
   Start("await-sync", &Pipeline::SyncLoop);
   Start("marker", &Pipeline::CommitLoop);
@@ -117,7 +117,7 @@ Status Pipeline::ExecuteLoop() {
     executed_ = Next(executed_);
     next_run_bytes_ += pending->block->transactions.bytes().size();
     next_run_.push_back({std::move(pending), std::move(next)});
-    can_prepare_->NotifyOne();
+    if (!starting_) can_prepare_->NotifyOne();
     if (!ordered_.empty()) can_prefetch_->NotifyOne();
   }
 }
@@ -125,31 +125,41 @@ Status Pipeline::ExecuteLoop() {
 Status Pipeline::PrepareLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_prepare_->Wait(lock, [this] { return stopped_ || !next_run_.empty(); });
+    can_prepare_->Wait(lock, [this] { return stopped_ || (!starting_ && !next_run_.empty()); });
     if (stopped_) return {};
     const std::vector<Executed> run = std::exchange(next_run_, {});
+    const Version first = run.front().pending->block->version;
+    starting_ = first;
     if (std::exchange(next_run_bytes_, 0) >= kRunBytes) can_execute_->NotifyOne();
     lock.unlock();
 
     std::vector<const PendingBlock*> pending;
     pending.reserve(run.size());
     for (const Executed& executed : run) pending.push_back(executed.pending.get());
-    TF_ASSIGN(std::vector<AppliedBlock> applied, PrepareBlocks(engine_, pending));
+    TF_ASSIGN(std::vector<AppliedBlock> applied,
+              PrepareBlocks(engine_, pending, [this, first] { MakeRoom(first); }));
+    MakeRoom(first);
 
     const std::lock_guard relock(mutex_);
-    prepared_ = applied.back().header.version;
-    std::ranges::move(applied, std::back_inserter(unsynced_));
+    prepared_ = std::max(prepared_, applied.back().header.version);
+    for (AppliedBlock& one : applied) unsynced_[one.header.version] = std::move(one);
     can_sync_->NotifyOne();
   }
+}
+
+void Pipeline::MakeRoom(Version first) {
+  const std::lock_guard lock(mutex_);
+  if (starting_ != first) return;
+  starting_.reset();
+  if (!next_run_.empty()) can_prepare_->NotifyOne();
 }
 
 Status Pipeline::SyncLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_sync_->Wait(lock, [this] { return stopped_ || !unsynced_.empty(); });
+    can_sync_->Wait(lock, [this] { return stopped_ || unsynced_.contains(Next(synced_)); });
     if (stopped_) return {};
-    AppliedBlock applied = std::move(unsynced_.front());
-    unsynced_.pop_front();
+    AppliedBlock applied = std::move(unsynced_.extract(Next(synced_)).mapped());
     lock.unlock();
 
     const Version version = applied.header.version;

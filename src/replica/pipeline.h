@@ -7,6 +7,7 @@
 //
 // Blocks that are executed while others are being prepared go on together, as one run. So under
 // backlog the threads meet, the stores sync and a certificate is checked once for several blocks.
+// Two threads prepare, so that one run can start while the last is ending.
 //
 // The first error stops every stage. The way out is to destroy the pipeline, call Engine::Abort,
 // and start another.
@@ -66,6 +67,7 @@ class Pipeline {
   Status PrefetchLoop();
   Status ExecuteLoop();
   Status PrepareLoop();
+  void MakeRoom(Version first);
   Status SyncLoop();
   Status CommitLoop();
   void Start(std::string_view name, Status (Pipeline::*loop)());
@@ -92,7 +94,8 @@ class Pipeline {
   std::map<Version, Prefetched> prefetched_;
   std::vector<Executed> next_run_;
   std::size_t next_run_bytes_ = 0;
-  std::deque<AppliedBlock> unsynced_;
+  std::optional<Version> starting_;  // The first version of a run that has not yet made room.
+  std::map<Version, AppliedBlock> unsynced_;
   std::map<Version, Committed> certified_;
 
   std::vector<std::unique_ptr<Thread>> threads_;

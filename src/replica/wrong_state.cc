@@ -38,9 +38,9 @@ class MisreadingState final : public State {
   Result<Hash> Apply(Version version, std::span<const Update> updates) override {
     return real_->Apply(version, updates);
   }
-  Result<std::vector<Hash>> ApplyRun(Version first,
-                                     std::span<const std::span<const Update>> run) override {
-    return real_->ApplyRun(first, run);
+  Result<std::vector<Hash>> ApplyRun(Version first, std::span<const std::span<const Update>> run,
+                                     const std::function<void()>& on_room) override {
+    return real_->ApplyRun(first, run, on_room);
   }
   void OnCommitted(Version version) override { real_->OnCommitted(version); }
   Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) override {

@@ -309,11 +309,12 @@ Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, R
 }
 
 Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
-                                                std::span<const PendingBlock* const> pending) {
+                                                std::span<const PendingBlock* const> pending,
+                                                const std::function<void()>& on_room) {
   std::vector<const ExecutedBlock*> executed;
   executed.reserve(pending.size());
   for (const PendingBlock* one : pending) executed.push_back(&one->executed);
-  TF_ASSIGN(const std::vector<Header> headers, engine.PrepareRun(executed));
+  TF_ASSIGN(const std::vector<Header> headers, engine.PrepareRun(executed, on_room));
   std::vector<AppliedBlock> applied;
   for (std::size_t i = 0; i < pending.size(); ++i) {
     TF_CHECK(headers[i].version == pending[i]->block->version);

@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -102,9 +103,10 @@ class Executor {
   std::deque<Written> recent_;
 };
 
-// Prepares consecutive blocks, of which the first follows the engine's tip.
-Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
-                                                std::span<const PendingBlock* const> pending);
+// Prepares the next blocks as one run. See Engine::PrepareRun.
+Result<std::vector<AppliedBlock>> PrepareBlocks(
+    Engine& engine, std::span<const PendingBlock* const> pending,
+    const std::function<void()>& on_room = [] {});
 // Reads, executes and prepares a block whose parent is prepared.
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan);
 

@@ -85,9 +85,11 @@ class State {
   // Stages the next version in all 17 stores and returns its root. It must not wait for a
   // version to be committed.
   virtual Result<Hash> Apply(Version version, std::span<const Update> updates) = 0;
-  // The same for consecutive versions, which a layout may do faster than one by one.
+  // The same for consecutive versions, which a layout may do faster than one by one. It may call
+  // `on_room` once, on any thread, after which another thread may start on the next run.
   virtual Result<std::vector<Hash>> ApplyRun(Version first,
-                                             std::span<const std::span<const Update>> run) {
+                                             std::span<const std::span<const Update>> run,
+                                             const std::function<void()>& /*on_room*/) {
     std::vector<Hash> roots;
     for (const std::span<const Update> updates : run) {
       TF_ASSIGN(roots.emplace_back(), Apply(Version{Number(first) + roots.size()}, updates));

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/turns.h"
 #include "stores/paged/checkpointer.h"
 #include "stores/paged/checks.h"
 #include "stores/paged/crown.h"
@@ -135,16 +136,16 @@ class PagedState final : public State {
   }
 
   Result<Hash> Apply(Version version, std::span<const Update> updates) override {
-    TF_ASSIGN(const std::vector<Hash> roots, ApplyRun(version, {&updates, 1}));
+    TF_ASSIGN(const std::vector<Hash> roots, ApplyRun(version, {&updates, 1}, [] {}));
     return roots.front();
   }
 
-  // Each shard goes through the whole run by itself, so the threads meet only once.
-  Result<std::vector<Hash>> ApplyRun(Version first,
-                                     std::span<const std::span<const Update>> run) override {
+  // Each shard goes through the whole run by itself, and the first to end makes room for the next
+  // run. So no thread waits for the slowest shard while there is more to do.
+  Result<std::vector<Hash>> ApplyRun(Version first, std::span<const std::span<const Update>> run,
+                                     const std::function<void()>& on_room) override {
     TF_CHECK(checkpointer_ != nullptr);
-    TF_TRY(failure_);
-    TF_CHECK(first == Next(tip_));
+    TF_TRY(shard_turns_->error());
     TF_TRY(checkpointer_->WaitForRoom());
     std::vector<std::array<std::size_t, kShardCount + 1>> starts;
     std::size_t update_count = 0;
@@ -153,18 +154,25 @@ class PagedState final : public State {
       update_count += updates.size();
     }
     std::vector<std::array<Subtree, kShardCount>> shard_roots(run.size());
-    failure_ = EachShard(
-        [&](std::size_t index) -> Status {
-          for (std::size_t i = 0; i < run.size(); ++i) {
-            TF_ASSIGN(shard_roots[i][index],
-                      shards_[index]->Apply(Version{Number(first) + i},
-                                            ShardPart(run[i], starts[i], index), committed_));
-          }
-          return {};
-        },
-        update_count / kUpdatesPerTask);
-    TF_TRY(failure_);
+    const Version end{Number(first) + run.size()};
+    std::atomic_flag room_made;
+    const auto apply_to_a_shard = [&](std::size_t /*task*/) {
+      const Result<std::size_t> index = shard_turns_->Take(first);
+      if (!index.ok()) return;
+      Shard& shard = *shards_[*index];
+      for (std::size_t i = 0; i < run.size(); ++i) {
+        const Result<Subtree> root = shard.Apply(Version{Number(first) + i},
+                                                 ShardPart(run[i], starts[i], *index), committed_);
+        if (!root.ok()) return Fail(root.status().During(shard.name()));
+        shard_roots[i][*index] = *root;
+      }
+      shard_turns_->Pass(*index, end);
+      if (!room_made.test_and_set()) on_room();
+    };
+    options_.workers->ForEach(kShardCount, apply_to_a_shard, update_count / kUpdatesPerTask);
+    TF_TRY(shard_turns_->error());
 
+    TF_ASSIGN(const std::size_t lane, crown_turns_->Take(first));
     std::vector<Hash> roots;
     for (const auto& version_roots : shard_roots) {
       const auto crown = std::make_shared<const Crown>(version_roots);
@@ -175,6 +183,7 @@ class PagedState final : public State {
       if (crowns_.size() > kRecentCrowns) crowns_.pop_front();
       tip_ = Next(tip_);
     }
+    crown_turns_->Pass(lane, end);
     checkpointer_->OnApplied();
     return roots;
   }
@@ -321,6 +330,12 @@ class PagedState final : public State {
   }
 
  private:
+  // Some shards may now be ahead of others, so nothing more can be applied.
+  void Fail(const Status& error) {
+    shard_turns_->Fail(error);
+    crown_turns_->Fail(error);
+  }
+
   // Runs on up to `tasks` threads. An error names its shard.
   Status EachShard(const std::function<Status(std::size_t)>& body,
                    std::size_t tasks = kShardCount) {
@@ -374,6 +389,8 @@ class PagedState final : public State {
       crowns_ = {std::make_shared<const Crown>(crown)};
     }
     if (options_.read_only) return;
+    shard_turns_.emplace(*options_.runtime, kShardCount, Next(version));
+    crown_turns_.emplace(*options_.runtime, 1, Next(version));
     checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
     warmer_.emplace(*options_.runtime, shards_);
   }
@@ -442,7 +459,8 @@ class PagedState final : public State {
 
   // The writer's.
   Version loading_{};
-  Status failure_;  // Of an Apply, which may have left some shards a version ahead.
+  std::optional<Turns> shard_turns_;
+  std::optional<Turns> crown_turns_;
 
   // The scrubbing thread's.
   std::size_t scrubbed_shards_ = 0;
