@@ -10,7 +10,7 @@ namespace tallyfold {
 namespace {
 
 // About 0.4 ms of work, which is worth waking a thread for.
-constexpr std::size_t kVotesPerTask = 42;
+constexpr std::size_t kVotesPerTask = 8;
 
 }  // namespace
 
@@ -76,18 +76,14 @@ Result<Certificate> DecodeCertificate(std::string_view bytes) {
 
 std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
                                WorkerPool* workers) {
-  std::vector<Vote> votes;
-  std::vector<SignatureChecker::Claim> claims;
-  for (const Vote& vote : certificate.votes) {
-    if (!genesis.IsValidator(vote.validator)) continue;
-    votes.push_back(vote);
-    claims.push_back({genesis.KeyOf(vote.validator), vote.signature});
-  }
+  const std::vector<Vote>& votes = certificate.votes;
   const std::string message = VoteMessage(certificate.header, certificate.term);
   std::vector<char> signed_well(votes.size());
   const auto check = [&](std::size_t begin, std::size_t end) {
-    const auto part = std::span(claims).subspan(begin, end - begin);
-    std::ranges::copy(genesis.checker->Check(message, part), signed_well.data() + begin);
+    for (std::size_t i = begin; i < end; ++i) {
+      signed_well[i] = genesis.IsValidator(votes[i].validator) &&
+                       IsSignedBy(genesis.KeyOf(votes[i].validator), message, votes[i].signature);
+    }
   };
   if (workers != nullptr) {
     workers->ForRanges(votes.size(), kVotesPerTask, check);

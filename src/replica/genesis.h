@@ -1,12 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/transport.h"
-#include "replica/signature_checker.h"
 #include "replica/signing.h"
 #include "tallyfold/engine.h"
 
@@ -21,8 +19,6 @@ struct Genesis {
   std::vector<PublicKey> stubs;  // The first is the one that orders, while it can.
   // Read only by a node that builds version 0. See MakeGenesisState.
   GenesisState state;
-  // For the keys above. It changes no answer, so copies share it.
-  std::shared_ptr<SignatureChecker> checker = std::make_shared<SignatureChecker>();
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;
