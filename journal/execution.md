@@ -56,3 +56,6 @@ runs each. Three of the twelve runs were plainly disturbed by other work, and ar
 
 The guess behind the last row was that small blocks cost twice the processor time a transfer because
 shards wander between cores' caches. It gained nothing that could be told from noise, and was dropped.
+
+Reads have since moved further ahead, and blocks are prepared in runs: see
+[processor-time.md](processor-time.md).

@@ -179,8 +179,12 @@ class Benchmark {
         options_.block_transactions * (3072 + 8 * traffic_options_.record_bytes);
     const std::uint64_t affordable =
         std::max<std::uint64_t>(2, options_.memory_bytes / 8 / held_bytes);
-    const std::uint64_t wanted =
-        rate > 0 ? 64 : std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
+    const std::uint64_t usual =
+        std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
+    // With memory to spare, twice as many let one run of blocks overlap the next.
+    const std::uint64_t flat_out =
+        std::clamp(affordable / 2, usual, std::min<std::uint64_t>(2 * usual, 64));
+    const std::uint64_t wanted = rate > 0 ? 64 : flat_out;
     return bench::RunLoad({.duration = FromSeconds(seconds),
                            .block_transactions = options_.block_transactions,
                            .transactions_per_second = rate,
