@@ -13,6 +13,7 @@ from harness import (
     EXISTS,
     INVALID,
     PATIENCE_SECONDS,
+    PRUNED,
     ROOT,
     spawn,
     tallyfold,
@@ -159,6 +160,17 @@ def test_each_host_strikes_its_own_members_and_all_lose_power_together(
     summary = check(record, *archives)
     assert summary["faults"]["blackout"] >= 11
     assert summary["checks"]["quorum-durable"] >= 2
+
+
+def test_a_record_says_when_the_ledger_was_pruned_before_it(make_cluster, record):
+    cluster = make_cluster(*SHAPE, "--retain", 5, validators=1)
+    wait_for(
+        lambda: cluster.run("load", "--seconds", 1, "--rate", 100)
+        and cluster.run("get", "--version", 0, "account", "a", code=None).returncode == PRUNED,
+        "version 0 to be pruned",
+    )
+    cluster.run("chaos", "observe", "--record", record, "--seconds", 1, "--patience", "2s")
+    assert [note for note in notes(record) if "pruned version 0" in note.get("error", "")]
 
 
 def test_a_cluster_or_a_record_that_does_not_suit_is_refused(make_cluster, record):

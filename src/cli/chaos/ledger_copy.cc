@@ -1,5 +1,10 @@
 #include "cli/chaos/ledger_copy.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
 #include "base/coding.h"
 #include "merkle/sha256.h"
 
@@ -8,6 +13,8 @@ namespace {
 
 // So the copy comes from many nodes, and one that stalls delays it by no more.
 constexpr Duration kTurn = 1s;
+// On starved machines a stream can take longer than a turn to begin.
+constexpr Duration kLongestTurn = 8s;
 
 }  // namespace
 
@@ -27,6 +34,8 @@ Status LedgerCopy::Close() {
 }
 
 void LedgerCopy::Follow(Dice dice) {
+  Duration turn = kTurn;
+  std::set<MemberIndex> pruned_at;  // The nodes that no longer have the next version.
   while (!stopping_) {
     const MemberIndex node = dice.Pick(session_.nodes());
     const Time began = session_.runtime().Now();
@@ -39,7 +48,20 @@ void LedgerCopy::Follow(Dice dice) {
     };
     v1::SubscribeRequest request;
     request.set_from_version(next_);
-    (void)session_.Subscribe(node, request, dice.OneIn(8) ? 3 * kTurn : kTurn, keep);
+    const Duration timeout = dice.OneIn(8) ? std::max(turn, 3 * kTurn) : turn;
+    const Status ended = session_.Subscribe(node, request, timeout, keep);
+    if (next_ > request.from_version()) {
+      turn = std::max(turn / 2, kTurn);
+      pruned_at.clear();
+    } else if (session_.runtime().Now() - began > timeout * 3 / 4) {
+      turn = std::min(2 * turn, kLongestTurn);
+    }
+    if (ended.code() == Code::kPruned) pruned_at.insert(node);
+    if (pruned_at.size() == session_.nodes().size()) {
+      const std::string error = fmt::format(
+          "every node pruned version {} before it was recorded: retain more", next_.load());
+      return session_.notes().Add("harness-error", "", {{"error", error}});
+    }
     session_.runtime().Sleep(10ms);
   }
 }
