@@ -96,6 +96,13 @@ before serving would have spared the first two seconds as well, but would length
 5.6 on the certificate's signatures, about 8 in the kernel writing and syncing 25 files, and 2 on links.
 Execution and hashing were under 2. Nearly every validator was also reminded of every block.
 
-With cheaper signature checks and [no repeated work](overload.md), 300 nodes on 16 cores hold 1,100 tx/s
+With [no repeated work](overload.md), 300 nodes on 16 cores hold 1,100 tx/s
 with the stub's own cadence, a block every 350 ms, where they had needed 1.5 s on 32 cores. The disk is
 now the limit, at about 45,000 writes a second: a file that grows costs several for each sync.
+Those runs had a faster check of signatures, which was later taken out again.
+
+## No machines
+
+None of this was repeated on separate machines, since none could be rented at the time. So the cold
+start at 120 validators, the small networks on 2-core VMs, the 120-validator record that was cut short,
+and `chaos strike` across real hosts all remain to be run.
