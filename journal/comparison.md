@@ -116,3 +116,16 @@ NOMT's load was slow because a batch of ascending keys falls to one of its 16 wo
 takes a narrow run from each 64th of the keys.
 
 `cargo info qmdb` still finds no crate.
+
+## Large records at full size
+
+At e9612ab: 30 million records of 512 bytes in a control group of 512 MiB, flat out, 12 s after 3 s of
+warm-up, on a machine whose disk gave 169,000 to 175,000 reads a second. Every run, in order:
+
+| Traffic | Tallyfold tx/s | Peak MiB | RocksDB layout tx/s |
+|---|---|---|---|
+| Zipf | 129,722, 112,400, 121,510 | 493, 493, 491 | 31,636, 30,258, 25,936 |
+| Uniform | 67,555, 61,998, 65,397 | 509, 499, 503 | 12,276, 11,249, 11,922 |
+
+That left only 3 MiB of the bound unused. NOMT's load of 100 million accounts, in the new order and beside
+the builds, took 189 s.

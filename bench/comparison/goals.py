@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from comparison.results import LATENCY_GOAL_MS, Run, Setting, median_of
 from comparison.runner import Runner, new_parser
-from comparison.systems import TALLYFOLD, build
+from comparison.systems import CASES, TALLYFOLD, build
 
 LARGE = Setting("large", "zipf", TALLYFOLD.name)
 CACHED = Setting("cached", "zipf", TALLYFOLD.name)
@@ -14,6 +14,8 @@ FIXED_ROWS = {
     "uniform": replace(LARGE, skew="uniform", rate=30_000, reads_per_txn=1),
     "small-blocks": replace(LARGE, rate=15_000, block=150),
     "cached": replace(CACHED, block=20_000),
+    "cached-paced": replace(CACHED, rate=500_000),
+    "aged": replace(LARGE, case="aged"),
 }
 
 
@@ -23,8 +25,8 @@ def parse_arguments() -> argparse.Namespace:
     rows = ["main", *FIXED_ROWS]
     add("--rows", nargs="+", choices=rows, default=rows, help="what to measure")
     add("--rate", type=int, default=150_000, help="where the search for the main number starts")
-    add("--step", type=int, default=10_000, help="the distance between the rates that it tries")
-    add("--tries", type=int, default=10, help="the most rates that it tries")
+    add("--step", type=int, default=50_000, help="how far it moves until it can bisect")
+    add("--tries", type=int, default=3, help="how many rates it tries")
     return parser.parse_args()
 
 
@@ -35,12 +37,19 @@ def repeat(runner: Runner, setting: Setting) -> list[Run]:
 
 
 def highest_rate(holds: Callable[[int], bool], rate: int, step: int, tries: int) -> int | None:
-    """Climbs from a rate that holds, or descends from one that does not."""
-    verdicts: dict[int, bool] = {}
-    while rate > 0 and rate not in verdicts and len(verdicts) < tries:
-        verdicts[rate] = holds(rate)
-        rate += step if verdicts[rate] else -step
-    return max((rate for rate, held in verdicts.items() if held), default=None)
+    """Steps up or down until one rate has held and one has not, and then bisects."""
+    held: int | None = None
+    failed: int | None = None
+    for _ in range(tries):
+        if holds(rate):
+            held = rate
+        else:
+            failed = rate
+        if held is not None and failed is not None:
+            rate = (held + failed) // 2
+        else:
+            rate = rate + step if failed is None else max(rate - step, rate // 2)
+    return held
 
 
 def measure_main_number(runner: Runner) -> None:
@@ -67,6 +76,6 @@ def main() -> None:
             else:
                 repeat(runner, FIXED_ROWS[row])
     finally:
-        for setting in (LARGE, CACHED):
-            runner.unload(TALLYFOLD, setting.case)
+        for case in CASES:
+            runner.unload(TALLYFOLD, case)
     runner.finish()

@@ -26,9 +26,9 @@ def new_parser(description: str | None, name: str) -> argparse.ArgumentParser:
     add("--cores", type=int, default=16, help="the processors that every system is held to")
     add("--runs", type=int, default=3, help="runs of each setting")
     add("--seconds", type=float, default=30, help="the measured length of a run")
-    add("--warmup", type=float, default=5, help="seconds before each run's measurement")
+    add("--warmup", type=float, default=20, help="seconds before each run's measurement")
     add("--data", type=Path, default=BUILD / "compare-data", help="where the stores go")
-    add("--growth", type=float, default=20, help="GB that a store may grow until it is loaded anew")
+    add("--growth", type=float, default=40, help="GB that a store may grow until it is loaded anew")
     add("--keep", action="store_true", help="leave the loaded stores for another time")
     add("--no-build", action="store_true", help="use the programs as they are")
     add("--out", type=Path, default=BUILD / name, help="where the results go")
@@ -68,7 +68,8 @@ class Runner:
                 shutil.rmtree(data)
         if not data.exists():
             start = time.monotonic()
-            limits.output_of(system.load_command(CASES[case], data))
+            for command in system.load_commands(CASES[case], data):
+                limits.output_of(command)
             size = self.loaded_bytes[data] = stored_bytes(data)
             seconds = time.monotonic() - start
             print(f"loaded {data.name}: {size / 1e9:.1f} GB in {seconds:.0f} s", file=sys.stderr)

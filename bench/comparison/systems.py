@@ -16,12 +16,14 @@ class Case:
     keys: int
     memory_bytes: int
     record_bytes: int | None = None  # Records are overwritten. Without them, accounts transfer.
+    aging_seconds: int = 0  # Of uniform traffic after the load, as fast as ample memory allows.
 
 
 CASES = {
     "small": Case(200_000, 1024 * MIB),
     "cached": Case(10_000_000, 8192 * MIB),
     "large": Case(100_000_000, 1024 * MIB),
+    "aged": Case(100_000_000, 1024 * MIB, aging_seconds=120),
     "records": Case(30_000_000, 512 * MIB, record_bytes=512),
 }
 
@@ -36,6 +38,9 @@ class System:
     index_bytes_per_key: int = 0
 
     def runs(self, case: Case) -> bool:
+        """Aging goes by time, so it would leave a slower system younger."""
+        if case.aging_seconds:
+            return self == TALLYFOLD
         return case.record_bytes is None or not self.is_peer
 
     def memory_limit_bytes(self, case: Case) -> int:
@@ -51,10 +56,16 @@ class System:
             words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
         return words
 
-    def load_command(self, case: Case, data: Path) -> list[str]:
+    def load_commands(self, case: Case, data: Path) -> list[list[str]]:
         # With no more memory than this, a state is not read into the cache after it is loaded.
         lean = replace(case, memory_bytes=min(case.memory_bytes, 2048 * MIB))
-        return self.command(lean, data) + ["--seconds", "0"]
+        load = self.command(lean, data) + ["--seconds", "0"]
+        if not case.aging_seconds:
+            return [load]
+        age = self.command(replace(case, memory_bytes=12288 * MIB), data)
+        age += ["--skew", "uniform", "--block", "20000", "--seconds", str(case.aging_seconds)]
+        # The first start in less memory has more to recover than a later one.
+        return [load, age, self.command(case, data) + ["--seconds", "1"]]
 
 
 TALLYFOLD = System("tallyfold", BUILD / "tallyfold")
