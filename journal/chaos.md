@@ -54,6 +54,18 @@ options for the faults that need every host were only reasoned about.
 | Hosts wait until they see all the others down | The first to start again hides that from the last to look |
 | **Agreed moments on the wall clock** | Chosen. The checker finds from the notes whether all were really down at once |
 
+It was tried with 16 validators and 11 followers, on three addresses of one machine. Every run had all 18 kinds.
+
+| Seed | Conditions | Seconds | Result |
+|---|---|---|---|
+| 1, 3 | 1,100 tx/s | 150, 240 | No violation |
+| 2 | 2,500 tx/s, with the nodes and the recorder all on two cores | 240, three times | Void: the nodes pruned versions that the recorder had not copied, so every later check failed |
+| 2 | The same, with the recorder on cores of its own | 240 | No violation. 2,496 tx/s were acknowledged |
+
+We guessed that a stream's turn of a second was too short there, and made it grow. The third void run had
+that change. The recorder itself was starved: a status call took it 1.8 s, and 42 ms once it had its own
+cores. The record now names the cause when this happens.
+
 ## What it found in the node
 
 | Fault | How it showed | Fix |
