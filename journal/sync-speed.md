@@ -124,7 +124,8 @@ On one shared disk the two goals exclude each other: two readers nearly hold the
 The first rule could never fire when the sources were the whole quorum, since their lateness also held
 back the certificate. The rule that was kept also asks for twice the node's median, so that a slow disk
 is not throttled for good. The gain is within the noise of these runs, and the 100 million accounts
-above still double the p99.
+above still double the p99. A later pair of runs showed no gain in it at all: 0.1.0 served at 13.6 s
+with a p99 of 71 ms, and the new code at 9.1 s with 81 ms, both from 24 ms.
 
 Not built: reading shards back while others arrive (the read-back is 7 s of the 30), and exporting a
 page without hashing it, which would let a source send wrong data and not learn of its own damage.
