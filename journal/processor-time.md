@@ -101,3 +101,34 @@ interface and its fault model.
 
 jemalloc is 5% of the time. A larger thread cache gave 752,000 and 835,000 tx/s, and never returning
 pages 704,000 and 882,000 with 330 MB more memory, against 775,000 and 790,000.
+
+## What it came to
+
+On an otherwise idle machine, 16 cores, three runs in turn with release 0.1.0. Every run is shown.
+The newer builds also hold the packed pages and cache. Each table is from a different machine.
+
+At 18d8ce8, with the signature tables, a barrier between runs and the narrower window:
+
+| Run | 0.1.0 | 18d8ce8 |
+|---|---|---|
+| Cached, blocks of 2,000, 6 s, thousand tx/s | 327, 393, 369 | 465, 489, 475 |
+| Cached, blocks of 20,000, 8 s | 763, 827, 798 | 822, 825, 840 |
+| Large, blocks of 150, 10 s, cores | 3.07, 2.78, 2.93 | 2.37, 2.47, 2.18 |
+| The same, p99 in ms | 30, 27, 27 | 28, 28, 25 |
+
+At a5a7af2, with libsodium, no barrier and the wider window, which 0.1.0 does not have:
+
+| Run | 0.1.0 | a5a7af2 |
+|---|---|---|
+| Cached, blocks of 2,000, 6 s, thousand tx/s | 409, 429, 363 | 594, 502, 614 |
+| The same, p99 in ms | 71, 68, 92 | 111, 148, 103 |
+| Cached, blocks of 20,000, 30 s | 802, 803, 698 | 1,044, 955, 1,127 |
+| The same, p99 in ms | 127, 126, 165 | 199, 212, 181 |
+| Large, blocks of 150, 8 s, cores | 2.66, 2.65, 2.67 | 2.78, 2.76, 2.84 |
+| The same, p99 in ms | 28, 27, 28 | 30, 31, 29 |
+
+The host kept the processors waiting most in the second run of a5a7af2 and the third of 0.1.0.
+
+Blocks of 150 miss both goals, and are a little worse than in 0.1.0, although the benchmark itself now
+signs more cheaply. That was not traced. Packing and unpacking buckets is new work there, and at
+that rate no runs form, so nothing repays it.
