@@ -129,3 +129,27 @@ warm-up, on a machine whose disk gave 169,000 to 175,000 reads a second. Every r
 
 That left only 3 MiB of the bound unused. NOMT's load of 100 million accounts, in the new order and beside
 the builds, took 189 s.
+
+## Long runs, at bcb5eb4
+
+The medians are in [docs/performance.md](../docs/performance.md). Both machines turned out to be Zen 3,
+and a large transfer took 84 µs of processor at 150,000 tx/s, against 48 µs in a trial on the development
+machine, which has AVX-512. That may be why 150,000 missed its p99, but no quiet machine with AVX-512 was
+measured. The virtual processors waited for their host for 49 s in all during the main number's runs, 384 s
+during the large comparison and 111 s during the cached one. No run was repeated. Every run, in order:
+
+| Run | Thousands of tx/s | p99 ms |
+|---|---|---|
+| Large, offered 150,000 | held | 164, 108, 1,065 |
+| Then 100,000 | held | 79, 75, 84 |
+| Then 125,000 | held | 98, 98, 87 |
+| Large, Tallyfold flat out | 173, 189, 90 | 189, 172, 822 |
+| Commonware | 93, 76, 67 | 34, 37, 56 |
+| RocksDB layout | 25, 23, 11 | 1,013, 1,216, 2,582 |
+| `first-cluster` | killed, 20, 16 | 1,373, 1,797 |
+| NOMT | 14, 14, 9.5 | 168, 162, 256 |
+| Cached, Tallyfold | 583, 530, 558 | 111, 118, 115 |
+| Commonware | 180, 191, 200 | 16, 16, 15 |
+| RocksDB layout | 92, 86, 90 | 775, 793, 602 |
+| `first-cluster` | 85, 85, out of time | 414, 401 |
+| NOMT | 18, 16, 19 | 148, 162, 144 |
