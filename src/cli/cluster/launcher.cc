@@ -49,7 +49,7 @@ bool ClaimPidFile(const char* path) {
 }
 
 // Runs between fork and exec, where nothing may allocate or lock. It returns only on failure.
-void BecomeNode(const char* pid_path, const char* log_path, char* const* arguments) {
+void BecomeNode(const char* pid_path, const char* log_path, int report, char* const* arguments) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   const bool detached = setsid() >= 0 && sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0 &&
@@ -57,7 +57,10 @@ void BecomeNode(const char* pid_path, const char* log_path, char* const* argumen
                         Redirect(STDOUT_FILENO, log_path, O_WRONLY | O_CREAT | O_APPEND) &&
                         dup2(STDOUT_FILENO, STDERR_FILENO) >= 0;
   if (!detached) return;
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  // Another thread may have had the pid file open at the fork. Closing that descriptor drops this
+  // process's lock on the file, so it must go now, and not at the exec.
+  close_range(STDERR_FILENO + 1, report - 1, 0);
+  close_range(report + 1, ~0U, 0);
   if (ClaimPidFile(pid_path)) execv(arguments[0], arguments);
 }
 
@@ -105,7 +108,7 @@ Status StartProcess(const Path& member_directory, const std::vector<std::string>
   if (pipe2(report.data(), O_CLOEXEC) != 0) return SystemError("start a node in", member_directory);
   const pid_t child = fork();
   if (child == 0) {
-    BecomeNode(pid_path.c_str(), log_path.c_str(), pointers.data());
+    BecomeNode(pid_path.c_str(), log_path.c_str(), report[1], pointers.data());
     _exit(write(report[1], &errno, sizeof(errno)) < 0 ? 2 : 1);
   }
   int error = child < 0 ? errno : 0;
