@@ -224,3 +224,65 @@ Seeds 702 and 703 ran on the code as it was finished.
 | 700 | J | 2,937 | 233 |  |
 | 702 | J | 2,999 | 248 |  |
 | 703 | D | 14,747 | 65 |  |
+
+## Packed pages, runs of blocks and shared retries
+
+These came after 0.1.0, so the promises were checked again, by a model that had written none of that code.
+
+### Small clusters
+
+All had `--threads` of 2 to 4, and shared their cores with other work. All but the last kept their data in memory.
+
+| Commit | Seed | Nodes | Accounts, and `--memory` | Seconds | Members struck | Offered and acknowledged tx/s | Longest pause | Violations |
+|---|---|---|---|---|---|---|---|---|
+| e9612ab | 9101 | 5 | 1.5 million, 64 MiB | 150 | 129 | 3,000; 3,001 | 10.4 s | 0 |
+| e9612ab | 9106 | 10 | 50,000, 128 MiB | 120 | 292 | 3,000; 2,986 | 4.6 s | 0 |
+| 9025cf3 | 9107 | 5 | 3 million, 80 MiB | 180 | 128, of nine kinds | 10,000; 5,707 | 3.5 s | 0 |
+| ccb5698 | 9108 | 6 | 800,000, 56 MiB | 200 | 273 | 3,000; 2,986 | 6.8 s | 0 |
+| a5a7af2 | 9109 | 5 | 1 million, 96 MiB | 130 | 149 | 10,000; 9,990 | 2.7 s | 0 |
+| bcb5eb4 | 9110 | 6 | 1 million, 64 MiB | 120 | 104 | 3,000; 2,451 | 8.7 s | 0 |
+
+With seed 9107, over half of what was ordered was a duplicate. The recorder gives one transaction in 1,000 a number
+far ahead, so 63% of its full batches are not numbered upwards, and the stub cannot share their retries. That is
+the likely cause, and was not confirmed.
+
+### 300 nodes
+
+All offered 1,100 tx/s with every kind of fault.
+
+| Commit | Seed | Cores, and data | Seconds | Members struck | Acknowledged tx/s | Longest pause | Result |
+|---|---|---|---|---|---|---|---|
+| 5550a9c | 9201 | 16, memory | 900 | 2,450 | 1,067 | 12.7 s | Void: the recorder lost the ledger |
+| bcb5eb4 | 9202 | 32, memory | 900 | 3,845 | 1,102 | 10.4 s | **Failed:** `no-crash` 161, `stores` 204 |
+| 49397e7 | 9203 | 32, disk | 930 | 3,442 | 1,093 | 14.4 s | **Failed:** `halts` 22 |
+
+**The void run** kept 100 versions. After the first blackout the recorder was starved, its status calls took 2 to 4 s,
+and the nodes pruned version 374 about 12 s after committing it. One node had streamed across the blackout up to 373. Failed
+streams are not recorded, so the attempts at 374 cannot be seen. The checks that need no copy of the ledger passed, and the
+error came only at the end, because it waits for every node to answer `pruned`. The later runs kept a minute or more.
+
+**The second run** failed on a bug in the launcher, which 0.1.0 has too. A process holds a POSIX lock on its pid file, and closing
+any descriptor of that file drops the lock. If another thread was looking at the file during the fork, the exec closed that
+thread's descriptor. Two followers in about 1,200 restarts after blackouts therefore looked dead while they ran. Every attempt to
+start them again counted as a crash, and the harness then emptied one's directory under it and started a second process
+there. All 204 reports of damage were that node's. It refused those reads, and no check of an answer failed. The child now closes
+its inherited descriptors before it takes the lock, and the next run had no such report.
+
+**The run on the disk** found a gap in A4, which 0.1.0 has too. A node shows `halted` at once, and saves the record in a later
+job. With 300 nodes on one disk that job took up to 2 s, and 22 nodes that had executed wrongly were killed before it ended.
+Each started with no halt, executed the block rightly, since the fault ends with the process, and served. No vote, marker or
+answer was wrong. The earlier runs of this size had their data in memory, or did not meet it.
+
+So none of these three runs counts towards the goal of an hour, which stands at 46 minutes, all of 0.1.0 or builds just before it.
+
+### By hand
+
+| What the checker does not test | How it was tried | Result |
+|---|---|---|
+| An upgrade under load | `chaos observe` on a 0.1.0 cluster of 600,000 accounts in 64 MiB. Each member was stopped, killed or lost power, and came back upgraded. Either release's stub ordered for mixed nodes, and an empty follower of each release synced | No violation, at e9612ab and at bcb5eb4 |
+| Data and backups of 0.1.0 | 480,000 transactions with odd keys, large values and deletes. 0.1.0 was killed twice while replaying them, and the new program four times while it went on | The same roots at every version. Backups restore in both directions, and 0.1.0 refuses the upgraded directory |
+| Shared retries, and whole blocks | 13,023 replies to overlapping, gapped and repeated submissions, and 198 blocks sent twice or more, with slow disks, power cuts and stub restarts. At least 869 retries were shared | Each ran once, every receipt was right, and no `out_of_order` was stale |
+| Mending pages | 216 bits flipped in three shards of a stopped node | It mended them under load, and then verified |
+| Interrupted backups and restores | Killed nine times and four times | Both ended with the cluster's root, and a damaged backup was refused |
+
+The last three ran at e9612ab.
