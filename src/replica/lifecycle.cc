@@ -79,7 +79,11 @@ void Lifecycle::Restart(std::function<Status()> record, std::function<void(Statu
 }
 
 Lifecycle::Standing Lifecycle::standing() const {
-  if (halt_) return {ReplicaState::kHalted, halt_->message};
+  if (halt_) {
+    // A halt that has been shown must outlast a crash (A4), unless the disk refuses its record.
+    if (halt_saved_ || halt_unsavable_) return {ReplicaState::kHalted, halt_->message};
+    return {ReplicaState::kRecovering, "saving the evidence for a halt: " + halt_->message};
+  }
   for (const Status* const failure : {&trouble_, &voter_.failure()}) {
     if (failure->code() == Code::kDiskFull) return {ReplicaState::kDiskFull, failure->message()};
   }
@@ -309,6 +313,7 @@ void Lifecycle::SaveHalt() {
       },
       [this](const Status& status) {
         halt_saved_ = status.ok() && halt_;
+        halt_unsavable_ = !status.ok();
         if (!status.ok()) next_job_at_ = context_.runtime.Now() + context_.timing.takeover;
       });
 }
@@ -359,7 +364,7 @@ void Lifecycle::Halt(HaltRecord record) {
   if (halt_) return;
   context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(record.reason), record.message);
   halt_ = std::move(record);
-  halt_saved_ = false;
+  halt_saved_ = halt_unsavable_ = false;
   next_job_at_ = Time::min();
   storage_.Cancel();
   Suspend();

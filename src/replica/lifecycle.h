@@ -89,6 +89,7 @@ class Lifecycle {
   std::optional<Status> opening_;
   std::optional<HaltRecord> halt_;
   bool halt_saved_ = false;
+  bool halt_unsavable_ = false;  // The last try failed, and another will follow.
 
   bool open_ = false;
   bool needs_recovery_ = false;

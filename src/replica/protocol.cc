@@ -82,7 +82,7 @@ Time Protocol::Drive() {
 void Protocol::Describe(ReplicaStatus& status) const {
   status.state = standing_.state;
   status.reason = standing_.reason;
-  status.halt = lifecycle_.halt();
+  status.halt = standing_.state == ReplicaState::kHalted ? lifecycle_.halt() : std::nullopt;
   status.sync = {};
   if (standing_.state != ReplicaState::kServing) {
     status.sync = committer_.attached() ? fetcher_->progress() : storage_.sync_progress();
