@@ -96,3 +96,15 @@ uniform transfers, which change two keys in three, pages averaged about 560 byte
 A spare bit of a page's address says that it is packed, so older pages are read as they are. Release
 0.1.0, started on such a directory, took the pages for damage and began to rebuild them. That is safe
 but slow and alarming, so the marker now says format 2, and 0.1.0 refuses it.
+
+## Against the first release
+
+Offered 150,000 tx/s for 30 s after 20 s of warm-up, taking turns on an idle machine with no AVX-512:
+
+| | tx/s | p99 ms | Reads a transfer | Cores |
+|---|---|---|---|---|
+| 0.1.0 | 121,100, 113,000, 106,300 | 5,800, 7,500, 8,800 | 0.61 | 8 |
+| 49397e7 | All three held | 84, 98, 110 | 0.31, 0.32, 0.33 | 12 |
+
+The tail grows as the state ages, and [a noisier machine](comparison.md) had missed at this rate. So
+150,000 is at the edge, and the published figure stays at 125,000.
