@@ -273,7 +273,13 @@ job. With 300 nodes on one disk that job took up to 2 s, and 22 nodes that had e
 Each started with no halt, executed the block rightly, since the fault ends with the process, and served. No vote, marker or
 answer was wrong. The earlier runs of this size had their data in memory, or did not meet it.
 
-So none of these three runs counts towards the goal of an hour, which stands at 46 minutes, all of 0.1.0 or builds just before it.
+So none of these three runs counts towards the goal of an hour, which had 46 minutes, all of 0.1.0 or builds just before it.
+
+From e584cfa a node shows `recovering` until the record is durable, or until a first write of it has failed, so that a dead
+disk still shows a halt. Two runs on the disk followed, with no violation: 10 nodes for 100 s (seed 9301), and 300 nodes for
+180 s (seed 9203, keeping 300 versions). They restarted only six halted nodes, so the fix rests mainly on its simulation test.
+While it saves the record a node still serves committed data to syncing peers, which prove it, and a write that hangs for good
+would leave it in `recovering`.
 
 ### By hand
 
