@@ -124,10 +124,11 @@ void AwaitServing(Session& session, Duration patience) {
   });
 }
 
-void WatchUntilDone(Session& session, const Writers& writers, double seconds) {
+void WatchUntilDone(Session& session, const Writers& writers, const LedgerCopy& ledger,
+                    double seconds) {
   const Time began = session.runtime().Now();
   const Time end = began + std::chrono::round<Duration>(seconds * 1s);
-  const auto over = [&] { return interrupted || session.runtime().Now() > end; };
+  const auto over = [&] { return interrupted || ledger.lost() || session.runtime().Now() > end; };
   while (!session.Await(5s, over)) {
     const Writers::Progress progress = writers.progress();
     ShowProgress(fmt::format("{:4} s  {:9} acknowledged, up to version {}",
@@ -135,6 +136,7 @@ void WatchUntilDone(Session& session, const Writers& writers, double seconds) {
                              progress.version));
   }
   EndProgress();
+  if (ledger.lost()) PrintLine("Ending early: the nodes pruned a version before it was recorded");
 }
 
 Status Run(const Arguments& arguments, bool injects) {
@@ -164,14 +166,14 @@ Status Run(const Arguments& arguments, bool injects) {
     Arena arena{session, machines, &writers, arguments.patience};
     std::optional<Nemesis> nemesis;
     if (injects) nemesis.emplace(arena, ChosenKinds(arguments), arguments.gap, dice.Fork());
-    WatchUntilDone(session, writers, arguments.seconds);
+    WatchUntilDone(session, writers, ledger, arguments.seconds);
     session.notes().Add("healing", "");
     nemesis.reset();
     session.notes().Add("healed", "");
     writers.Finish(arguments.patience);
     last = AwaitConvergence(session, arguments.patience);
   }
-  session.Await(arguments.patience, [&] { return ledger.size() > last; });
+  session.Await(arguments.patience, [&] { return ledger.lost() || ledger.size() > last; });
   const std::uint64_t transactions = writers.progress().transactions;
   RecordFinalLedgers(session, workload, last, arguments.patience);
   TF_TRY(ledger.Close());

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/coding.h"
 #include "merkle/sha256.h"
@@ -35,9 +34,9 @@ Status LedgerCopy::Close() {
 
 void LedgerCopy::Follow(Dice dice) {
   Duration turn = kTurn;
-  std::set<MemberIndex> pruned_at;  // The nodes that no longer have the next version.
+  std::vector<MemberIndex> sources = session_.nodes();  // Those that may have the next version.
   while (!stopping_) {
-    const MemberIndex node = dice.Pick(session_.nodes());
+    const MemberIndex node = dice.Pick(sources);
     const Time began = session_.runtime().Now();
     const auto keep = [&](std::uint64_t /*version*/, const std::vector<std::string>& parts) {
       const Time now = session_.runtime().Now();
@@ -52,12 +51,13 @@ void LedgerCopy::Follow(Dice dice) {
     const Status ended = session_.Subscribe(node, request, timeout, keep);
     if (next_ > request.from_version()) {
       turn = std::max(turn / 2, kTurn);
-      pruned_at.clear();
+      sources = session_.nodes();
     } else if (session_.runtime().Now() - began > timeout * 3 / 4) {
       turn = std::min(2 * turn, kLongestTurn);
     }
-    if (ended.code() == Code::kPruned) pruned_at.insert(node);
-    if (pruned_at.size() == session_.nodes().size()) {
+    if (ended.code() == Code::kPruned) std::erase(sources, node);
+    if (sources.empty()) {
+      lost_ = true;
       const std::string error = fmt::format(
           "every node pruned version {} before it was recorded: retain more", next_.load());
       return session_.notes().Add("harness-error", "", {{"error", error}});

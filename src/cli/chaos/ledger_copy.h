@@ -19,6 +19,8 @@ class LedgerCopy {
 
   // How many versions it holds.
   std::uint64_t size() const { return next_; }
+  // Whether every node pruned the next version first, so that the copy can grow no more.
+  bool lost() const { return lost_; }
   // Fails if the file could not be written.
   Status Close();
 
@@ -29,6 +31,7 @@ class LedgerCopy {
   Session& session_;
   ExchangeFile file_;
   std::atomic<std::uint64_t> next_ = 0;
+  std::atomic<bool> lost_ = false;
   std::atomic<bool> stopping_ = false;
   std::unique_ptr<Thread> thread_;
 };
