@@ -159,17 +159,21 @@ def test_each_host_strikes_its_own_members_and_all_lose_power_together(
 
     summary = check(record, *archives)
     assert summary["faults"]["blackout"] >= 11
+    times = [note["time_us"] for note in notes(record)]
+    ended = summary["longest_pause_ended_us"]
+    assert times[0] < ended - 1000 * summary["longest_pause_ms"] < ended < times[-1]
     assert summary["checks"]["quorum-durable"] >= 2
 
 
-def test_a_record_says_when_the_ledger_was_pruned_before_it(make_cluster, record):
+def test_a_run_ends_and_says_why_when_the_ledger_was_pruned_before_it(make_cluster, record):
     cluster = make_cluster(*SHAPE, "--retain", 5, validators=1)
     wait_for(
         lambda: cluster.run("load", "--seconds", 1, "--rate", 100)
         and cluster.run("get", "--version", 0, "account", "a", code=None).returncode == PRUNED,
         "version 0 to be pruned",
     )
-    cluster.run("chaos", "observe", "--record", record, "--seconds", 1, "--patience", "2s")
+    run = cluster.run("chaos", "observe", "--record", record, "--seconds", 1000, "--patience", "2s")
+    assert "Ending early" in run.stdout
     assert [note for note in notes(record) if "pruned version 0" in note.get("error", "")]
 
 

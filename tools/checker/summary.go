@@ -28,6 +28,8 @@ type summary struct {
 	MedianMs     float64 `json:"p50_ms"`
 	TailMs       float64 `json:"p99_ms"`
 	PauseMs      float64 `json:"longest_pause_ms"`
+	// In microseconds since 1970, to compare with when a fault was undone.
+	PauseEnded instant `json:"longest_pause_ended_us"`
 	// From when every fault was undone until every node served the last version.
 	SettleSeconds float64 `json:"settle_seconds"`
 	// Nodes whose final stores still held a bit that was flipped on purpose.
@@ -57,8 +59,9 @@ func summarize(a *audit) *summary {
 		if sent.acknowledged <= healing {
 			inTime += sent.size
 		}
-		if i > 0 {
-			s.PauseMs = math.Max(s.PauseMs, rounded(float64(sent.acknowledged-batches[i-1].acknowledged)/1000))
+		pause := rounded(float64(sent.acknowledged-batches[max(i-1, 0)].acknowledged) / 1000)
+		if pause > s.PauseMs {
+			s.PauseMs, s.PauseEnded = pause, sent.acknowledged
 		}
 	}
 	s.Rate = math.Round(float64(inTime) / math.Max(s.Seconds, 0.1))
