@@ -77,7 +77,7 @@ class BucketRef {
   const Bucket* get() const { return bucket_; }
   const Bucket& operator*() const { return *bucket_; }
   const Bucket* operator->() const { return bucket_; }
-  bool shared() const { return bucket_->references.load(std::memory_order_relaxed) > 1; }
+  std::uint32_t use_count() const { return bucket_->references.load(std::memory_order_relaxed); }
 
   friend bool operator==(const BucketRef&, const BucketRef&) = default;
   friend bool operator==(const BucketRef& bucket, std::nullptr_t) {

@@ -91,7 +91,7 @@ const Slot* BucketCache::Coldest(const std::vector<Slot>& slots, std::size_t& ne
 
 const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
   const auto idle = [this](const WholeSlot& slot) {
-    return !nodes_[slot.node].dirty() && !slot.bucket.shared();
+    return !nodes_[slot.node].dirty() && slot.bucket.use_count() == 1;
   };
   for (std::size_t i = 0; i < kFruitlessSamples; ++i) {
     if (const WholeSlot* coldest = Coldest(whole_, next_whole_, idle)) return coldest;
@@ -138,7 +138,7 @@ void BucketCache::Pack(const Packing& packing) {
 
 void BucketCache::Offer(const Packing& packing, const Budget& budget) {
   // The cache and the offer hold one reference each. Any other is a block that is about to use it.
-  const bool idle = packing.bucket->references.load(std::memory_order_relaxed) == 2;
+  const bool idle = packing.bucket.use_count() == 2;
   if (idle && !IsHot(nodes_[packing.node]) && whole_bytes_ > WholeLimit(budget)) Pack(packing);
 }
 

@@ -52,8 +52,9 @@ void Checkpointer::OnApplied() {
 }
 
 void Checkpointer::Assess(std::size_t shard) {
-  standings_[shard].backlog = shards_[shard]->Backlog();
-  standings_[shard].crowded = shards_[shard]->checkpoints().ShouldWriteEarly();
+  const Shard::Pressure pressure = shards_[shard]->pressure();
+  standings_[shard].backlog = pressure.backlog;
+  standings_[shard].crowded = pressure.crowded;
 }
 
 void Checkpointer::OnCommitted(Version version) {

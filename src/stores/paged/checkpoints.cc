@@ -158,8 +158,7 @@ Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<Packing> buck
   return addresses;
 }
 
-bool Checkpoints::ShouldWriteEarly() const {
-  const Tree::Summary tree = tree_.summary();
+bool Checkpoints::ShouldWriteEarly(const Tree::Summary& tree) const {
   return tree.cache_packs &&
          tree.untaken_bytes >
              std::max(tree.cache_limit_bytes / kCachePerEarlyByte, least_early_bytes_);

@@ -58,7 +58,7 @@ class Checkpoints {
   // Checkpoints a committed tip, as often as it takes to hold every node.
   Status WriteWhole();
 
-  bool ShouldWriteEarly() const;
+  bool ShouldWriteEarly(const Tree::Summary& tree) const;
   // After an error the shard must be opened again.
   Status WriteEarly();
 

@@ -291,7 +291,7 @@ class Repairer {
 
   Status Reapply(Shard& shard, Version version, std::span<const Update> updates) const {
     TF_TRY(shard.Apply(version, updates, version).status());
-    const bool checkpoint = shard.Backlog() >= 1;
+    const bool checkpoint = shard.pressure().backlog >= 1;
     if (checkpoint || version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
       TF_TRY(FlushRemade(shard, version));
     }

@@ -72,17 +72,18 @@ void Shard::SetBase(std::shared_ptr<const Base> base) {
   base_.swap(base);
 }
 
-double Shard::Backlog() const {
+Shard::Pressure Shard::pressure() const {
   const std::uint64_t replay_from = checkpoints_.durable().log_position;
   const Tree::Summary tree = tree_.summary();
   const Tuning& tuning = options_.tuning;
   // However many buckets have changed, recovery need not do worse than read through all the files.
   const double reads = std::min(tree.changed_buckets, pages_.total_bytes() / kScanGapBytes);
   const double log_bytes = tree.tip.log_position - replay_from;
-  return std::max({reads * kShardCount / tuning.replay_reads,
-                   log_bytes * kShardCount / tuning.replay_bytes,
-                   tree.changed_bytes / (tree.cache_limit_bytes * kChangedShareOfCache),
-                   tree.dirty_bytes / (tree.cache_limit_bytes * kDirtyShareOfCache)});
+  const double backlog = std::max(
+      {reads * kShardCount / tuning.replay_reads, log_bytes * kShardCount / tuning.replay_bytes,
+       tree.changed_bytes / (tree.cache_limit_bytes * kChangedShareOfCache),
+       tree.dirty_bytes / (tree.cache_limit_bytes * kDirtyShareOfCache)});
+  return {backlog, checkpoints_.ShouldWriteEarly(tree)};
 }
 
 Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed) {

@@ -52,9 +52,13 @@ class Shard final : public LogStore {
   std::shared_ptr<const Base> base() const;
   std::uint64_t replayed_versions() const { return replayed_versions_; }
 
-  // How far the shard has gone since its checkpoint. At 1 it has used its share of the replay that
-  // recovery may need, or of the memory for dirty buckets.
-  double Backlog() const;
+  struct Pressure {
+    // How far the shard has gone since its checkpoint. At 1 it has used its share of the replay
+    // that recovery may need, or of the memory for dirty buckets.
+    double backlog = 0;
+    bool crowded = false;  // Its pages should be written early.
+  };
+  Pressure pressure() const;
 
   // Recovery, in recovery.cc. A shard resumes or loads only once.
 
