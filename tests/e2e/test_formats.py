@@ -1,15 +1,21 @@
-"""Data that release 0.1.0 wrote. Every later release must open it whole, so never remake it."""
+"""Data that 0.1.0 (format 1) and 0.2.0 (format 2) wrote. It must open whole, so never remake it."""
 
 import json
+import shutil
 import tarfile
 
 import pytest
 from harness import ROOT, block_lines, json_lines, open_account, tallyfold
 
 
+@pytest.fixture(params=[1, 2], ids="format-{}".format)
+def data_format(request):
+    return request.param
+
+
 @pytest.fixture
-def saved(tmp_path):
-    with tarfile.open(ROOT / "tests/fixtures/format-1.tar.xz") as archive:
+def saved(data_format, tmp_path):
+    with tarfile.open(ROOT / f"tests/fixtures/format-{data_format}.tar.xz") as archive:
         for member in archive:
             archive.extract(member, tmp_path, set_attrs=False)
     return tmp_path
@@ -54,12 +60,24 @@ def test_the_backup_restores_each_version(saved):
     assert goes_on(saved, data, "later") == goes_on(saved, saved / "new", "later")
 
 
-def test_a_validators_vote_log_and_checkpoints_open(saved):
+def test_a_validators_vote_log_and_checkpoints_open(saved, data_format):
     data = saved / "validator"
     tallyfold("verify", "--data", data)
     before = inspect(data)["version"]
-    assert formats_of(data) == [1, 1]
+    assert formats_of(data) == [data_format] * 2
     command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
     assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
     assert formats_of(data) == [2, 2]
     tallyfold("verify", "--data", data)
+
+
+@pytest.mark.parametrize("data_format", [2])
+def test_a_halt_record_still_halts_a_node(saved, make_cluster):
+    cluster = make_cluster()
+    data = cluster.nodes()["v2"]["data_dir"]
+    cluster.stop("v2")
+    shutil.copy(saved / "halt/halted", data)
+    cluster.manage("start", "v2", code=None)
+    cluster.wait_for_state("v2", "halted")
+    shown = json.loads(cluster.run("halt", "show", "--node", "v2", "--json").stdout)
+    assert shown.items() >= json.loads((saved / "halt/shown.json").read_text()).items()
