@@ -17,8 +17,9 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tallyfold TYPE INCLUDE COMPONENT
 install(EXPORT Tallyfold NAMESPACE Tallyfold:: FILE TallyfoldTargets.cmake
         DESTINATION ${package_directory} COMPONENT engine)
 
+# A program that asks for an earlier release still builds against this one.
 write_basic_package_version_file(${PROJECT_BINARY_DIR}/TallyfoldConfigVersion.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_SOURCE_DIR}/cmake/TallyfoldConfig.cmake
               ${PROJECT_BINARY_DIR}/TallyfoldConfigVersion.cmake
         DESTINATION ${package_directory} COMPONENT engine)
