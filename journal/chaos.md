@@ -279,7 +279,7 @@ From e584cfa a node shows `recovering` until the record is durable, or until a f
 disk still shows a halt. Two runs on the disk followed, with no violation: 10 nodes for 100 s (seed 9301), and 300 nodes for
 180 s (seed 9203, keeping 300 versions). They restarted only six halted nodes, so the fix rests mainly on its simulation test.
 While it saves the record a node still serves committed data to syncing peers, which prove it, and a write that hangs for good
-would leave it in `recovering`.
+would leave it in `recovering`. [The halt record](halt-record.md) closes both.
 
 ### By hand
 

@@ -131,15 +131,18 @@ Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes)
   return Replace(*file, bytes);
 }
 
-Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
+Status OverwriteCheckedFile(File& file, std::string_view contents) {
   std::string bytes;
   PutFixed64(bytes, Checksum(contents));
   bytes.append(contents);
+  TF_TRY(Replace(file, bytes));
+  return file.Sync();
+}
 
+Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
   const std::string temporary = path + ".new";
   TF_ASSIGN(const auto file, disk.Open(temporary, OpenMode::kCreate));
-  TF_TRY(Replace(*file, bytes));
-  TF_TRY(file->Sync());
+  TF_TRY(OverwriteCheckedFile(*file, contents));
   TF_TRY(disk.Rename(temporary, path));
   return disk.SyncDirectory(ParentOf(path));
 }

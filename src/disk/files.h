@@ -40,6 +40,9 @@ Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes)
 // Durably replaces a small file with `contents` and a checksum, by way of "<path>.new". A crash or
 // an error leaves the old contents or the new. It needs free space.
 Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents);
+// Writes and syncs the same bytes in place, which needs no free space if the file is long enough.
+// A crash or an error may leave it damaged.
+Status OverwriteCheckedFile(File& file, std::string_view contents);
 // kNotFound if it is missing and kCorrupt if it is damaged. After a kill or an error the name may
 // be only in cache: sync the parent directory before relying on what was read.
 Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path);

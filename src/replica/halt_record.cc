@@ -1,11 +1,17 @@
 #include "replica/halt_record.h"
 
+#include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/files.h"
 
 namespace tallyfold {
 namespace {
 
+// Room for two headers and a message that names a long path, and for each vote.
+constexpr std::size_t kSpareBytes = 2 * kPageBytes;
+constexpr std::size_t kSpareBytesPerVote = 72;
+
+std::string SparePath(const std::string& directory) { return JoinPath(directory, "halt.spare"); }
 std::string HaltPath(const std::string& directory) { return JoinPath(directory, "halted"); }
 std::string ResyncPath(const std::string& directory) { return JoinPath(directory, "resync"); }
 
@@ -61,8 +67,29 @@ Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& 
                                               record.status().message()};
 }
 
+Status SyncHaltRecord(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(HaltPath(directory), OpenMode::kRead));
+  TF_TRY(file->Sync());
+  return disk.SyncDirectory(directory);
+}
+
+Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators) {
+  const std::size_t bytes = RoundUp(kSpareBytes + validators * kSpareBytesPerVote, kPageBytes);
+  const std::string path = SparePath(directory);
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kCreate));
+  TF_ASSIGN(const std::uint64_t size, file->Size());
+  if (size < bytes) TF_TRY(WriteRawFile(disk, path, std::string(bytes, '\0')));
+  TF_TRY(file->Sync());
+  return disk.SyncDirectory(directory);
+}
+
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record) {
-  return WriteCheckedFile(disk, HaltPath(directory), EncodeHaltRecord(record));
+  const std::string path = HaltPath(directory);
+  // If the spare is missing or will not move, opening makes a new file, or says why it cannot.
+  static_cast<void>(disk.Rename(SparePath(directory), path));
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kCreate));
+  TF_TRY(disk.SyncDirectory(directory));
+  return OverwriteCheckedFile(*file, EncodeHaltRecord(record));
 }
 
 Status ClearHaltRecord(Disk& disk, const std::string& directory) {

@@ -2,6 +2,7 @@
 
 // Why a node halted, kept in its data directory so that it is still halted after a restart (A4).
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -39,6 +40,12 @@ Result<HaltRecord> DecodeHaltRecord(std::string_view bytes);
 
 // Nothing if the node is not halted. A record that cannot be read still halts it.
 Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& directory);
+// What a killed process wrote may be only in cache.
+Status SyncHaltRecord(Disk& disk, const std::string& directory);
+// Sets a file aside, so that the next WriteHaltRecord needs no free block or inode.
+Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators);
+// The name comes first, and halts the node by itself, so a disk that takes no data still keeps the
+// halt. After a crash or an error the record may be there and unreadable.
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record);
 // At its next start the node checks itself against the validators' certificates, as always, and
 // halts again if the cause remains.

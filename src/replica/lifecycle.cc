@@ -32,6 +32,7 @@ Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, V
       committer_(committer),
       voter_(voter),
       fetcher_(fetcher),
+      keeper_(context),
       jobs_(context.runtime) {
   jobs_.Start("lifecycle");
 }
@@ -39,7 +40,7 @@ Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, V
 void Lifecycle::Stop() {
   storage_.Cancel(/*for_good=*/true);
   Suspend();
-  if (halt_ && !halt_saved_) SaveHalt();
+  keeper_.Stop();
   jobs_.Stop();
 }
 
@@ -48,27 +49,29 @@ void Lifecycle::OnAnswer(NodeId from, const wire::Answer& answer) {
 }
 
 void Lifecycle::Drive(Time now) {
-  if (startup_ && !halt_) startup_->Drive(now);
+  if (startup_ && !halt()) startup_->Drive(now);
   if (std::optional<HaltRecord> verdict = committer_.TakeVerdict()) Halt(*std::move(verdict));
   if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
     Halt({HaltReason::kRecurringFault, voter_.failure().message()});
   }
   if (committer_.attached()) Watch(now);
-  if (!busy_ && now >= next_job_at_) StartNextJob();
+  keeper_.Drive(now, open_);
+  if (!halt() && !busy_ && now >= next_job_at_) StartNextJob();
+  storage_.SetSharing(open_ && !halt());
   TrackLag();
 }
 
 void Lifecycle::Restart(std::function<Status()> record, std::function<void(Status)> done) {
   storage_.Cancel();
   jobs_.Post([this, record = std::move(record), done = std::move(done)] {
-    const Status status = record();
+    const Status status = keeper_.Lift(record);
     const bool posted = context_.loop.Post([this, status, done] {
       if (status.ok()) {
         Suspend();
-        halt_.reset();
+        keeper_.Forget();
         startup_.reset();
         voter_.ForgetFailures();
-        open_ = halt_saved_ = false;
+        open_ = false;
         failures_ = 0;
         next_job_at_ = Time::min();
       }
@@ -79,10 +82,12 @@ void Lifecycle::Restart(std::function<Status()> record, std::function<void(Statu
 }
 
 Lifecycle::Standing Lifecycle::standing() const {
-  if (halt_) {
-    // A halt that has been shown must outlast a crash (A4), unless the disk refuses its record.
-    if (halt_saved_ || halt_unsavable_) return {ReplicaState::kHalted, halt_->message};
-    return {ReplicaState::kRecovering, "saving the evidence for a halt: " + halt_->message};
+  if (halt()) {
+    if (keeper_.durable()) return {ReplicaState::kHalted, halt()->message};
+    const Status& refusal = keeper_.refusal();
+    return {ReplicaState::kHalting,
+            fmt::format("its halt record is not durable yet ({}): {}",
+                        refusal.ok() ? "writing it" : refusal.message(), halt()->message)};
   }
   for (const Status* const failure : {&trouble_, &voter_.failure()}) {
     if (failure->code() == Code::kDiskFull) return {ReplicaState::kDiskFull, failure->message()};
@@ -159,10 +164,6 @@ void Lifecycle::TrackLag() {
 }
 
 void Lifecycle::StartNextJob() {
-  if (halt_) {
-    if (!halt_saved_) SaveHalt();
-    return;
-  }
   if (committer_.attached()) {
     if (far_behind_ || !std::exchange(needs_settling_, false)) return;
     jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
@@ -178,6 +179,8 @@ void Lifecycle::StartNextJob() {
 
   const Phase phase = storage_.engine()->phase();
   if (phase == Phase::kLive && !needs_snapshot_) {
+    // The keeper is setting space aside, which the first block may already need.
+    if (keeper_.busy()) return;
     needs_settling_ = true;
     return committer_.Attach(*storage_.engine());
   }
@@ -206,9 +209,7 @@ void Lifecycle::Open() {
            if (status.ok()) {
              OnOpened(std::move(*found));
            } else if (IsFatalAtOpen(code) || code == Code::kCorrupt || code == Code::kMismatch) {
-             // Nothing is written, not even the reason: the next start finds it again (R2).
-             Halt({HaltReason::kDamaged, status.message()});
-             halt_saved_ = true;
+             Halt({HaltReason::kDamaged, status.message()}, HaltKeeper::Record::kNeedless);
            } else {
              NoteFailure(status);
            }
@@ -226,16 +227,15 @@ void Lifecycle::OnOpened(Found found) {
   needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
   if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
   if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
-  if (found.opened.halt) {
-    Halt(*std::move(found.opened.halt));
-    halt_saved_ = true;
-  }
+  if (found.opened.halt) Halt(*std::move(found.opened.halt), HaltKeeper::Record::kSaved);
 }
 
 void Lifecycle::Discard() {
   RunJob(
       {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
       [this](const Status& status) {
+        // The job removes the record, even of a halt that came while it ran.
+        keeper_.SaveAgain();
         needs_discard_ = needs_recovery_ = !status.ok();
         if (!status.ok()) return NoteFailure(status);
         startup_.emplace(context_, committer_, voter_);
@@ -305,19 +305,6 @@ void Lifecycle::SyncSnapshot() {
       });
 }
 
-void Lifecycle::SaveHalt() {
-  RunJob(
-      doing_,
-      [this, record = *halt_] {
-        return WriteHaltRecord(context_.disk, context_.options.engine.directory, record);
-      },
-      [this](const Status& status) {
-        halt_saved_ = status.ok() && halt_;
-        halt_unsavable_ = !status.ok();
-        if (!status.ok()) next_job_at_ = context_.runtime.Now() + context_.timing.takeover;
-      });
-}
-
 void Lifecycle::RunJob(Standing doing, std::function<Status()> job,
                        std::function<void(Status)> then) {
   doing_ = std::move(doing);
@@ -360,12 +347,9 @@ void Lifecycle::NoteFailure(const Status& error) {
   }
 }
 
-void Lifecycle::Halt(HaltRecord record) {
-  if (halt_) return;
-  context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(record.reason), record.message);
-  halt_ = std::move(record);
-  halt_saved_ = halt_unsavable_ = false;
-  next_job_at_ = Time::min();
+void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
+  if (keeper_.halt()) return;
+  keeper_.Halt(std::move(halt), record);
   storage_.Cancel();
   Suspend();
 }

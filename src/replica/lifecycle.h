@@ -4,7 +4,7 @@
 // starts the one slow job that is needed next, and looks again when that ends.
 //
 //   how things stand                                   job
-//   halted                                             save the evidence, then nothing (A4)
+//   halting or halted                                  none: see halt_keeper.h (A4)
 //   not open                                           open, which recovers (R1)
 //   a write failed, or prepared blocks were replaced   roll back, and repair any damage (C4)
 //   a resync was requested                             discard the stores, keeping the vote log
@@ -23,6 +23,7 @@
 
 #include "replica/committer.h"
 #include "replica/fetcher.h"
+#include "replica/halt_keeper.h"
 #include "replica/startup.h"
 #include "replica/storage.h"
 #include "replica/voter.h"
@@ -48,8 +49,9 @@ class Lifecycle {
     std::string reason;
   };
   Standing standing() const;
-  bool may_vote() const { return !halt_ && committer_.attached() && HasReachedTarget(); }
-  const std::optional<HaltRecord>& halt() const { return halt_; }
+  bool may_vote() const { return !halt() && committer_.attached() && HasReachedTarget(); }
+  // Set from the decision on, whether or not its record is durable.
+  const std::optional<HaltRecord>& halt() const { return keeper_.halt(); }
   // Empty until the first attempts to open have ended.
   const std::optional<Status>& opening() const { return opening_; }
 
@@ -71,13 +73,12 @@ class Lifecycle {
   void Recover();
   void OnRecoveryFailed(const Status& error, bool has_peers);
   void SyncSnapshot();
-  void SaveHalt();
 
   // Runs `job` off the loop, and then `then` on it.
   void RunJob(Standing doing, std::function<Status()> job, std::function<void(Status)> then);
   void Suspend();
   void NoteFailure(const Status& error);
-  void Halt(HaltRecord record);
+  void Halt(HaltRecord halt, HaltKeeper::Record record = HaltKeeper::Record::kDue);
 
   Context& context_;
   Storage& storage_;
@@ -87,9 +88,7 @@ class Lifecycle {
 
   std::optional<Startup> startup_;
   std::optional<Status> opening_;
-  std::optional<HaltRecord> halt_;
-  bool halt_saved_ = false;
-  bool halt_unsavable_ = false;  // The last try failed, and another will follow.
+  HaltKeeper keeper_;
 
   bool open_ = false;
   bool needs_recovery_ = false;

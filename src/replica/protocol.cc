@@ -67,7 +67,7 @@ Time Protocol::Drive() {
   storage_.SetLate(CommitsAreLate(now));
 
   Lifecycle::Standing standing = lifecycle_.standing();
-  if (standing.state != standing_.state && standing.state != ReplicaState::kHalted) {
+  if (standing.state != standing_.state && !lifecycle_.halt()) {
     context_.Log(Severity::kInfo, "{} at version {}{}{}", StateName(standing.state),
                  Number(committer_.chain().base().version), standing.reason.empty() ? "" : ": ",
                  standing.reason);
@@ -82,7 +82,7 @@ Time Protocol::Drive() {
 void Protocol::Describe(ReplicaStatus& status) const {
   status.state = standing_.state;
   status.reason = standing_.reason;
-  status.halt = standing_.state == ReplicaState::kHalted ? lifecycle_.halt() : std::nullopt;
+  status.halt = lifecycle_.halt();
   status.sync = {};
   if (standing_.state != ReplicaState::kServing) {
     status.sync = committer_.attached() ? fetcher_->progress() : storage_.sync_progress();
@@ -139,7 +139,7 @@ void Protocol::OnWant(NodeId from, const wire::Want& want) {
 Time Protocol::DriveClients(Time now) {
   const Status refusal = RefusalOf(standing_.state, standing_.reason);
   // Submissions outlast a rollback, since they may already be ordered.
-  if (refusal.code() == Code::kHalted) submitter_.FailAll(refusal);
+  if (lifecycle_.halt()) submitter_.FailAll(refusal);
   submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr);
   if (!refusal.ok()) {
     reads_.FailAll(refusal);

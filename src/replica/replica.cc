@@ -172,7 +172,7 @@ class ThreadedReplica final : public Replica {
   }
 
   Status ClearHalt() override {
-    if (Refusal().code() != Code::kHalted) return Error(Code::kInvalid, "the node is not halted");
+    if (!status().halt) return Error(Code::kInvalid, "the node is not halted");
     return Restart(&ClearHaltRecord);
   }
 

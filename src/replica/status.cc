@@ -25,6 +25,8 @@ std::string_view StateName(ReplicaState state) {
       return "recovering";
     case ReplicaState::kDiskFull:
       return "disk_full";
+    case ReplicaState::kHalting:
+      return "halting";
     case ReplicaState::kHalted:
       return "halted";
   }

@@ -24,6 +24,7 @@ enum class ReplicaState : std::uint8_t {
   kServing,     // The only state that answers clients.
   kRecovering,  // Rolling back after a failed write, or repairing a store.
   kDiskFull,
+  kHalting,  // As silent as when halted, but a restart may still forget it.
   kHalted,
 };
 // A stable lower-case name, such as "catching_up".
@@ -77,10 +78,10 @@ struct PeerStatus {
 
 struct ReplicaStatus {
   ReplicaState state = ReplicaState::kStarting;
-  std::string reason;  // Why it is not serving.
-  std::optional<HaltRecord> halt;
-  SyncProgress sync;      // Of a snapshot, or of the history that it is catching up on.
-  SyncProgress backfill;  // Of the history below its floor.
+  std::string reason;              // Why it is not serving.
+  std::optional<HaltRecord> halt;  // While halting or halted.
+  SyncProgress sync;               // Of a snapshot, or of the history that it is catching up on.
+  SyncProgress backfill;           // Of the history below its floor.
 
   std::optional<Header> committed;
   Version ordered{};       // The newest block that it has heard of.

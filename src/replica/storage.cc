@@ -37,7 +37,7 @@ Storage::Storage(Context& context)
 Storage::~Storage() { StopBackfill(); }
 
 Result<std::string> Storage::Serve(NodeId from, std::string_view request) {
-  if (engine() == nullptr) return Error(Code::kNotReady, "the node is starting");
+  if (!sharing_) return Error(Code::kNotReady, "the node is starting or halting");
   return server_->OnCall(from, request);
 }
 
@@ -72,6 +72,7 @@ Result<Storage::Opened> Storage::Open() {
   }
   if (!opened.resync_requested) {
     TF_ASSIGN(opened.halt, ReadHaltRecord(disk, options_.directory));
+    if (opened.halt) TF_TRY(SyncHaltRecord(disk, options_.directory));
   }
   return opened;
 }

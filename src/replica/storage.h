@@ -26,6 +26,8 @@ class Storage {
   // Null until Open has succeeded, and then never changes.
   Engine* engine() const { return engine_.load(); }
   Result<std::string> Serve(NodeId from, std::string_view request);
+  // Serve refuses until this allows it, which must be after Open has succeeded.
+  void SetSharing(bool sharing) { sharing_ = sharing; }
   // Slows the serving of peers while this node's own commits fall behind.
   void SetLate(bool late) { late_ = late; }
   SyncProgress sync_progress() const;
@@ -67,6 +69,7 @@ class Storage {
   std::unique_ptr<Engine> owned_engine_;
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
+  std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
   mutable std::mutex mutex_;  // Guards the next four.

@@ -50,6 +50,19 @@ def test_a_halted_node_is_live_and_not_ready_and_says_why(make_cluster, tmp_path
     assert 'class="bad">halted<' in render(halted, tmp_path / "profile")
 
 
+def test_a_halt_whose_record_hangs_is_plain_to_see(make_cluster):
+    cluster = make_cluster("--allow-faults", "--accounts", 2)
+    cluster.fault("v1", "hold path=/halted")
+    cluster.fault("v1", "execute-wrongly")
+    cluster.submit([[transfer("n0000000000", "n0000000001", 5)]])
+    cluster.wait_for_state("v1", "halting")
+    metrics = fetch(cluster.nodes()["v1"], "/metrics")[1]
+    assert 'tallyfold_state{state="halting"} 1' in metrics and "tallyfold_halt_info{" in metrics
+    assert "not durable yet" in cluster.run("status", "--node", "v1").stdout
+    cluster.fault("v1", "release")
+    cluster.wait_for_state("v1", "halted")
+
+
 def test_the_alerts_and_the_dashboard_use_metrics_that_exist(make_cluster):
     cluster = make_cluster("--accounts", 100)
     load = cluster.start_load("--rate", 500)

@@ -153,12 +153,18 @@ void Cluster::Stop(NodeId id, Ending ending) {
   if (replica != nullptr) Add(past_counters_, replica->status().counters);
   lock.unlock();
   if (replica != nullptr) replica->Stop();
+  const ReplicaStatus last = replica != nullptr ? replica->status() : ReplicaStatus{};
   while (replica.use_count() > 1 || orderer.use_count() > 1) runtime_.Sleep(milliseconds(1));
   orderer.reset();
   replica.reset();
 
   if (member.disk == nullptr) return;
   if (member.disk->down()) member.disk->Restart();
+  // A directory that will not open halts the node with no record.
+  if (last.state == ReplicaState::kHalted && last.halt->reason != HaltReason::kDamaged &&
+      !*ReadHaltRecord(*member.base_disk, std::string(kDataDirectory))) {
+    oracle_.Report("A4: {} showed a halt that its disk has not kept", genesis_.Describe(id));
+  }
   if (genesis_.IsValidator(id)) {
     replica::VoteLog log(*member.base_disk, std::string(kDataDirectory), genesis_.LedgerHash());
     oracle_.CheckVoteLog(id, *log.Recover());

@@ -166,41 +166,6 @@ TEST(Agreement, Gap35_WithNoCertificateNothingCommits) {
   });
 }
 
-TEST(Agreement, Gap35_AHaltIsShownOnlyOnceItWouldOutlastAPowerCut) {
-  Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    const Version good = s.Pay(kA);
-    s.AwaitServing({kD}, good);
-    s.disk(kD).Inject({.kind = Fault::Kind::kHold, .path = "/halted", .times = Fault::kForever});
-    s.SetWrongExecution(kD, true);
-    s.Pay(kA);
-    s.Sleep(seconds(2));
-    EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kRecovering);
-    EXPECT_FALSE(s.StatusOf(kD).halt.has_value());
-    EXPECT_FALSE(s.replica(kD)->ReadAt(good).ok());
-
-    s.disk(kD).Release();
-    s.AwaitState(kD, ReplicaState::kHalted);
-    s.Stop(kD, Ending::kPowerCut);
-    s.SetWrongExecution(kD, false);
-    s.Start(kD);
-    ExpectHalted(s, kD, HaltReason::kRootMismatch, good);
-  });
-}
-
-TEST(Agreement, Gap35_AHaltIsShownEvenIfTheDiskRefusesItsRecord) {
-  Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    const Version good = s.Pay(kA);
-    s.AwaitServing({kD}, good);
-    s.disk(kD).Inject({.path = "/halted", .times = Fault::kForever});
-    s.SetWrongExecution(kD, true);
-    s.Pay(kA);
-    s.AwaitState(kD, ReplicaState::kHalted);
-    EXPECT_EQ(s.StatusOf(kD).halt->reason, HaltReason::kRootMismatch);
-  });
-}
-
 TEST(Agreement, Gap35_InAPartitionTheVotesOfMoreThanAThirdHaltIt) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

@@ -263,7 +263,8 @@ void Nemesis::TendReplica(NodeId id) {
 void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
   const bool disagreed =
       halt.reason == HaltReason::kRootMismatch || halt.reason == HaltReason::kOutvoted;
-  const bool damaged = halt.reason == HaltReason::kDamaged && corrupted_.contains(id);
+  const bool damaged = halt.reason == HaltReason::kDamaged &&
+                       (corrupted_.contains(id) || stopped_halting_.contains(id));
   if (!(disagreed && wrong_.contains(id)) && !damaged &&
       halt.reason != HaltReason::kRecurringFault) {
     return cluster_.oracle().Report("{} halted without cause: {}", cluster_.genesis().Describe(id),
@@ -272,12 +273,13 @@ void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
   if (Below(8) != 0) return;
   cluster_.disk(id).Release();
   const std::shared_ptr<Replica> replica = cluster_.replica(id);
-  if ((damaged ? replica->Resync() : replica->ClearHalt()).ok()) {
+  if ((damaged && corrupted_.contains(id) ? replica->Resync() : replica->ClearHalt()).ok()) {
     ++tallies_[fmt::format("halts: {}", HaltReasonName(halt.reason))];
   }
 }
 
 void Nemesis::Stop(NodeId id, Ending ending) {
+  if (cluster_.StatusOf(id).state == ReplicaState::kHalting) stopped_halting_.insert(id);
   cluster_.Stop(id, ending);
   restart_at_.emplace(id, cluster_.runtime().Now() + AnyPause());
 }

@@ -83,6 +83,7 @@ class Nemesis {
   std::map<NodeId, Version> must_reach_;  // What was acknowledged before each started.
   std::set<NodeId> corrupted_;
   std::set<NodeId> wrong_;
+  std::set<NodeId> stopped_halting_;  // Their halt records may lack the evidence.
   bool has_backup_ = false;
   std::uint64_t faults_ = 0;
   Tallies tallies_;

@@ -261,34 +261,29 @@ TEST(Replica, ReplaysALongGapWithFewCertificateChecks) {
   });
 }
 
+// Starts d far behind peers whose every read is delayed. Returns the version that they are at.
+Version StartBehindSlowPeers(Scenario& s, Duration delay) {
+  s.BringAll();
+  s.Stop(kD, Ending::kKill);
+  const Version last = s.Pay(kA, 1200);
+  for (const NodeId peer : {kA, kB, kC}) {
+    s.disk(peer).Inject({.kind = Fault::Kind::kSlow,
+                         .operations = Operations::kRead,
+                         .times = Fault::kForever,
+                         .delay = delay});
+  }
+  s.Start(kD);
+  return last;
+}
+
 TEST(Replica, CatchesUpFromPeersWhoseDisksAreSlow) {
-  Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    s.Stop(kD, Ending::kKill);
-    const Version last = s.Pay(kA, 1200);
-    for (const NodeId peer : {kA, kB, kC}) {
-      s.disk(peer).Inject({.kind = Fault::Kind::kSlow,
-                           .operations = Operations::kRead,
-                           .times = Fault::kForever,
-                           .delay = milliseconds(1)});
-    }
-    s.Start(kD);
-    s.AwaitServing({kD}, last);
-  });
+  Scenario::Run(
+      [](Scenario& s) { s.AwaitServing({kD}, StartBehindSlowPeers(s, milliseconds(1))); });
 }
 
 TEST(Replica, OvertakesALedgerThatGoesOnThoughItsPeersReadSlowly) {
   Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    s.Stop(kD, Ending::kKill);
-    s.Pay(kA, 1200);
-    for (const NodeId peer : {kA, kB, kC}) {
-      s.disk(peer).Inject({.kind = Fault::Kind::kSlow,
-                           .operations = Operations::kRead,
-                           .times = Fault::kForever,
-                           .delay = milliseconds(4)});
-    }
-    s.Start(kD);
+    StartBehindSlowPeers(s, milliseconds(4));
     for (int paid = 0; paid < 1200 && s.StatusOf(kD).state != ReplicaState::kServing; ++paid) {
       s.Pay(kA);
     }

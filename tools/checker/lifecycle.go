@@ -67,7 +67,7 @@ func (a *audit) testSilence(node string) {
 	answers, looks := a.diaries[node].answers, a.diaries[node].sightings
 	for i := range looks {
 		first := &looks[i]
-		if !contains([]string{"starting", "syncing", "halted"}, first.State) {
+		if !contains([]string{"starting", "syncing", "halting", "halted"}, first.State) {
 			continue
 		}
 		next := sort.Search(len(looks), func(j int) bool { return looks[j].began > first.ended })

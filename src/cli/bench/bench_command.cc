@@ -162,7 +162,7 @@ class Benchmark {
     TF_TRY(replica_->WaitUntilOpen().During("opening the benchmark's ledger, which has one size"));
     for (;; runtime_->Sleep(std::chrono::milliseconds(2))) {
       const ReplicaStatus status = replica_->status();
-      if (status.state == ReplicaState::kHalted) return {Code::kHalted, status.reason};
+      if (status.halt) return {Code::kHalted, status.reason};
       if (status.state == ReplicaState::kDiskFull) return {Code::kDiskFull, status.reason};
       if (status.state != ReplicaState::kServing) continue;
       network_.StartOrdering(status);

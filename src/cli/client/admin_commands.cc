@@ -40,6 +40,7 @@ class AdministeredNode {
     const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
     if (status.ok()) {
       if (status->has_halt()) node.halt_ = status->halt();
+      node.halting_ = status->state() == StateName(ReplicaState::kHalting);
       return node;
     }
     if (node.data_dir_.empty()) return status.status();
@@ -52,6 +53,7 @@ class AdministeredNode {
   const Network& network() const { return target_.network; }
   const std::string& name() const { return target_.client.nodes[0].name; }
   const std::optional<v1::Halt>& halt() const { return halt_; }
+  bool halting() const { return halting_; }
   std::string where() const { return data_dir_.empty() ? "its data directory" : data_dir_; }
   std::string_view when() const { return stopped_ ? "when it next starts" : "now"; }
 
@@ -82,6 +84,7 @@ class AdministeredNode {
   std::unique_ptr<Disk> disk_ = NewRealDisk();
   std::string data_dir_;  // Empty if it is on another machine.
   bool stopped_ = false;
+  bool halting_ = false;  // The halt's record is not durable.
   std::optional<v1::Halt> halt_;
 };
 
@@ -112,7 +115,8 @@ Status ShowHalt(const AdminArguments& arguments) {
   TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
   const std::optional<v1::Halt>& halt = node.halt();
   if (arguments.json) {
-    Json json = {{"name", node.name()}, {"halted", halt.has_value()}};
+    Json json = {
+        {"name", node.name()}, {"halted", halt && !node.halting()}, {"halting", node.halting()}};
     if (halt) json.update({{"reason", halt->reason()}, {"message", halt->message()}});
     if (halt && halt->has_own()) json["own"] = ToJson(halt->own());
     if (halt && halt->has_others()) {
@@ -123,7 +127,9 @@ Status ShowHalt(const AdminArguments& arguments) {
   } else if (!halt) {
     PrintLine(fmt::format("{} is not halted", node.name()));
   } else {
-    PrintLine(fmt::format("{} is halted ({}): {}", node.name(), halt->reason(), halt->message()));
+    PrintLine(fmt::format("{} is {} ({}): {}", node.name(), node.halting() ? "halting" : "halted",
+                          halt->reason(), halt->message()));
+    if (node.halting()) PrintLine("Its halt record is not durable yet, so a restart may forget it");
     if (halt->has_own()) PrintLine("It computed " + ToText(halt->own()));
     if (halt->has_others()) {
       PrintLine(fmt::format("{} signed {}",

@@ -87,7 +87,8 @@ void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
                   {{"state", state}});
   }
   if (status.has_halt()) {
-    metrics.Gauge("halt_info", "Why the node halted.", 1, {{"reason", status.halt().reason()}});
+    metrics.Gauge("halt_info", "Why the node is halting or halted.", 1,
+                  {{"reason", status.halt().reason()}});
   }
   if (status.has_version())
     metrics.Gauge("committed_version", "The commit point.", status.version());

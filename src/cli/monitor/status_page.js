@@ -86,7 +86,7 @@ function plot(id, points, series) {
 
 function showState(state, reason) {
   const good = ["serving", "ordering", "standby"].includes(state);
-  const bad = ["halted", "disk_full", "unreachable"].includes(state);
+  const bad = ["halting", "halted", "disk_full", "unreachable"].includes(state);
   setText("state", state.replace("_", " "));
   byId("state").className = good ? "good" : bad ? "bad" : "wait";
   byId("reason-box").hidden = !reason;
@@ -158,7 +158,7 @@ function show(status) {
   document.title = `${status.name}: ${status.state}`;
   setText("name", status.name);
   setText("identity", `${status.role} of ${status.ledger}`);
-  showState(status.state, status.halt ? `${status.halt.reason}: ${status.halt.message}` : status.reason);
+  showState(status.state, status.halt ? `${status.halt.reason}: ${status.reason}` : status.reason);
   const version = status.role === "stub" ? status.acknowledged : status.version;
   setText("version", version === undefined ? "none" : whole(version));
   setText("versions", `ordered ${whole(status.ordered)}, term ${whole(status.term)}`);

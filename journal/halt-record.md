@@ -1,0 +1,46 @@
+# The halt record
+
+**Problem.** A4 says that a halted node is still halted after a restart. Release 0.2.0 kept that only
+on a sound disk, as [the chaos runs](chaos.md) found:
+
+- The record was a new file, so a full disk refused it. The node showed `halted`, and a restart forgot it.
+- It was written by the thread that first waits for the pipeline to end, so one hung store held it back for good.
+- Meanwhile the node showed `recovering`, refused `halt clear`, and served syncing peers. It also served them
+  between opening its engine and finding an old record.
+
+## Where the record goes
+
+All but the last were reasoned, not built.
+
+| Option | |
+|---|---|
+| Give up the engine's `reserve`, and write a new file | On a full disk the reserve is already gone, and other writers race for what is freed |
+| A field of the overall marker, or of the vote log | A halted node writes no marker, followers have no vote log, and either is a new format |
+| A fixed file that is overwritten in place | Needs no space, but a torn "not halted" cannot be told from a torn halt, and 0.2.0 would not see it |
+| Prewrite `halted.new`, overwrite it, then rename | Needs no space, and is atomic. A disk that refuses or holds data writes keeps nothing |
+| A copy in each store's directory | Helps only where stores have their own devices. A node whose main directory is dead cannot start anyway |
+| **Prewrite `halt.spare`, rename it to `halted`, sync the name, then write the evidence over it** | Needs no space. The halt survives from the first step, and 0.2.0 reads it, since an unreadable record has always halted a node |
+
+The price is that a crash between the name and the evidence leaves a halt whose reason is only in the
+log. Under every other option that crash leaves no halt at all. The spare is 12 KiB, or 20 KiB with
+120 validators.
+
+A node that cannot make the spare starts anyway, and tries every second. Waiting for it would keep a
+node with a full disk from the failed write that frees the engine's reserve, and so from pruning (C6).
+With no spare the record starts as an empty file, which needs an inode and no block.
+
+## What it shows meanwhile
+
+| Option | |
+|---|---|
+| `halted` at once, with a flag for durability | Whoever reads only the state is told a promise that may not hold. That was the first bug |
+| `recovering`, with the halt attached | No new word, but `recovering` is documented to end by itself |
+| **A new state, `halting`** | Clients get `not_ready`, which they know. `halt` and `halt_info` are present, so 0.2.0's alert fires |
+
+## What cannot be closed
+
+A disk that takes no change at all, or a crash before the first rename, keeps nothing. The node has then
+never shown `halted`, and starts under A5: it votes and serves only after it has matched a certificate.
+
+A halted node still grants terms, and hands out the blocks and certificates that it holds in memory.
+They prove themselves, and a new stub may need its vote log (A3).

@@ -1,0 +1,71 @@
+#pragma once
+
+// Holds the node's halt, and makes it outlast a restart (A4). The node falls silent when the halt
+// is decided, but calls itself halted only once the record is durable.
+//
+//   crash                        at the next start
+//   before the record is named   checks itself afresh (A5)
+//   before the evidence syncs    halted, perhaps without the evidence
+//   any time later               halted, with the evidence
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "replica/context.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop. It writes from a thread of its own, so that the record never waits
+// behind a store whose device hangs.
+class HaltKeeper {
+ public:
+  enum class Record : std::uint8_t {
+    kDue,
+    kWriting,
+    kSaved,
+    kNeedless,  // The next start finds the cause again, and nothing may be written (R2).
+  };
+
+  explicit HaltKeeper(Context& context);
+  // After the loop has stopped. Makes a last attempt at a record that is not durable.
+  void Stop();
+
+  const std::optional<HaltRecord>& halt() const { return halt_; }
+  bool durable() const { return record_ == Record::kSaved || record_ == Record::kNeedless; }
+  // Why the disk last refused the record, if it has.
+  const Status& refusal() const { return refusal_; }
+  bool busy() const { return busy_; }
+
+  void Halt(HaltRecord halt, Record record);
+  // For when the record may have been removed, though the halt stands.
+  void SaveAgain();
+  // Saves a halt that is due. With no halt, and if `open`, it sets space aside for one.
+  void Drive(Time now, bool open);
+
+  // Runs `change`, which ends the halt on disk, after any write that is under way. It blocks, so it
+  // is not for the loop. If it succeeds nothing more is saved until the loop has called Forget.
+  Status Lift(const std::function<Status()>& change);
+  void Forget();
+
+ private:
+  const std::string& directory() const { return context_.options.engine.directory; }
+  void Save();
+  void OnSaved(const Status& status);
+  void Run(std::function<Status()> work, std::function<void(const Status&)> then);
+
+  Context& context_;
+  std::optional<HaltRecord> halt_;
+  Record record_ = Record::kDue;  // Means nothing without a halt.
+  Status refusal_;
+  bool reserved_ = false;
+  bool busy_ = false;
+  Time retry_at_ = Time::min();
+  Time warn_at_ = Time::max();
+  std::uint64_t forgotten_ = 0;
+  std::uint64_t lifted_ = 0;  // Only the writer may use it.
+  EventLoop writer_;
+};
+
+}  // namespace tallyfold::replica

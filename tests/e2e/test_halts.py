@@ -1,0 +1,81 @@
+"""Real processes that halt while their disks are full, slow, hung or failing, and then die."""
+
+import json
+
+import harness
+import pytest
+from harness import open_account, transfer, wait_for
+
+ENDINGS = pytest.mark.parametrize("ending", ["kill", "power-cut"])
+
+
+def halt(cluster):
+    return json.loads(cluster.run("halt", "show", "--node", "v2", "--json").stdout)
+
+
+def go_wrong(cluster, *faults):
+    cluster.submit([[open_account("a", 9), open_account("b", 9)]])
+    cluster.converge()
+    for fault in (*faults, "execute-wrongly"):
+        cluster.fault("v2", fault)
+    cluster.submit([[transfer("a", "b", 1)]], "--node", "v0")
+
+
+def halt_after_restart(cluster, ending):
+    cluster.fault("v2", ending)
+    wait_for(lambda: not cluster.pid("v2"), "v2 to die")
+    cluster.manage("start", "v2", code=None)
+    wait_for(lambda: cluster.nodes()["v2"]["state"] in ("halted", "serving"), "v2 to settle")
+    return halt(cluster)
+
+
+@ENDINGS
+@pytest.mark.parametrize(
+    "fault",
+    ["status", "slow delay=300ms path=/halted", "fail path=/halted after=1 times=2"],
+    ids=["sound", "slow", "failing"],
+)
+def test_a_halt_that_was_shown_outlasts_a_crash(cluster, fault, ending):
+    go_wrong(cluster, fault)
+    cluster.wait_for_state("v2", "halted")
+    evidence = halt(cluster)
+    assert evidence["own"]["state_root"] != evidence["others"]["state_root"]
+    assert halt_after_restart(cluster, ending) == evidence
+
+
+@ENDINGS
+def test_a_full_disk_takes_the_record(cluster, ending):
+    # The disk fills after the block is stored, and before the record is begun.
+    go_wrong(cluster, "hold path=/halted")
+    cluster.wait_for_state("v2", "halting")
+    cluster.fault("v2", "quota bytes=1 inodes=1")
+    cluster.fault("v2", "release")
+    cluster.wait_for_state("v2", "halted")
+    evidence = halt(cluster)
+    assert halt_after_restart(cluster, ending) == evidence
+
+
+@ENDINGS
+@pytest.mark.parametrize("fault", ["hold", "fail error=full times=forever"], ids=["held", "full"])
+def test_a_disk_that_takes_no_data_still_keeps_the_halt(cluster, fault, ending):
+    go_wrong(cluster, f"{fault} op=write path=/halted")
+    wait_for(lambda: "still halting" in cluster.log("v2"), "the warning")
+    assert cluster.nodes()["v2"]["state"] == "halting"
+    shown = halt(cluster)
+    assert shown["halting"] and not shown["halted"] and shown["own"] != shown["others"]
+    read = ("get", "account", "a", "--node", "v2", "--version", 0, "--timeout", "1s")
+    cluster.run(*read, code=harness.NOT_READY)
+
+    assert halt_after_restart(cluster, ending)["halted"]
+    cluster.run("halt", "clear", "--node", "v2", "--yes")
+    cluster.converge()
+
+
+def test_a_node_that_is_halting_can_be_cleared(cluster):
+    go_wrong(cluster, "fail op=write path=/halted times=forever")
+    cluster.wait_for_state("v2", "halting")
+    cluster.fault("v2", "clear")
+    cluster.fault("v2", "fail op=write path=/halted times=forever")
+    cluster.run("halt", "clear", "--node", "v2", "--yes")
+    cluster.converge()
+    assert not halt_after_restart(cluster, "power-cut")["halted"]

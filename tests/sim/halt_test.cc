@@ -1,0 +1,210 @@
+// A halt, between its decision and its record, on disks that are full, slow, hung or failing (A4).
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "sim/scenario.h"
+#include "sync/remote_source.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::HasSubstr;
+using Ending = Cluster::Ending;
+
+constexpr Version kGood{1};
+
+// Brings d to where it has voted for wrong roots, and halts as soon as the network heals. So a test
+// can spoil its disk without keeping it from executing the block.
+void BringToTheBrink(Scenario& s) {
+  s.BringAll();
+  s.AwaitServing(s.replicas(), s.Pay(kA));
+  s.SetWrongExecution(kD, true);
+  s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+    if (to != kD) return true;
+    const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+    return bulletin != nullptr && bulletin->block != nullptr && !bulletin->certificate;
+  });
+  const std::uint64_t votes = s.StatusOf(kD).counters.votes_cast;
+  s.Pay(kA);
+  s.Await([&] { return s.StatusOf(kD).counters.votes_cast > votes; });
+  s.SetWrongExecution(kD, false);
+  EXPECT_FALSE(s.StatusOf(kD).halt);
+}
+
+void HaltWith(Scenario& s, const Fault& fault) {
+  BringToTheBrink(s);
+  s.disk(kD).Inject(fault);
+  s.Heal();
+  s.Await([&] { return s.StatusOf(kD).halt.has_value(); });
+}
+
+Fault Always(Fault::Kind kind, Operations operations = Operations::kChanges) {
+  return {.kind = kind,
+          .operations = operations,
+          .times = Fault::kForever,
+          .effect = Fault::Effect::kNone};
+}
+
+Status AskForHistory(Scenario& s) {
+  const std::shared_ptr<Replica> replica = s.replica(kD);
+  const auto call = [&](std::string_view request, Duration) {
+    return replica->OnCall(kA, request);
+  };
+  return NewRemoteSource("d", call)->Describe(seconds(1)).status();
+}
+
+void ExpectHalting(Scenario& s, std::string_view why) {
+  const std::uint64_t votes = s.StatusOf(kD).counters.votes_cast;
+  EXPECT_TRUE(HasCode(AskForHistory(s), Code::kNotReady));
+  EXPECT_TRUE(HasCode(s.replica(kD)->ReadAt(kGood), Code::kNotReady));
+  s.Pay(kA, 3);
+  s.Sleep(seconds(3));
+  const ReplicaStatus status = s.StatusOf(kD);
+  EXPECT_EQ(status.state, ReplicaState::kHalting);
+  EXPECT_THAT(status.reason, HasSubstr(why));
+  EXPECT_EQ(status.counters.votes_cast, votes);
+  EXPECT_EQ(s.CommittedAt(kD), kGood);
+  EXPECT_THAT(s.Log(), HasSubstr("still halting"));
+}
+
+// Returns the halt that d then shows. It serves no peer on the way there.
+HaltRecord HaltAfterRestart(Scenario& s, Ending ending) {
+  s.Stop(kD, ending);
+  s.Start(kD);
+  s.Await([&] {
+    EXPECT_FALSE(AskForHistory(s).ok());
+    return s.StatusOf(kD).state == ReplicaState::kHalted;
+  });
+  return s.StatusOf(kD).halt.value_or(HaltRecord{});
+}
+
+void ExpectTheEvidenceToLast(Scenario& s) {
+  s.AwaitState(kD, ReplicaState::kHalted);
+  const std::optional<HaltRecord> shown = s.StatusOf(kD).halt;
+  ASSERT_TRUE(shown && shown->own && shown->others);
+  EXPECT_TRUE(HaltAfterRestart(s, Ending::kPowerCut) == *shown);
+}
+
+TEST(Halt, Gap35_AFullDiskTakesTheRecord) {
+  Scenario::Run([](Scenario& s) {
+    BringToTheBrink(s);
+    ASSERT_OK(s.disk(kD).SetQuota({.bytes = 0, .inodes = 0}));
+    s.Heal();
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+TEST(Halt, Gap35_WithAHungDiskItIsSilentAndHaltedOnlyOnceThatWouldLast) {
+  Scenario::Run([](Scenario& s) {
+    HaltWith(s, Always(Fault::Kind::kHold));
+    ExpectHalting(s, "not durable");
+    s.disk(kD).Release();
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+TEST(Halt, Gap35_ARefusedRecordIsShownAndTriedAgain) {
+  Scenario::Run([](Scenario& s) {
+    HaltWith(s, Always(Fault::Kind::kFail));
+    ExpectHalting(s, "injected failure");
+    s.disk(kD).ClearFaults();
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+TEST(Halt, OnASlowDiskItIsHaltedOnlyOnceThatWouldLast) {
+  Scenario::Run([](Scenario& s) {
+    Fault slow = Always(Fault::Kind::kSlow);
+    slow.delay = seconds(1);
+    HaltWith(s, slow);
+    ExpectHalting(s, "not durable");
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+TEST(Halt, TheRecordDoesNotWaitForAStoreThatHangs) {
+  Scenario::Run([](Scenario& s) {
+    BringToTheBrink(s);
+    s.AwaitServing({kA}, Next(kGood));
+    const wire::Bulletin verdict{.certificate = s.replica(kA)->ReadCertified()->certificate};
+    s.disk(kD).Inject({.kind = Fault::Kind::kHold, .path = "/state_03/", .times = Fault::kForever});
+    s.Pay(kA);
+    s.Await([&] { return s.disk(kD).tally().held > 0; });
+    s.Announce(verdict, {kD});
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+TEST(Halt, OutlastsARestartThoughTheDiskTakesNoData) {
+  for (const Fault::Kind kind : {Fault::Kind::kFail, Fault::Kind::kHold}) {
+    Scenario::Run([&](Scenario& s) {
+      HaltWith(s, Always(kind, Operations::kWrite));
+      ExpectHalting(s, "not durable");
+      EXPECT_THAT(HaltAfterRestart(s, Ending::kPowerCut).message, HasSubstr("unreadable"));
+      ASSERT_OK(s.replica(kD)->ClearHalt());
+      s.AwaitServing({kD}, s.Pay(kA));
+    });
+  }
+}
+
+TEST(Halt, OutlastsAFailureAtEachStepOfItsRecord) {
+  for (std::uint64_t step = 0; step < 12; ++step) {
+    Scenario::Run(
+        [&](Scenario& s) {
+          HaltWith(s, {.path = "/halted", .after = step % 4});
+          ExpectTheEvidenceToLast(s);
+          EXPECT_EQ(s.disk(kD).tally().struck, 1);
+        },
+        step + 1);
+  }
+}
+
+TEST(Halt, ARecordThatAKillLeftInCacheIsSyncedBeforeItIsShown) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Scenario::Run(
+        [](Scenario& s) {
+          HaltWith(s, {.kind = Fault::Kind::kKill,
+                       .operations = Operations::kSync,
+                       .path = "/halted",
+                       .effect = Fault::Effect::kNone});
+          s.Await([&] { return s.disk(kD).down(); });
+          HaltAfterRestart(s, Ending::kKill);
+          ExpectTheEvidenceToLast(s);
+        },
+        seed);
+  }
+}
+
+TEST(Halt, ClearingWhileItIsHaltingLeavesNoRecordAndSetsSpaceAsideAgain) {
+  Scenario::Run([](Scenario& s) {
+    Fault slow = Always(Fault::Kind::kSlow);
+    slow.delay = milliseconds(200);
+    HaltWith(s, slow);
+    EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kHalting);
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.disk(kD).ClearFaults();
+    s.AwaitServing({kD}, s.Pay(kA));
+    EXPECT_OK(AskForHistory(s));
+    EXPECT_OK(ReadRawFile(s.disk(kD), JoinPath(kDataDirectory, "halt.spare")));
+    s.Stop(kD, Ending::kPowerCut);
+    s.Bring({kD});
+  });
+}
+
+TEST(Halt, AClearThatFailsHalfWayLeavesItHalted) {
+  Scenario::Run([](Scenario& s) {
+    BringToTheBrink(s);
+    s.Heal();
+    s.AwaitState(kD, ReplicaState::kHalted);
+    s.disk(kD).Inject({.operations = Operations::kRemove, .effect = Fault::Effect::kFull});
+    EXPECT_TRUE(HasCode(s.replica(kD)->ClearHalt(), Code::kIo));
+    s.Sleep(seconds(1));
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
