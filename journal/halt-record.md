@@ -37,6 +37,17 @@ With no spare the record starts as an empty file, which needs an inode and no bl
 | `recovering`, with the halt attached | No new word, but `recovering` is documented to end by itself |
 | **A new state, `halting`** | Clients get `not_ready`, which they know. `halt` and `halt_info` are present, so 0.2.0's alert fires |
 
+## Checks
+
+`tests/sim/halt_test.cc` and `tests/e2e/test_halts.py` halt a node on a full, slow, hung or failing disk,
+and then kill it or cut its power. The full disk is the fault layer's quota, not a real file system. Every
+simulated stop now also checks that a node that showed `halted` has a record.
+
+| Run | Faults | Halts | Violations |
+|---|---|---|---|
+| Simulation, seeds 800000 to 800399 | 44,940 | 283 | 0 |
+| 10 real nodes for 90 s, data in memory, seed 9401: wrong execution, kills, power cuts, full and slow disks, blackouts | 206 | 21 | 0 |
+
 ## What cannot be closed
 
 A disk that takes no change at all, or a crash before the first rename, keeps nothing. The node has then
