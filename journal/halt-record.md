@@ -45,8 +45,9 @@ simulated stop now also checks that a node that showed `halted` has a record.
 
 | Run | Faults | Halts | Violations |
 |---|---|---|---|
-| Simulation, seeds 800000 to 800399 | 44,940 | 283 | 0 |
+| Simulation, seeds 800000 to 800799 | 90,240 | 518 | 0 |
 | 10 real nodes for 90 s, data in memory, seed 9401: wrong execution, kills, power cuts, full and slow disks, blackouts | 206 | 21 | 0 |
+| The same on a disk, at half the rate, seed 9402 | 212 | 23 | 0 |
 
 ## What cannot be closed
 
