@@ -9,8 +9,13 @@
 namespace tallyfold {
 namespace {
 
-// A small node takes its 22 writes in a few turns, so that hundreds of nodes fit on one machine.
-std::size_t WriterCount(std::size_t threads) { return threads <= 2 ? 6 : kStoreCount; }
+// Syncs that wait together share the device's flushes and the file system's journal commits, so
+// even two cores do best with a writer for each store. A node that is small in memory as well takes
+// the 22 in a few turns, so that the threads of hundreds fit on one machine.
+std::size_t WriterCount(const EngineOptions& options) {
+  constexpr std::uint64_t kSmallMemoryBytes = 512 << 20;
+  return options.threads <= 2 && options.memory_bytes <= kSmallMemoryBytes ? 6 : kStoreCount;
+}
 
 }  // namespace
 
@@ -34,7 +39,7 @@ Site::Site(EngineOptions engine_options, Disk& site_disk, Runtime& site_runtime)
       disk(site_disk),
       runtime(site_runtime),
       workers(std::make_shared<WorkerPool>(runtime, "worker", options.threads)),
-      writers(std::make_shared<WorkerPool>(runtime, "writer", WriterCount(options.threads))),
+      writers(std::make_shared<WorkerPool>(runtime, "writer", WriterCount(options))),
       damage(runtime) {}
 
 Site::Site(EngineOptions engine_options, const Site& parent)
