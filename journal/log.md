@@ -43,7 +43,8 @@ writes and syncs, 400 commits a run, the range of four runs:
 Zeroing ahead saves about half a millisecond on small frames, out of a budget of 20, and less
 on large ones. It writes every byte twice, gives each idle node 22 MiB of zeros, and makes a
 file's size say nothing about whether a store is ahead of the marker. So the log appends. The
-log's own encoding and checksums are lost in the noise of the same rows.
+log's own encoding and checksums are lost in the noise of the same rows. Fewer zeros, for small
+frames only, were [later tried in the node](small-commits.md), and dropped too.
 
 ## Padding to the physical sector
 

@@ -93,9 +93,8 @@ write that extends a file goes to a kernel thread anyway. `fallocate` seemed to 
 requests in new files, and saved none in files of 24 MiB. In the node, 8 or 4 writers saved at most
 0.15 of a core and added 1 to 2 ms.
 
-Only the last row is a large gain, and it is the thing to try next. It needs logs that end in zeros,
-so that a file's size no longer says whether a store is ahead, and a batched write in the disk
-interface and its fault model.
+Only the last row looked like a large gain. Most of it went once the whole machine's processor time
+was counted: see [the cost of a small commit](small-commits.md).
 
 ## The allocator (measured, unchanged)
 
