@@ -29,6 +29,28 @@ cluster simulation found it: a failed marker write, a read error on the one dura
 cut while that copy was being overwritten. A read error says nothing about which copy is in doubt. So
 an unreadable copy is now replaced by a rename, with the lowest sequence, and the usual rule follows.
 
+## Tearing the copy that was adopted
+
+A 25-minute run of 300 nodes on five machines (0.2.0, seed 10110) failed `commit-point` 39 times, on four
+nodes. Each had stopped between the two copies, so that one held V and the other V-1, and `inspect` said
+V. Each then lost power early in its recovery, and came back at V-1. Rewriting the higher copy first had
+torn the only one that held V. No running node had shown V, since that waits for both copies, and V was
+certified and fetched again. But C2 says that recovery takes the higher copy, and offline reads show it.
+
+| Option | |
+|---|---|
+| Let the checker excuse a fall of one marker write | The offline tools would go on showing a version that a node can lose |
+| Sync the higher copy, then rewrite the stale one first | A sync proves nothing after an earlier one failed, and then both copies are in doubt |
+| Have offline tools show the lower copy | They would disagree with what recovery then adopts |
+| **Replace the stale copy by a rename, as an unreadable one is** | Chosen. It costs one small file, after a crash between the copies only |
+
+`Marker.AnInterruptedRecoveryKeepsTheCopyThatItAdopted` fails without it. A disk too full for the new file
+gets the old order, since C6 comes first. And a higher copy that was only in a cache can still go with the
+power, before any recovery has finished. In both cases the node has served nothing above what it keeps.
+
+`Gap19_AMarkerThatIsOnlyInCacheIsMadeDurable` expected a recovery to touch the marker's files four times.
+It now expects eight when a copy is stale, and cuts the power at each.
+
 ## Rounds
 
 One thread flushes all 22 stores up to the newest staged version, waits for them, and starts again.

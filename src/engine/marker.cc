@@ -168,14 +168,19 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
     if (!copy.ok()) {
       if (!invalid) invalid = index;
       if (code != Code::kNotFound && code != Code::kCorrupt) unreadable = copy.status();
-    } else if (!files.found_ || copy->sequence > files.sequence_) {
+      continue;
+    }
+    if (files.found_ && EncodeBody(*files.found_) != EncodeBody(copy->marker)) {
+      files.second_copy_ = Condition::kStale;
+    }
+    if (!files.found_ || copy->sequence > files.sequence_) {
       files.found_ = std::move(copy->marker);
       files.sequence_ = copy->sequence;
       files.first_copy_ = index;
     }
   }
   if (!files.found_) TF_TRY(unreadable);
-  files.second_copy_unreadable_ = !unreadable.ok();
+  if (!unreadable.ok()) files.second_copy_ = Condition::kUnreadable;
   if (invalid && unreadable.ok()) files.first_copy_ = *invalid;
   files.copy_lost_ = files.found_ && invalid;
   return files;
@@ -190,15 +195,23 @@ Status MarkerFiles::Write(const OverallMarker& marker) {
 
 // Makes sure that the second copy is durable, before the first is overwritten.
 Status MarkerFiles::SettleDoubt() {
-  if (second_copy_unreadable_) {
-    const std::string path = PathOf(directory_, 1 - first_copy_);
-    TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(path + ".new", OpenMode::kCreate));
-    // The lower sequence tells any later recovery that the other copy is still the one in doubt.
-    TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, 0)));
-    TF_TRY(disk_->Rename(path + ".new", path));
+  if (second_copy_ != Condition::kCurrent) {
+    Status replaced = ReplaceSecondCopy();
+    // A full disk must not stop recovery (C6). A stale copy is durable, and nothing later than it
+    // has been served, so it is safe to fall back on.
+    const bool can_stay = second_copy_ == Condition::kStale && replaced.code() == Code::kDiskFull;
+    if (!replaced.ok() && !can_stay) return replaced;
   }
   // An earlier run may have been killed after that rename.
   return disk_->SyncDirectory(directory_);
+}
+
+Status MarkerFiles::ReplaceSecondCopy() {
+  const std::string path = PathOf(directory_, 1 - first_copy_);
+  TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(path + ".new", OpenMode::kCreate));
+  // The lower sequence tells any later recovery that the other copy is still the one in doubt.
+  TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, 0)));
+  return disk_->Rename(path + ".new", path);
 }
 
 Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {

@@ -7,7 +7,9 @@
 // recovery both which copy to adopt and which it may overwrite first:
 //
 //   copies found       adopt        in doubt, so rewritten first
-//   both valid         the higher   the higher, which may be only in a cache
+//   both valid, alike  the higher   the higher, which may be only in a cache
+//   one stale          the higher   the same, but the stale one is first replaced by a rename, so
+//                                   that tearing the higher cannot undo what was adopted
 //   one valid          that one     the other
 //   one unreadable     the other    unknown, so the unreadable one is first replaced by a rename
 //   neither valid      nothing      (a new directory, or a halt if any store holds data)
@@ -98,7 +100,10 @@ class MarkerFiles {
  private:
   MarkerFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {}
 
+  enum class Condition : std::uint8_t { kCurrent, kStale, kUnreadable };
+
   Status SettleDoubt();
+  Status ReplaceSecondCopy();
   Status WriteCopy(std::size_t copy, const OverallMarker& marker);
 
   Disk* disk_;
@@ -106,7 +111,7 @@ class MarkerFiles {
   std::optional<OverallMarker> found_;
   bool copy_lost_ = false;
   std::size_t first_copy_ = 0;
-  bool second_copy_unreadable_ = false;
+  Condition second_copy_ = Condition::kCurrent;
   std::uint64_t sequence_ = 0;
   std::array<std::unique_ptr<File>, 2> files_;
   Status error_;

@@ -8,6 +8,14 @@
 namespace tallyfold {
 namespace {
 
+const std::string kDirectory = "/data";
+
+std::unique_ptr<Disk> NewDisk() {
+  std::unique_ptr<Disk> disk = NewMemoryDisk();
+  EXPECT_OK(CreateDirectories(*disk, kDirectory));
+  return disk;
+}
+
 OverallMarker LiveAt(std::uint64_t number) {
   const Version version{number};
   return {.phase = Phase::kLive,
@@ -45,35 +53,45 @@ TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
       HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDataFormat + 1)), Code::kNewerFormat));
 }
 
+// A rewrite takes this many changes at least, and at most.
+constexpr std::uint64_t kLeastSteps = 7;
+constexpr std::uint64_t kMostSteps = 11;
+
 // Each write is stopped by a kill or an error that leaves its bytes in the cache, and the last by a
 // power cut. Rewriting the durable copy first would lose both.
-void CrashThreeTimes(std::uint64_t seed, std::string_view unreadable) {
+void CrashThreeTimes(std::uint64_t seed, std::string_view unreadable,
+                     std::uint64_t depth = kLeastSteps, bool full = false) {
   SCOPED_TRACE(seed);
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  const std::unique_ptr<Disk> memory = NewMemoryDisk();
+  const std::unique_ptr<Disk> memory = NewDisk();
   const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
-  ASSERT_OK(MarkerFiles::Read(*disk, "/")->Write(LiveAt(5)));
+  ASSERT_OK(MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(5)));
 
   const std::array kinds = {seed % 2 == 0 ? Fault::Kind::kKill : Fault::Kind::kFail,
                             Fault::Kind::kKill, Fault::Kind::kPowerCut};
-  constexpr std::uint64_t kLeastSteps = 7;
+  if (full) {
+    ASSERT_OK(disk->SetQuota(*disk->Usage()));
+  }
   std::uint64_t steps = seed / 2;
-  for (std::size_t round = 0; round < kinds.size(); ++round, steps /= kLeastSteps) {
+  for (std::size_t round = 0; round < kinds.size(); ++round, steps /= depth) {
     if (round == 1 && !unreadable.empty()) {
       disk->Inject({.operations = Operations::kRead,
                     .path = std::string(unreadable),
                     .times = Fault::kForever});
     }
-    Result<MarkerFiles> files = MarkerFiles::Read(*disk, "/");
+    Result<MarkerFiles> files = MarkerFiles::Read(*disk, kDirectory);
     disk->ClearFaults();
     if (round == 1 && files.status().code() == Code::kIo) continue;  // The other copy is torn.
     ASSERT_TRUE(files->found());
-    disk->Inject({.kind = kinds[round], .after = steps % kLeastSteps});
-    EXPECT_FALSE(files->Write(round == 0 ? LiveAt(6) : *files->found()).ok());
+    disk->Inject({.kind = kinds[round], .after = steps % depth});
+    if (files->Write(round == 0 ? LiveAt(6) : *files->found()).ok()) {
+      EXPECT_GE(steps % depth, kLeastSteps);
+      continue;
+    }
     if (disk->down()) disk->Restart();
     EXPECT_FALSE(files->Write(LiveAt(7)).ok());
   }
-  const std::optional<OverallMarker> found = MarkerFiles::Read(*disk, "/")->found();
+  const std::optional<OverallMarker> found = MarkerFiles::Read(*disk, kDirectory)->found();
   ASSERT_TRUE(found);
   EXPECT_TRUE(found->version() == Version{5} || found->version() == Version{6});
 }
@@ -87,6 +105,54 @@ TEST(Marker, SurvivesTheSameWhenOneRecoveryCannotReadACopy) {
     CrashThreeTimes(seed, "marker.0");
     CrashThreeTimes(seed, "marker.1");
   }
+}
+
+TEST(Marker, SurvivesTheSameAtEveryStepOfReplacingAStaleCopyAndOnAFullDisk) {
+  for (std::uint64_t seed = 0; seed < 2 * kMostSteps * kMostSteps * kMostSteps; ++seed) {
+    CrashThreeTimes(seed, "", kMostSteps);
+    CrashThreeTimes(seed, "", kMostSteps, /*full=*/true);
+  }
+}
+
+Version VersionIn(Disk& disk, std::string_view copy) {
+  return DecodeMarkerCopy(*ReadRawFile(disk, JoinPath(kDirectory, copy)))->marker.version();
+}
+
+// Leaves version 6 durable in one copy, and version 5 in the other.
+std::unique_ptr<Disk> StopBetweenTheCopies(Runtime& runtime) {
+  std::unique_ptr<Disk> memory = NewDisk();
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, runtime, {});
+  Result<MarkerFiles> files = MarkerFiles::Read(*disk, kDirectory);
+  EXPECT_OK(files->Write(LiveAt(5)));
+  disk->Inject({.kind = Fault::Kind::kKill, .after = 2, .effect = Fault::Effect::kNone});
+  EXPECT_FALSE(files->Write(LiveAt(6)).ok());
+  EXPECT_EQ(VersionIn(*memory, "marker.0"), Version{6});
+  EXPECT_EQ(VersionIn(*memory, "marker.1"), Version{5});
+  return memory;
+}
+
+TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  for (std::uint64_t seed = 0; seed < 20 * kMostSteps * kMostSteps; ++seed) {
+    SCOPED_TRACE(seed);
+    const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
+    const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
+    for (const std::uint64_t steps : {seed % kMostSteps, seed / kMostSteps % kMostSteps}) {
+      disk->Inject({.kind = Fault::Kind::kPowerCut, .after = steps});
+      if (MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)).ok()) disk->CutPower();
+      disk->Restart();
+      ASSERT_EQ(MarkerFiles::Read(*disk, kDirectory)->found()->version(), Version{6});
+    }
+  }
+}
+
+TEST(Marker, AFullDiskDoesNotStopTheRewriteOfAStaleCopy) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {});
+  ASSERT_OK(disk->SetQuota(*disk->Usage()));
+  ASSERT_OK(MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)));
+  EXPECT_EQ(VersionIn(*disk, "marker.1"), Version{6});
 }
 
 }  // namespace

@@ -36,6 +36,10 @@ TEST_P(DiskSweep, Gap18_FailedSyncIsNotRetried) {
             .after = CarryOnThenCutPower});
 }
 
+// Recovery writes and syncs both copies. If a commit changed only one, it first creates, writes,
+// syncs and renames a replacement for the other.
+int RecoverySteps(int in_commit) { return in_commit == 1 || in_commit == 2 ? 8 : 4; }
+
 // Stops the marker's Nth operation in a commit, and then its Mth in the recovery that follows.
 void LeaveMarkerInCache(std::string_view how, int in_commit, int in_recovery, Survival survival) {
   SCOPED_TRACE(fmt::format("{} at {} and then at {}", how, in_commit, in_recovery));
@@ -46,7 +50,7 @@ void LeaveMarkerInCache(std::string_view how, int in_commit, int in_recovery, Su
     rig.Kill();
     Inject(rig, fmt::format("power-cut path=marker after={}", in_recovery));
     // Whatever commit point this shows is the least that any later recovery may find.
-    ASSERT_EQ(rig.Recover().ok(), in_recovery >= 4);
+    ASSERT_EQ(rig.Recover().ok(), in_recovery >= RecoverySteps(in_commit));
     rig.CutPower();
     rig.RecoverAndCheck();
   });
@@ -55,7 +59,7 @@ void LeaveMarkerInCache(std::string_view how, int in_commit, int in_recovery, Su
 TEST(DiskGaps, Gap19_AMarkerThatIsOnlyInCacheIsMadeDurable) {
   for (const char* how : {"kill", "fail"}) {
     for (int in_commit = 0; in_commit < 4; ++in_commit) {
-      for (int in_recovery = 0; in_recovery <= 4; ++in_recovery) {
+      for (int in_recovery = 0; in_recovery <= RecoverySteps(in_commit); ++in_recovery) {
         LeaveMarkerInCache(how, in_commit, in_recovery, Survival::kNothing);
         LeaveMarkerInCache(how, in_commit, in_recovery, Survival::kSeeded);
       }
