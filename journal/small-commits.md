@@ -54,7 +54,7 @@ threads and 8 MiB. 300 seeds passed, but two tests of the stub's pacing missed t
 `OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay` sent 19 reminders for 18. That was not
 traced, and it suggests that those bounds hold only for some timings.
 
-## Zeros ahead of each log (built, measured, dropped)
+## Zeros ahead of each log (built at 95fc48c, measured, dropped)
 
 An append of up to 32 KiB that grew its file was followed by zeros for 16 more like it, and never by more
 than had been appended since the last cut. A clean stop trimmed them, and recovery did not count them

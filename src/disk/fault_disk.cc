@@ -146,9 +146,7 @@ class FaultyDisk final : public FaultDisk {
     const std::string& chosen = files[schedule_.Random() % files.size()];
     TF_ASSIGN(const std::unique_ptr<File> file, base_.Open(chosen, OpenMode::kWrite));
     TF_ASSIGN(const std::uint64_t size, file->Size());
-    // A flip in the zeros ahead of a log would only be overwritten.
-    TF_ASSIGN(const std::uint64_t used, EndBeforeZeros(*file, 1));
-    const std::uint64_t offset = schedule_.Random() % used;
+    const std::uint64_t offset = schedule_.Random() % size;
     const AlignedBuffer sector(file->sector_bytes());
     const std::uint64_t start = RoundDown(offset, sector.size());
     TF_TRY(ReadPadded(*file, start, sector.span()));
@@ -238,14 +236,9 @@ class FaultyDisk final : public FaultDisk {
       return disk.WhileUp(life, [&] { return tracked->cache().Size(); });
     }
 
-    // A write that meets the quota is short. With no room at all, the zeros that end a file cannot
-    // be overwritten either, as on a file system that stores them as a hole.
+    // A write that meets the quota is short.
     Status WriteWithinQuota(std::uint64_t offset, std::span<const char> bytes) {
       if (bytes.empty()) return {};
-      if (disk.quota_.free_bytes() == 0) {
-        TF_ASSIGN(const std::uint64_t used, EndBeforeZeros(tracked->cache(), offset));
-        if (used == offset) return Full(name);
-      }
       TF_ASSIGN(const std::uint64_t size, tracked->cache().Size());
       const std::uint64_t end = offset + bytes.size();
       const std::uint64_t allowed = size + disk.quota_.TakeBytes(end - std::min(end, size));

@@ -106,22 +106,6 @@ Status ReadPadded(File& file, std::uint64_t offset, std::span<char> buffer) {
   return {};
 }
 
-Result<std::uint64_t> EndBeforeZeros(File& file, std::uint64_t least) {
-  TF_ASSIGN(const std::uint64_t size, file.Size());
-  const AlignedBuffer buffer(64 << 10);
-  for (std::uint64_t end = size; end > least;) {
-    const std::uint64_t start =
-        std::max(RoundDown(end - 1, buffer.size()), RoundDown(least, file.sector_bytes()));
-    TF_TRY(ReadPadded(file, start, buffer.span().first(RoundUp(end - start, file.sector_bytes()))));
-    const std::size_t last = buffer.view().substr(0, end - start).find_last_not_of('\0');
-    if (last != std::string_view::npos && start + last >= least) {
-      return std::min(size, RoundUp(start + last + 1, file.sector_bytes()));
-    }
-    end = start;
-  }
-  return least;
-}
-
 Status CopyContents(File& from, File& to) {
   TF_ASSIGN(const std::uint64_t size, from.Size());
   const std::uint64_t padded = RoundUp(size, std::max(from.sector_bytes(), to.sector_bytes()));

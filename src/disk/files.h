@@ -30,8 +30,6 @@ Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const st
 Status ReadExactly(File& file, std::uint64_t offset, std::span<char> buffer);
 // What lies past the end of the file reads as zeros.
 Status ReadPadded(File& file, std::uint64_t offset, std::span<char> buffer);
-// Where the file would end without the sectors of zeros that close it, but no lower than `least`.
-Result<std::uint64_t> EndBeforeZeros(File& file, std::uint64_t least);
 // Makes `to` hold the bytes of `from`, without syncing it.
 Status CopyContents(File& from, File& to);
 

@@ -69,10 +69,6 @@ Committer::~Committer() {
   }
   staged_or_stopping_->NotifyAll();
   round_thread_.reset();
-  // What this leaves behind, the next recovery cuts.
-  for (Store* store : stores_.stores()) {
-    if (!error().ok() || !store->Trim().ok()) break;
-  }
 }
 
 Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* const> blocks,

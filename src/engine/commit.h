@@ -48,8 +48,7 @@ class Committer {
   // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
   Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
             MarkerFiles marker_files, OverallMarker marker, Frontier frontier);
-  // Waits for the round that is under way, so that no write can land after a rollback. Unless an
-  // error has latched, it then trims the stores.
+  // Waits for the round that is under way, so that no write can land after a rollback.
   ~Committer();
 
   Result<std::vector<Header>> Prepare(std::span<const ExecutedBlock* const> blocks,

@@ -24,8 +24,7 @@ Status WriteFrames(std::span<const std::shared_ptr<const Frame>> frames, const l
                    AlignedBuffer& buffer, logs::SegmentWriter& writer) {
   std::uint64_t first = FirstSector(frames.front()->info);
   const std::uint64_t end = EndSector(frames.back()->info);
-  const std::uint64_t total_bytes = (end - first) * kSectorBytes;
-  const std::size_t wanted = std::min(total_bytes, kLargestWriteBytes);
+  const std::size_t wanted = std::min((end - first) * kSectorBytes, kLargestWriteBytes);
   if (buffer.size() < wanted) buffer = AlignedBuffer(RoundUp(wanted, kPageBytes));
 
   std::size_t filled = 0;
@@ -41,7 +40,6 @@ Status WriteFrames(std::span<const std::shared_ptr<const Frame>> frames, const l
     }
   }
   if (buffer.size() > kKeptBufferBytes) buffer = {};
-  TF_TRY(writer.ZeroAhead(total_bytes));
   return writer.Sync();
 }
 
@@ -123,12 +121,6 @@ Status Log::Flush(Version version) {
   const std::lock_guard lock(log.mutex);
   log.flushed = due.back()->info.progress;
   return {};
-}
-
-Status Log::Trim() {
-  Parts& log = *parts_;
-  if (log.first_error.ok() && log.writer) log.first_error = log.writer->DropZeros();
-  return log.first_error;
 }
 
 Progress Log::ProgressAt(Version version) const {

@@ -9,8 +9,6 @@
 //   one. So the marker cannot be valid before its data is (C1).
 // - Every sector has a checksum bound to ledger, store and position, so the smallest read is
 //   checked and a scrub parses nothing.
-// - Small frames overwrite zeros that an earlier flush put ahead of them, which makes their syncs
-//   cheaper. Zeros fail every check, and are cut like any other tail.
 // - A position counts the log's bytes without the sectors' checksums, so byte N of a payload is at
 //   the payload's position plus N. Positions do not depend on the segment size.
 
@@ -90,7 +88,7 @@ class Log {
 
   enum class Standing : std::uint8_t {
     kAtMarker,
-    kAhead,    // Holds more than zeros beyond the marker's progress.
+    kAhead,    // Holds bytes beyond the marker's progress.
     kBehind,   // Ends before the marker's progress, or is missing.
     kDamaged,  // Lacks a segment, or its last frame is unreadable or has another checksum.
     kForeign,  // Belongs to another ledger or another store.
@@ -128,8 +126,6 @@ class Log {
   FrameInfo Stage(Version version, std::string payload);
   // Writes and syncs every staged frame up to `version`. The first error latches until a Cut (C4).
   Status Flush(Version version);
-  // Gives back the zeros that Flush wrote ahead, as a Cut also does. It counts as flushing.
-  Status Trim();
   // The progress at the end of a version that is staged or flushed, and not below a released one.
   Progress ProgressAt(Version version) const;
   // Lets flushed frames up to `version` leave memory. Until then they stay.

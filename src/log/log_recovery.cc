@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "disk/files.h"
 #include "log/log.h"
 #include "log/parts.h"
 
@@ -38,16 +37,6 @@ Result<std::uint64_t> SizeOf(Segments& segments, std::uint64_t index) {
   return file->Size();
 }
 
-// The bytes from `kept` on, without the zeros that were written ahead. They will be cut whatever
-// they are, so a tail that cannot be read is no error, and counts in full.
-Result<std::uint64_t> ExcessOf(Segments& segments, std::uint64_t index, std::uint64_t kept) {
-  TF_ASSIGN(const std::shared_ptr<File> file, segments.OpenForReading(index));
-  Result<std::uint64_t> end = EndBeforeZeros(*file, kept);
-  if (!end.ok()) end = file->Size();
-  TF_TRY(end.status());
-  return std::max(*end, kept) - kept;
-}
-
 // What the files' names and sizes say about the sectors below `end`.
 struct Extent {
   std::uint64_t stored_end = 0;    // Where the last of those segments ends, up to `end`.
@@ -60,8 +49,8 @@ Result<Extent> Measure(Segments& segments, std::span<const std::uint64_t> indexe
                        std::uint64_t end) {
   Extent extent;
   while (!indexes.empty() && segments.StartOf(indexes.back()) >= end) {
-    TF_ASSIGN(const std::uint64_t excess, ExcessOf(segments, indexes.back(), 0));
-    extent.excess_bytes += excess;
+    TF_ASSIGN(const std::uint64_t size, SizeOf(segments, indexes.back()));
+    extent.excess_bytes += size;
     extent.has_excess = true;
     indexes = indexes.first(indexes.size() - 1);
   }
@@ -72,9 +61,8 @@ Result<Extent> Measure(Segments& segments, std::span<const std::uint64_t> indexe
   const std::uint64_t sectors = (std::max(size, kLabelBytes) - kLabelBytes) / kSectorBytes;
   extent.stored_end = std::min({end, start + sectors, segments.StartOf(indexes.back() + 1)});
   if (const std::uint64_t kept = kLabelBytes + (end - start) * kSectorBytes; size > kept) {
-    TF_ASSIGN(const std::uint64_t excess, ExcessOf(segments, indexes.back(), kept));
-    extent.excess_bytes += excess;
-    extent.has_excess |= excess > 0;
+    extent.excess_bytes += size - kept;
+    extent.has_excess = true;
   }
   const auto gap = std::ranges::adjacent_find(indexes, [](auto a, auto b) { return a + 1 != b; });
   extent.unbroken_end = gap == indexes.end() ? extent.stored_end : segments.StartOf(*gap + 1);

@@ -11,9 +11,6 @@ namespace tallyfold::logs {
 namespace {
 
 constexpr std::size_t kNameDigits = 14;
-// Zeros make every byte cost two, which a larger append does not win back on its sync.
-constexpr std::uint64_t kSmallAppendBytes = 32 << 10;
-constexpr std::uint64_t kAppendsZeroedAhead = 16;
 
 struct Range {
   std::uint64_t first = 0;
@@ -172,7 +169,6 @@ Status SegmentWriter::MoveTo(std::uint64_t index) {
   TF_TRY(SyncFile());
   TF_ASSIGN(file_, segments_.disk().Open(segments_.PathOf(index), OpenMode::kCreate));
   index_ = index;
-  written_end_ = zeros_end_ = 0;
   // A file that exists may be one that an interrupted repair made and never synced.
   unsynced_name_ = true;
   TF_ASSIGN(const std::uint64_t size, file_->Size());
@@ -195,36 +191,10 @@ Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
     TF_TRY(MoveTo(index));
     unsynced_.emplace_back(segments_.OffsetOf(first), piece.size());
     TF_TRY(WriteAt(segments_.OffsetOf(first), piece));
-    written_end_ = segments_.OffsetOf(first) + piece.size();
     first += piece.size() / kSectorBytes;
     bytes = bytes.subspan(piece.size());
   }
   return {};
-}
-
-// The zeros are never more than the earlier appends. So a log that is seldom written stays small,
-// and the first commit after a full disk needs room only for itself (C6).
-Status SegmentWriter::ZeroAhead(std::uint64_t appended_bytes) {
-  const std::uint64_t wanted = std::min(kAppendsZeroedAhead * appended_bytes, appended_bytes_);
-  appended_bytes_ += appended_bytes;
-  if (written_end_ <= zeros_end_ || appended_bytes > kSmallAppendBytes) return {};
-  const std::uint64_t end =
-      std::min(RoundDown(written_end_ + wanted, kPageBytes), segments_.file_bytes());
-  if (end <= written_end_) return {};
-  zeros_end_ = end;
-  return WriteZeros(written_end_, end - written_end_);
-}
-
-Status SegmentWriter::DropZeros() {
-  if (zeros_end_ <= written_end_) return {};
-  zeros_end_ = 0;
-  return file_->Truncate(written_end_);
-}
-
-Status SegmentWriter::WriteZeros(std::uint64_t offset, std::size_t length) {
-  const AlignedBuffer zeros(length);
-  std::ranges::fill(zeros.span(), 0);
-  return WriteAt(offset, zeros.span());
 }
 
 Status SegmentWriter::WriteAt(std::uint64_t offset, std::span<const char> bytes) {
@@ -247,7 +217,10 @@ Status SegmentWriter::SyncFile() {
   if (unsynced_.empty()) return {};
   Status synced = file_->Sync();
   for (const auto& [offset, length] : std::exchange(unsynced_, {})) {
-    if (synced.ok() || !WriteZeros(offset, length).ok()) break;
+    if (synced.ok()) break;
+    const AlignedBuffer zeros(length);
+    std::ranges::fill(zeros.span(), 0);
+    if (!WriteAt(offset, zeros.span()).ok()) break;
   }
   return synced;
 }

@@ -26,7 +26,6 @@ class Segments {
   std::uint64_t unit_sectors() const { return unit_sectors_; }
   std::uint64_t IndexOf(std::uint64_t sector) const { return sector / segment_sectors_; }
   std::uint64_t StartOf(std::uint64_t index) const { return index * segment_sectors_; }
-  std::uint64_t file_bytes() const { return kLabelBytes + segment_sectors_ * kSectorBytes; }
   std::uint64_t OffsetOf(std::uint64_t sector) const {
     return kLabelBytes + sector % segment_sectors_ * kSectorBytes;
   }
@@ -72,11 +71,6 @@ class SegmentWriter {
   // `bytes` are whole sectors in an aligned buffer.
   Status Write(std::uint64_t first, std::span<const char> bytes);
   Status WriteLabel(std::uint64_t index);
-  // Follows the writes of one append, of `appended_bytes` in all. If they were small and made the
-  // file grow, it writes zeros after them, so that the next syncs have no new size to record.
-  Status ZeroAhead(std::uint64_t appended_bytes);
-  // Gives back the zeros that no append has used. That need not be durable.
-  Status DropZeros();
   // Makes everything written durable, with the names of new segments. After an error the writer
   // must not be used again.
   Status Sync();
@@ -84,15 +78,11 @@ class SegmentWriter {
  private:
   Status MoveTo(std::uint64_t index);
   Status WriteAt(std::uint64_t offset, std::span<const char> bytes);
-  Status WriteZeros(std::uint64_t offset, std::size_t length);
   Status SyncFile();
 
   Segments& segments_;
   std::unique_ptr<File> file_;
   std::uint64_t index_ = 0;
-  std::uint64_t written_end_ = 0;  // In file_, as is the next.
-  std::uint64_t zeros_end_ = 0;
-  std::uint64_t appended_bytes_ = 0;                             // Since the writer was made.
   std::vector<std::pair<std::uint64_t, std::size_t>> unsynced_;  // Offsets and lengths in file_.
   bool unsynced_name_ = false;
 };

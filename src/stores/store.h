@@ -32,8 +32,6 @@ class Store {
   // Writes and syncs every staged version up to `version`. It may run while later versions are
   // staged. After an error the store takes no more writes.
   virtual Status Flush(Version version) = 0;
-  // Gives back any space that was taken for later flushes. No flush may be under way.
-  virtual Status Trim() { return {}; }
 
   // The progress at the end of a version that is staged or flushed, and not yet released.
   virtual Progress ProgressAt(Version version) const = 0;

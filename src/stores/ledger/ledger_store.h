@@ -26,7 +26,6 @@ class LedgerStore final : public Store {
   Result<Found> Examine(const std::optional<Progress>& marked) override;
   Status Cut(const std::optional<Progress>& keep) override { return log_.Cut(keep); }
   Status Flush(Version version) override;
-  Status Trim() override { return log_.Trim(); }
   Progress ProgressAt(Version version) const override { return log_.ProgressAt(version); }
   void Release(Version version) override { log_.Release(version); }
   std::uint64_t disk_bytes() const override;

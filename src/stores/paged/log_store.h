@@ -27,7 +27,6 @@ class LogStore : public Store {
   }
   Status Cut(const std::optional<Progress>& keep) override { return log_.Cut(keep); }
   Status Flush(Version version) override { return log_.Flush(version); }
-  Status Trim() override { return log_.Trim(); }
   Progress ProgressAt(Version version) const override { return log_.ProgressAt(version); }
   void Release(Version version) override { log_.Release(version); }
   std::uint64_t disk_bytes() const override { return log_.disk_bytes(); }
