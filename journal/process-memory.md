@@ -75,3 +75,46 @@ parent's peak if that was higher, since `getrusage` carries it over `exec`.
 sets, a copy of each, a frame of each, and the shards' frames. Refusing it would break the documented
 limits. Shrinking the cache for blocks of 8,000 transfers at 128 MiB was tried in `bench` and taken
 out: the peak stayed at 156 MiB, or 136 with no allocator slack at all.
+
+## Readers
+
+**Problem.** Only calls were counted, and a batch's bytes only until its handler returned. A stalled
+stream held a version's records, a part as a message and the same part encoded: 25 MiB for a 4 MiB
+record, and 10 MiB for plain transfers, whose messages are many times their bytes. A statement read 33
+values before it looked at their size, and a batch 32. It was live memory, not the allocator.
+
+Peak MiB of one node of four, one run each:
+
+| Load | Bound | Before | After |
+|---|---|---|---|
+| 60 unread streams of 4 MiB records | 512 | 1,619 | 138 |
+| 60 unread streams of transfers | 512 | 712 | 137 |
+| 100 proved reads of 4 MiB at once, all answered | 512 | 1,542 | 176 |
+| 100 submissions of 4 MiB at once, 99 refused | 192 | 319 | 207 |
+
+`src/rpc/read_room.h` has the design. The options, of which only the chosen one was built:
+
+- **gRPC's `ResourceQuota`** counts its read buffers, not the replies that it is given. It reclaims by
+  cancelling calls and connections, and peers share the port.
+- **Small flow-control windows** would slow the peers' links too, and gRPC's synchronous server reads
+  each request whole anyway. So the last row still passes its bound. Refusing before parsing gave the gain.
+- **Reserving the worst case** before each read would let one read run at a time on a small node.
+- **Asking the stores for sizes** would save the second read of a call that had to wait, and the limit on
+  how many may look at once. It changes the public `Snapshot`, and the ledger stores keep no decoded size.
+- **One pool for reads and streams** lets a stalled stream hold up every large read, so there are two.
+- **A deadline on every write** would end slow subscribers that harm nobody. A write shows no progress
+  until it ends, so a slow reader cannot be told from a dead one, and is cancelled only on demand.
+
+**Cost.** None that shows through the noise. One validator with 200,000 accounts, sharing 8 cores with
+its clients on a busy machine, old and new alternately. Reads are `tallyfold load --read-rate` past
+saturation beside 5,000 tx/s. Streams catch up on 600,000 transfers.
+
+| | Before | After |
+|---|---|---|
+| Proved reads in batches of 200, thousands a second | 294, 285, 258 | 313, 278, 305 |
+| Single proved reads, thousands a second | 14.0, 12.3, 13.6 | 11.9, 11.9, 14.6 |
+| One stream, MB/s | 110, 111, 133 | 86, 151, 144 |
+| Eight streams, MB/s | 554, 378, 481 | 448, 369, 442 |
+
+Batches and statements of records now go to the stores a few values at a time, where it was 32, so they
+overlap fewer disk reads. That was not measured with a cold cache.

@@ -1,8 +1,12 @@
 #include "rpc/answers.h"
 
+#include <grpc/slice.h>
+
 #include <algorithm>
+#include <functional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -13,12 +17,12 @@
 namespace tallyfold {
 namespace {
 
-// A value or a proof may be megabytes, so keys are read a slice at a time, with the reply's size
-// checked in between. Balances alone are small, and go in one slice.
+// Proofs and records are read at most this many at a time, with the reply's size checked in
+// between.
 constexpr std::size_t kSliceKeys = 32;
 constexpr std::uint32_t kDefaultStatementLimit = 100;
-// Pages and stream parts end once they pass this.
-constexpr std::size_t kPartBytes = 1 << 20;
+// What a key or a change takes on its way through the stores and into a reply, beside its value.
+constexpr std::size_t kEntryOverheadBytes = 384;
 
 Status ReadSlice(const Snapshot& snapshot, const v1::GetBatchRequest& request,
                  std::span<const std::string_view> state_keys, v1::GetBatchReply& reply) {
@@ -40,12 +44,63 @@ Status ReadSlice(const Snapshot& snapshot, const v1::GetBatchRequest& request,
   return {};
 }
 
-TransactionRecords RecordsAt(const BlockRecords& records, std::size_t index) {
-  return {records.transactions[index], records.outcomes[index], records.events[index],
-          records.write_sets[index]};
+// Whether the entries from `first` on are sure to be small. A record may be megabytes, and so may a
+// proof of absence, which holds the values of two neighbours.
+Result<bool> AreSmall(const Snapshot& snapshot, const v1::GetBatchRequest& request, int first,
+                      std::span<const std::string_view> state_keys) {
+  const auto keys = request.keys().begin() + first;
+  if (std::any_of(keys, keys + std::ssize(state_keys), std::mem_fn(&v1::Key::has_record)))
+    return false;
+  if (!request.prove()) return true;
+  // One look costs less than a second read.
+  if (state_keys.size() == 1) return false;
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Get(state_keys));
+  return std::ranges::all_of(values, &Value::has_value);
 }
 
+// Fills one page of a statement from changes that come newest first.
+class StatementPage {
+ public:
+  StatementPage(const v1::Key& key, std::size_t limit, ReadRoom::Claim& claim,
+                v1::GetStatementReply& reply)
+      : key_(key), limit_(limit), claim_(claim), reply_(reply) {}
+
+  // One change more than the page holds shows where the next page starts.
+  std::size_t wanted() const {
+    if (reply_.has_next_version()) return 0;
+    return bytes_ > kPartBytes ? 1 : limit_ - reply_.changes_size() + 1;
+  }
+
+  Status Add(std::span<const Snapshot::Change> changes) {
+    for (const Snapshot::Change& change : changes) {
+      if (wanted() == 1) {
+        reply_.set_next_version(Number(change.version));
+        break;
+      }
+      v1::GetStatementReply::Change& added = *reply_.add_changes();
+      added.set_version(Number(change.version));
+      TF_TRY(ToEntry(key_, change.value, *added.mutable_entry()));
+      bytes_ += added.entry().value().size();
+      TF_TRY(claim_.Add(2 * added.entry().value().size()));
+    }
+    return {};
+  }
+
+ private:
+  const v1::Key& key_;
+  const std::size_t limit_;
+  ReadRoom::Claim& claim_;
+  v1::GetStatementReply& reply_;
+  std::size_t bytes_ = 0;
+};
+
 }  // namespace
+
+grpc::Slice Encode(const google::protobuf::MessageLite& message) {
+  grpc_slice bytes = grpc_slice_malloc(message.ByteSizeLong());
+  message.SerializeWithCachedSizesToArray(GRPC_SLICE_START_PTR(bytes));
+  return {bytes, grpc::Slice::STEAL_REF};
+}
 
 Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& out) {
   TF_ASSIGN(const CertifiedSnapshot certified, replica.ReadCertified());
@@ -62,67 +117,87 @@ Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& o
 }
 
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                   Turnstile::Pass& memory, v1::GetBatchReply& reply) {
-  ByteList state_keys;
-  bool small = !request.prove();
+                   ReadRoom::Claim& claim, v1::GetBatchReply& reply) {
+  TF_TRY(claim.Add(request.ByteSizeLong() + request.keys_size() * kEntryOverheadBytes));
+  std::vector<std::string> state_keys;
   for (const v1::Key& key : request.keys()) {
-    TF_ASSIGN(const std::string state_key, StateKeyOf(key));
-    state_keys.Add(state_key);
-    small = small && !key.has_record();
+    TF_ASSIGN(state_keys.emplace_back(), StateKeyOf(key));
   }
+  const std::vector<std::string_view> views(state_keys.begin(), state_keys.end());
 
   std::size_t reply_bytes = 0;
-  std::vector<std::string_view> slice;
-  for (std::size_t next = 0; next < state_keys.size();) {
+  const auto read = [&](std::span<const std::string_view> keys) -> Status {
     const int first = reply.entries_size();
-    slice.clear();
-    while (next < state_keys.size() && (small || slice.size() < kSliceKeys)) {
-      slice.push_back(state_keys[next++]);
-    }
-    TF_TRY(ReadSlice(snapshot, request, slice, reply));
-    std::size_t slice_bytes = 0;
+    TF_TRY(ReadSlice(snapshot, request, keys, reply));
+    std::size_t bytes = 0;
     for (int index = first; index < reply.entries_size(); ++index) {
-      slice_bytes += reply.entries(index).ByteSizeLong();
+      bytes += reply.entries(index).ByteSizeLong();
     }
-    TF_TRY(memory.Take(slice_bytes));
-    reply_bytes += slice_bytes;
-    if (reply_bytes > kMaxBatchReplyBytes) {
-      return Error(Code::kInvalid, "the reply would pass {}: ask for fewer keys at a time",
-                   FormatSize(kMaxBatchReplyBytes));
+    reply_bytes += bytes;
+    if (reply_bytes <= kMaxBatchReplyBytes) return claim.Add(2 * bytes);
+    return Error(Code::kInvalid, "the reply would pass {}: ask for fewer keys at a time",
+                 FormatSize(kMaxBatchReplyBytes));
+  };
+  // Balances alone go in one slice.
+  const bool all_small =
+      !request.prove() && std::ranges::none_of(request.keys(), &v1::Key::has_record);
+  for (std::span rest(views); !rest.empty();) {
+    auto slice = rest.first(all_small ? rest.size() : std::min(kSliceKeys, rest.size()));
+    rest = rest.subspan(slice.size());
+    TF_ASSIGN(const bool small, AreSmall(snapshot, request, reply.entries_size(), slice));
+    while (!slice.empty()) {
+      const auto keys = small ? slice : slice.first(std::min(claim.widest_look(), slice.size()));
+      slice = slice.subspan(keys.size());
+      TF_TRY(small ? read(keys) : claim.Look(keys.size(), [&] { return read(keys); }));
     }
   }
   return {};
 }
 
 Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
-                       const v1::GetStatementRequest& request, v1::GetStatementReply& reply) {
+                       const v1::GetStatementRequest& request, ReadRoom::Claim& claim,
+                       v1::GetStatementReply& reply) {
   TF_ASSIGN(const std::string state_key, StateKeyOf(request.key()));
   if (request.limit() > kMaxStatementLimit) {
     return Error(Code::kInvalid, "a page holds at most {} changes", kMaxStatementLimit);
   }
   std::size_t limit = request.limit() == 0 ? kDefaultStatementLimit : request.limit();
-  if (request.key().has_record()) limit = std::min(limit, kSliceKeys);
+  const bool large = request.key().has_record();
+  if (large) limit = std::min(limit, kSliceKeys);
+  TF_TRY(claim.Add(limit * kEntryOverheadBytes));
 
-  // One change more than the page holds shows where the next page starts.
-  TF_ASSIGN(const std::vector<Snapshot::Change> changes, snapshot.Changes(state_key, limit + 1));
-  std::size_t page_bytes = 0;
-  for (const Snapshot::Change& change : changes) {
-    if (std::cmp_equal(reply.changes_size(), limit) || page_bytes > kPartBytes) {
-      reply.set_next_version(Number(change.version));
-      break;
-    }
-    v1::GetStatementReply::Change& added = *reply.add_changes();
-    added.set_version(Number(change.version));
-    TF_TRY(ToEntry(request.key(), change.value, *added.mutable_entry()));
-    page_bytes += added.entry().value().size();
+  const auto floor = [&] { return replica.engine()->floor().value_or(Version{}); };
+  const Version first_floor = floor();
+  StatementPage page(request.key(), limit, claim, reply);
+  // Values that may be large are read a few at a time, each lot from just below the one before.
+  for (CommitPoint from = snapshot.header().version; from && page.wanted() > 0;) {
+    const Version version = *std::exchange(from, std::nullopt);
+    const std::size_t count = large ? std::min(page.wanted(), claim.widest_look()) : page.wanted();
+    const auto read = [&]() -> Status {
+      TF_ASSIGN(const auto source, replica.ReadAt(version));
+      TF_ASSIGN(const std::vector<Snapshot::Change> changes, source->Changes(state_key, count));
+      if (changes.size() == count && changes.back().version > first_floor) {
+        from = Previous(changes.back().version);
+      }
+      return page.Add(changes);
+    };
+    const Status status = large ? claim.Look(count, read) : read();
+    // If retention has overtaken the page, it ends at the new floor.
+    if (status.code() != Code::kPruned || reply.changes().empty()) TF_TRY(status);
   }
-  reply.set_floor(Number(replica.engine()->floor().value_or(Version{})));
+  reply.set_floor(Number(std::max(first_floor, floor())));
   return {};
 }
 
 Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
-                         const v1::GetTransactionRequest& request, v1::GetTransactionReply& reply) {
-  TF_ASSIGN(const StoredTransaction stored, snapshot.RecordsOf(request.index()));
+                         const v1::GetTransactionRequest& request, ReadRoom::Claim& claim,
+                         v1::GetTransactionReply& reply) {
+  StoredTransaction stored;
+  TF_TRY(claim.Look(1, [&]() -> Status {
+    TF_ASSIGN(stored, snapshot.RecordsOf(request.index()));
+    return claim.Add(2 *
+                     (stored.transaction.size() + stored.events.size() + stored.write_set.size()));
+  }));
   const TransactionRecords records{stored.transaction, stored.outcome, stored.events,
                                    stored.write_set};
   reply.set_index(request.index());
@@ -138,33 +213,6 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
   TF_ASSIGN(const Header parent, replica.engine()->HeaderAt(Previous(header.version)));
   ToMessage(parent, *reply.mutable_parent());
   return Confirm(replica, header, *reply.mutable_confirmation());
-}
-
-Status StreamVersion(const Replica& replica, const StreamedVersion& version,
-                     const v1::SubscribeRequest& request, std::size_t first_index,
-                     const std::function<Status(const v1::VersionPart&)>& send) {
-  const auto& [header, transaction_count, records] = version;
-  const std::size_t count = records.transactions.size();
-  std::size_t next = std::min(first_index, count);
-  do {
-    google::protobuf::Arena arena;
-    auto& part = *google::protobuf::Arena::CreateMessage<v1::VersionPart>(&arena);
-    part.set_version(Number(header.version));
-    ToMessage(header, *part.mutable_header());
-    part.set_transaction_count(static_cast<std::uint32_t>(transaction_count));
-    part.set_first_index(static_cast<std::uint32_t>(next));
-    for (std::size_t bytes = 0; next < count && bytes < kPartBytes; ++next) {
-      const TransactionRecords one = RecordsAt(records, next);
-      TF_TRY(ToMessage(one, *part.add_transactions()));
-      bytes += one.transaction.size() + one.events.size() + one.write_set.size();
-    }
-    part.set_last(next == count);
-    if (part.last() && request.prove()) {
-      TF_TRY(Confirm(replica, header, *part.mutable_confirmation()));
-    }
-    TF_TRY(send(part));
-  } while (next < count);
-  return {};
 }
 
 }  // namespace tallyfold

@@ -1,30 +1,57 @@
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/support/method_handler.h>
+#include <grpcpp/support/sync_stream.h>
+
 #include <algorithm>
 #include <chrono>
-#include <deque>
 #include <optional>
 
 #include "base/check.h"
 #include "rpc/answers.h"
 #include "rpc/errors.h"
 #include "rpc/messages.h"
+#include "rpc/read_room.h"
 #include "rpc/services.h"
+#include "rpc/stream.h"
 #include "rpc/turnstile.h"
-#include "tallyfold/v1/ledger.grpc.pb.h"
+#include "tallyfold/v1/ledger.pb.h"
+
+namespace tallyfold {
+namespace {
+
+// An encoded reply. gRPC destroys it only once it has been sent, and that ends the claim.
+struct ClaimedReply {
+  std::optional<ReadRoom::Claim> claim;
+  grpc::Slice bytes;
+};
+
+}  // namespace
+}  // namespace tallyfold
+
+template <>
+struct grpc::SerializationTraits<tallyfold::ClaimedReply> {
+  static Status Serialize(const tallyfold::ClaimedReply& reply, ByteBuffer* buffer, bool* owned) {
+    ByteBuffer(&reply.bytes, 1).Swap(buffer);
+    *owned = true;
+    return Status::OK;
+  }
+};
 
 namespace tallyfold {
 namespace {
 
 using namespace std::chrono_literals;
 using grpc::ServerContext;
+using grpc::internal::RpcMethod;
+using grpc::internal::RpcServiceMethod;
+using Claim = ReadRoom::Claim;
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
-// A stream that is behind reads this much of its versions at a time.
-constexpr std::size_t kStreamRunBytes = 128 << 10;
 constexpr Duration kLongestWait = 30s;
 // A quorum may acknowledge a version a moment before this node commits it.
 constexpr Duration kLagAllowance = 500ms;
-// How often an idle stream looks whether its reader is still there.
-constexpr Duration kStreamStep = 250ms;
+// How long a read, or a stream that has not begun, waits for room.
+constexpr Duration kLongestQueueing = 5s;
 
 // A little less than the caller will wait, so that it hears the node's reason for giving up.
 Duration TimeLeft(const ServerContext& context) {
@@ -35,6 +62,10 @@ Duration TimeLeft(const ServerContext& context) {
 template <typename Request>
 CommitPoint VersionOf(const Request& request) {
   return request.has_version() ? CommitPoint(Version{request.version()}) : std::nullopt;
+}
+
+CommitPoint VersionOf(const v1::GetTransactionRequest& request) {
+  return Version{request.version()};
 }
 
 Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
@@ -57,16 +88,48 @@ Status CheckKeys(const v1::GetBatchRequest& request) {
   return {};
 }
 
-// A stub answers only this.
-class StatusService : public v1::Ledger::Service {
- public:
-  explicit StatusService(const ServiceContext& context) : status_(context.status) {}
+// Reads and streams have a room each, so that neither can starve the other.
+ReadRoom::Options RoomForReads(std::uint64_t memory_bytes) {
+  return {.work = "reads",
+          .calls = 256,
+          .looks = std::max<std::uint64_t>(memory_bytes / (128 << 20), 2),
+          .bytes = memory_bytes / 32,
+          .exempt_bytes = 64 << 10};
+}
 
-  grpc::Status GetStatus(ServerContext* /*context*/, const v1::GetStatusRequest* /*request*/,
-                         v1::NodeStatus* reply) override {
-    const Result<Turnstile::Pass> pass = questions_.Enter();
-    if (pass.ok()) *reply = status_();
-    return ToGrpc(pass.status());
+ReadRoom::Options RoomForStreams(std::uint64_t memory_bytes) {
+  return {.work = "streams",
+          .calls = 64,
+          .looks = std::max<std::uint64_t>(memory_bytes / (256 << 20), 1),
+          .bytes = memory_bytes / 16,
+          .exempt_bytes = memory_bytes / 2048};
+}
+
+Duration QueueingTime(const ServerContext& context) {
+  return std::min(kLongestQueueing, TimeLeft(context));
+}
+
+// A stub answers only this. The methods are added by hand, in the way of gRPC's generated code,
+// since that fixes their types: it parses every request, and lets nothing last as long as a reply.
+class StatusService : public grpc::Service {
+ public:
+  explicit StatusService(const ServiceContext& context) : status_(context.status) {
+    AddCall<v1::GetStatusRequest, v1::NodeStatus>(
+        "/tallyfold.v1.Ledger/GetStatus",
+        [this](auto& /*context*/, auto& /*request*/, auto& reply) {
+          const Result<Turnstile::Pass> pass = questions_.Enter();
+          if (pass.ok()) reply = status_();
+          return ToGrpc(pass.status());
+        });
+  }
+
+ protected:
+  template <typename Request, typename Reply, typename Handle>
+  void AddCall(const char* path, Handle handle) {
+    using Handler = grpc::internal::RpcMethodHandler<Service, Request, Reply>;
+    const auto call = [handle](Service*, ServerContext* context, const Request* request,
+                               Reply* reply) { return handle(*context, *request, *reply); };
+    AddMethod(new RpcServiceMethod(path, RpcMethod::NORMAL_RPC, new Handler(call, this)));
   }
 
  private:
@@ -80,96 +143,172 @@ class LedgerService final : public StatusService {
       : StatusService(context),
         access_(*context.access),
         replica_(*context.replica),
-        reply_bytes_("bytes of replies", context.reply_bytes) {}
-
-  grpc::Status Submit(ServerContext* context, const v1::SubmitRequest* request,
-                      v1::SubmitReply* reply) override {
-    return ToGrpc(Order(*context, *request, *reply));
+        submission_bytes_("bytes of submissions", context.memory_bytes / 16),
+        reads_(RoomForReads(context.memory_bytes)),
+        streams_(RoomForStreams(context.memory_bytes)) {
+    AddCall<grpc::ByteBuffer, v1::SubmitReply>("/tallyfold.v1.Ledger/Submit",
+                                               [this](auto& call, auto& request, auto& reply) {
+                                                 return ToGrpc(Submit(call, request, reply));
+                                               });
+    AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
+    AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
+    AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);
+    AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
+    AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
+    AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
+    AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
+    AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
+    using Handler = grpc::internal::ServerStreamingHandler<LedgerService, v1::SubscribeRequest,
+                                                           grpc::ByteBuffer>;
+    const auto subscribe = [](LedgerService* self, auto* call, auto* request, auto* writer) {
+      return ToGrpc(self->Subscribe(*call, *request, *writer));
+    };
+    AddMethod(new RpcServiceMethod("/tallyfold.v1.Ledger/Subscribe", RpcMethod::SERVER_STREAMING,
+                                   new Handler(subscribe, this)));
   }
 
-  grpc::Status GetAccount(ServerContext* context, const v1::GetAccountRequest* request,
-                          v1::GetAccountReply* reply) override {
-    v1::Key key;
-    key.set_account(request->account());
-    return ReadOne(context, key, *request, *reply);
-  }
+ private:
+  struct Read {
+    const ServerContext& context;
+    const Snapshot& snapshot;
+    Claim& claim;
+  };
 
-  grpc::Status GetRecord(ServerContext* context, const v1::GetRecordRequest* request,
-                         v1::GetRecordReply* reply) override {
-    v1::Key key;
-    key.set_record(request->key());
-    return ReadOne(context, key, *request, *reply);
-  }
-
-  grpc::Status GetBatch(ServerContext* context, const v1::GetBatchRequest* request,
-                        v1::GetBatchReply* reply) override {
-    return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& snapshot) -> Status {
-      TF_TRY(CheckKeys(*request));
-      Turnstile::Pass memory(reply_bytes_);
-      TF_TRY(AnswerBatch(snapshot, *request, memory, *reply));
-      if (!request->prove()) return {};
-      return Confirm(replica_, snapshot.header(), *reply->mutable_confirmation());
+  // Each read pins one version for the whole of `answer`, and names it in the reply.
+  template <typename Request, typename Reply>
+  void AddRead(const char* path,
+               Status (LedgerService::*answer)(const Read&, const Request&, Reply&)) {
+    const auto read = [this, answer](ServerContext& context, const Request& request,
+                                     ClaimedReply& out) -> Status {
+      Claim& claim = out.claim.emplace(reads_, context);
+      TF_TRY(claim.Enter());
+      TF_ASSIGN(const SnapshotPointer snapshot, Choose(context, VersionOf(request)));
+      claim.SetPatience(QueueingTime(context));
+      TF_TRY(claim.Build([&]() -> Status {
+        Reply reply;
+        reply.set_version(Number(snapshot->header().version));
+        TF_TRY((this->*answer)({context, *snapshot, claim}, request, reply));
+        out.bytes = Encode(reply);
+        return {};
+      }));
+      claim.Keep(out.bytes.size());
+      claim.Sending(out.bytes.size());
+      return {};
+    };
+    AddCall<Request, ClaimedReply>(path, [read](auto& context, auto& request, auto& out) {
+      const Status status = read(context, request, out);
+      if (!status.ok()) out.claim.reset();
+      return ToGrpc(status);
     });
   }
 
-  grpc::Status GetStatement(ServerContext* context, const v1::GetStatementRequest* request,
-                            v1::GetStatementReply* reply) override {
-    return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& snapshot) {
-      return AnswerStatement(replica_, snapshot, *request, *reply);
-    });
+  Status GetAccount(const Read& read, const v1::GetAccountRequest& request,
+                    v1::GetAccountReply& reply) {
+    v1::GetBatchRequest batch;
+    batch.add_keys()->set_account(request.account());
+    batch.set_prove(request.prove());
+    return GetOne(read, batch, reply);
   }
 
-  grpc::Status GetTransaction(ServerContext* context, const v1::GetTransactionRequest* request,
-                              v1::GetTransactionReply* reply) override {
-    return Read(*context, Version{request->version()}, *reply, [&](const Snapshot& snapshot) {
-      return AnswerTransaction(replica_, snapshot, *request, *reply);
-    });
+  Status GetRecord(const Read& read, const v1::GetRecordRequest& request,
+                   v1::GetRecordReply& reply) {
+    v1::GetBatchRequest batch;
+    batch.add_keys()->set_record(request.key());
+    batch.set_prove(request.prove());
+    return GetOne(read, batch, reply);
   }
 
-  grpc::Status GetReceipt(ServerContext* context, const v1::GetReceiptRequest* request,
-                          v1::GetReceiptReply* reply) override {
-    return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& snapshot) -> Status {
-      TF_TRY(CheckName("client", request->client()));
-      ReceiptFinder finder(*replica_.engine(), snapshot.header().version);
-      TF_ASSIGN(const auto receipt, finder.Find({request->client(), request->sequence()}));
-      if (receipt) ToMessage(*receipt, *reply->mutable_receipt());
+  template <typename Reply>
+  Status GetOne(const Read& read, const v1::GetBatchRequest& batch, Reply& reply) {
+    v1::GetBatchReply answer;
+    TF_TRY(GetBatch(read, batch, answer));
+    reply.mutable_entry()->Swap(answer.mutable_entries(0));
+    reply.set_allocated_confirmation(answer.release_confirmation());
+    return {};
+  }
+
+  Status GetBatch(const Read& read, const v1::GetBatchRequest& request, v1::GetBatchReply& reply) {
+    TF_TRY(CheckKeys(request));
+    TF_TRY(AnswerBatch(read.snapshot, request, read.claim, reply));
+    if (!request.prove()) return {};
+    return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
+  }
+
+  Status GetStatement(const Read& read, const v1::GetStatementRequest& request,
+                      v1::GetStatementReply& reply) {
+    return AnswerStatement(replica_, read.snapshot, request, read.claim, reply);
+  }
+
+  Status GetTransaction(const Read& read, const v1::GetTransactionRequest& request,
+                        v1::GetTransactionReply& reply) {
+    return AnswerTransaction(replica_, read.snapshot, request, read.claim, reply);
+  }
+
+  Status GetReceipt(const Read& read, const v1::GetReceiptRequest& request,
+                    v1::GetReceiptReply& reply) {
+    TF_TRY(CheckName("client", request.client()));
+    return read.claim.Look(1, [&]() -> Status {
+      ReceiptFinder finder(*replica_.engine(), read.snapshot.header().version);
+      TF_ASSIGN(const auto receipt, finder.Find({request.client(), request.sequence()}));
+      if (receipt) ToMessage(*receipt, *reply.mutable_receipt());
       return {};
     });
   }
 
-  grpc::Status GetHeader(ServerContext* context, const v1::GetHeaderRequest* request,
-                         v1::GetHeaderReply* reply) override {
-    return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& snapshot) {
-      return Confirm(replica_, snapshot.header(), *reply->mutable_confirmation());
-    });
+  Status GetHeader(const Read& read, const v1::GetHeaderRequest& /*request*/,
+                   v1::GetHeaderReply& reply) {
+    return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
   }
 
-  grpc::Status GetConsistency(ServerContext* context, const v1::GetConsistencyRequest* request,
-                              v1::GetConsistencyReply* reply) override {
-    return Read(*context, VersionOf(*request), *reply, [&](const Snapshot& newer) -> Status {
-      TF_ASSIGN(const SnapshotPointer older, Choose(*context, Version{request->older_version()}));
-      if (older->header().version > newer.header().version) {
-        return Error(Code::kInvalid, "older_version is above version {}", reply->version());
-      }
-      TF_ASSIGN(const auto path, newer.ProveConsistency(older->header().accumulator_size));
-      ToMessage(path, *reply->mutable_path());
-      TF_TRY(Confirm(replica_, older->header(), *reply->mutable_older()));
-      return Confirm(replica_, newer.header(), *reply->mutable_newer());
-    });
+  Status GetConsistency(const Read& read, const v1::GetConsistencyRequest& request,
+                        v1::GetConsistencyReply& reply) {
+    const Snapshot& newer = read.snapshot;
+    TF_ASSIGN(const SnapshotPointer older, Choose(read.context, Version{request.older_version()}));
+    if (older->header().version > newer.header().version) {
+      return Error(Code::kInvalid, "older_version is above version {}", reply.version());
+    }
+    TF_ASSIGN(const auto path, newer.ProveConsistency(older->header().accumulator_size));
+    ToMessage(path, *reply.mutable_path());
+    TF_TRY(Confirm(replica_, older->header(), *reply.mutable_older()));
+    return Confirm(replica_, newer.header(), *reply.mutable_newer());
   }
 
-  grpc::Status Subscribe(ServerContext* context, const v1::SubscribeRequest* request,
-                         grpc::ServerWriter<v1::VersionPart>* writer) override {
-    return ToGrpc(Stream(*context, *request, [writer](const v1::VersionPart& part) {
-      return writer->Write(part) ? Status() : Error(Code::kCancelled, "the reader has gone");
-    }));
+  Status Subscribe(ServerContext& context, const v1::SubscribeRequest& request,
+                   grpc::ServerWriter<grpc::ByteBuffer>& writer) {
+    Claim claim(streams_, context);
+    TF_TRY(claim.Enter());
+    Version first{request.from_version()};
+    if (!request.has_from_version()) {
+      TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
+      first = Next(newest->header().version);
+    }
+    claim.SetPatience(QueueingTime(context));
+    const auto write = [&](const grpc::ByteBuffer& part) { return writer.Write(part); };
+    return StreamVersions(replica_, request, first, {context, claim, write});
   }
 
- private:
-  Status Order(const ServerContext& context, const v1::SubmitRequest& request,
-               v1::SubmitReply& reply) {
+  // A request is parsed only once there is room for it, since parsing makes several copies.
+  Status Submit(const ServerContext& context, const grpc::ByteBuffer& request,
+                v1::SubmitReply& reply) {
     TF_TRY(access_.RequireSubmitter(context));
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
+    Turnstile::Pass memory(submission_bytes_);
+    TF_TRY(memory.Take(request.Length()));
+    TF_ASSIGN(Submission submission, ParseSubmission(context, request));
+    TF_ASSIGN(const Acknowledgement done,
+              replica_.Submit(std::move(submission), TimeLeft(context)));
+    reply.set_version(Number(done.version));
+    reply.mutable_receipts()->Reserve(static_cast<int>(done.receipts.size()));
+    for (const Receipt& receipt : done.receipts) ToMessage(receipt, *reply.add_receipts());
+    return {};
+  }
+
+  // Parsing empties the buffer. Its copy shares the bytes.
+  Result<Submission> ParseSubmission(const ServerContext& context, grpc::ByteBuffer bytes) {
+    v1::SubmitRequest request;
+    if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&bytes, &request).ok()) {
+      return Error(Code::kInternal, "the request cannot be parsed");
+    }
     Submission submission;
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
@@ -181,12 +320,7 @@ class LedgerService final : public StatusService {
       TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
       submission.whole_block_after = newest->header().version;
     }
-    TF_ASSIGN(const Acknowledgement done,
-              replica_.Submit(std::move(submission), TimeLeft(context)));
-    reply.set_version(Number(done.version));
-    reply.mutable_receipts()->Reserve(static_cast<int>(done.receipts.size()));
-    for (const Receipt& receipt : done.receipts) ToMessage(receipt, *reply.add_receipts());
-    return {};
+    return submission;
   }
 
   Result<SnapshotPointer> Choose(const ServerContext& context, CommitPoint version) {
@@ -198,78 +332,12 @@ class LedgerService final : public StatusService {
     return replica_.ReadAt(*version);
   }
 
-  // Pins one version for the whole of `answer`, and names it in the reply.
-  template <typename Reply, typename Answer>
-  grpc::Status Read(const ServerContext& context, CommitPoint version, Reply& reply,
-                    const Answer& answer) {
-    const auto read = [&]() -> Status {
-      TF_ASSIGN(const Turnstile::Pass pass, reads_.Enter());
-      TF_ASSIGN(const SnapshotPointer snapshot, Choose(context, version));
-      reply.set_version(Number(snapshot->header().version));
-      return answer(*snapshot);
-    };
-    return ToGrpc(read());
-  }
-
-  template <typename Request, typename Reply>
-  grpc::Status ReadOne(ServerContext* context, const v1::Key& key, const Request& request,
-                       Reply& reply) {
-    v1::GetBatchRequest batch;
-    *batch.add_keys() = key;
-    if (request.has_version()) batch.set_version(request.version());
-    batch.set_prove(request.prove());
-    v1::GetBatchReply answer;
-    grpc::Status status = GetBatch(context, &batch, &answer);
-    if (!status.ok()) return status;
-    reply.set_version(answer.version());
-    reply.mutable_entry()->Swap(answer.mutable_entries(0));
-    reply.set_allocated_confirmation(answer.release_confirmation());
-    return status;
-  }
-
-  // The stream reads committed versions from the stores like any other reader. So nothing is queued
-  // for it, and a slow reader holds up only itself.
-  Status Stream(const ServerContext& context, const v1::SubscribeRequest& request,
-                const std::function<Status(const v1::VersionPart&)>& send) {
-    TF_ASSIGN(const Turnstile::Pass pass, streams_.Enter());
-    Version next{request.from_version()};
-    if (!request.has_from_version()) {
-      TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
-      next = Next(newest->header().version);
-    }
-    std::size_t first_index = request.from_index();
-    const Version last{request.has_to_version() ? request.to_version() : UINT64_MAX};
-    std::deque<VersionRecords> read_ahead;
-    while (next <= last) {
-      if (context.IsCancelled()) return Error(Code::kCancelled, "the stream was cancelled");
-      Result<SnapshotPointer> snapshot = replica_.ReadAt(next);
-      if (snapshot.status().code() == Code::kNotYetCommitted) {
-        const Status waited = replica_.WaitForVersion(next, kStreamStep).status();
-        if (waited.code() != Code::kNotYetCommitted) TF_TRY(waited);
-        continue;
-      }
-      TF_TRY(snapshot.status());
-      StreamedVersion version{(*snapshot)->header(), (*snapshot)->transaction_count()};
-      if (!request.headers_only()) {
-        if (read_ahead.empty()) {
-          TF_ASSIGN(auto run, (*snapshot)->RecordsOnward(last, kStreamRunBytes));
-          std::ranges::move(run, std::back_inserter(read_ahead));
-        }
-        version.records = std::move(read_ahead.front().records);
-        read_ahead.pop_front();
-      }
-      TF_TRY(StreamVersion(replica_, version, request, std::exchange(first_index, 0), send));
-      next = Next(next);
-    }
-    return {};
-  }
-
   const AccessList& access_;
   Replica& replica_;
-  Turnstile reply_bytes_;
   Turnstile submissions_{"submissions", 512};
-  Turnstile reads_{"reads", 256};
-  Turnstile streams_{"streams", 64};
+  Turnstile submission_bytes_;
+  ReadRoom reads_;
+  ReadRoom streams_;
 };
 
 }  // namespace

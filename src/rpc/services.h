@@ -18,8 +18,8 @@ namespace tallyfold {
 
 struct ServiceContext {
   const AccessList* access = nullptr;
-  Replica* replica = nullptr;     // Null on an ordering stub, which has no ledger to answer from.
-  std::uint64_t reply_bytes = 0;  // For all the batches that are being answered.
+  Replica* replica = nullptr;      // Null on an ordering stub, which has no ledger to answer from.
+  std::uint64_t memory_bytes = 0;  // The bound on the whole process.
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   // Empty unless the operator has allowed faults.

@@ -52,7 +52,7 @@ class MemberProcess {
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.access = &server_.access(),
                            .replica = replica_.get(),
-                           .reply_bytes = setup_.config.memory_bytes / 16,
+                           .memory_bytes = setup_.config.memory_bytes,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); }};
     if (faults_) {

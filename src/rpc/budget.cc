@@ -1,0 +1,101 @@
+#include "rpc/budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Until the first waiter has waited this long, a newcomer that fits may pass it. Strict order would
+// make every caller sleep once a queue had formed.
+constexpr auto kOvertakingTime = 10ms;
+// How often a waiter looks at its patience and at overdue holders.
+constexpr auto kWaitStep = 50ms;
+
+}  // namespace
+
+std::uint64_t Budget::Counted(std::uint64_t amount) const {
+  return amount <= options_.exempt ? 0 : std::min(amount, options_.limit);
+}
+
+void Budget::EvictFor(std::uint64_t amount) {
+  std::uint64_t staying = held_;
+  for (const Share* share : evictable_) staying -= share->evicted_ ? share->held_ : 0;
+  const Clock::time_point now = Clock::now();
+  // The list is in the order in which the holders began to wait for their clients.
+  for (Share* share : evictable_) {
+    if (staying + amount <= options_.limit) return;
+    if (share->due_ > now || std::exchange(share->evicted_, true)) continue;
+    staying -= share->held_;
+    share->evict_();
+  }
+}
+
+void Budget::WakeFirst() {
+  if (!waiters_.empty()) waiters_.front().turn.notify_one();
+}
+
+Status Budget::Share::GrowTo(std::uint64_t amount) {
+  amount = budget_.Counted(amount);
+  if (amount <= held_) return {};
+  const std::lock_guard lock(budget_.mutex_);
+  const std::list<Waiter>& waiters = budget_.waiters_;
+  const bool may_pass = waiters.empty() || Clock::now() < waiters.front().since + kOvertakingTime;
+  if (!may_pass || !budget_.Fits(amount - held_)) return budget_.Refusal();
+  budget_.held_ += amount - std::exchange(held_, amount);
+  return {};
+}
+
+void Budget::Share::ShrinkTo(std::uint64_t amount) {
+  amount = budget_.Counted(amount);
+  if (amount >= held_) return;
+  Reprieve();
+  const std::lock_guard lock(budget_.mutex_);
+  budget_.held_ -= std::exchange(held_, amount) - amount;
+  budget_.WakeFirst();
+}
+
+Status Budget::Share::Await(std::uint64_t amount, const std::function<bool()>& patient) {
+  ShrinkTo(0);
+  if (GrowTo(amount).ok()) return {};
+  amount = budget_.Counted(amount);
+
+  std::unique_lock lock(budget_.mutex_);
+  const auto self = budget_.waiters_.emplace(budget_.waiters_.end());
+  self->since = Clock::now();
+  const auto first = [&] { return self == budget_.waiters_.begin(); };
+  const auto served = [&] { return first() && budget_.Fits(amount); };
+  for (bool waiting = true; waiting && !served();) {
+    if (first()) budget_.EvictFor(amount);
+    lock.unlock();
+    waiting = patient();
+    lock.lock();
+    if (waiting) self->turn.wait_for(lock, kWaitStep, served);
+  }
+  if (served()) held_ = amount;
+  budget_.held_ += held_;
+  budget_.waiters_.erase(self);
+  budget_.WakeFirst();
+  return held_ == amount ? Status() : budget_.Refusal();
+}
+
+void Budget::Share::EvictAfter(Clock::time_point due, std::function<void()> evict) {
+  if (held_ == 0) return;
+  Reprieve();
+  const std::lock_guard lock(budget_.mutex_);
+  due_ = due;
+  evict_ = std::move(evict);
+  evicted_ = false;
+  listing_ = budget_.evictable_.insert(budget_.evictable_.end(), this);
+}
+
+void Budget::Share::Reprieve() {
+  if (!listing_) return;
+  const std::lock_guard lock(budget_.mutex_);
+  budget_.evictable_.erase(*listing_);
+  listing_.reset();
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,82 @@
+#pragma once
+
+// How reads and streams stay within the node's memory.
+//
+// The stores cannot tell how large a value or a version is before they have read it. So a call
+// looks first, and only a few may be looking at once. It then claims memory for what it found, and
+// keeps the claim until gRPC has sent the reply. If there is no room, it drops what it found, waits
+// for that much, and reads again. Looking never waits for a client or for memory.
+//
+// A client that does not take what is sent to it is cancelled, once others need its room.
+
+#include <grpcpp/server_context.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "rpc/budget.h"
+#include "tallyfold/runtime.h"
+
+namespace tallyfold {
+
+// The room for one kind of call. Any thread may use it.
+class ReadRoom {
+ public:
+  struct Options {
+    std::string_view work;  // A plural, such as "reads".
+    std::uint64_t calls = 0;
+    std::uint64_t looks = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t exempt_bytes = 0;  // A call that needs no more never waits for memory.
+  };
+
+  // What one call holds. One thread at a time may use it.
+  class Claim {
+   public:
+    Claim(ReadRoom& room, grpc::ServerContext& call)
+        : room_(room), call_(call), seat_(room.calls_), memory_(room.bytes_) {}
+
+    // Comes first, and never waits.
+    Status Enter();
+    // From now on each wait ends with kOverloaded after this long, if a time is given.
+    void SetPatience(std::optional<Duration> patience) { patience_ = patience; }
+
+    // Calls `build` until it has had all the memory that it asked for. A call that fails must keep
+    // nothing. What earlier builds claimed is given back.
+    Status Build(const std::function<Status()>& build);
+    // For `build`: claims this much more, or fails with kOverloaded.
+    Status Add(std::size_t bytes);
+    // For `build`: runs `read`, which reads `count` things of unknown size, up to widest_look().
+    Status Look(std::size_t count, const std::function<Status()>& read);
+    std::size_t widest_look() const;
+
+    // Gives back all but `bytes`.
+    void Keep(std::size_t bytes) { memory_.ShrinkTo(bytes); }
+    // The call now waits for its client to take `bytes`, until Sent or the claim's end.
+    void Sending(std::size_t bytes);
+    void Sent();
+
+   private:
+    Status Await(Budget::Share& share, std::uint64_t amount);
+
+    ReadRoom& room_;
+    grpc::ServerContext& call_;
+    Budget::Share seat_;
+    Budget::Share memory_;
+    std::optional<Duration> patience_;
+    std::size_t wanted_bytes_ = 0;
+    bool short_of_memory_ = false;
+  };
+
+  explicit ReadRoom(const Options& options);
+
+ private:
+  Budget calls_;
+  Budget looks_;
+  Budget bytes_;
+};
+
+}  // namespace tallyfold
