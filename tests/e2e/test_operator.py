@@ -121,6 +121,42 @@ def test_keys_are_private_and_must_be_the_listed_ones(network):
     tallyfold("node", north / "node.toml", code=harness.MISMATCH)
 
 
+def test_the_monitors_key_is_checked_like_the_others(network):
+    north = network / "north"
+    config, key = north / "node.toml", north / "monitor.key"
+    edit(config, r"^# certificate = .*", 'certificate = "tls.crt"')
+    edit(config, r"^# key = .*", 'key = "monitor.key"')
+
+    def expect_refusal(code):
+        for command in (("config", "check"), ("node",)):
+            assert key.name in tallyfold(*command, config, code=code).stderr
+
+    expect_refusal(harness.NOT_FOUND)
+    shutil.copy(network / "clerk/tls.key", key)
+    expect_refusal(harness.MISMATCH)
+    shutil.copy(north / "tls.key", key)
+    tallyfold("config", "check", config)
+    key.chmod(0o644)
+    expect_refusal(harness.DENIED)
+
+
+@pytest.mark.parametrize(
+    "grpc, monitor, code",
+    [
+        ("127.0.0.1", "127.0.0.1", harness.INVALID),
+        ("0.0.0.0", "127.0.0.1", harness.INVALID),
+        ("[::]", "[::1]", harness.INVALID),
+        ("127.0.0.2", "127.0.0.1", 0),
+    ],
+)
+def test_the_listeners_cannot_share_an_address(network, grpc, monitor, code):
+    config = network / "north/node.toml"
+    edit(config, r"^grpc = .*", f'grpc = "{grpc}:7400"')
+    edit(config, r"^listen = .*", f'listen = "{monitor}:7400"')
+    error = tallyfold("config", "check", config, code=code).stderr
+    assert code == 0 or "listen.grpc" in error
+
+
 def test_an_unmounted_volume_is_not_taken_for_a_new_node(network):
     config, data = network / "north/node.toml", network / "north/data"
     data.rmdir()

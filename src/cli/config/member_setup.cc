@@ -46,6 +46,10 @@ Status LoadOwnKeys(MemberSetup& setup) {
     return Error(Code::kMismatch, "{} is not the certificate that the network lists for {}",
                  config.tls_certificate.string(), config.name);
   }
+  if (const MonitorOptions& monitor = config.monitor;
+      !monitor.listen.empty() && !monitor.key.empty()) {
+    TF_TRY(LoadTlsIdentity(monitor.certificate, monitor.key).status());
+  }
   if (!member.key) return {};
   if (config.signing_key.empty()) {
     return Error(Code::kInvalid, "a {} needs keys.signing_key", RoleName(member.role));

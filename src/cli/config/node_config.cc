@@ -44,7 +44,18 @@ void ReadChoice(TomlTable& table, std::string_view key, std::span<const std::str
   }
 }
 
-void ReadMonitor(TomlTable table, MonitorOptions& monitor) {
+// Names are not resolved, so a clash between two of them shows only when the node starts.
+bool Clash(std::string_view first_address, std::string_view second_address) {
+  const Result<HostAndPort> first = ParseAddress(first_address);
+  const Result<HostAndPort> second = ParseAddress(second_address);
+  if (!first.ok() || !second.ok() || first->port != second->port) return false;
+  const auto is_wildcard = [](std::string_view host) {
+    return host == "0.0.0.0" || host == "[::]";
+  };
+  return first->host == second->host || is_wildcard(first->host) || is_wildcard(second->host);
+}
+
+void ReadMonitor(TomlTable table, std::string_view grpc_address, MonitorOptions& monitor) {
   Path certificate;
   Path key;
   table.Read("listen", monitor.listen);
@@ -53,6 +64,9 @@ void ReadMonitor(TomlTable table, MonitorOptions& monitor) {
   monitor.certificate = certificate;
   monitor.key = key;
   table.Check("listen", CheckMonitorOptions(monitor));
+  if (Clash(monitor.listen, grpc_address)) {
+    table.Check("listen", Error(Code::kInvalid, "listen.grpc has the same port"));
+  }
 }
 
 void ReadStorage(TomlTable table, NodeConfig& config) {
@@ -211,7 +225,7 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   resources.Read("threads", config.threads);
   resources.Check("threads", CheckRange(config.threads.value_or(0), 1, 256));
 
-  ReadMonitor(file.Table("monitor"), config.monitor);
+  ReadMonitor(file.Table("monitor"), config.grpc_address, config.monitor);
   ReadStorage(file.Table("storage"), config);
   ReadOrdering(file.Table("ordering"), config);
   ReadTiming(file.Table("timing"), config.timing);
