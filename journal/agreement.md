@@ -90,3 +90,25 @@ logs were empty, and the stub took term 3. A node follows no stub whose term is 
 certificate's, so nobody voted, and nobody refused the stub either. The test had passed only while the
 first network happened to end in a term no higher than the second began in. A validator now raises its
 term to its newest certificate's, and a new test runs the term up before it takes the backup.
+
+## A stub that is heard but hears no quorum
+
+It kept its term for 2 s, and validators then took another second to miss it, so commits paused for
+3.1 s against 1.1 s for a dead stub.
+
+| Option | Result |
+|---|---|
+| Give up sooner, or fall silent sooner | Reasoned only: it would have to be after 0.7 s, and a starved network's ballots are further apart than that |
+| Give up after 2 s, and say so | Reasoned only: still over 2 s |
+| **Appeal after 1 s, to a standby that claims only if it hears a quorum promptly** | Chosen. It compares two stubs, and so needs no guess at how slow a network may be |
+
+With four validators on one machine at 500 tx/s, the longest pause fell from 3.1 s to 1.3 s, and from
+3.0 s to 1.2 s when the stub lost two of the four in both directions. One run each. The appeal is a
+new kind of message, between stubs only. A standby of an earlier release drops it, and takes over as before.
+
+## Halting again after `outvoted`
+
+Nodes that are cleared within 2 s halt again, because the stub's term lasts that long and it repeats
+the split votes. That is left as it is. The votes are real, they are for the same block, and A4 has no
+expiry. Nor could the version be certified in that term, since a validator's first vote is its only
+one. The runbook has the stubs restarted first.

@@ -5,6 +5,10 @@
 namespace tallyfold::orderer {
 namespace {
 
+constexpr int kHearingHeartbeats = 5;
+// The first may have been sent before a stall of the whole network ended.
+constexpr std::size_t kAppealsBeforeClaim = 2;
+
 Version CertifiedIn(const wire::Grant& grant) {
   return grant.certificate ? grant.certificate->header.version : Version{0};
 }
@@ -37,14 +41,28 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
 }
 
 void Campaign::StandBy(Time now) {
-  asking_.reset();
   claiming_.reset();
+  hearing_.reset();
   failures_ = 0;
-  // Standbys wake one after another, so that they seldom compete.
-  ask_at_ = now + context_.timing.takeover + context_.timing.retry * context_.rank();
+  Postpone(now);
+}
+
+void Campaign::OnAppeal(Term term, Time now) {
+  if (claiming_ || term < highest_) return;
+  Postpone(now);
+  highest_ = term;
+  if (!hearing_ || now >= hearing_->lapses_at) {
+    hearing_ = {NewQuestion(), now + kHearingHeartbeats * context_.timing.heartbeat};
+  }
+  if (hearing_->canvass.replies().size() < context_.genesis.quorum()) {
+    hearing_->canvass.Drive(context_.messenger, now);
+  } else if (++hearing_->appeals_since_quorum == kAppealsBeforeClaim) {
+    Claim(now);
+  }
 }
 
 void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (hearing_ && hearing_->canvass.Add(from, answer)) highest_ = std::max(highest_, answer.term);
   if (!asking_ || !asking_->Add(from, answer)) return;
   highest_ = std::max(highest_, answer.term);
   if (answer.live_stub && answer.live_stub != context_.options.self) asking_->Reject(from);
@@ -61,18 +79,31 @@ std::optional<Inheritance> Campaign::Drive(Time now) {
   return claiming_ ? DriveClaiming(now) : std::nullopt;
 }
 
+void Campaign::Postpone(Time now) {
+  asking_.reset();
+  // Standbys wake one after another, so that they seldom compete.
+  ask_at_ = now + context_.timing.takeover + context_.timing.retry * context_.rank();
+}
+
+Canvass<wire::Answer> Campaign::NewQuestion() {
+  return {context_.genesis, context_.options.self, wire::Ask{context_.runtime.Random()},
+          context_.timing.retry, context_.timing.heartbeat};
+}
+
 void Campaign::DriveAsking(Time now) {
-  const Timing& timing = context_.timing;
   // Old answers lapse, since another stub may have begun meanwhile.
   if (!asking_ || now >= give_up_at_) {
-    asking_.emplace(context_.genesis, context_.options.self, wire::Ask{context_.runtime.Random()},
-                    timing.retry, timing.heartbeat);
-    give_up_at_ = now + timing.takeover;
+    asking_ = NewQuestion();
+    give_up_at_ = now + context_.timing.takeover;
   }
   if (asking_->replies().size() < context_.genesis.quorum()) {
     return asking_->Drive(context_.messenger, now);
   }
+  Claim(now);
+}
 
+void Campaign::Claim(Time now) {
+  const Timing& timing = context_.timing;
   // Each stub has its own terms, so of two that claim at once, one wins everywhere.
   claimed_ = Next(highest_);
   while ((Number(claimed_) - 1) % context_.genesis.stubs.size() != context_.rank()) {
@@ -80,6 +111,7 @@ void Campaign::DriveAsking(Time now) {
   }
   highest_ = claimed_;
   asking_.reset();
+  hearing_.reset();
   claiming_.emplace(context_.genesis, context_.options.self,
                     wire::Claim{claimed_, context_.runtime.Random()}, timing.retry,
                     timing.heartbeat);

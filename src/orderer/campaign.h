@@ -5,6 +5,10 @@
 // It asks before it claims, and goes on only if a quorum hears no other stub. So a standby that is
 // merely cut off from the first disturbs nobody, and terms do not climb while there is no quorum.
 // Neither step is needed for safety, which rests on the grants alone.
+//
+// A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
+// standby claims if it hears one promptly while the appeals go on. On a network that is merely
+// slow, it hears no better than the stub does.
 
 #include <map>
 #include <optional>
@@ -44,12 +48,23 @@ class Campaign {
 
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
+  void OnAppeal(Term term, Time now);
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnGrant(NodeId from, const wire::Grant& grant);
   std::optional<Inheritance> Drive(Time now);
 
  private:
+  // Whether this stub hears better than the one that appeals.
+  struct Hearing {
+    Canvass<wire::Answer> canvass;
+    Time lapses_at;
+    std::size_t appeals_since_quorum = 0;
+  };
+
+  void Postpone(Time now);
+  Canvass<wire::Answer> NewQuestion();
   void DriveAsking(Time now);
+  void Claim(Time now);
   std::optional<Inheritance> DriveClaiming(Time now);
   void BackOff(Time now);
 
@@ -61,6 +76,7 @@ class Campaign {
   Term claimed_{};
   std::optional<Canvass<wire::Answer>> asking_;
   std::optional<Canvass<wire::Grant>> claiming_;
+  std::optional<Hearing> hearing_;
 };
 
 }  // namespace tallyfold::orderer

@@ -107,6 +107,10 @@ class ThreadedOrderer final : public Orderer {
       campaign_->OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
       campaign_->OnGrant(from, *grant);
+    } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);
+               appeal != nullptr && context_.genesis.IsStub(from) &&
+               appeal->term >= context_.status.term) {
+      campaign_->OnAppeal(appeal->term, context_.runtime.Now());
     }
   }
 

@@ -293,8 +293,16 @@ void Sequencer::Review(Time now) {
 
   if (now >= standbys_at_) {
     standbys_at_ = now + timing.heartbeat;
+    // Its own large blocks may be what holds the ballots up, and a standby's would do the same.
+    const bool deaf =
+        roster_.HeardSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
     for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
-      if (i != context_.rank()) recipients.push_back(context_.genesis.Stub(i));
+      if (i == context_.rank()) continue;
+      if (deaf) {
+        context_.messenger.Send(context_.genesis.Stub(i), wire::Appeal{term_});
+      } else {
+        recipients.push_back(context_.genesis.Stub(i));
+      }
     }
   }
   if (recipients.empty()) return;

@@ -5,7 +5,8 @@
 //
 // - It orders one block for each version, each on the one before.
 // - It stays within a window of the acknowledged version, which pushes overload back to clients.
-// - It ends when a validator refuses its term, or when it no longer hears a quorum.
+// - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
+//   that, it appeals to the standbys.
 
 #include <cstddef>
 #include <cstdint>

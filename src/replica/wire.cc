@@ -30,6 +30,7 @@ void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index); }
+void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 // clang-format on
 void Fields(auto& f, Is<Placements> auto& m) {
   f(m.term, m.stream_id, m.acknowledged, m.resend_from, m.placements);

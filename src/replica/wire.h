@@ -11,6 +11,9 @@
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
 //   replica -> stub          Offer       answered by Placements: transactions to order
 //   replica -> stub          Recall      answered by Placements, again
+//   stub -> standby          Appeal      it hears no quorum, so one that does should take over
+//
+// A member drops a message of a kind that it does not know, so new kinds go at the end of Message.
 
 #include <cstdint>
 #include <memory>
@@ -152,8 +155,12 @@ struct Placements {
   std::vector<Placement> placements;
 };
 
+struct Appeal {
+  Term term{};
+};
+
 using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements>;
+                             Offer, Recall, Placements, Appeal>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -31,6 +31,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Offer{stream, 6, Version{3}, transactions_},
       Recall{stream},
       Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1}}},
+      Appeal{Term{2}},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {

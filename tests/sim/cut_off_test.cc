@@ -1,0 +1,56 @@
+// Members that are cut off in one direction, or from only some of the others.
+
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Network::Weather kThreeSites{.sites = 3, .site_delay = milliseconds(40)};
+
+Duration TimeToPay(Scenario& s, NodeId at) {
+  const Time began = s.runtime().Now();
+  s.Pay(at);
+  return s.runtime().Now() - began;
+}
+
+TEST(CutOff, AStubThatSendsButHearsNoQuorumIsReplacedWithinTwoSeconds) {
+  for (const NodeId first_unheard : {kA, kC}) {
+    Scenario::Run([&](Scenario& s) {
+      s.BringAll();
+      s.network().SetWeather(kThreeSites);
+      for (const NodeId deaf : {kStub, kStandby, kStub}) {
+        s.Pay(kFollower, 3);
+        ASSERT_TRUE(s.StubStatusOf(deaf).ordering);
+        s.network().SetFilter([=](NodeId from, NodeId to, const wire::Message*) {
+          return to != deaf || from < first_unheard;
+        });
+        EXPECT_LT(TimeToPay(s, kFollower), seconds(2));
+        s.Heal();
+      }
+    });
+  }
+}
+
+TEST(CutOff, AStubKeepsItsTermWhenTheStandbyHearsNoBetter) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const Term term = s.oracle().highest_term();
+    for (int gap_ms = 900; gap_ms <= 1700; gap_ms += 50) {
+      s.network().SetWeather(gap_ms % 100 == 0 ? kThreeSites : Network::Weather{});
+      s.network().SetFilter([](NodeId from, NodeId, const wire::Message*) { return from > kD; });
+      s.Sleep(milliseconds(gap_ms));
+      s.Heal();
+      s.Pay(kA);
+    }
+    s.network().SetWeather({.delay = milliseconds(600), .jitter = milliseconds(300)});
+    s.Pay(kA, 5);
+    EXPECT_EQ(s.oracle().highest_term(), term);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
