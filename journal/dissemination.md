@@ -91,3 +91,15 @@ transactions, and it was already 1.8 with 64. The least gap between blocks grows
 the stub never gets over 5,000 votes a second. A test in the simulation now holds it to that. Leaving the
 header out of a ballot would cut a vote from 290 bytes to about 100, but it changes a released message to
 save 1 MB/s, and was not built.
+
+## A validator that hears no stub
+
+The stub sends straight to the first 11 validators, and to anyone who is late. One that was cut off
+from it therefore got nothing, and nothing told it so. It stayed `serving`, 100 versions behind after
+2 s, until a fresh read made it ask its peers.
+
+Subscribing to a peer, as a follower does, would lag less. But released validators accept only
+followers, and validators that subscribe to each other can form a ring that hears nothing. Instead it
+asks one peer each heartbeat for its commit point, which released validators answer, and the code that
+fills gaps does the rest. That is ten small questions a second for each validator, whatever the
+network's size, and none while bulletins come. In the same test it now ends level with the others.

@@ -100,7 +100,10 @@ class Fetcher::HistoryFetch {
 };
 
 Fetcher::Fetcher(Context& context, Committer& committer, const Relay& relay)
-    : context_(context), committer_(committer), relay_(relay) {}
+    : context_(context),
+      committer_(committer),
+      relay_(relay),
+      poll_at_(context.runtime.Now() + context.timing.takeover) {}
 
 Fetcher::~Fetcher() = default;
 
@@ -130,6 +133,7 @@ void Fetcher::OnSupply(const wire::Supply& supply) {
 
 void Fetcher::Drive(Time now) {
   DriveHistory(now);
+  PollPeer(now);
   if (!committer_.missing() && !LacksCertificate()) {
     attempts_ = 0;
   } else if (attempts_ == 0 || now >= want_at_) {
@@ -140,6 +144,16 @@ void Fetcher::Drive(Time now) {
 }
 
 SyncProgress Fetcher::progress() const { return history_ ? history_->progress() : SyncProgress{}; }
+
+// The answer comes to NoteCommitted. A follower finds another parent instead.
+void Fetcher::PollPeer(Time now) {
+  if (now < poll_at_ || !context_.is_validator() || !committer_.attached()) return;
+  if (relay_.LiveStub(now)) return;
+  poll_at_ = now + context_.timing.heartbeat;
+  if (const std::optional<NodeId> peer = context_.RandomValidator()) {
+    context_.messenger.Send(*peer, wire::Ask{context_.runtime.Random()});
+  }
+}
 
 bool Fetcher::LacksCertificate() const {
   const Version announced = relay_.news() ? relay_.news()->certified : Version{0};

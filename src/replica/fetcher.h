@@ -2,7 +2,8 @@
 
 // Gets the blocks and certificates that did not come by themselves. A short gap is filled from
 // peers' memory and vote logs, which also hold what nobody has committed yet. A long or stubborn
-// one is filled from their committed history, in parallel (S4).
+// one is filled from their committed history, in parallel (S4). A validator that hears no stub
+// asks its peers what they have committed, and so finds its gaps.
 
 #include <cstddef>
 #include <memory>
@@ -34,6 +35,7 @@ class Fetcher {
  private:
   class HistoryFetch;
 
+  void PollPeer(Time now);
   bool LacksCertificate() const;
   void SendWant();
   std::optional<NodeId> NextSource();
@@ -45,6 +47,7 @@ class Fetcher {
 
   std::optional<NodeId> reporter_;
   Version reported_{};
+  Time poll_at_;
 
   std::size_t attempts_ = 0;  // Wants sent since one was last of use.
   Time want_at_ = Time::min();

@@ -52,5 +52,40 @@ TEST(CutOff, AStubKeepsItsTermWhenTheStandbyHearsNoBetter) {
   });
 }
 
+TEST(CutOff, AValidatorThatHearsNoStubKeepsUpThroughItsPeers) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message*) {
+      const auto is_stub = [](NodeId node) { return node == kStub || node == kStandby; };
+      return !(from == kD && is_stub(to)) && !(to == kD && is_stub(from));
+    });
+    s.Sleep(seconds(1));
+    for (int round = 0; round < 10; ++round) {
+      const Version version = s.Pay(kA, 10);
+      s.Sleep(milliseconds(150));
+      ASSERT_EQ(s.CommittedAt(kD), version);
+      EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kServing);
+    }
+  });
+}
+
+TEST(CutOff, WithNoStubAValidatorAsksOnePeerAHeartbeatAndWithOneNobody) {
+  Scenario::Run({.validators = 19}, [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    std::size_t asked = 0;
+    s.on_message = [&](NodeId from, NodeId, const wire::Message& message) {
+      if (from == kA && Is<wire::Ask>(&message)) ++asked;
+    };
+    s.Sleep(seconds(3));
+    EXPECT_EQ(asked, 0);
+    s.Stop(s.stubs().front(), Cluster::Ending::kKill);
+    s.Sleep(seconds(3));
+    EXPECT_LE(asked, 21);
+    s.on_message = nullptr;
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim
