@@ -17,13 +17,16 @@ All but the last were reasoned, not built.
 | Give up the engine's `reserve`, and write a new file | On a full disk the reserve is already gone, and other writers race for what is freed |
 | A field of the overall marker, or of the vote log | A halted node writes no marker, followers have no vote log, and either is a new format |
 | A fixed file that is overwritten in place | Needs no space, but a torn "not halted" cannot be told from a torn halt, and 0.2.0 would not see it |
-| Prewrite `halted.new`, overwrite it, then rename | Needs no space, and is atomic. A disk that refuses or holds data writes keeps nothing |
+| Prewrite `halted.new`, overwrite it, then rename | Needs space only for the name, and is atomic. A disk that refuses or holds data writes keeps nothing |
 | A copy in each store's directory | Helps only where stores have their own devices. A node whose main directory is dead cannot start anyway |
-| **Prewrite `halt.spare`, rename it to `halted`, sync the name, then write the evidence over it** | Needs no space. The halt survives from the first step, and 0.2.0 reads it, since an unreadable record has always halted a node |
+| **Prewrite `halt.spare`, rename it to `halted`, sync the name, then write the evidence over it** | Needs space only for the name. The halt survives from the first step, and 0.2.0 reads it, since an unreadable record has always halted a node |
 
 The price is that a crash between the name and the evidence leaves a halt whose reason is only in the
 log. Under every other option that crash leaves no halt at all. The spare is 12 KiB, or 20 KiB with
 120 validators.
+
+We first believed that the rename needs no space at all. On a full ext4 it does when the directory's
+block is full too, at about 250 entries. The node then stays `halting` until there is space.
 
 A node that cannot make the spare starts anyway, and tries every second. Waiting for it would keep a
 node with a full disk from the failed write that frees the engine's reserve, and so from pruning (C6).
@@ -36,6 +39,37 @@ With no spare the record starts as an empty file, which needs an inode and no bl
 | `halted` at once, with a flag for durability | Whoever reads only the state is told a promise that may not hold. That was the first bug |
 | `recovering`, with the halt attached | No new word, but `recovering` is documented to end by itself |
 | **A new state, `halting`** | Clients get `not_ready`, which they know. `halt` and `halt_info` are present, so 0.2.0's alert fires |
+
+## Which halt stands
+
+A model-labelled review found two ways to lose a record that was durable.
+
+- **A later halt overwrote it.** The record was read only after the engine had opened, so a read-only store
+  turned `root_mismatch` into `recurring_fault`. It is now read first. That read can fail too, so a node also
+  writes no record until it has seen that there is none, and shows the one that it finds.
+- **A resync hid it.** The file `resync` masked every record, even that of a halt during the resync.
+
+| Option for the resync | |
+|---|---|
+| Make `resync`, then remove `halted` | A crash between them leaves a halted node whose `halt clear` would discard its data |
+| Remove `halted`, then make `resync` | A crash between them clears a halt that nobody cleared |
+| Name the lifted halt inside `resync` | Needs a block, and two halts can be alike |
+| **Rename `halted` to `resync`** | One atomic step. Both files together, which is all that 0.2.0 leaves in either case, mean halted |
+
+## A ledger given up for a snapshot
+
+The same review saw a follower at version 3 begin a snapshot, lose power while its marker was Empty, and
+build version 0, because the ledger was still short (chaos seed 12014). Validators did the same. A follower
+could also have taken a snapshot below its old commit point, from a peer that lagged.
+
+| Option | |
+|---|---|
+| Show no version until it has caught up | The disk still falls |
+| Go from Live straight to Restoring | A lost target and a failed read-back also pass through Empty |
+| Keep the version in the Empty marker | A new data format |
+| **Note the version in an empty file's name, before discarding** | Bars version 0 and lower snapshots alike. Needs an inode once, and no data block |
+
+`tests/sim/given_up_test.cc` checks both.
 
 ## Checks
 

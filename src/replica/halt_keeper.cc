@@ -1,5 +1,6 @@
 #include "replica/halt_keeper.h"
 
+#include <memory>
 #include <utility>
 
 namespace tallyfold::replica {
@@ -45,6 +46,7 @@ void HaltKeeper::Drive(Time now, bool open) {
     if (record_ == Record::kDue) Save();
   } else if (open && !reserved_) {
     const auto reserve = [this] {
+      may_overwrite_ = true;
       return ReserveHaltRecord(context_.disk, directory(), context_.genesis.validators.size());
     };
     Run(reserve, [this](const Status& status) {
@@ -81,18 +83,25 @@ void HaltKeeper::Forget() {
 
 void HaltKeeper::Save() {
   record_ = Record::kWriting;
-  const auto write = [this, halt = *halt_, forgotten = forgotten_]() -> Status {
+  const auto earlier = std::make_shared<std::optional<HaltRecord>>();
+  const auto write = [this, earlier, halt = *halt_, forgotten = forgotten_]() -> Status {
     if (forgotten != lifted_) return Error(Code::kCancelled, "the halt has been lifted");
+    if (!may_overwrite_) {
+      TF_ASSIGN(*earlier, RecoverHaltRecord(context_.disk, directory()));
+      if (*earlier) return {};
+      may_overwrite_ = true;
+    }
     return WriteHaltRecord(context_.disk, directory(), halt);
   };
-  Run(write, [this](const Status& status) { OnSaved(status); });
+  Run(write, [this, earlier](const Status& status) { OnSaved(status, std::move(*earlier)); });
 }
 
-void HaltKeeper::OnSaved(const Status& status) {
+void HaltKeeper::OnSaved(const Status& status, std::optional<HaltRecord> earlier) {
   if (record_ != Record::kWriting) return;
   refusal_ = status;
   if (status.ok()) {
     record_ = Record::kSaved;
+    if (earlier) halt_ = std::move(earlier);
     context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(halt_->reason),
                  halt_->message);
   } else {

@@ -38,9 +38,8 @@ class HaltKeeper {
   const Status& refusal() const { return refusal_; }
   bool busy() const { return busy_; }
 
+  // If saving it finds an earlier halt's record, that halt takes its place.
   void Halt(HaltRecord halt, Record record);
-  // For when the record may have been removed, though the halt stands.
-  void SaveAgain();
   // Saves a halt that is due. With no halt, and if `open`, it sets space aside for one.
   void Drive(Time now, bool open);
 
@@ -52,7 +51,9 @@ class HaltKeeper {
  private:
   const std::string& directory() const { return context_.options.engine.directory; }
   void Save();
-  void OnSaved(const Status& status);
+  // For when the record may have been removed, though the halt stands.
+  void SaveAgain();
+  void OnSaved(const Status& status, std::optional<HaltRecord> earlier);
   void Run(std::function<Status()> work, std::function<void(const Status&)> then);
 
   Context& context_;
@@ -64,7 +65,9 @@ class HaltKeeper {
   Time retry_at_ = Time::min();
   Time warn_at_ = Time::max();
   std::uint64_t forgotten_ = 0;
-  std::uint64_t lifted_ = 0;  // Only the writer may use it.
+  // Only the writer may use these two.
+  std::uint64_t lifted_ = 0;
+  bool may_overwrite_ = false;  // The disk is known to hold no record from an earlier run.
   EventLoop writer_;
 };
 

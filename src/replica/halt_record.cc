@@ -15,6 +15,12 @@ std::string SparePath(const std::string& directory) { return JoinPath(directory,
 std::string HaltPath(const std::string& directory) { return JoinPath(directory, "halted"); }
 std::string ResyncPath(const std::string& directory) { return JoinPath(directory, "resync"); }
 
+Status SyncHaltRecord(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(HaltPath(directory), OpenMode::kRead));
+  TF_TRY(file->Sync());
+  return disk.SyncDirectory(directory);
+}
+
 }  // namespace
 
 std::string_view HaltReasonName(HaltReason reason) {
@@ -67,10 +73,10 @@ Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& 
                                               record.status().message()};
 }
 
-Status SyncHaltRecord(Disk& disk, const std::string& directory) {
-  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(HaltPath(directory), OpenMode::kRead));
-  TF_TRY(file->Sync());
-  return disk.SyncDirectory(directory);
+Result<std::optional<HaltRecord>> RecoverHaltRecord(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(std::optional<HaltRecord> record, ReadHaltRecord(disk, directory));
+  if (record) TF_TRY(SyncHaltRecord(disk, directory));
+  return record;
 }
 
 Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators) {
@@ -97,8 +103,10 @@ Status ClearHaltRecord(Disk& disk, const std::string& directory) {
 }
 
 Status RequestResync(Disk& disk, const std::string& directory) {
-  // An empty file needs no free blocks, and a resync is one way out of a full disk.
-  TF_TRY(disk.Open(ResyncPath(directory), OpenMode::kCreate).status());
+  // Neither way writes any data, since a resync is one way out of a full disk.
+  const std::string path = ResyncPath(directory);
+  const Status renamed = disk.Rename(HaltPath(directory), path);
+  TF_TRY(renamed.code() == Code::kNotFound ? disk.Open(path, OpenMode::kCreate).status() : renamed);
   return disk.SyncDirectory(directory);
 }
 

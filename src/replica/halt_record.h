@@ -40,8 +40,8 @@ Result<HaltRecord> DecodeHaltRecord(std::string_view bytes);
 
 // Nothing if the node is not halted. A record that cannot be read still halts it.
 Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& directory);
-// What a killed process wrote may be only in cache.
-Status SyncHaltRecord(Disk& disk, const std::string& directory);
+// The same, and makes the record durable: what a killed process wrote may be only in cache.
+Result<std::optional<HaltRecord>> RecoverHaltRecord(Disk& disk, const std::string& directory);
 // Sets a file aside, so that the next WriteHaltRecord needs no free block or inode.
 Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators);
 // The name comes first, and halts the node by itself, so a disk that takes no data still keeps the
@@ -51,8 +51,8 @@ Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecor
 // halts again if the cause remains.
 Status ClearHaltRecord(Disk& disk, const std::string& directory);
 
-// At its next start the node discards its stores and any halt record, keeps its vote log, and syncs
-// from its peers.
+// At its next start the node discards its stores, keeps its vote log, and syncs from its peers. The
+// request lifts the present halt in the same atomic step, and no later one.
 Status RequestResync(Disk& disk, const std::string& directory);
 Result<bool> IsResyncRequested(Disk& disk, const std::string& directory);
 Status ClearResyncRequest(Disk& disk, const std::string& directory);

@@ -185,7 +185,7 @@ void Lifecycle::StartNextJob() {
     return committer_.Attach(*storage_.engine());
   }
   if (!startup_->target()) return;
-  if (phase == Phase::kEmpty && !needs_snapshot_ &&
+  if (phase == Phase::kEmpty && !needs_snapshot_ && storage_.given_up() == Version{0} &&
       Number(*startup_->target()) <= kWindowVersions) {
     return BuildGenesis();
   }
@@ -195,7 +195,10 @@ void Lifecycle::StartNextJob() {
 void Lifecycle::Open() {
   const auto found = std::make_shared<Found>();
   const auto open = [this, found, reads_votes = context_.is_validator() && !voter_.open()] {
-    TF_ASSIGN(found->opened, storage_.Open());
+    const std::string& directory = context_.options.engine.directory;
+    TF_ASSIGN(found->halt, RecoverHaltRecord(context_.disk, directory));
+    TF_ASSIGN(found->resync_requested, IsResyncRequested(context_.disk, directory));
+    TF_TRY(storage_.Open(/*may_discard=*/found->resync_requested && !found->halt));
     if (reads_votes) {
       const std::optional<Committed> marked = storage_.engine()->committed();
       TF_ASSIGN(found->votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
@@ -206,6 +209,7 @@ void Lifecycle::Open() {
          [this, found](const Status& status) {
            const Code code = status.code();
            if (!opening_) opening_ = IsFatalAtOpen(code) ? status : Status();
+           if (found->halt) Halt(*found->halt, HaltKeeper::Record::kSaved);
            if (status.ok()) {
              OnOpened(std::move(*found));
            } else if (IsFatalAtOpen(code) || code == Code::kCorrupt || code == Code::kMismatch) {
@@ -223,19 +227,16 @@ void Lifecycle::OnOpened(Found found) {
   for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
 
   const Phase phase = storage_.engine()->phase();
-  needs_discard_ = found.opened.resync_requested;
+  needs_discard_ = found.resync_requested;
   needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
   if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
   if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
-  if (found.opened.halt) Halt(*std::move(found.opened.halt), HaltKeeper::Record::kSaved);
 }
 
 void Lifecycle::Discard() {
   RunJob(
       {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
       [this](const Status& status) {
-        // The job removes the record, even of a halt that came while it ran.
-        keeper_.SaveAgain();
         needs_discard_ = needs_recovery_ = !status.ok();
         if (!status.ok()) return NoteFailure(status);
         startup_.emplace(context_, committer_, voter_);

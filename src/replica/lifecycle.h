@@ -9,7 +9,7 @@
 //   a write failed, or prepared blocks were replaced   roll back, and repair any damage (C4)
 //   a resync was requested                             discard the stores, keeping the vote log
 //   live                                               none: run the pipeline
-//   empty, and the ledger has hardly begun             build version 0
+//   empty, and the ledger has hardly begun             build version 0, but see given_up.h
 //   empty, restoring, or too far behind to replay      sync a snapshot
 //
 // A full disk is waited out (C6), and so are silent peers. Any other failure that comes back too
@@ -57,7 +57,8 @@ class Lifecycle {
 
  private:
   struct Found {
-    Storage::Opened opened;
+    std::optional<HaltRecord> halt;
+    bool resync_requested = false;
     VoteRecord votes;
   };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replica/given_up.h"
 #include "sync/backfill.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -58,23 +59,17 @@ void Storage::Cancel(bool for_good) {
   CancelBackfill();
 }
 
-Result<Storage::Opened> Storage::Open() {
-  Disk& disk = context_.disk;
-  Opened opened;
-  TF_ASSIGN(opened.resync_requested, IsResyncRequested(disk, options_.directory));
+Status Storage::Open(bool may_discard) {
   if (engine() == nullptr) {
-    TF_ASSIGN(owned_engine_, OpenEngine(opened.resync_requested));
+    TF_ASSIGN(owned_engine_, OpenEngine(may_discard));
     SyncServerOptions server;
     server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
     server.throttle.commits_are_late = [this] { return late_.load(); };
     server_ = std::make_unique<SyncServer>(*owned_engine_, context_.runtime, std::move(server));
     engine_ = owned_engine_.get();
   }
-  if (!opened.resync_requested) {
-    TF_ASSIGN(opened.halt, ReadHaltRecord(disk, options_.directory));
-    if (opened.halt) TF_TRY(SyncHaltRecord(disk, options_.directory));
-  }
-  return opened;
+  TF_ASSIGN(given_up_, ReadGivenUp(context_.disk, options_.directory));
+  return {};
 }
 
 Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.state).status(); }
@@ -99,11 +94,14 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
   options.check_certificate = [this](const Committed& committed) {
     return CheckCommitted(context_.genesis, committed);
   };
-  options.minimum_version = minimum_version;
+  options.minimum_version = std::max(minimum_version, given_up());
+  options.before_restore = [this](const Committed&) { return GiveUpLedger(); };
   const Session session = NewSyncSession(peers);
   // A sync leaves a live engine alone if it is already at the peers' version.
   if (engine()->phase() == Phase::kLive && IsDamaged(*engine())) {
     TF_TRY(FindNewest(*session, options).status());
+    TF_TRY(GiveUpLedger());
+    options.minimum_version = std::max(options.minimum_version, given_up());
     TF_TRY(engine()->Discard());
   }
   return tallyfold::SyncSnapshot(*session, *engine(), options);
@@ -112,7 +110,8 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
 Status Storage::Discard() {
   StopBackfill();
   TF_TRY(engine()->Discard());
-  TF_TRY(ClearHaltRecord(context_.disk, options_.directory));
+  TF_TRY(ClearGivenUp(context_.disk, options_.directory));
+  given_up_ = Version{0};
   return ClearResyncRequest(context_.disk, options_.directory);
 }
 
@@ -164,6 +163,13 @@ Result<std::unique_ptr<Engine>> Storage::OpenEngine(bool may_discard) {
   if (!may_discard) return engine;
   TF_TRY(DiscardDirectory(options_, context_.disk, context_.runtime));
   return Engine::Open(options_, context_.disk, context_.runtime);
+}
+
+Status Storage::GiveUpLedger() {
+  const std::optional<Committed> held = engine()->committed();
+  if (!held || held->header.version == Version{0}) return {};
+  given_up_ = std::max(given_up(), held->header.version);
+  return WriteGivenUp(context_.disk, options_.directory, given_up());
 }
 
 void Storage::RunBackfill(const std::vector<NodeId>& peers) {

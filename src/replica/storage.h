@@ -25,6 +25,8 @@ class Storage {
 
   // Null until Open has succeeded, and then never changes.
   Engine* engine() const { return engine_.load(); }
+  // The highest commit point that was given up for a snapshot, or 0. Open reads it.
+  Version given_up() const { return given_up_.load(); }
   Result<std::string> Serve(NodeId from, std::string_view request);
   // Serve refuses until this allows it, which must be after Open has succeeded.
   void SetSharing(bool sharing) { sharing_ = sharing; }
@@ -37,12 +39,9 @@ class Storage {
 
   // These block, and one thread at a time may call them.
 
-  struct Opened {
-    std::optional<HaltRecord> halt;
-    bool resync_requested = false;
-  };
   // If the directory is another ledger's the error is kInvalid, and a stray store is kMismatch.
-  Result<Opened> Open();
+  // If `may_discard`, stores that cannot be opened are discarded.
+  Status Open(bool may_discard);
   Status BuildGenesis();
   // Rolls back, and repairs what is damaged. kCorrupt and kPruned leave only a snapshot to try.
   Status Recover(const std::vector<NodeId>& peers);
@@ -60,6 +59,7 @@ class Storage {
                      std::size_t requests);
   Session NewSyncSession(const std::vector<NodeId>& peers);
   Result<std::unique_ptr<Engine>> OpenEngine(bool may_discard);
+  Status GiveUpLedger();
   void RunBackfill(const std::vector<NodeId>& peers);
   void CancelBackfill();  // Needs mutex_.
   void StopBackfill();
@@ -69,6 +69,7 @@ class Storage {
   std::unique_ptr<Engine> owned_engine_;
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
+  std::atomic<Version> given_up_ = Version{0};
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 

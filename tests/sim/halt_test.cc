@@ -219,6 +219,76 @@ TEST(Halt, SplitVotesHaltClearedNodesAgainUntilTheStubsRestart) {
   });
 }
 
+// Returns the record.
+std::optional<HaltRecord> HaltAndStop(Scenario& s) {
+  BringToTheBrink(s);
+  s.Heal();
+  s.AwaitState(kD, ReplicaState::kHalted);
+  std::optional<HaltRecord> record = s.StatusOf(kD).halt;
+  s.Stop(kD, Ending::kClean);
+  return record;
+}
+
+TEST(Halt, ShowsAndKeepsItsFirstRecordThoughItCannotOpen) {
+  for (const char* const path : {"/state_03", "/votes"}) {
+    Scenario::Run([&](Scenario& s) {
+      const std::optional<HaltRecord> first = HaltAndStop(s);
+      s.disk(kD).Inject({.operations = Operations::kRead, .path = path, .times = Fault::kForever});
+      s.Start(kD);
+      s.AwaitState(kD, ReplicaState::kHalted);
+      s.Sleep(seconds(20));
+      EXPECT_GT(s.disk(kD).tally().struck, 0);
+      EXPECT_TRUE(s.StatusOf(kD).halt == first);
+      EXPECT_TRUE(HaltAfterRestart(s, Ending::kPowerCut) == first);
+    });
+  }
+}
+
+TEST(Halt, DoesNotOverwriteARecordThatItCannotReadYet) {
+  Scenario::Run([](Scenario& s) {
+    const std::optional<HaltRecord> first = HaltAndStop(s);
+    s.disk(kD).Inject(
+        {.operations = Operations::kRead, .path = "/halted", .times = Fault::kForever});
+    s.Start(kD);
+    s.Await([&] { return s.StatusOf(kD).halt.has_value(); });
+    s.Sleep(seconds(3));
+    s.disk(kD).ClearFaults();
+    s.AwaitState(kD, ReplicaState::kHalted);
+    EXPECT_TRUE(s.StatusOf(kD).halt == first);
+    EXPECT_TRUE(HaltAfterRestart(s, Ending::kPowerCut) == first);
+  });
+}
+
+TEST(Halt, AResyncDoesNotLiftALaterHalt) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    s.disk(kD).Inject({.path = "/state_03", .times = Fault::kForever});
+    ASSERT_OK(s.replica(kD)->Resync());
+    s.AwaitState(kD, ReplicaState::kHalted);
+    EXPECT_TRUE(*IsResyncRequested(s.disk(kD), std::string(kDataDirectory)));
+    EXPECT_EQ(HaltAfterRestart(s, Ending::kPowerCut).reason, HaltReason::kRecurringFault);
+    ASSERT_OK(s.replica(kD)->Resync());
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
+}
+
+TEST(Halt, APowerCutLeavesEitherTheHaltOrTheResyncThatLiftsIt) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Scenario::Run(
+        [&](Scenario& s) {
+          const std::string directory(kDataDirectory);
+          HaltAndStop(s);
+          s.disk(kD).Inject({.kind = Fault::Kind::kPowerCut, .after = seed % 2});
+          EXPECT_FALSE(RequestResync(s.disk(kD), directory).ok());
+          s.disk(kD).Restart();
+          EXPECT_NE(ReadHaltRecord(s.disk(kD), directory)->has_value(),
+                    *IsResyncRequested(s.disk(kD), directory));
+        },
+        seed);
+  }
+}
+
 TEST(Halt, AClearThatFailsHalfWayLeavesItHalted) {
   Scenario::Run([](Scenario& s) {
     BringToTheBrink(s);

@@ -263,8 +263,10 @@ void Nemesis::TendReplica(NodeId id) {
 void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
   const bool disagreed =
       halt.reason == HaltReason::kRootMismatch || halt.reason == HaltReason::kOutvoted;
-  const bool damaged = halt.reason == HaltReason::kDamaged &&
-                       (corrupted_.contains(id) || stopped_halting_.contains(id));
+  const bool lost_evidence =
+      stopped_halting_.contains(id) && halt.message.starts_with("the node halted, and the record");
+  const bool damaged =
+      halt.reason == HaltReason::kDamaged && (corrupted_.contains(id) || lost_evidence);
   if (!(disagreed && wrong_.contains(id)) && !damaged &&
       halt.reason != HaltReason::kRecurringFault) {
     return cluster_.oracle().Report("{} halted without cause: {}", cluster_.genesis().Describe(id),
@@ -274,6 +276,7 @@ void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
   cluster_.disk(id).Release();
   const std::shared_ptr<Replica> replica = cluster_.replica(id);
   if ((damaged && corrupted_.contains(id) ? replica->Resync() : replica->ClearHalt()).ok()) {
+    stopped_halting_.erase(id);
     ++tallies_[fmt::format("halts: {}", HaltReasonName(halt.reason))];
   }
 }
