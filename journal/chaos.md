@@ -292,3 +292,32 @@ would leave it in `recovering`. [The halt record](halt-record.md) closes both.
 | Interrupted backups and restores | Killed nine times and four times | Both ended with the cluster's root, and a damaged backup was refused |
 
 The last three ran at e9612ab.
+
+## From 0.2.0 to 21f47bc
+
+The promises were listed and checked three times, each by a model that had written none of the code. The runs on
+[separate machines](network-runs.md#300-nodes-on-five-machines) have their own table.
+
+| Commit | Seeds | Nodes | Seconds | Members struck | Result |
+|---|---|---|---|---|---|
+| 0.2.0 | 9203 | 300, on disk | 930 | 3,491 | No violation, at 1,097 tx/s. This is the seed that had failed `halts` |
+| 0.2.0 | 20 from 11000 | 5 to 44 | 70 to 150 each | 3,940 | No violation |
+| 9dfb8fd | 24 from 12000 | 10 to 16, with dense faults | 150 each | 12,497 | **Seed 12014 failed:** `commit-point` 11 |
+| 9dfb8fd | A rolling upgrade from 0.2.0, with one rollback | 8 members | | | No violation |
+| 21f47bc | 12014, and 13101 with a separate client | 14, and 6 | 150, 124 | 566, 145 | No violation |
+| 21f47bc | 9204 | 300, on disk | 930 | 3,090 | No violation, at 1,084 tx/s |
+
+In seed 12014 a follower gave up its ledger for a snapshot, lost power, and [rebuilt version 0](halt-record.md#a-ledger-given-up-for-a-snapshot). It served nothing
+until it had caught up. Working through the manual by hand found what the checker does not look for:
+
+| Finding | Now |
+|---|---|
+| Stalled or large reads took a 512 MiB node to 1.7 GiB | [Bounded](process-memory.md), at 176 MiB |
+| A second halt overwrote the first one's record, and a halt during a resync was forgotten | [Fixed](halt-record.md#which-halt-stands) |
+| A stub that was heard, but heard no quorum, paused commits for 3.1 s | 1.3 s |
+| A validator that was cut off from only the stubs fell behind while `serving` | It keeps up through its peers |
+| `monitor.key` was not checked like the other keys | It is |
+| A prompt `halt clear` after `outvoted` halted the node again | That is right by A4, and the runbook now says to restart the stubs first |
+
+The review of changed tests found one weaker than before: the simulation excused any `damaged` halt on a node that had once
+been stopped while halting. It was tightened.
