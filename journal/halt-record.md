@@ -27,6 +27,7 @@ log. Under every other option that crash leaves no halt at all. The spare is 12 
 
 We first believed that the rename needs no space at all. On a full ext4 it does when the directory's
 block is full too, at about 250 entries. The node then stays `halting` until there is space.
+`WithNoRoomForTheRecordsNameItIsSilentUntilThereIsRoom` refuses the rename on a full disk, and needed no fix.
 
 A node that cannot make the spare starts anyway, and tries every second. Waiting for it would keep a
 node with a full disk from the failed write that frees the engine's reserve, and so from pruning (C6).
@@ -70,6 +71,26 @@ could also have taken a snapshot below its old commit point, from a peer that la
 | **Note the version in an empty file's name, before discarding** | Bars version 0 and lower snapshots alike. Needs an inode once, and no data block |
 
 `tests/sim/given_up_test.cc` checks both.
+
+It also refuses the note at each step: its creation, its renaming and its sync. The ledger was never given up
+without it. But after each refusal the node ran a whole recovery, once a second. If its ledger was beyond repair
+those recoveries failed, and ten of them halted it as `recurring_fault`, when it lacked only an inode (C6). A
+snapshot that meets a full disk with the ledger still in place is now simply tried again.
+
+A node whose own ledger holds the volume's last inode cannot take a snapshot until an operator frees one.
+A second spare file would close that. It was not built, since C6 asks only that the node resume when space returns.
+
+## A halted validator that cannot open
+
+A halted node made one attempt to open. After a passing read error it therefore granted no terms and answered no
+starting peer until it was restarted, and with one more validator away no stub could take a term. The same held
+when ten failed opens were the halt's cause. All but the last option were reasoned, not built.
+
+| Option | |
+|---|---|
+| Grant from the vote log alone | The log may lack commits that the marker holds, and a grant must not hide them. The engine also holds the directory's lock |
+| Open again every second, whatever the error | Recovery would run while an operator moves swapped stores back, or would fill a bare mount point |
+| **Open again while the record is durable and still there, until the data proves missing or foreign** | Does only what a restart of the halted node would |
 
 ## Checks
 

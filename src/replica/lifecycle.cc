@@ -56,7 +56,7 @@ void Lifecycle::Drive(Time now) {
   }
   if (committer_.attached()) Watch(now);
   keeper_.Drive(now, open_);
-  if (!halt() && !busy_ && now >= next_job_at_) StartNextJob();
+  if (!busy_ && now >= next_job_at_) StartNextJob();
   storage_.SetSharing(open_ && !halt());
   TrackLag();
 }
@@ -164,6 +164,11 @@ void Lifecycle::TrackLag() {
 }
 
 void Lifecycle::StartNextJob() {
+  if (halt()) {
+    // A new stub may need this node's grant, which needs its vote log and its marker (A3).
+    if (!open_ && keeper_.durable()) Open();
+    return;
+  }
   if (committer_.attached()) {
     if (far_behind_ || !std::exchange(needs_settling_, false)) return;
     jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
@@ -194,9 +199,12 @@ void Lifecycle::StartNextJob() {
 
 void Lifecycle::Open() {
   const auto found = std::make_shared<Found>();
-  const auto open = [this, found, reads_votes = context_.is_validator() && !voter_.open()] {
+  const auto open = [this, found, halted = halt().has_value(),
+                     reads_votes = context_.is_validator() && !voter_.open()] {
     const std::string& directory = context_.options.engine.directory;
     TF_ASSIGN(found->halt, RecoverHaltRecord(context_.disk, directory));
+    // An operator may be replacing the device, and nothing must be made under its mount point.
+    if (halted && !found->halt) return Error(Code::kCancelled, "its halt record is gone");
     TF_ASSIGN(found->resync_requested, IsResyncRequested(context_.disk, directory));
     TF_TRY(storage_.Open(/*may_discard=*/found->resync_requested && !found->halt));
     if (reads_votes) {
@@ -213,6 +221,7 @@ void Lifecycle::Open() {
            if (status.ok()) {
              OnOpened(std::move(*found));
            } else if (IsFatalAtOpen(code) || code == Code::kCorrupt || code == Code::kMismatch) {
+             next_job_at_ = Time::max();  // The operator must be free to move its files.
              Halt({HaltReason::kDamaged, status.message()}, HaltKeeper::Record::kNeedless);
            } else {
              NoteFailure(status);
@@ -297,6 +306,8 @@ void Lifecycle::SyncSnapshot() {
           return;
         }
         NoteFailure(status);
+        // A ledger that could not be given up is only waiting to be discarded, not to be mended.
+        if (status.code() == Code::kDiskFull && storage_.engine()->committed()) return;
         needs_recovery_ = status.code() != Code::kUnavailable;
         // Peers with no snapshot to give may still have the blocks, in their vote logs.
         if (status.code() == Code::kUnavailable && storage_.engine()->phase() == Phase::kLive) {
@@ -333,7 +344,8 @@ void Lifecycle::NoteFailure(const Status& error) {
   if (committed != failed_at_ || now > forget_failures_at_) failures_ = 0;
   failed_at_ = committed;
   forget_failures_at_ = now + kFailuresForgotten * context_.timing.takeover;
-  if (error.code() != Code::kDiskFull || trouble_.code() != Code::kDiskFull) {
+  const bool endless = error.code() == Code::kDiskFull || halt();
+  if (!endless || error.code() != trouble_.code()) {
     context_.Log(Severity::kWarning, "at version {}: {}", Number(committed), error.ToString());
   }
   trouble_ = error;
@@ -343,6 +355,7 @@ void Lifecycle::NoteFailure(const Status& error) {
   } else if (++failures_ < context_.options.rollback_limit) {
     next_job_at_ = now + context_.timing.Backoff(failures_ - 1);
   } else {
+    next_job_at_ = now + context_.timing.takeover;
     Halt({HaltReason::kRecurringFault, fmt::format("{} attempts in a row failed, the last with: {}",
                                                    failures_, error.message())});
   }

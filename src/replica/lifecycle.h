@@ -4,8 +4,8 @@
 // starts the one slow job that is needed next, and looks again when that ends.
 //
 //   how things stand                                   job
+//   not open, and not halting                          open, which recovers (R1)
 //   halting or halted                                  none: see halt_keeper.h (A4)
-//   not open                                           open, which recovers (R1)
 //   a write failed, or prepared blocks were replaced   roll back, and repair any damage (C4)
 //   a resync was requested                             discard the stores, keeping the vote log
 //   live                                               none: run the pipeline

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "disk/files.h"
+#include "disk/memory_disk.h"
 #include "engine/marker.h"
 #include "sim/scenario.h"
 
@@ -14,9 +16,9 @@ using Ending = Cluster::Ending;
 
 constexpr Version kHeld{3};
 
-// Leaves `node` stopped and empty, on its way from kHeld to a snapshot. The ledger is short enough
-// for a new node to replay it. Returns its last version.
-Version CutPowerWhileEmpty(Scenario& s, NodeId node) {
+// Leaves `node` stopped at kHeld, and in need of a snapshot. The ledger is short enough for a new
+// node to replay it. Returns its last version.
+Version LeaveBehind(Scenario& s, NodeId node) {
   s.Stop(node, Ending::kKill);
   const Version last = s.Pay(kA, 40);
   for (const NodeId peer : s.replicas()) {
@@ -27,6 +29,12 @@ Version CutPowerWhileEmpty(Scenario& s, NodeId node) {
   s.network().SetFilter([node](NodeId, NodeId to, const wire::Message* message) {
     return to != node || !Is<wire::Supply>(message);
   });
+  return last;
+}
+
+// Leaves `node` stopped and empty, on its way to that snapshot. Returns the last version.
+Version CutPowerWhileEmpty(Scenario& s, NodeId node) {
+  const Version last = LeaveBehind(s, node);
   s.disk(node).Inject({.kind = Fault::Kind::kSlow,
                        .times = Fault::kForever,
                        .delay = std::chrono::milliseconds(5)});
@@ -84,6 +92,142 @@ TEST(GivenUp, AFollowerTakesNoLowerSnapshotUntilItIsResynced) {
     s.AwaitServing({kFollower}, last);
     EXPECT_EQ(*replica::ReadGivenUp(s.disk(kFollower), directory), Version{0});
   });
+}
+
+Version Noted(Scenario& s, NodeId node) {
+  return *replica::ReadGivenUp(s.disk(node), std::string(kDataDirectory));
+}
+
+// Whether the node's disk still has the ledger at kHeld.
+bool HoldsItsLedger(Scenario& s, NodeId node) {
+  const Result<MarkerFiles> marker = MarkerFiles::Read(s.disk(node), std::string(kDataDirectory));
+  return marker.ok() && marker->found() && marker->found()->commit_point() == kHeld;
+}
+
+Fault RefuseTheNote(Code error) {
+  return {.path = "/given-up.",
+          .times = Fault::kForever,
+          .effect = Fault::Effect::kNone,
+          .error = error};
+}
+
+void ExpectToWaitForSpace(Scenario& s, NodeId node) {
+  s.AwaitState(node, ReplicaState::kDiskFull);
+  s.Sleep(std::chrono::seconds(1));
+  const std::size_t logged_bytes = s.Log().size();
+  s.Sleep(std::chrono::seconds(20));
+  EXPECT_EQ(s.StatusOf(node).state, ReplicaState::kDiskFull);
+  EXPECT_EQ(s.Log().size(), logged_bytes) << "it does more than wait";
+  EXPECT_TRUE(HoldsItsLedger(s, node));
+}
+
+TEST(GivenUp, WithNoSpaceForTheNoteItKeepsItsLedgerAndResumesByItself) {
+  for (const NodeId node : {kFollower, kD}) {
+    // A note that is there already is renamed.
+    for (const Version earlier : {Version{0}, Version{1}}) {
+      RunPruning([&](Scenario& s) {
+        const Version last = LeaveBehind(s, node);
+        if (earlier != Version{0}) {
+          ASSERT_OK(replica::WriteGivenUp(s.disk(node), std::string(kDataDirectory), earlier));
+        }
+        s.disk(node).Inject(RefuseTheNote(Code::kDiskFull));
+        s.Start(node);
+        ExpectToWaitForSpace(s, node);
+        EXPECT_EQ(Noted(s, node), earlier);
+        s.disk(node).ClearFaults();
+        s.AwaitServing({node}, last);
+        EXPECT_EQ(Noted(s, node), kHeld);
+      });
+    }
+  }
+}
+
+TEST(GivenUp, WithNoInodesItKeepsItsLedgerAndResumesByItself) {
+  for (const NodeId node : {kFollower, kD}) {
+    RunPruning([&](Scenario& s) {
+      const Version last = LeaveBehind(s, node);
+      ASSERT_OK(s.disk(node).SetQuota({.inodes = 0}));
+      s.Start(node);
+      ExpectToWaitForSpace(s, node);
+      ASSERT_OK(s.disk(node).SetQuota({}));
+      s.AwaitServing({node}, last);
+      EXPECT_EQ(Noted(s, node), kHeld);
+    });
+  }
+}
+
+// The peers have pruned what would mend the first store, and the second will not take its repair.
+TEST(GivenUp, ALedgerBeyondRepairWaitsForSpaceForTheNoteToo) {
+  for (const std::string store : {"transactions", "accumulator"}) {
+    RunPruning([&](Scenario& s) {
+      const Version last = LeaveBehind(s, kD);
+      ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(kDataDirectory, store)));
+      s.disk(kD).Inject({.kind = Fault::Kind::kLoseWrite, .path = store, .times = Fault::kForever});
+      s.disk(kD).Inject(RefuseTheNote(Code::kDiskFull));
+      s.Start(kD);
+      ExpectToWaitForSpace(s, kD);
+      s.disk(kD).ClearFaults();
+      s.AwaitServing({kD}, last);
+    });
+  }
+}
+
+TEST(GivenUp, ANoteThatKeepsFailingHaltsItWithItsLedgerWhole) {
+  RunPruning([&](Scenario& s) {
+    const Version last = LeaveBehind(s, kD);
+    s.disk(kD).Inject(RefuseTheNote(Code::kIo));
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kHalted);
+    EXPECT_TRUE(HoldsItsLedger(s, kD));
+    s.disk(kD).ClearFaults();
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.AwaitServing({kD}, last);
+  });
+}
+
+// The name reads back from the moment that it is made, though only a sync makes it last.
+TEST(GivenUp, ItKeepsItsLedgerUntilTheNoteHasSynced) {
+  RunPruning([](Scenario& s) {
+    const Version last = LeaveBehind(s, kFollower);
+    FaultDisk& disk = s.disk(kFollower);
+    disk.Inject({.kind = Fault::Kind::kHold, .path = "/given-up."});
+    s.Start(kFollower);
+    s.Await([&] { return disk.tally().held > 0; });
+    disk.Inject({.operations = Operations::kSyncDirectory,
+                 .effect = Fault::Effect::kNone,
+                 .error = Code::kDiskFull});
+    disk.Inject(
+        {.kind = Fault::Kind::kPowerCut, .path = "/marker.", .effect = Fault::Effect::kFull});
+    disk.Release();
+    s.Await([&] { return disk.down(); });
+    s.Stop(kFollower, Ending::kPowerCut);
+    EXPECT_TRUE(HoldsItsLedger(s, kFollower));
+    s.Start(kFollower);
+    s.AwaitServing({kFollower}, last);
+    EXPECT_EQ(Noted(s, kFollower), kHeld);
+  });
+}
+
+TEST(GivenUp, ANoteThatReportsSuccessOutlastsAPowerCutWhicheverStepFailedBefore) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::string directory(kDataDirectory);
+  for (const Version earlier : {Version{0}, Version{1}}) {
+    for (const Fault::Effect effect : {Fault::Effect::kNone, Fault::Effect::kFull}) {
+      for (const std::uint64_t step : {0, 1}) {
+        const std::unique_ptr<Disk> base = NewMemoryDisk();
+        ASSERT_OK(CreateDirectories(*base, directory));
+        if (earlier != Version{0}) {
+          ASSERT_OK(replica::WriteGivenUp(*base, directory, earlier));
+        }
+        const auto disk = NewFaultDisk(*base, *runtime, {.survival = Survival::kNothing});
+        disk->Inject({.after = step, .effect = effect});
+        EXPECT_TRUE(HasCode(replica::WriteGivenUp(*disk, directory, kHeld), Code::kIo));
+        EXPECT_OK(replica::WriteGivenUp(*disk, directory, kHeld));
+        disk->CutPower();
+        EXPECT_EQ(*base->List(directory), std::vector<std::string>{"given-up.3"});
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -115,6 +115,23 @@ TEST(Halt, Gap35_ARefusedRecordIsShownAndTriedAgain) {
   });
 }
 
+// As on a full ext4, when the directory's own block is full too.
+TEST(Halt, WithNoRoomForTheRecordsNameItIsSilentUntilThereIsRoom) {
+  Scenario::Run([](Scenario& s) {
+    BringToTheBrink(s);
+    ASSERT_OK(s.disk(kD).SetQuota({.bytes = 0, .inodes = 0}));
+    Fault no_room = Always(Fault::Kind::kFail, Operations::kRename);
+    no_room.error = Code::kDiskFull;
+    s.disk(kD).Inject(no_room);
+    s.Heal();
+    s.AwaitState(kD, ReplicaState::kHalting);
+    ExpectHalting(s, "no space left");
+    EXPECT_FALSE(*ReadHaltRecord(s.disk(kD), std::string(kDataDirectory)));
+    s.disk(kD).ClearFaults();  // The quota stays, so only the spare can hold the evidence.
+    ExpectTheEvidenceToLast(s);
+  });
+}
+
 TEST(Halt, OnASlowDiskItIsHaltedOnlyOnceThatWouldLast) {
   Scenario::Run([](Scenario& s) {
     Fault slow = Always(Fault::Kind::kSlow);
@@ -242,6 +259,98 @@ TEST(Halt, ShowsAndKeepsItsFirstRecordThoughItCannotOpen) {
       EXPECT_TRUE(HaltAfterRestart(s, Ending::kPowerCut) == first);
     });
   }
+}
+
+// A new stub then needs d for its quorum.
+void ExpectToGrantATermAndStayHalted(Scenario& s) {
+  const std::optional<HaltRecord> halt = s.StatusOf(kD).halt;
+  for (const NodeId member : {kC, kStub, kStandby}) s.Stop(member, Ending::kKill);
+  s.Start(kStub);
+  s.Await([&] { return s.StubStatusOf(kStub).ordering; });
+  const ReplicaStatus status = s.StatusOf(kD);
+  EXPECT_EQ(status.state, ReplicaState::kHalted);
+  EXPECT_TRUE(status.halt == halt);
+  EXPECT_EQ(status.counters.votes_cast, 0);
+  EXPECT_EQ(s.CommittedAt(kD), kGood);
+  EXPECT_FALSE(AskForHistory(s).ok());
+}
+
+// Starts d with a fault that keeps it from opening, and lets that last a while.
+void FailToOpen(Scenario& s, const char* path) {
+  s.disk(kD).Inject({.operations = Operations::kRead, .path = path, .times = Fault::kForever});
+  s.Start(kD);
+  s.AwaitState(kD, ReplicaState::kHalted);
+  s.Sleep(seconds(10));
+}
+
+TEST(Halt, GrantsTermsOnceTheFaultThatKeptItFromOpeningIsGone) {
+  for (const char* const path : {"/state_03", "/votes"}) {
+    Scenario::Run([&](Scenario& s) {
+      HaltAndStop(s);
+      FailToOpen(s, path);
+      const std::uint64_t struck = s.disk(kD).tally().struck;
+      const std::size_t logged_bytes = s.Log().size();
+      s.Sleep(seconds(10));
+      EXPECT_LT(s.disk(kD).tally().struck, struck + 50);
+      EXPECT_EQ(s.Log().substr(logged_bytes), "");
+      s.disk(kD).ClearFaults();
+      ExpectToGrantATermAndStayHalted(s);
+    });
+  }
+}
+
+TEST(Halt, GrantsTermsThoughFailingToOpenIsWhatHaltedIt) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    s.Stop(kD, Ending::kClean);
+    FailToOpen(s, "/state_03");
+    EXPECT_EQ(s.StatusOf(kD).halt->reason, HaltReason::kRecurringFault);
+    s.disk(kD).ClearFaults();
+    ExpectToGrantATermAndStayHalted(s);
+  });
+}
+
+TEST(Halt, LeavesAReplacedDeviceAloneUntilItIsCleared) {
+  Scenario::Run([](Scenario& s) {
+    const std::string directory(kDataDirectory);
+    HaltAndStop(s);
+    FailToOpen(s, "/state_03");
+    s.oracle().NoteLoss(kD);
+    ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(directory, "halted")));
+    s.Sleep(seconds(1));  // An attempt that is under way ends.
+    ASSERT_OK(RemoveAll(s.disk(kD), directory));
+    s.disk(kD).ClearFaults();
+    s.Sleep(seconds(5));
+    EXPECT_TRUE(HasCode(s.disk(kD).List(directory), Code::kNotFound));
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
+}
+
+TEST(Halt, LeavesSwappedStoresAloneUntilItIsCleared) {
+  Scenario::Run([](Scenario& s) {
+    const auto move = [&](const char* from, const char* to) {
+      FaultDisk& disk = s.disk(kD);
+      ASSERT_OK(CopyAll(disk, JoinPath(kDataDirectory, from), disk, JoinPath(kDataDirectory, to)));
+      ASSERT_OK(RemoveAll(disk, JoinPath(kDataDirectory, from)));
+    };
+    const auto swap = [&] {
+      move("events", "aside");
+      move("metadata", "events");
+      move("aside", "metadata");
+    };
+    HaltAndStop(s);
+    swap();
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kHalted);
+    swap();
+    const std::uint64_t changes = s.disk(kD).tally().changes;
+    s.Sleep(seconds(5));
+    EXPECT_EQ(s.disk(kD).tally().changes, changes);
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
 }
 
 TEST(Halt, DoesNotOverwriteARecordThatItCannotReadYet) {
