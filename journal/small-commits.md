@@ -51,8 +51,41 @@ The first try looked only at threads. But `cluster up` gives each of 300 nodes t
 added 4,800 threads to that machine. It also changed the timing of the simulation, whose nodes have two
 threads and 8 MiB. 300 seeds passed, but two tests of the stub's pacing missed their bounds:
 `WhenCommitsAreSlowFewBlocksAreUnderWay` had 5 blocks under way for 4, and
-`OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay` sent 19 reminders for 18. That was not
-traced, and it suggests that those bounds hold only for some timings.
+`OnASlowNetworkTheStubDoesNotKeepSendingBlocksThatAreOnTheirWay` sent 19 reminders for 18.
+
+### Why those two tests missed
+
+Pacing is no worse with 22 writers. Six exceed the same bounds, under other seeds or in other seconds. The figures are
+from seeds 1 to 12, in simulated time.
+
+The first adds 250 ms to each sync, so six writers take a second over a round and 22 take a quarter.
+The stub cuts blocks only during the oldest one's first second, a sixth of a commit's time apart. Quicker
+commits thus mean more blocks under way, whatever makes them quicker.
+
+| Writers | Added to a sync, ms | Most blocks under way | Blocks in 15 s | A client's mean wait, s |
+|---|---|---|---|---|
+| 6 | 250 | 4 in six seeds, 5 in six | 16 to 19 | 2.8 to 4.6 |
+| 22 | 250 | 5 | 29 to 38 | 1.6 to 2.1 |
+| 22 | 450 | 2 or 4 | 16 or 17 | 2.2 to 5.3 |
+| 6 | 62 | 9 or 10 | 136 to 141 | 0.6 to 0.7 |
+
+The second sits on an edge. A leaf's vote takes three hops of 350 ms. The stub's patience is 50 ms more than the
+usual time to certify, which it caps at a second: 1,050 ms too. The disk's millisecond or so decides whether a
+review falls between the two, and then the 15 leaves are reminded. Reminders in the test's last 4 s:
+
+| Hop, ms | 6 writers | 22 writers |
+|---|---|---|
+| 330, 345 and 349 (three seeds) | 0 | 0 |
+| 350 | 0 to 16 | 15 to 38 |
+| 350, in the 4 s before | 15 to 45 | 0 to 15 |
+| 350, in the 4 s after | 14 to 30 | 0 or 1 |
+| 355 (three seeds) | 105 | 105 |
+| 400 (three seeds) | 105 | 105 |
+
+So the writers only shift which seconds the reminders fall in. The cap is the cause: with three seconds in its
+place, hops of 350, 400 and 600 ms drew no reminder after the first 4 s, in two seeds each.
+
+A quarter of the random simulation's seeds now give each store a writer, which none did before.
 
 ## Zeros ahead of each log (built at 95fc48c, measured, dropped)
 

@@ -200,6 +200,28 @@ TEST(Ordering, WhenCommitsAreSlowFewBlocksAreUnderWay) {
   });
 }
 
+// Commits are quicker when the stores sync together, so more blocks fit in the stub's second.
+TEST(Ordering, WithAWriterForEachStoreSlowCommitsAreStillPacedAndClientsWaitLess) {
+  const auto total_wait_with = [](std::size_t threads) {
+    const auto adjust = [threads](ReplicaOptions& options) { options.engine.threads = threads; };
+    Duration waited{};
+    Scenario::Run({.adjust_replica = adjust}, [&](Scenario& s) {
+      s.BringAll();
+      StarveDisks(s);
+      for (int tick = 0; tick < 300; ++tick) {
+        s.PayLater(kA);
+        s.Sleep(milliseconds(100));
+        if (tick < 150) continue;
+        const OrdererStatus stub = s.StubStatusOf(kStub);
+        ASSERT_LE(Number(stub.ordered) - Number(stub.acknowledged), 6);
+        waited += milliseconds(100) * s.StatusOf(kA).pending_submissions;
+      }
+    });
+    return waited;
+  };
+  EXPECT_LT(total_wait_with(3), total_wait_with(2));
+}
+
 TEST(Ordering, SustainedOverloadIsRefusedAndWhatIsLetInIsAcknowledged) {
   const auto tiny_blocks = [](OrdererOptions& options) { options.block_transactions = 1; };
   Scenario::Run({.adjust_stub = tiny_blocks}, [](Scenario& s) {
