@@ -71,6 +71,27 @@ TEST_P(SnapshotSweep, Gap24_OnlyChunksInFlightAreFetchedAgain) {
   });
 }
 
+// The files that take the chunks are then made by a recovery, and nothing syncs their names later.
+TEST_P(SnapshotSweep, Gap24_ChunksStayDoneThoughTheRestoreWasInterruptedAsItBegan) {
+  Simulate(24, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 60});
+    const Version target = ledger.model().tip();
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      const auto begin = [&] { return node.engine().BeginRestore(ledger.TargetAt(target)); };
+      ASSERT_OK(node.Open());
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, begin));
+      ASSERT_OK(begin());
+      for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+        const Prefix prefix = Prefix::Nth(shard, kShardBits);
+        ASSERT_OK(node.engine().WriteChunk(prefix, ledger.model().Export(target, prefix).entries));
+      }
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_EQ(RestoredShare(node.engine()), 1);
+    });
+  });
+}
+
 TEST_P(SnapshotSweep, Gap07_AFirstBootThatCrashedCanSyncInstead) {
   Simulate(7, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40});
