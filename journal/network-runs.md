@@ -165,3 +165,21 @@ All offered 1,100 tx/s under every kind of fault, by `chaos strike`. The first h
 Both failures were [one bug in rewriting the marker](overall-marker.md#tearing-the-copy-that-was-adopted), on five nodes
 in all. The second run began before the first had been traced. The fix is in 9dfb8fd, which repeated the first
 one's seed and options. Only the last two runs count towards the hour in the manual.
+
+## A slowdown that was not there
+
+From b95f1e4 on, those runs cut 15 to 25% fewer blocks than 9dfb8fd's, and the clients' median wait doubled. I suspected
+the validators' polling of their peers, the stubs' appeals or the readers' budgets, all new since then. But the seeds and
+the hours differed too, and a 120-validator network was on the same hosts for part of the time.
+
+So two networks of 300 ran side by side, one on each build, with the same seeds and blackouts. The builds then changed
+machines. `taskset` took cores away to starve them. These runs were only timed: their disks were not collected or checked.
+
+| Cores a host | Seconds | Versions, 9dfb8fd | 21f47bc | Median wait in ms, 9dfb8fd | 21f47bc |
+|---|---|---|---|---|---|
+| 8 | 240 | 1,058 | 1,073 | 242 | 227 |
+| 5 | 300, twice | 1,271, 1,260 | 1,244, 1,250 | 267, 282 | 305, 277 |
+| 3 | 300, twice | 1,079, 1,042 | 1,070, 1,057 | 1,515, 1,667 | 1,520, 1,558 |
+
+The builds cut the same number of blocks to within about 2%, however starved. On that day's hosts three cores gave waits like those that
+eight had given the day before, so the machines had made the difference.
