@@ -103,6 +103,11 @@ simulated stop now also checks that a node that showed `halted` has a record.
 | Simulation, seeds 800000 to 800799 | 90,240 | 518 | 0 |
 | 10 real nodes for 90 s, data in memory, seed 9401: wrong execution, kills, power cuts, full and slow disks, blackouts | 206 | 21 | 0 |
 | The same on a disk, at half the rate, seed 9402 | 212 | 23 | 0 |
+| Simulation with the reopening and the wait for a note, seeds 1000000 to 1005999 | 688,554 | 4,389 | 0 |
+
+Seed 1000722 first reported a halt without cause, and the check was wrong. A node's disk had been imaged while it
+was `halting`. The image was put back after a `halt clear`, and rightly halted the node again, without evidence.
+The simulation now remembers which images are of such a disk, and the seed is among the fixed ones.
 
 ## What cannot be closed
 

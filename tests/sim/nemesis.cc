@@ -72,7 +72,9 @@ bool Nemesis::CrashReplica() {
   const NodeId id = AnyOf(cluster_.replicas());
   if (!cluster_.IsRunning(id)) return false;
   Stop(id, static_cast<Ending>(Below(3)));
-  if (Below(4) == 0) cluster_.SaveImage(id);
+  if (Below(4) != 0) return true;
+  cluster_.SaveImage(id);
+  imaged_halting_[id] = stopped_halting_.contains(id);
   return true;
 }
 
@@ -202,6 +204,8 @@ bool Nemesis::OldDisk() {
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
   cluster_.RestoreImage(id);
+  stopped_halting_.erase(id);
+  if (imaged_halting_[id]) stopped_halting_.insert(id);
   return true;
 }
 

@@ -83,7 +83,8 @@ class Nemesis {
   std::map<NodeId, Version> must_reach_;  // What was acknowledged before each started.
   std::set<NodeId> corrupted_;
   std::set<NodeId> wrong_;
-  std::set<NodeId> stopped_halting_;  // Their halt records may lack the evidence.
+  std::set<NodeId> stopped_halting_;       // Their halt records may lack the evidence.
+  std::map<NodeId, bool> imaged_halting_;  // Whether its saved image is of such a disk.
   bool has_backup_ = false;
   std::uint64_t faults_ = 0;
   Tallies tallies_;
