@@ -86,6 +86,33 @@ Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
   return buffer.size();
 }
 
+Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
+                                             const std::atomic<Version>& floor,
+                                             std::uint64_t budget_bytes) {
+  State::ScrubStep step{.pass_ended = false};
+  while (step.checked_bytes < budget_bytes && !step.pass_ended) {
+    const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
+    std::uint64_t checked = 0;
+    if (shard_index_ < kShardCount) {
+      if (!shard_) shard_.emplace(*shards[shard_index_]);
+      TF_ASSIGN(checked, shard_->Step(left_bytes));
+      if (shard_->done()) {
+        shard_.reset();
+        ++shard_index_;
+      }
+    } else {
+      // The frames before the floor are about to go, and nothing reads them.
+      TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
+      merkle_position_ = std::max(merkle_position_, first.position);
+      TF_ASSIGN(checked, ScrubLog(merkle, merkle_position_, left_bytes));
+      step.pass_ended = checked == 0;
+    }
+    step.checked_bytes += checked;
+  }
+  if (step.pass_ended) shard_index_ = merkle_position_ = 0;
+  return step;
+}
+
 Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted) {
   ShardView view(shard, version);
   TF_TRY(view.CheckRetained());

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "stores/paged/crown.h"
@@ -33,6 +34,19 @@ class ShardScrubber {
   std::uint64_t log_end_;
   Part part_ = Part::kLog;
   std::uint64_t cursor_ = 0;  // Within the part.
+};
+
+// Goes round the shards and then the Merkle store, without end. For one thread.
+class StateScrubber {
+ public:
+  void StartAt(double share) { shard_index_ = share * kShardCount; }
+  Result<State::ScrubStep> Step(const Log& merkle, Shards shards, const std::atomic<Version>& floor,
+                                std::uint64_t budget_bytes);
+
+ private:
+  std::size_t shard_index_ = 0;
+  std::optional<ShardScrubber> shard_;
+  std::uint64_t merkle_position_ = 0;
 };
 
 // Checks the log from `position`, which it advances. Returns the bytes, or zero at the end.

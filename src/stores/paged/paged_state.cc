@@ -295,28 +295,10 @@ class PagedState final : public State {
   }
 
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
-    ScrubStep step{.pass_ended = false};
-    while (step.checked_bytes < budget_bytes && !step.pass_ended) {
-      const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
-      std::uint64_t checked = 0;
-      if (scrubbed_shards_ < kShardCount) {
-        if (!scrubber_) scrubber_.emplace(*shards_[scrubbed_shards_]);
-        TF_ASSIGN(checked, scrubber_->Step(left_bytes));
-        if (scrubber_->done()) {
-          scrubber_.reset();
-          ++scrubbed_shards_;
-        }
-      } else {
-        TF_ASSIGN(checked, ScrubMerkleLog(scrubbed_merkle_position_, left_bytes));
-        step.pass_ended = checked == 0;
-      }
-      step.checked_bytes += checked;
-    }
-    if (step.pass_ended) scrubbed_shards_ = scrubbed_merkle_position_ = 0;
-    return step;
+    return scrubber_.Step(merkle_.log(), shards_, floor_, budget_bytes);
   }
 
-  void StartScrubAt(double share) override { scrubbed_shards_ = share * kShardCount; }
+  void StartScrubAt(double share) override { scrubber_.StartAt(share); }
 
   Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
     return RepairState(options_, repair);
@@ -425,13 +407,6 @@ class PagedState final : public State {
     return cached.second;
   }
 
-  // The frames before the floor are about to go, and nothing reads them.
-  Result<std::uint64_t> ScrubMerkleLog(std::uint64_t& position, std::uint64_t budget_bytes) const {
-    TF_ASSIGN(const FrameInfo first, merkle_.log().Find(floor_));
-    position = std::max(position, first.position);
-    return ScrubLog(merkle_.log(), position, budget_bytes);
-  }
-
   Status Prune(std::size_t index) {
     Shard& shard = *shards_[index];
     TF_TRY(shard.DropBelowBase());
@@ -462,10 +437,7 @@ class PagedState final : public State {
   std::optional<Turns> shard_turns_;
   std::optional<Turns> crown_turns_;
 
-  // The scrubbing thread's.
-  std::size_t scrubbed_shards_ = 0;
-  std::optional<ShardScrubber> scrubber_;
-  std::uint64_t scrubbed_merkle_position_ = 0;
+  StateScrubber scrubber_;  // The scrubbing thread's.
 
   mutable std::mutex mutex_;
   std::atomic<Version> tip_{};                       // Changes under mutex_.
