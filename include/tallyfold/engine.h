@@ -92,6 +92,10 @@ class Snapshot {
 
   virtual Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const = 0;
   virtual Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const = 0;
+  // The bytes of each key and its value together, found without reading any large value. There is
+  // none for a key that is absent, and may be none for one that has changed since this version.
+  using EntrySize = std::optional<std::size_t>;
+  virtual Result<std::vector<EntrySize>> Sizes(std::span<const std::string_view> keys) const = 0;
 
   struct Change {
     Version version{};

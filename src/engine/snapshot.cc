@@ -40,6 +40,10 @@ class GatedSnapshot final : public Snapshot {
     });
   }
 
+  Result<std::vector<EntrySize>> Sizes(std::span<const std::string_view> keys) const override {
+    return ReadState([&](State& state) { return state.Sizes(version(), HashesOf(keys)); });
+  }
+
   Result<std::optional<Chunk>> Export(const Prefix& prefix,
                                       std::size_t limit_bytes) const override {
     return ReadState([&](State& state) { return state.Export(version(), prefix, limit_bytes); });

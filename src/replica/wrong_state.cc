@@ -50,6 +50,10 @@ class MisreadingState final : public State {
                                         std::span<const Hash> key_hashes) override {
     return real_->Prove(version, key_hashes);
   }
+  Result<std::vector<Snapshot::EntrySize>> Sizes(Version version,
+                                                 std::span<const Hash> key_hashes) override {
+    return real_->Sizes(version, key_hashes);
+  }
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                 std::size_t limit) override {
     return real_->Changes(version, key_hash, limit);

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "merkle/ics23.h"
 #include "rpc/messages.h"
+#include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
@@ -20,6 +21,7 @@ namespace {
 // Proofs and records are read at most this many at a time, with the reply's size checked in
 // between.
 constexpr std::size_t kSliceKeys = 32;
+constexpr std::size_t kUnprovedSliceKeys = 128;
 constexpr std::uint32_t kDefaultStatementLimit = 100;
 // What a key or a change takes on its way through the stores and into a reply, beside its value.
 constexpr std::size_t kEntryOverheadBytes = 384;
@@ -56,6 +58,28 @@ Result<bool> AreSmall(const Snapshot& snapshot, const v1::GetBatchRequest& reque
   if (state_keys.size() == 1) return false;
   TF_ASSIGN(const std::vector<Value> values, snapshot.Get(state_keys));
   return std::ranges::all_of(values, &Value::has_value);
+}
+
+// Calls `read` on runs of keys whose values may be large. A look covers one value of unknown size,
+// or as many known ones as come to the largest.
+Status LookAtValues(const Snapshot& snapshot, std::span<const std::string_view> keys,
+                    ReadRoom::Claim& claim,
+                    const std::function<Status(std::span<const std::string_view>)>& read) {
+  std::vector<Snapshot::EntrySize> sizes(keys.size());
+  if (keys.size() > claim.widest_look()) {
+    TF_ASSIGN(sizes, snapshot.Sizes(keys));
+  }
+  for (std::size_t begin = 0, end = 0; begin < keys.size(); begin = end) {
+    std::size_t bytes = 0;
+    for (; end < keys.size(); ++end) {
+      const std::size_t more = std::min(sizes[end].value_or(kMaxValueBytes), kMaxValueBytes);
+      if (bytes + more > claim.widest_look() * kMaxValueBytes) break;
+      bytes += more;
+    }
+    TF_TRY(claim.Look((bytes + kMaxValueBytes - 1) / kMaxValueBytes,
+                      [&] { return read(keys.subspan(begin, end - begin)); }));
+  }
+  return {};
 }
 
 // Fills one page of a statement from changes that come newest first.
@@ -141,15 +165,12 @@ Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
   // Balances alone go in one slice.
   const bool all_small =
       !request.prove() && std::ranges::none_of(request.keys(), &v1::Key::has_record);
+  const std::size_t slice_keys = request.prove() ? kSliceKeys : kUnprovedSliceKeys;
   for (std::span rest(views); !rest.empty();) {
-    auto slice = rest.first(all_small ? rest.size() : std::min(kSliceKeys, rest.size()));
+    const auto slice = rest.first(all_small ? rest.size() : std::min(slice_keys, rest.size()));
     rest = rest.subspan(slice.size());
     TF_ASSIGN(const bool small, AreSmall(snapshot, request, reply.entries_size(), slice));
-    while (!slice.empty()) {
-      const auto keys = small ? slice : slice.first(std::min(claim.widest_look(), slice.size()));
-      slice = slice.subspan(keys.size());
-      TF_TRY(small ? read(keys) : claim.Look(keys.size(), [&] { return read(keys); }));
-    }
+    TF_TRY(small ? read(slice) : LookAtValues(snapshot, slice, claim, read));
   }
   return {};
 }

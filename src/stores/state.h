@@ -104,6 +104,11 @@ class State {
   virtual Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) = 0;
   virtual Result<std::vector<StateProof>> Prove(Version version,
                                                 std::span<const Hash> key_hashes) = 0;
+  // As Snapshot::Sizes. A layout need not know any.
+  virtual Result<std::vector<Snapshot::EntrySize>> Sizes(Version /*version*/,
+                                                         std::span<const Hash> key_hashes) {
+    return std::vector<Snapshot::EntrySize>(key_hashes.size());
+  }
   // Every put is a change, and so is the deletion of a key that was present. A key that is present
   // at the floor ends with a change at the floor.
   virtual Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,

@@ -147,6 +147,26 @@ def test_the_largest_batch_is_answered_and_a_larger_one_refused(node):
     node.check_peak()
 
 
+@pytest.mark.parametrize("prove", [False, True])
+def test_batches_stay_within_the_bound_when_small_records_were_once_large(node, prove):
+    names = ["big", *(f"small {n}" for n in range(40)), "big", "absent", "big"]
+    puts = [{"key": name, "value": name.encode() * 20} for name in names[:41]]
+    node.call("Submit", transactions=[{"write": {"puts": puts}}])
+    ask = {"keys": [{"record": name} for name in names], "prove": prove}
+
+    newest = node.call("GetBatch", **ask)
+    values = [b"" if name == "absent" else name.encode() * 20 for name in names]
+    assert [entry.value for entry in newest.entries] == values
+
+    ask = {"keys": [{"record": "big"}] * 3, "prove": prove, "version": VERSIONS}
+    for call in [node.start("GetBatch", **ask) for _ in range(30)]:
+        if call.exception():
+            assert is_overloaded(call.exception())
+        else:
+            assert [entry.value for entry in call.result().entries] == [value_at(VERSIONS)] * 3
+    node.check_peak()
+
+
 def test_unread_streams_stay_within_the_bound_and_starve_nobody(node):
     idle = Connection(node.cluster, SMALL_WINDOW)
     unread = [idle.subscribe(from_version=1) for _ in range(60)]

@@ -73,6 +73,14 @@ void ExpectValues(State& state, const Model& model, Version version) {
   for (std::size_t i = 0; i < keys.size(); ++i) {
     ASSERT_TRUE((*values)[i] == model.Get(version, keys[i])) << Quote(keys[i]);
   }
+  const auto sizes = state.Sizes(version, HashesOf(keys));
+  ASSERT_OK(sizes);
+  ASSERT_EQ(sizes->size(), keys.size());
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    if (!(*sizes)[i]) continue;
+    ASSERT_TRUE((*values)[i]) << Quote(keys[i]);
+    ASSERT_EQ((*sizes)[i], keys[i].size() + (*values)[i]->size()) << Quote(keys[i]);
+  }
 }
 
 void ExpectProofs(State& state, const Model& model, Version version) {

@@ -72,6 +72,20 @@ TEST_F(PagedCosts, AColdProofOrUpdateReadsOnePage) {
   }
 }
 
+TEST_F(PagedCosts, ASizeCostsNoReadOfItsValueAndIsNeverALaterVersions) {
+  const std::string large(1 << 20, 'x');
+  Commit({"kept", "shrunk"}, large);
+  Commit({"shrunk"}, "small");
+  ASSERT_OK(driver_.Recover());
+  const std::vector<Hash> keys = HashesOf({"kept", "shrunk", "absent"});
+  using Sizes = std::vector<Snapshot::EntrySize>;
+
+  const std::uint64_t before = driver_.disk().counters().read_bytes;
+  EXPECT_EQ(*driver_.state().Sizes(Version{2}, keys), Sizes({4 + large.size(), 11, {}}));
+  EXPECT_EQ(*driver_.state().Sizes(Version{1}, keys), Sizes({4 + large.size(), {}, {}}));
+  EXPECT_LT(driver_.disk().counters().read_bytes - before, large.size() / 8);
+}
+
 TEST_F(PagedCosts, ALongBacklogGivesUpItsRecentVersionsAndReadsStayRight) {
   const Result<std::vector<StateProof>> before =
       driver_.state().Prove(Version{0}, HashesOf({Account(1)}));

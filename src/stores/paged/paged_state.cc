@@ -204,6 +204,11 @@ class PagedState final : public State {
     return ReadKeys(version, key_hashes, &StateView::Prove, &memo);
   }
 
+  Result<std::vector<Snapshot::EntrySize>> Sizes(Version version,
+                                                 std::span<const Hash> key_hashes) override {
+    return Read(version, [&](StateView& view) { return view.Sizes(key_hashes); });
+  }
+
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                 std::size_t limit) override {
     TF_ASSIGN(std::vector<Snapshot::Change> changes, Read(version, [&](StateView& view) {

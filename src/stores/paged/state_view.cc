@@ -107,15 +107,14 @@ Status StateView::ReadTip(std::span<const Hash> key_hashes, std::span<Value> val
   return {};
 }
 
-Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
-  std::vector<std::pair<std::uint64_t, std::size_t>> order;
+Result<StateView::Lookup> StateView::LookUp(std::span<const Hash> key_hashes) {
+  Lookup lookup;
+  auto& [order, entries, at_version, handles] = lookup;
   order.reserve(key_hashes.size());
   for (const Hash& key_hash : key_hashes) order.emplace_back(key_hash.top(), order.size());
   std::ranges::sort(order);
 
   std::vector<Hash> sorted;
-  std::vector<BucketHandle> handles;
-  std::vector<bool> at_version;
   sorted.reserve(order.size());
   handles.reserve(order.size());
   for (std::vector<std::uint64_t> tops; sorted.size() < order.size(); tops.clear()) {
@@ -130,8 +129,13 @@ Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
   }
   const std::vector<BucketHandle*> pointers = PointersTo(std::span(handles));
   TF_TRY(LoadBuckets(shards_[0]->disk(), pointers, {}));
-  std::vector<Entry> entries = FindEntries(sorted, pointers);
+  entries = FindEntries(sorted, pointers);
+  return lookup;
+}
 
+Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
+  TF_ASSIGN(Lookup lookup, LookUp(key_hashes));
+  auto& [order, entries, at_version, handles] = lookup;
   std::vector<Entry*> too_new;
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!at_version[i]) too_new.push_back(&entries[i]);
@@ -143,6 +147,21 @@ Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
     if (entries[i].present()) values[order[i].second].emplace(entries[i].value);
   }
   return values;
+}
+
+Result<std::vector<Snapshot::EntrySize>> StateView::Sizes(std::span<const Hash> key_hashes) {
+  TF_ASSIGN(const Lookup lookup, LookUp(key_hashes));
+  std::vector<Snapshot::EntrySize> sizes(key_hashes.size());
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    const Entry& entry = lookup.entries[i];
+    if (!entry.present()) continue;
+    if (!lookup.at_version[i]) {
+      TF_ASSIGN(const std::uint64_t bound, views_[ShardOf(entry.key_hash)]->Bound());
+      if (LinksOf(entry.chain).OldestFrom(bound) != 0) continue;
+    }
+    sizes[lookup.order[i].second] = entry.size_bytes;
+  }
+  return sizes;
 }
 
 Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, Version floor,

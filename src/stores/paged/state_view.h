@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "stores/paged/crown.h"
@@ -28,6 +30,7 @@ class StateView {
   // The version is the tip, and the hashes are ascending and of one shard.
   Status ReadTip(std::span<const Hash> key_hashes, std::span<Value> values);
   Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
+  Result<std::vector<Snapshot::EntrySize>> Sizes(std::span<const Hash> key_hashes);
   Result<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, Version floor,
                                                 std::size_t limit);
   // Checks that the version's frame in the key's shard has the root that the crown gives.
@@ -48,7 +51,16 @@ class StateView {
     void NarrowTo(std::size_t index);
   };
 
+  // What the buckets hold for some keys, in the order of their hashes.
+  struct Lookup {
+    std::vector<std::pair<std::uint64_t, std::size_t>> order;  // Each one's top, and who asked.
+    std::vector<Entry> entries;
+    std::vector<bool> at_version;  // If not, the entry is the tip's.
+    std::vector<BucketHandle> handles;
+  };
+
   Result<ShardView*> ViewOf(std::size_t shard);
+  Result<Lookup> LookUp(std::span<const Hash> key_hashes);
   // Applies a step of ShardView to entries of any shards.
   Status ByShard(std::span<Entry* const> entries,
                  Status (ShardView::*step)(std::span<Entry* const>));
