@@ -37,8 +37,8 @@ One validator taking 48 clients flat out, with uniform transfers and proved read
 | 512 MiB | 8 million | 451 MiB |
 
 **What is not bounded.** Below about 192 MiB a saturated node passes its bound, since the program and one
-round of work do not shrink. A block at the 64 MiB limit is held several times over. And gRPC reads a
-whole request before the node can refuse it.
+round of work do not shrink. A block at the 64 MiB limit is held several times over. And gRPC read a
+whole request before the node could refuse it, which the last section takes up.
 
 ## The breaches that were left
 
@@ -118,3 +118,76 @@ saturation beside 5,000 tx/s. Streams catch up on 600,000 transfers.
 
 Batches and statements of records now go to the stores a few values at a time, where it was 32, so they
 overlap fewer disk reads. That was not measured with a cold cache.
+
+## Requests on their way in
+
+**Problem.** gRPC held each request whole before the node saw who sent it. Its limit of 257 MiB was no
+help, since gRPC 1.51 checks it only once it has the whole message.
+
+Peak MiB of one validator with a bound of 192 MiB, on four cores of a busy machine. Each Python client had
+a connection of its own over loopback, and 500 idle connections take 45 MiB. One run before, three after:
+
+| At once | Before | After |
+|---|---|---|
+| 100 submissions of 4 MiB | 369 | 113 to 117 |
+| 500 submissions of 4 MiB | 1,608 | 153 to 168 |
+| The same with no certificate | 2,065 | 142 to 176 |
+| 30 submissions of 60 MiB | 1,470 | 480 to 482 |
+| One such submission, whose block is most of that | 665 | 570 to 582 |
+| 30 of them with no certificate | 785 | 51 to 56 |
+| 30 reads of a 60 MiB name | 1,571 | 103 to 105 |
+| One read of a 1,000 MiB name | 1,322 | 91 to 92 |
+| 30 legal batches of 39 MiB | 1,570 | 187 to 196 |
+| One batch of 4 million short keys | 390 | 88 |
+
+`src/rpc/reception.h`, `arrivals.h` and `guarded_service.h` have the design. These were only reasoned
+about, from gRPC's source:
+
+- **Starting a read only when there is room** was the first idea. But an unread stream may send 4 MiB as
+  soon as gRPC has probed its connection once, so waiting calls are not free. And a read shows neither size
+  nor progress, so each would have to reserve the worst case, and one stalled client would stop the rest.
+- **No probing, and small windows,** would make waiting cheap. The connection's window then stays at 64 KiB
+  plus what pending reads ask for, up to 1 MiB, so a larger block would cost a peer another round trip.
+- **A second server for peers** needs them told apart before TLS, which 0.2.0's peers do not allow.
+- **`ResourceQuota`** cancels a stream at random, a peer's link included.
+
+So reads start at once, and the kernel's count of each connection's bytes stands for their size. That
+alone was not enough. These steps followed, in order, with one to three runs each:
+
+| Step | 100 submissions | 500 submissions | 30 oversized reads |
+|---|---|---|---|
+| Blocking handlers, and a thread that measures and refuses | 220 to 241 | | 275 to 303 |
+| Counting what came before the first reading, and purging the allocator after refusals | 153 to 217 | | 162 to 207 |
+| Read buffers of 64 KiB, where a connection kept several MiB | 130 to 139 | 257 to 604 | 102 to 106 |
+| The same on four cores, not twelve | 203 to 331 | 616 to 1,361 | 104 to 105 |
+| The same without the purge | 288 to 297 | 335 to 892 | 186 to 254 |
+| With the purge, and refusing newcomers while refused calls linger (taken out) | 181 to 191 | 437 to 884 | |
+| **Two loops in place of blocking handlers** | **111 to 119** | **152 to 167** | **108** |
+
+I first blamed the watcher's delays. But 500 strangers, refused on their headers, still took 430 to 500 MiB.
+A thread that waits in gRPC reads sockets for everyone, so each call that it found added a reader, and
+over a hundred competed with the threads that would have freed the memory.
+
+The bound is still by reaction, and so depends on how fast the node reads. Server reflection is gRPC's own
+service, and is not covered. Links between distant sites were not measured, and their windows are as before.
+
+**Cost.** A call now changes threads twice. One validator with 200,000 accounts on eight cores and
+`tallyfold load` on four, old and new alternately, for 4 s each. The machine was much busier in the last
+three rounds than in the first two:
+
+| | Before | After |
+|---|---|---|
+| Flat out, thousands of tx/s | 1,392, 1,463; 679, 613, 737 | 1,405, 1,451; 714, 790, 641 |
+| 96 clients with one transfer a request, thousands a second | 12.1, 12.0; 5.6, 5.8, 6.4 | 12.3, 12.1; 5.9, 6.2, 5.9 |
+| Median ms at 15,000 tx/s | 3.7, 3.8; 14.7, 13.1, 13.5 | 3.9, 4.2; 15.6, 14.1, 15.8 |
+| Processor seconds for that | 3.4, 3.4; 6.8, 6.2, 6.7 | 3.6, 3.9; 6.9, 6.7, 7.0 |
+| Single proved reads, thousands a second | 39.6, 34.8; 16.5, 13.2, 11.5 | 44.6, 33.9; 12.3, 22.1, 14.3 |
+| Median ms of a read, at 1,000 a second | 0.44, 0.46; 1.1, 1.3, 1.4 | 0.45, 0.65; 1.3, 1.3, 1.2 |
+
+So the rates are level, and a submission's median is about a tenth higher. Overload now costs less:
+
+| | Before | After |
+|---|---|---|
+| 200 clients of 5,000 transfers on a 192 MiB node, thousands of tx/s | 86, 99, 109 | 211, 254, 259 |
+| 99th percentile ms at 15,000 tx/s on four validators, beside 20 clients sending 60 MiB reads | 1,129, 2,214, 2,279 | 286, 241, 195 |
+| Seconds for a backup of 66 MiB | 0.66, 0.74, 0.62 | 0.78, 0.69, 0.66 |

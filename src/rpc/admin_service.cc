@@ -1,67 +1,63 @@
 #include <limits>
 
 #include "base/check.h"
-#include "rpc/errors.h"
+#include "rpc/guarded_service.h"
 #include "rpc/services.h"
 #include "sync/server.h"
-#include "tallyfold/v1/admin.grpc.pb.h"
+#include "tallyfold/v1/admin.pb.h"
 
 namespace tallyfold {
 namespace {
 
-using grpc::ServerContext;
-
 // Stands for the operator where the replica expects a member.
 constexpr NodeId kOperator{std::numeric_limits<std::uint32_t>::max()};
 
-class AdminService final : public v1::Admin::Service {
+Status Export(Replica& replica, const v1::Payload& request, v1::Payload& reply) {
+  if (!IsSyncRequest(request.data())) {
+    return Error(Code::kInvalid, "this is not a request for a snapshot or for history");
+  }
+  TF_ASSIGN(*reply.mutable_data(), replica.OnCall(kOperator, request.data()));
+  return {};
+}
+
+class AdminService final : public GuardedService {
  public:
-  explicit AdminService(ServiceContext context) : context_(std::move(context)) {}
-
-  grpc::Status ClearHalt(ServerContext* call, const v1::ClearHaltRequest* /*request*/,
-                         v1::ClearHaltReply* /*reply*/) override {
-    return OnReplica(*call, [](Replica& replica) { return replica.ClearHalt(); });
-  }
-
-  grpc::Status Resync(ServerContext* call, const v1::ResyncRequest* /*request*/,
-                      v1::ResyncReply* /*reply*/) override {
-    return OnReplica(*call, [](Replica& replica) { return replica.Resync(); });
-  }
-
-  grpc::Status Export(ServerContext* call, const v1::Payload* request,
-                      v1::Payload* reply) override {
-    return OnReplica(*call, [&](Replica& replica) -> Status {
-      const std::string& question = request->data();
-      if (!IsSyncRequest(question)) {
-        return Error(Code::kInvalid, "this is not a request for a snapshot or for history");
-      }
-      TF_ASSIGN(*reply->mutable_data(), replica.OnCall(kOperator, question));
-      return {};
-    });
-  }
-
-  grpc::Status InjectFault(ServerContext* call, const v1::InjectFaultRequest* request,
-                           v1::InjectFaultReply* reply) override {
-    const auto inject = [&]() -> Status {
-      TF_TRY(context_.access->RequireAdmin(*call));
-      if (!context_.inject_fault) {
-        return Error(Code::kDenied, "this node was not started with --allow-faults");
-      }
-      TF_ASSIGN(*reply->mutable_result(), context_.inject_fault(request->command()));
-      return {};
-    };
-    return ToGrpc(inject());
+  explicit AdminService(const ServiceContext& context)
+      : GuardedService(*context.reception), context_(context) {
+    AddOnReplica<v1::ClearHaltRequest, v1::ClearHaltReply>(
+        "/tallyfold.v1.Admin/ClearHalt",
+        [](Replica& replica, auto& /*request*/, auto& /*reply*/) { return replica.ClearHalt(); });
+    AddOnReplica<v1::ResyncRequest, v1::ResyncReply>(
+        "/tallyfold.v1.Admin/Resync",
+        [](Replica& replica, auto& /*request*/, auto& /*reply*/) { return replica.Resync(); });
+    AddOnReplica<v1::Payload, v1::Payload>("/tallyfold.v1.Admin/Export", Export);
+    AddCall<v1::InjectFaultRequest, v1::InjectFaultReply>(
+        ForAdmins("/tallyfold.v1.Admin/InjectFault"),
+        [this](auto& /*call*/, auto& request, auto& reply) { return InjectFault(request, reply); });
   }
 
  private:
-  grpc::Status OnReplica(const ServerContext& call,
-                         const std::function<Status(Replica&)>& action) const {
-    const Status allowed = context_.access->RequireAdmin(call);
-    if (!allowed.ok()) return ToGrpc(allowed);
-    if (context_.replica == nullptr) {
-      return ToGrpc(Error(Code::kInvalid, "an ordering stub stores nothing"));
+  Method ForAdmins(const char* path) const {
+    return {.path = path, .admit = std::bind_front(&AccessList::RequireAdmin, context_.access)};
+  }
+
+  template <typename Request, typename Reply, typename Action>
+  void AddOnReplica(const char* path, Action action) {
+    AddCall<Request, Reply>(ForAdmins(path),
+                            [this, action](auto& /*call*/, auto& request, auto& reply) -> Status {
+                              if (context_.replica == nullptr) {
+                                return Error(Code::kInvalid, "an ordering stub stores nothing");
+                              }
+                              return action(*context_.replica, request, reply);
+                            });
+  }
+
+  Status InjectFault(const v1::InjectFaultRequest& request, v1::InjectFaultReply& reply) const {
+    if (!context_.inject_fault) {
+      return Error(Code::kDenied, "this node was not started with --allow-faults");
     }
-    return ToGrpc(action(*context_.replica));
+    TF_ASSIGN(*reply.mutable_result(), context_.inject_fault(request.command()));
+    return {};
   }
 
   const ServiceContext context_;
@@ -69,7 +65,7 @@ class AdminService final : public v1::Admin::Service {
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> NewAdminService(const ServiceContext& context) {
+std::unique_ptr<GuardedService> NewAdminService(const ServiceContext& context) {
   return std::make_unique<AdminService>(context);
 }
 

@@ -2,13 +2,15 @@
 
 namespace tallyfold {
 
-CoroutineLoop::CoroutineLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime)
+CoroutineLoop::CoroutineLoop(std::string_view name,
+                             std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime)
     : queue_(std::move(queue)) {
-  thread_ = runtime.Spawn("links", [this] {
+  thread_ = runtime.Spawn(name, [this] {
     void* tag = nullptr;
     bool succeeded = false;
     while (queue_->Next(&tag, &succeeded)) {
       auto* waiter = static_cast<Waiter*>(tag);
+      waiter->happened = true;
       waiter->succeeded = succeeded;
       waiter->coroutine.resume();
     }

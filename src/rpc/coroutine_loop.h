@@ -11,6 +11,7 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <string_view>
 #include <utility>
 
 #include "tallyfold/runtime.h"
@@ -42,10 +43,12 @@ class CoroutineLoop {
   // What an operation's tag points to.
   struct Waiter {
     std::coroutine_handle<> coroutine;
+    bool happened = false;
     bool succeeded = false;
   };
 
-  CoroutineLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue, Runtime& runtime);
+  CoroutineLoop(std::string_view name, std::unique_ptr<grpc::ServerCompletionQueue> queue,
+                Runtime& runtime);
   ~CoroutineLoop() { Stop(); }
 
   grpc::ServerCompletionQueue* queue() const { return queue_.get(); }
@@ -87,6 +90,19 @@ class Operation {
  private:
   StartOperation start_;
   CoroutineLoop::Waiter waiter_;
+};
+
+// An operation that is begun with tag(), and awaited later, on the loop's thread.
+class LateEvent {
+ public:
+  void* tag() { return &waiter_; }
+
+  bool await_ready() const { return waiter_.happened; }
+  void await_suspend(std::coroutine_handle<> coroutine) { waiter_.coroutine = coroutine; }
+  void await_resume() const {}
+
+ private:
+  CoroutineLoop::Waiter waiter_{.coroutine = std::noop_coroutine()};
 };
 
 }  // namespace tallyfold

@@ -38,6 +38,8 @@ void ConfigureGrpc(LogSink sink) {
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // gRPC's own resolver waits seconds for a DNS server, even for a name that /etc/hosts lists.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
+  // With this experiment on, gRPC ignores the server's limit on a connection's read buffer.
+  setenv("GRPC_EXPERIMENTS", "-tcp_read_chunks", /*replace=*/0);
   GrpcLogSink() = std::move(sink);
   gpr_set_log_function([](gpr_log_func_args* entry) { LogFromLibrary(entry->message); });
   google::protobuf::SetLogHandler([](google::protobuf::LogLevel /*level*/, const char* /*file*/,

@@ -4,8 +4,8 @@
 #include <optional>
 #include <thread>
 
-#include "grpc/health/v1/health.grpc.pb.h"
-#include "rpc/errors.h"
+#include "grpc/health/v1/health.pb.h"
+#include "rpc/guarded_service.h"
 #include "rpc/services.h"
 #include "rpc/turnstile.h"
 
@@ -15,33 +15,38 @@ namespace {
 using Request = grpc::health::v1::HealthCheckRequest;
 using Response = grpc::health::v1::HealthCheckResponse;
 
-class HealthService final : public grpc::health::v1::Health::Service {
+class HealthService final : public GuardedService {
  public:
-  explicit HealthService(const ServiceContext& context) : ready_(context.ready) {}
-
-  grpc::Status Check(grpc::ServerContext* /*context*/, const Request* request,
-                     Response* response) override {
-    response->set_status(HealthOf(*request));
-    if (response->status() != Response::SERVICE_UNKNOWN) return grpc::Status::OK;
-    return ToGrpc(Error(Code::kNotFound, "no such service"));
-  }
-
-  grpc::Status Watch(grpc::ServerContext* context, const Request* request,
-                     grpc::ServerWriter<Response>* writer) override {
-    const Result<Turnstile::Pass> pass = watches_.Enter();
-    if (!pass.ok()) return ToGrpc(pass.status());
-    Response response;
-    while (!context->IsCancelled()) {
-      if (const auto health = HealthOf(*request); health != response.status()) {
-        response.set_status(health);
-        if (!writer->Write(response)) break;
-      }
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    }
-    return grpc::Status::CANCELLED;
+  explicit HealthService(const ServiceContext& context)
+      : GuardedService(*context.reception), ready_(context.ready) {
+    AddCall<Request, Response>(
+        {"/grpc.health.v1.Health/Check"},
+        [this](auto& /*call*/, auto& request, auto& response) { return Check(request, response); });
+    AddStream<Request, Response>("/grpc.health.v1.Health/Watch",
+                                 std::bind_front(&HealthService::Watch, this));
   }
 
  private:
+  Status Check(const Request& request, Response& response) const {
+    response.set_status(HealthOf(request));
+    if (response.status() != Response::SERVICE_UNKNOWN) return {};
+    return Error(Code::kNotFound, "no such service");
+  }
+
+  Status Watch(const grpc::ServerContext& call, const Request& request,
+               grpc::internal::WriterInterface<Response>& writer) {
+    TF_ASSIGN(const Turnstile::Pass pass, watches_.Enter());
+    Response response;
+    while (!call.IsCancelled()) {
+      if (const auto health = HealthOf(request); health != response.status()) {
+        response.set_status(health);
+        if (!writer.Write(response)) break;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+    return Error(Code::kCancelled, "the watch has ended");
+  }
+
   Response::ServingStatus HealthOf(const Request& request) const {
     if (!request.service().empty() && request.service() != "tallyfold.v1.Ledger") {
       return Response::SERVICE_UNKNOWN;
@@ -55,7 +60,7 @@ class HealthService final : public grpc::health::v1::Health::Service {
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> NewHealthService(const ServiceContext& context) {
+std::unique_ptr<GuardedService> NewHealthService(const ServiceContext& context) {
   return std::make_unique<HealthService>(context);
 }
 

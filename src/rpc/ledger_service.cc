@@ -1,14 +1,10 @@
-#include <grpcpp/impl/codegen/proto_utils.h>
-#include <grpcpp/support/method_handler.h>
-#include <grpcpp/support/sync_stream.h>
-
 #include <algorithm>
 #include <chrono>
 #include <optional>
 
 #include "base/check.h"
 #include "rpc/answers.h"
-#include "rpc/errors.h"
+#include "rpc/guarded_service.h"
 #include "rpc/messages.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
@@ -42,8 +38,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using grpc::ServerContext;
-using grpc::internal::RpcMethod;
-using grpc::internal::RpcServiceMethod;
 using Claim = ReadRoom::Claim;
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
@@ -109,27 +103,17 @@ Duration QueueingTime(const ServerContext& context) {
   return std::min(kLongestQueueing, TimeLeft(context));
 }
 
-// A stub answers only this. The methods are added by hand, in the way of gRPC's generated code,
-// since that fixes their types: it parses every request, and lets nothing last as long as a reply.
-class StatusService : public grpc::Service {
+// A stub answers only this.
+class StatusService : public GuardedService {
  public:
-  explicit StatusService(const ServiceContext& context) : status_(context.status) {
+  explicit StatusService(const ServiceContext& context)
+      : GuardedService(*context.reception), status_(context.status) {
     AddCall<v1::GetStatusRequest, v1::NodeStatus>(
-        "/tallyfold.v1.Ledger/GetStatus",
-        [this](auto& /*context*/, auto& /*request*/, auto& reply) {
+        {"/tallyfold.v1.Ledger/GetStatus"}, [this](auto& /*call*/, auto& /*request*/, auto& reply) {
           const Result<Turnstile::Pass> pass = questions_.Enter();
           if (pass.ok()) reply = status_();
-          return ToGrpc(pass.status());
+          return pass.status();
         });
-  }
-
- protected:
-  template <typename Request, typename Reply, typename Handle>
-  void AddCall(const char* path, Handle handle) {
-    using Handler = grpc::internal::RpcMethodHandler<Service, Request, Reply>;
-    const auto call = [handle](Service*, ServerContext* context, const Request* request,
-                               Reply* reply) { return handle(*context, *request, *reply); };
-    AddMethod(new RpcServiceMethod(path, RpcMethod::NORMAL_RPC, new Handler(call, this)));
   }
 
  private:
@@ -141,15 +125,14 @@ class LedgerService final : public StatusService {
  public:
   explicit LedgerService(const ServiceContext& context)
       : StatusService(context),
-        access_(*context.access),
         replica_(*context.replica),
-        submission_bytes_("bytes of submissions", context.memory_bytes / 16),
         reads_(RoomForReads(context.memory_bytes)),
         streams_(RoomForStreams(context.memory_bytes)) {
-    AddCall<grpc::ByteBuffer, v1::SubmitReply>("/tallyfold.v1.Ledger/Submit",
-                                               [this](auto& call, auto& request, auto& reply) {
-                                                 return ToGrpc(Submit(call, request, reply));
-                                               });
+    AddCall<v1::SubmitRequest, v1::SubmitReply>(
+        {.path = "/tallyfold.v1.Ledger/Submit",
+         .kind = RequestKind::kSubmission,
+         .admit = std::bind_front(&AccessList::RequireSubmitter, context.access)},
+        std::bind_front(&LedgerService::Submit, this));
     AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
     AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);
@@ -158,13 +141,8 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
     AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
     AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
-    using Handler = grpc::internal::ServerStreamingHandler<LedgerService, v1::SubscribeRequest,
-                                                           grpc::ByteBuffer>;
-    const auto subscribe = [](LedgerService* self, auto* call, auto* request, auto* writer) {
-      return ToGrpc(self->Subscribe(*call, *request, *writer));
-    };
-    AddMethod(new RpcServiceMethod("/tallyfold.v1.Ledger/Subscribe", RpcMethod::SERVER_STREAMING,
-                                   new Handler(subscribe, this)));
+    AddStream<v1::SubscribeRequest, grpc::ByteBuffer>(
+        "/tallyfold.v1.Ledger/Subscribe", std::bind_front(&LedgerService::Subscribe, this));
   }
 
  private:
@@ -195,10 +173,10 @@ class LedgerService final : public StatusService {
       claim.Sending(out.bytes.size());
       return {};
     };
-    AddCall<Request, ClaimedReply>(path, [read](auto& context, auto& request, auto& out) {
-      const Status status = read(context, request, out);
+    AddCall<Request, ClaimedReply>({path}, [read](auto& context, auto& request, auto& out) {
+      Status status = read(context, request, out);
       if (!status.ok()) out.claim.reset();
-      return ToGrpc(status);
+      return status;
     });
   }
 
@@ -274,7 +252,7 @@ class LedgerService final : public StatusService {
   }
 
   Status Subscribe(ServerContext& context, const v1::SubscribeRequest& request,
-                   grpc::ServerWriter<grpc::ByteBuffer>& writer) {
+                   grpc::internal::WriterInterface<grpc::ByteBuffer>& writer) {
     Claim claim(streams_, context);
     TF_TRY(claim.Enter());
     Version first{request.from_version()};
@@ -287,14 +265,11 @@ class LedgerService final : public StatusService {
     return StreamVersions(replica_, request, first, {context, claim, write});
   }
 
-  // A request is parsed only once there is room for it, since parsing makes several copies.
-  Status Submit(const ServerContext& context, const grpc::ByteBuffer& request,
-                v1::SubmitReply& reply) {
-    TF_TRY(access_.RequireSubmitter(context));
+  Status Submit(const ServerContext& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
-    Turnstile::Pass memory(submission_bytes_);
-    TF_TRY(memory.Take(request.Length()));
-    TF_ASSIGN(Submission submission, ParseSubmission(context, request));
+    TF_ASSIGN(Submission submission, ToSubmission(context, request));
+    // The message is larger than the submission, and need not wait for the commit with it.
+    request = v1::SubmitRequest();
     TF_ASSIGN(const Acknowledgement done,
               replica_.Submit(std::move(submission), TimeLeft(context)));
     reply.set_version(Number(done.version));
@@ -303,12 +278,7 @@ class LedgerService final : public StatusService {
     return {};
   }
 
-  // Parsing empties the buffer. Its copy shares the bytes.
-  Result<Submission> ParseSubmission(const ServerContext& context, grpc::ByteBuffer bytes) {
-    v1::SubmitRequest request;
-    if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&bytes, &request).ok()) {
-      return Error(Code::kInternal, "the request cannot be parsed");
-    }
+  Result<Submission> ToSubmission(const ServerContext& context, const v1::SubmitRequest& request) {
     Submission submission;
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
@@ -332,17 +302,15 @@ class LedgerService final : public StatusService {
     return replica_.ReadAt(*version);
   }
 
-  const AccessList& access_;
   Replica& replica_;
   Turnstile submissions_{"submissions", 512};
-  Turnstile submission_bytes_;
   ReadRoom reads_;
   ReadRoom streams_;
 };
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> NewLedgerService(const ServiceContext& context) {
+std::unique_ptr<GuardedService> NewLedgerService(const ServiceContext& context) {
   if (context.replica == nullptr) return std::make_unique<StatusService>(context);
   return std::make_unique<LedgerService>(context);
 }

@@ -32,16 +32,25 @@ constexpr std::uint32_t kMaxCallsPerPeer = 64;
 
 }  // namespace
 
-class PeerTransport::Service final : public v1::Peer::WithAsyncMethod_Link<v1::Peer::Service> {
+// A call is served as a stream, so that a stranger is refused before its request is read.
+class PeerTransport::Service final
+    : public v1::Peer::WithAsyncMethod_Link<
+          v1::Peer::WithStreamedUnaryMethod_Call<v1::Peer::Service>> {
  public:
   explicit Service(PeerTransport& transport) : transport_(transport) {}
 
-  grpc::Status Call(grpc::ServerContext* context, const v1::Payload* request,
-                    v1::Payload* reply) override {
-    Result<std::string> answer = transport_.Answer(*context, request->data());
-    if (!answer.ok()) return ToGrpc(answer.status());
-    reply->set_data(*std::move(answer));
-    return grpc::Status::OK;
+  grpc::Status StreamedCall(grpc::ServerContext* context,
+                            grpc::ServerUnaryStreamer<v1::Payload, v1::Payload>* stream) override {
+    const auto serve = [&]() -> Status {
+      TF_ASSIGN(const NodeId from, transport_.access_.RequireMember(*context));
+      v1::Payload request;
+      if (!stream->Read(&request)) return Error(Code::kUnavailable, "the request did not arrive");
+      v1::Payload reply;
+      TF_ASSIGN(*reply.mutable_data(), transport_.Answer(from, request.data()));
+      stream->WriteLast(reply, {});
+      return {};
+    };
+    return ToGrpc(serve());
   }
 
  private:
@@ -112,7 +121,7 @@ PeerTransport::PeerTransport(PeerTransportOptions options, const AccessList& acc
       access_(access),
       runtime_(runtime),
       service_(std::make_unique<Service>(*this)),
-      loop_(builder.AddCompletionQueue(), runtime) {
+      loop_("links", builder.AddCompletionQueue(), runtime) {
   builder.RegisterService(service_.get());
   for (std::uint32_t index = 0; index < options_.members.size(); ++index) {
     peers_.push_back(std::make_unique<Peer>(NodeId{index}, options_.members[index]));
@@ -330,9 +339,7 @@ Result<std::string> PeerTransport::Call(NodeId to, std::string_view request, Dur
   return std::move(*answer.mutable_data());
 }
 
-Result<std::string> PeerTransport::Answer(const grpc::ServerContext& context,
-                                          std::string_view request) {
-  TF_ASSIGN(const NodeId from, access_.RequireMember(context));
+Result<std::string> PeerTransport::Answer(NodeId from, std::string_view request) {
   Peer& peer = *peers_[Number(from)];
   TF_ASSIGN(const Turnstile::Pass pass, peer.incoming_calls.Enter());
   Receiver* receiver = receiver_;

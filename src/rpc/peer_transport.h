@@ -64,7 +64,7 @@ class PeerTransport final : public Transport {
   class Link;
   struct Peer;
 
-  Result<std::string> Answer(const grpc::ServerContext& context, std::string_view request);
+  Result<std::string> Answer(NodeId from, std::string_view request);
 
   // Starts a task to write the peer's queue, or to dial, unless one is under way.
   void Pump(Peer& peer, std::unique_lock<std::mutex> lock);

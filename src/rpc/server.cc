@@ -12,7 +12,12 @@ namespace tallyfold {
 namespace {
 
 constexpr int kFramingBytes = 1 << 20;
-// More than all the services let in together. It bounds callers that never take their replies.
+// A connection keeps its buffer while it is idle, and all that one read brings is in memory before
+// a call in it can be refused. Left alone, the buffer grows to several MiB.
+constexpr int kReadBufferBytes = 64 << 10;
+// More would read more of a crowd before it is refused. guarded_service.h says why.
+constexpr int kCallLoops = 2;
+// For streams and for calls between members.
 constexpr int kMaxThreads = 1'200;
 
 grpc::ServerBuilder NewBuilder() {
@@ -28,9 +33,14 @@ Server::Server(const ServerOptions& options, Runtime& runtime)
       identity_(options.peers.identity),
       access_(options.peers.members, options.submitters, options.admins),
       builder_(NewBuilder()),
-      transport_(options.peers, access_, builder_, runtime) {}
+      transport_(options.peers, access_, builder_, runtime),
+      threads_(runtime) {
+  for (int count = 0; count < kCallLoops; ++count) {
+    loops_.emplace_back("calls", builder_.AddCompletionQueue(), runtime);
+  }
+}
 
-Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Service>> services) {
+Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<GuardedService>> services) {
   // The handshake still proves that a caller holds its certificate's key. What is skipped is the
   // search for an authority, and the access list takes its place.
   grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_CLIENT_CERTIFICATE_BUT_DONT_VERIFY);
@@ -38,6 +48,7 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
   builder_.AddListeningPort(listen_address_, grpc::SslServerCredentials(tls));
 
   builder_.SetMaxReceiveMessageSize(static_cast<int>(wire::kMaxMessageBytes) + kFramingBytes);
+  builder_.AddChannelArgument(GRPC_ARG_TCP_MAX_READ_CHUNK_SIZE, kReadBufferBytes);
   builder_.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder_.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
   builder_.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
@@ -48,7 +59,7 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
   builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
   // Threads beyond this many end when their call does, and are started again for the next.
-  builder_.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 32);
+  builder_.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4);
   builder_.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads));
 
   services_ = std::move(services);
@@ -58,6 +69,9 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
     return Error(Code::kUnavailable, "cannot listen on {}: it is in use, or not this machine's",
                  listen_address_);
   }
+  for (CoroutineLoop& loop : loops_) {
+    for (const auto& service : services_) service->Serve(loop, threads_);
+  }
   transport_.Start(receiver);
   return {};
 }
@@ -65,6 +79,7 @@ Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Servi
 void Server::Stop() {
   transport_.Disconnect();
   if (server_) server_->Shutdown(DeadlineAfter(Duration::zero()));
+  for (CoroutineLoop& loop : loops_) loop.Stop();
   transport_.Stop();
 }
 

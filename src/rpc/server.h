@@ -1,14 +1,17 @@
 #pragma once
 
-#include <grpcpp/impl/service_type.h>
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
 
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "rpc/access.h"
+#include "rpc/call_threads.h"
+#include "rpc/coroutine_loop.h"
+#include "rpc/guarded_service.h"
 #include "rpc/peer_transport.h"
 
 namespace tallyfold {
@@ -32,7 +35,7 @@ class Server {
   PeerTransport& transport() { return transport_; }
 
   // The receiver must last until Stop returns.
-  Status Start(Receiver& receiver, std::vector<std::unique_ptr<grpc::Service>> services);
+  Status Start(Receiver& receiver, std::vector<std::unique_ptr<GuardedService>> services);
   // Cancels every call, and waits for their handlers.
   void Stop();
 
@@ -42,7 +45,9 @@ class Server {
   const AccessList access_;
   grpc::ServerBuilder builder_;
   PeerTransport transport_;
-  std::vector<std::unique_ptr<grpc::Service>> services_;
+  std::vector<std::unique_ptr<GuardedService>> services_;
+  std::list<CoroutineLoop> loops_;
+  CallThreads threads_;
   std::unique_ptr<grpc::Server> server_;
 };
 

@@ -37,12 +37,12 @@ def account_beside(record):
 class Connection:
     """A plain gRPC client of v0, which never retries."""
 
-    def __init__(self, cluster, *options):
+    def __init__(self, cluster, *options, address=None):
         self.cluster = cluster
         entry = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][0]
         keys = [(cluster.directory / "client" / n).read_bytes() for n in ("tls.key", "tls.crt")]
         self.channel = grpc.secure_channel(
-            entry["address"],
+            address or entry["address"],
             grpc.ssl_channel_credentials(entry["certificate"].encode(), *keys),
             [
                 ("grpc.ssl_target_name_override", "tallyfold"),

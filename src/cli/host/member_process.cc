@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/seconds.h"
+#include "cli/allocator.h"
 #include "cli/config/member_setup.h"
 #include "cli/host/fault_seams.h"
 #include "cli/process.h"
@@ -38,6 +39,7 @@ class MemberProcess {
         runtime_(runtime),
         started_(runtime.Now()),
         real_disk_(NewRealDisk()),
+        reception_(setup_.config.memory_bytes, PurgeAllocator, runtime),
         server_(setup_.server, runtime) {
     if (options.allow_faults) {
       faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
@@ -51,6 +53,7 @@ class MemberProcess {
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer() : StartReplica());
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.access = &server_.access(),
+                           .reception = &reception_,
                            .replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
                            .status = [this] { return Describe(); },
@@ -60,7 +63,7 @@ class MemberProcess {
       receiver = &faults_->partition();
       context.inject_fault = [this](std::string_view command) { return faults_->Run(command); };
     }
-    std::vector<std::unique_ptr<grpc::Service>> services;
+    std::vector<std::unique_ptr<GuardedService>> services;
     services.push_back(NewLedgerService(context));
     services.push_back(NewAdminService(context));
     services.push_back(NewHealthService(context));
@@ -161,6 +164,7 @@ class MemberProcess {
   Runtime& runtime_;
   const Time started_;
   const std::unique_ptr<Disk> real_disk_;
+  Reception reception_;
   Server server_;
   std::optional<FaultSeams> faults_;
   // One of these two is set.
