@@ -116,8 +116,22 @@ saturation beside 5,000 tx/s. Streams catch up on 600,000 transfers.
 | One stream, MB/s | 110, 111, 133 | 86, 151, 144 |
 | Eight streams, MB/s | 554, 378, 481 | 448, 369, 442 |
 
-Batches and statements of records now go to the stores a few values at a time, where it was 32, so they
-overlap fewer disk reads. That was not measured with a cold cache.
+Batches and statements of records then went to the stores a few values at a time, where it had been 32, so they
+overlapped fewer disk reads. I left that unmeasured at first, and it was a real loss. A bucket holds the size of each
+value, so a batch now asks for the sizes after all, which also reads its pages together. Only a key that has changed
+since the version counts as 4 MiB. Statements are still read in small lots.
+
+Median ms of a cold batch of random 512-byte records, of 4 million in 512 MiB, from the Python client. Each build
+ran in turn with 0.2.0:
+
+| Keys | 0.2.0 | Two at a time | 0.2.0 again | Sized first |
+|---|---|---|---|---|
+| 32 | 8.7, 10.1, 8.1 | 14.0, 19.9, 11.9 | 7.0, 8.5, 8.1 | 7.9, 8.5, 8.4 |
+| 1,000 | 182, 219, 175 | 365, 289, 290 | 174, 198, 190 | 110, 127, 119 |
+
+My first test of that sent 30 batches of seven proved 4 MiB values, and expected a 256 MiB node to stay within its bound. It
+reached 304 to 336 MiB, and 311 to 342 before the change. Each such reply is larger than its part, so the manual
+gives the figure, and the test asks for three values.
 
 ## Requests on their way in
 
@@ -191,3 +205,15 @@ So the rates are level, and a submission's median is about a tenth higher. Overl
 | 200 clients of 5,000 transfers on a 192 MiB node, thousands of tx/s | 86, 99, 109 | 211, 254, 259 |
 | 99th percentile ms at 15,000 tx/s on four validators, beside 20 clients sending 60 MiB reads | 1,129, 2,214, 2,279 | 286, 241, 195 |
 | Seconds for a backup of 66 MiB | 0.66, 0.74, 0.62 | 0.78, 0.69, 0.66 |
+
+On a quiet machine, four validators on 16 cores, with 0.2.0 and 54f5afc in turn:
+
+| | 0.2.0 | 54f5afc |
+|---|---|---|
+| Flat out, thousands of tx/s | 224, 260, 251 | 267, 258, 221 |
+| Median ms at 15,000 tx/s | 18.9, 17.3, 20.6 | 17.9, 17.8, 21.0 |
+| A validator's cores, with 100,000 proved reads a second beside that | 1.56, 1.54, 1.50 | 1.64, 1.62, 1.66 |
+| Its commit p99 then, in ms | 18, 18, 22 | 22, 22, 22 |
+| Single fresh, proved reads from 64 clients, thousands a second | 10.0, 10.1, 9.5 | 10.3, 10.7, 10.2 |
+
+So reads cost about 6% more processor time than in 0.2.0, and the rest is level. 0.2.0 had reached 402,000 on another machine.
