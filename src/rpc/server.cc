@@ -1,5 +1,6 @@
 #include "rpc/server.h"
 
+#include <grpc/grpc.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
@@ -21,6 +22,8 @@ constexpr int kCallLoops = 2;
 constexpr int kMaxThreads = 1'200;
 
 grpc::ServerBuilder NewBuilder() {
+  // This is never undone, since gRPC's own shutdown can wait 10 s for a thread in its poller.
+  grpc_init();
   // A builder picks up the plugins that are registered when it is made.
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   return {};
