@@ -217,3 +217,14 @@ On a quiet machine, four validators on 16 cores, with 0.2.0 and 54f5afc in turn:
 | Single fresh, proved reads from 64 clients, thousands a second | 10.0, 10.1, 9.5 | 10.3, 10.7, 10.2 |
 
 So reads cost about 6% more processor time than in 0.2.0, and the rest is level. 0.2.0 had reached 402,000 on another machine.
+
+**Three ways to starve a legal request** were then found by a model that had written none of this, with clients behind a slow proxy:
+
+| Case | Cause | Now |
+|---|---|---|
+| Three threads of one Python client, each with a 39 MiB batch, at 12 MiB/s: only `overloaded` for 60 s. 0.2.0 took 12 s | The one outside the part was charged with its neighbours' retries, and ended | Its limit is multiplied by the most requests seen on its connection at once. All three take 20 s |
+| A legal batch was `invalid` beside denied submissions | Those never came to the reception, so it seemed to be alone | They count as company |
+| A 36 MiB submission beside 2,000 tx/s was refused 72 times out of 72, as in 0.2.0 | Both queues let a large one in only when they were empty | One large one has a place of its own. It got in at the first try |
+
+For the first I also thought of crediting each refused neighbour's bytes, but a refused request's size is never known. The price of
+the multiplier is that one client's oversized requests on a shared connection are ended later, though still only one goes outside the part.

@@ -32,7 +32,7 @@ struct ReplicaOptions {
   Timing timing;
   // A node that is further behind than this fetches a snapshot instead of replaying.
   std::uint64_t replay_limit_versions = 1'000'000;
-  // Submissions that are not yet acknowledged. One is always let in, whatever its size.
+  // Submissions that are not yet acknowledged. One of over half this may wait beside them.
   std::size_t pending_submission_bytes = std::size_t{32} << 20;
   // The vote log is trimmed whenever it has grown by about this much. By default that is a
   // sixteenth of the node's memory, up to 256 MiB.

@@ -25,19 +25,26 @@ Submitter::Submitter(Context& context, const Committer& committer, const Relay& 
       stream_id_(context.runtime.Random()),
       clerk_(context.runtime) {}
 
+// One large submission at a time waits beside the others. Among them, it would never find room on a
+// busy node.
+bool Submitter::IsLarge(std::size_t bytes) const {
+  return bytes > context_.options.pending_submission_bytes / 2;
+}
+
 void Submitter::Submit(Request request) {
   const std::size_t bytes = ListBytes(request.submission.transactions) + kEntryOverheadBytes;
-  if (!live_.empty() && live_bytes_ + bytes > context_.options.pending_submission_bytes) {
+  if (IsLarge(bytes) ? large_bytes_ > 0
+                     : live_bytes_ + bytes > context_.options.pending_submission_bytes) {
     ++context_.counters.submissions_overloaded;
     return request.done(Error(Code::kOverloaded, "{} submissions of {} bytes are already waiting",
-                              live_.size(), live_bytes_));
+                              live_.size(), live_bytes_ + large_bytes_));
   }
   if (IsBacklogged(context_.runtime.Now())) {
     ++context_.counters.submissions_overloaded;
     return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
   }
   const auto entry = std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes});
-  live_bytes_ += bytes;
+  (IsLarge(bytes) ? large_bytes_ : live_bytes_) += bytes;
   live_.emplace(entry->serial, entry);
   unsent_.emplace(entry->serial, entry);
 }
@@ -250,7 +257,7 @@ void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result
   if (live_.erase(entry->serial) == 0) return;
   entry->stage = Entry::Stage::kDecided;
   unsent_.erase(entry->serial);
-  live_bytes_ -= entry->bytes;
+  (IsLarge(entry->bytes) ? large_bytes_ : live_bytes_) -= entry->bytes;
   if (result.ok()) ++context_.counters.submissions_acknowledged;
   std::exchange(entry->request.done, nullptr)(std::move(result));
 }

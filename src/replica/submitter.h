@@ -70,6 +70,7 @@ class Submitter {
   };
   using Found = Result<std::optional<Acknowledgement>>;
 
+  bool IsLarge(std::size_t bytes) const;
   bool IsBacklogged(Time now) const;
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
@@ -95,7 +96,8 @@ class Submitter {
   std::multimap<Version, Placed> placed_;
   std::multimap<Version, std::pair<EntryPointer, Acknowledgement>> decided_;
   std::uint64_t serials_ = 0;
-  std::size_t live_bytes_ = 0;
+  std::size_t live_bytes_ = 0;  // Of all but a large one.
+  std::size_t large_bytes_ = 0;
   Version acknowledged_{};
   Time expire_at_ = Time::min();
 

@@ -23,13 +23,12 @@ Status NoRoom(const ArrivalLimits& limits) {
                FormatSize(limits.part_bytes), limits.work);
 }
 
-// With company, the bytes may be those of other requests, and a retry may succeed.
+// Requests take turns on their connection, so while a legal one arrives, each of its company may
+// bring as much, in one try or in many. With company, a retry may therefore succeed.
 Status CheckSize(const Arrival& arrival, const ArrivalLimits& limits) {
-  if (!arrival.has_company && arrival.bytes > limits.request_bytes) {
-    return Error(Code::kInvalid, "the request is larger than {}", FormatSize(limits.request_bytes));
-  }
-  if (arrival.bytes > limits.part_bytes + limits.request_bytes) return NoRoom(limits);
-  return {};
+  if (arrival.bytes <= (arrival.company + 1) * limits.request_bytes) return {};
+  if (arrival.company > 0) return NoRoom(limits);
+  return Error(Code::kInvalid, "the request is larger than {}", FormatSize(limits.request_bytes));
 }
 
 // Returns those that do not fit once the smaller ones have had their room, largest first.

@@ -30,7 +30,7 @@ struct Arrival {
   void Observe(std::uint64_t reading, std::uint64_t explained, Time now);
 
   std::string connection;
-  bool has_company = false;            // Another request has used its connection meanwhile.
+  std::size_t company = 0;  // The most other requests that have shared its connection at once.
   std::optional<std::uint64_t> start;  // The reading at which it is taken to have begun.
   std::uint64_t bytes = 0;
   std::uint64_t bytes_at_progress = 0;

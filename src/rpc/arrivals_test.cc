@@ -90,9 +90,11 @@ TEST_F(ArrivalsTest, TooManyCallsPushOutTheOldestThatIsNotOutside) {
 TEST_F(ArrivalsTest, ARequestIsCalledTooLargeOnlyIfItHadItsConnectionToItself) {
   Begin("a", 51);
   Arrival& shared = Begin("b", 51);
-  shared.has_company = true;
+  shared.company = 2;
   EXPECT_EQ(Judge(), "Lo");
-  Grow(shared, 61);
+  Grow(shared, 150);
+  EXPECT_EQ(Judge(), "Lo");
+  Grow(shared, 151);
   EXPECT_EQ(Judge(), "Lr");
 }
 

@@ -131,6 +131,8 @@ class GuardedService : public grpc::Service {
           if (!started.ok()) stream.FinishWithError(ToGrpc(started), tag);
         });
       }
+    } else {
+      reception_.TurnAway(call);
     }
     if (!status.ok()) {
       co_await Operation([&](void* tag) { stream.FinishWithError(ToGrpc(status), tag); });

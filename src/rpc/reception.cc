@@ -81,14 +81,26 @@ Reception::~Reception() {
 Reception::Ticket Reception::Begin(RequestKind kind, grpc::ServerContext& call) {
   Arrival arrival{.connection = call.peer()};
   const std::lock_guard lock(mutex_);
-  for (Waiting& other : waiting_) {
-    if (other.arrival.connection != arrival.connection) continue;
-    other.arrival.has_company = arrival.has_company = true;
-  }
+  arrival.company = NoteNewcomer(arrival.connection);
   begun_lately_ = true;
   if (!std::exchange(watching_, true)) wake_.notify_one();
   Room& room = rooms_[static_cast<std::size_t>(kind)];
   return waiting_.insert(waiting_.end(), {room, call, std::move(arrival)});
+}
+
+void Reception::TurnAway(const grpc::ServerContext& call) {
+  const std::string connection = call.peer();
+  const std::lock_guard lock(mutex_);
+  NoteNewcomer(connection);
+}
+
+std::size_t Reception::NoteNewcomer(const std::string& connection) {
+  const auto shares = [&](const Waiting& other) { return other.arrival.connection == connection; };
+  const std::size_t others = std::ranges::count_if(waiting_, shares);
+  for (Waiting& other : waiting_) {
+    if (shares(other)) other.arrival.company = std::max(other.arrival.company, others);
+  }
+  return others;
 }
 
 Result<Turnstile::Pass> Reception::End(Ticket ticket, grpc::ByteBuffer& bytes) {
@@ -106,8 +118,14 @@ Result<Turnstile::Pass> Reception::End(Ticket ticket, grpc::ByteBuffer& bytes) {
     status = Error(Code::kInternal, "the call ended before its request");
   }
   if (status.ok()) {
-    Turnstile::Pass pass(room.whole_requests);
-    if (size > room.exempt_bytes) status = pass.Take(size);
+    // Among the others, a large request would never find room on a busy node.
+    const bool large = size > room.limits.part_bytes / 2;
+    Turnstile::Pass pass(large ? room.large_request : room.whole_requests);
+    if (large && !pass.Take(1).ok()) {
+      status = Error(Code::kOverloaded, "another large request is under way");
+    } else if (!large && size > room.exempt_bytes) {
+      status = pass.Take(size);
+    }
     if (status.ok()) return pass;
   }
   Drop(bytes, size);

@@ -51,6 +51,8 @@ class Reception {
   // request counts for as long as the pass is kept. One that is refused is emptied.
   Ticket Begin(RequestKind kind, grpc::ServerContext& call);
   Result<Turnstile::Pass> End(Ticket ticket, grpc::ByteBuffer& bytes);
+  // For a call that is refused unread. Its bytes still come over its connection for a while.
+  void TurnAway(const grpc::ServerContext& call);
 
   // Empties `bytes`.
   Status Parse(RequestKind kind, grpc::ByteBuffer& bytes, google::protobuf::MessageLite& request);
@@ -59,6 +61,7 @@ class Reception {
   struct Room {
     ArrivalLimits limits;
     Turnstile whole_requests;
+    Turnstile large_request{"large requests", 1};
     std::size_t exempt_bytes = 0;
     std::string_view items;  // What a request holds a list of.
     std::size_t most_items = 0;
@@ -70,6 +73,8 @@ class Reception {
     Arrival arrival;
   };
 
+  // Returns how many requests are arriving on the connection already. Needs the lock.
+  std::size_t NoteNewcomer(const std::string& connection);
   void Drop(grpc::ByteBuffer& bytes, std::uint64_t size);
   void Watch();
   // These let go of the lock while they measure.

@@ -26,6 +26,12 @@ def submission(mib, name="k"):
     return pb.SubmitRequest(transactions=[{"write": {"puts": [put]}} for put in puts])
 
 
+def numbered(request, client):
+    for sequence, transaction in enumerate(request.transactions, 1):
+        transaction.client, transaction.sequence = client, sequence
+    return request
+
+
 def send_at_once(channels, method, requests):
     """Gives each request's error, or None."""
 
@@ -95,9 +101,7 @@ def test_every_one_of_the_largest_requests_gets_its_turn(node, connections):
     def send(client, channel):
         insist(lambda: call(channel, "Ledger/GetBatch", batch))
         # Such blocks can outlast the stub's patience, so they are made safe to send again.
-        request = submission(60)
-        for sequence, transaction in enumerate(request.transactions, 1):
-            transaction.client, transaction.sequence = client, sequence
+        request = numbered(submission(60), client)
 
         def submit():
             try:
@@ -143,6 +147,43 @@ class Bottleneck:
         started = submit.future(request.SerializeToString(), timeout=PATIENCE_SECONDS)
         assert self.holding.wait(PATIENCE_SECONDS)
         return started
+
+
+class SlowLink(Bottleneck):
+    def _copy(self, source, target, allowed):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                target.sendall(data)
+                time.sleep(len(data) / (32 * MIB))
+
+
+def test_the_largest_batches_take_turns_on_one_slow_connection(node):
+    channel = SlowLink(node, allowed=0).client.channel
+    batch = pb.GetBatchRequest(keys=[{"account": "a" * 4096}] * 10_000).SerializeToString()
+
+    def read(_):
+        reply = insist(lambda: call(channel, "Ledger/GetBatch", batch))
+        return len(pb.GetBatchReply.FromString(reply).entries)
+
+    with ThreadPoolExecutor(3) as threads:
+        assert list(threads.map(read, range(3))) == [10_000] * 3
+
+
+def test_a_large_submission_gets_in_while_others_are_under_way(node):
+    def pending():
+        return node.call("GetStatus").gauges["pending_submissions"]
+
+    stubs = ("stub0", "stub1")
+    for stub in stubs:
+        node.cluster.stop(stub)
+    small = {"open": {"account": "a"}, "client": "small", "sequence": 1}
+    calls = [node.start("Submit", transactions=[small])]
+    wait_for(lambda: pending() == 1, "the small one to wait")
+    calls.append(node.start("Submit", transactions=numbered(submission(20), "large").transactions))
+    wait_for(lambda: calls[1].done() or pending() == 2, "both")
+    for stub in stubs:
+        node.cluster.start(stub)
+    assert [len(call.result().receipts) for call in calls] == [1, 5]
 
 
 def test_a_sender_that_pauses_holds_up_nobody_and_loses_nothing(node):

@@ -132,6 +132,28 @@ TEST(Replica, RefusesBadSubmissionsAndPushesBackWhenFull) {
   });
 }
 
+TEST(Replica, OneLargeSubmissionAtATimeWaitsBesideTheSmallOnes) {
+  const auto small = [](ReplicaOptions& options) { options.pending_submission_bytes = 8 << 10; };
+  Scenario::Run(With(small), [](Scenario& s) {
+    s.Bring({kA, kB, kC, kD});
+    std::map<int, Code> answers;
+    for (int i = 0; i < 4; ++i) {
+      Submission submission = s.NextPayment();
+      const std::string transaction(submission.transactions[0]);
+      while ((i == 1 || i == 2) && ListBytes(submission.transactions) < 16 << 10) {
+        submission.transactions.Add(transaction);
+      }
+      s.replica(kA)->Submit(submission, kPatience,
+                            [&, i](const auto& answer) { answers[i] = answer.status().code(); });
+    }
+    s.Start(kStub);
+    s.Await([&] { return answers.size() == 4; });
+    const std::map<int, Code> expected = {
+        {0, Code::kOk}, {1, Code::kOk}, {2, Code::kOverloaded}, {3, Code::kOk}};
+    EXPECT_EQ(answers, expected);
+  });
+}
+
 TEST(Replica, DoesNotAcknowledgeUntilAQuorumHoldsTheMarker) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
