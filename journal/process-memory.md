@@ -222,9 +222,11 @@ So reads cost about 6% more processor time than in 0.2.0, and the rest is level.
 
 | Case | Cause | Now |
 |---|---|---|
-| Three threads of one Python client, each with a 39 MiB batch, at 12 MiB/s: only `overloaded` for 60 s. 0.2.0 took 12 s | The one outside the part was charged with its neighbours' retries, and ended | Its limit is multiplied by the most requests seen on its connection at once. All three take 20 s |
+| Three threads of one Python client, each with a 39 MiB batch, at 12 MiB/s: only `overloaded` for 60 s. 0.2.0 took 12 s | The one outside the part was charged with its neighbours' retries, and ended | It is ended only if the process has grown by as much too. All three take 21 s |
 | A legal batch was `invalid` beside denied submissions | Those never came to the reception, so it seemed to be alone | They count as company |
 | A 36 MiB submission beside 2,000 tx/s was refused 72 times out of 72, as in 0.2.0 | Both queues let a large one in only when they were empty | One large one has a place of its own. It got in at the first try |
 
-For the first I also thought of crediting each refused neighbour's bytes, but a refused request's size is never known. The price of
-the multiplier is that one client's oversized requests on a shared connection are ended later, though still only one goes outside the part.
+For the first I thought of crediting each refused neighbour's bytes, but a refused request's size is never known. My first fix, at
+442109d, multiplied the limit by the most requests seen on the connection at once. That was wrong: the next check sent one batch of
+1,000 MiB beside 30 small reads, with no certificate, and a 256 MiB node reached 1,300 MiB. The process's own growth is the one
+figure that neighbours cannot inflate, since what is refused is freed. The same case now peaks at 108 MiB.

@@ -23,12 +23,19 @@ Status NoRoom(const ArrivalLimits& limits) {
                FormatSize(limits.part_bytes), limits.work);
 }
 
-// Requests take turns on their connection, so while a legal one arrives, each of its company may
-// bring as much, in one try or in many. With company, a retry may therefore succeed.
 Status CheckSize(const Arrival& arrival, const ArrivalLimits& limits) {
-  if (arrival.bytes <= (arrival.company + 1) * limits.request_bytes) return {};
-  if (arrival.company > 0) return NoRoom(limits);
+  if (arrival.has_company || arrival.bytes <= limits.request_bytes) return {};
   return Error(Code::kInvalid, "the request is larger than {}", FormatSize(limits.request_bytes));
+}
+
+// With company, any number of the bytes may be those of other requests and their retries. So the
+// one outside the part is ended only once the process has also grown by more than a legal one
+// takes.
+Status CheckGrowth(Arrival& arrival, const ArrivalLimits& limits, std::uint64_t resident_bytes) {
+  arrival.least_resident_bytes = std::min(arrival.least_resident_bytes, resident_bytes);
+  const std::uint64_t bytes =
+      std::min(arrival.bytes, resident_bytes - arrival.least_resident_bytes);
+  return bytes > limits.request_bytes + 2 * limits.part_bytes ? NoRoom(limits) : Status();
 }
 
 // Returns those that do not fit once the smaller ones have had their room, largest first.
@@ -57,13 +64,15 @@ void Arrival::Observe(std::uint64_t reading, std::uint64_t explained, Time now) 
   }
 }
 
-void JudgeArrivals(std::vector<Arrival*> arrivals, const ArrivalLimits& limits, Time now) {
+void JudgeArrivals(std::vector<Arrival*> arrivals, const ArrivalLimits& limits, Time now,
+                   const std::function<std::uint64_t()>& resident_bytes) {
   Arrival* outside = nullptr;
   std::vector<Arrival*> inside;
   for (std::size_t index = 0; index < arrivals.size(); ++index) {
     Arrival& arrival = *arrivals[index];
     if (arrival.outside_part) {
       arrival.refusal = CheckSize(arrival, limits);
+      if (arrival.refusal.ok()) arrival.refusal = CheckGrowth(arrival, limits, resident_bytes());
       if (arrival.refusal.ok()) outside = &arrival;
     } else if (arrivals.size() - index > limits.calls) {
       arrival.refusal =

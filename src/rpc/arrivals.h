@@ -13,6 +13,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,12 +31,13 @@ struct Arrival {
   void Observe(std::uint64_t reading, std::uint64_t explained, Time now);
 
   std::string connection;
-  std::size_t company = 0;  // The most other requests that have shared its connection at once.
+  bool has_company = false;            // Another request has used its connection meanwhile.
   std::optional<std::uint64_t> start;  // The reading at which it is taken to have begun.
   std::uint64_t bytes = 0;
   std::uint64_t bytes_at_progress = 0;
   Time progress;  // When it last showed that it had not stalled.
   bool outside_part = false;
+  std::uint64_t least_resident_bytes = UINT64_MAX;  // Of the process, since it went outside.
   Status refusal;
 };
 
@@ -47,7 +49,8 @@ struct ArrivalLimits {
 };
 
 // Sets `refusal` on those that must end, and `outside_part` on at most one of the others. The
-// arrivals are oldest first, and none has been refused yet.
-void JudgeArrivals(std::vector<Arrival*> arrivals, const ArrivalLimits& limits, Time now);
+// arrivals are oldest first, and none has been refused yet. `resident_bytes` measures the process.
+void JudgeArrivals(std::vector<Arrival*> arrivals, const ArrivalLimits& limits, Time now,
+                   const std::function<std::uint64_t()>& resident_bytes);
 
 }  // namespace tallyfold

@@ -23,6 +23,7 @@ class ArrivalsTest : public testing::Test {
   }
 
   void Grow(Arrival& arrival, std::uint64_t mib) { arrival.Observe(mib * kMib, 0, now_); }
+  void SetResident(std::uint64_t mib) { resident_bytes_ = mib * kMib; }
   void Pass(Duration time) { now_ += time; }
 
   // A letter for each arrival: inside the part, outside it, refused for now, or too large.
@@ -31,7 +32,7 @@ class ArrivalsTest : public testing::Test {
     for (Arrival& arrival : arrivals_) {
       if (arrival.refusal.ok()) live.push_back(&arrival);
     }
-    JudgeArrivals(live, kLimits, now_);
+    JudgeArrivals(live, kLimits, now_, [this] { return resident_bytes_; });
     std::string letters;
     for (const Arrival& arrival : arrivals_) {
       if (arrival.refusal.ok()) {
@@ -45,6 +46,7 @@ class ArrivalsTest : public testing::Test {
 
  private:
   std::deque<Arrival> arrivals_;
+  std::uint64_t resident_bytes_ = 0;
   Time now_ = Time() + 1h;
 };
 
@@ -90,12 +92,23 @@ TEST_F(ArrivalsTest, TooManyCallsPushOutTheOldestThatIsNotOutside) {
 TEST_F(ArrivalsTest, ARequestIsCalledTooLargeOnlyIfItHadItsConnectionToItself) {
   Begin("a", 51);
   Arrival& shared = Begin("b", 51);
-  shared.company = 2;
+  shared.has_company = true;
   EXPECT_EQ(Judge(), "Lo");
-  Grow(shared, 150);
-  EXPECT_EQ(Judge(), "Lo");
-  Grow(shared, 151);
-  EXPECT_EQ(Judge(), "Lr");
+}
+
+TEST_F(ArrivalsTest, OneWithCompanyIsEndedOnceBothItsConnectionAndTheProcessHaveGrownTooMuch) {
+  Arrival& shared = Begin("a", 11);
+  shared.has_company = true;
+  const auto judge_at = [&](std::uint64_t connection_mib, std::uint64_t resident_mib) {
+    Grow(shared, connection_mib);
+    SetResident(resident_mib);
+    return Judge();
+  };
+  EXPECT_EQ(judge_at(11, 120), "o");
+  EXPECT_EQ(judge_at(12, 100), "o");
+  EXPECT_EQ(judge_at(70, 900), "o");
+  EXPECT_EQ(judge_at(900, 170), "o");
+  EXPECT_EQ(judge_at(900, 171), "r");
 }
 
 TEST(ArrivalTest, StartsWithWhatEarlierRequestsDoNotExplainUpToOneWindow) {

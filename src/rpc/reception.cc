@@ -15,6 +15,7 @@
 #include "replica/wire.h"
 #include "rpc/answers.h"
 #include "rpc/errors.h"
+#include "rpc/node_status.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -40,6 +41,12 @@ std::size_t CountItems(grpc::ByteBuffer& bytes) {
     if (WireFormatLite::GetTagFieldNumber(tag) == 1) ++count;
   }
   return count;
+}
+
+std::uint64_t ResidentBytes() {
+  v1::Process process;
+  DescribeProcess(process);
+  return process.resident_bytes();
 }
 
 // Unlike ServerContext::TryCancel, this tells the client why.
@@ -81,7 +88,7 @@ Reception::~Reception() {
 Reception::Ticket Reception::Begin(RequestKind kind, grpc::ServerContext& call) {
   Arrival arrival{.connection = call.peer()};
   const std::lock_guard lock(mutex_);
-  arrival.company = NoteNewcomer(arrival.connection);
+  arrival.has_company = NoteNewcomer(arrival.connection);
   begun_lately_ = true;
   if (!std::exchange(watching_, true)) wake_.notify_one();
   Room& room = rooms_[static_cast<std::size_t>(kind)];
@@ -94,13 +101,12 @@ void Reception::TurnAway(const grpc::ServerContext& call) {
   NoteNewcomer(connection);
 }
 
-std::size_t Reception::NoteNewcomer(const std::string& connection) {
-  const auto shares = [&](const Waiting& other) { return other.arrival.connection == connection; };
-  const std::size_t others = std::ranges::count_if(waiting_, shares);
+bool Reception::NoteNewcomer(const std::string& connection) {
+  bool shared = false;
   for (Waiting& other : waiting_) {
-    if (shares(other)) other.arrival.company = std::max(other.arrival.company, others);
+    if (other.arrival.connection == connection) other.arrival.has_company = shared = true;
   }
-  return others;
+  return shared;
 }
 
 Result<Turnstile::Pass> Reception::End(Ticket ticket, grpc::ByteBuffer& bytes) {
@@ -198,7 +204,7 @@ void Reception::Sweep(std::unique_lock<std::mutex>& lock) {
       arrivals.push_back(&waiting.arrival);
       calls.push_back(&waiting);
     }
-    JudgeArrivals(std::move(arrivals), room.limits, now);
+    JudgeArrivals(std::move(arrivals), room.limits, now, ResidentBytes);
     for (Waiting* waiting : calls) {
       if (waiting->arrival.refusal.ok()) continue;
       grpc_call_ref(waiting->call.c_call());

@@ -73,8 +73,8 @@ class Reception {
     Arrival arrival;
   };
 
-  // Returns how many requests are arriving on the connection already. Needs the lock.
-  std::size_t NoteNewcomer(const std::string& connection);
+  // Returns whether requests are arriving on the connection already. Needs the lock.
+  bool NoteNewcomer(const std::string& connection);
   void Drop(grpc::ByteBuffer& bytes, std::uint64_t size);
   void Watch();
   // These let go of the lock while they measure.

@@ -84,6 +84,16 @@ def test_a_crowd_of_oversized_reads_stays_within_the_bound(node, method):
     node.check_peak()
 
 
+def test_an_oversized_read_is_ended_though_it_shares_its_connection(node):
+    request = pb.GetBatchRequest(keys=[{"account": "a" * 4090}] * 256).SerializeToString()
+    send = node.channel.unary_unary(SERVICE + "GetBatch")
+    oversized = send.future(request * 500, timeout=PATIENCE_SECONDS)
+    company = [send.future(request, timeout=PATIENCE_SECONDS) for _ in range(30)]
+    assert is_overloaded(oversized.exception())
+    assert all(is_overloaded(error) for one in company if (error := one.exception()))
+    node.check_peak()
+
+
 def test_far_too_many_items_are_refused_before_they_are_parsed(node):
     for method, one in [
         ("Ledger/GetBatch", pb.GetBatchRequest(keys=[{"account": "a"}])),
