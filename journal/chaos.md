@@ -321,3 +321,23 @@ until it had caught up. Working through the manual by hand found what the checke
 
 The review of changed tests found one weaker than before: the simulation excused any `damaged` halt on a node that had once
 been stopped while halting. It was tightened.
+
+## After the requests were bounded
+
+Two more models that had written none of the code checked the promises, with clients of their own beside the recorder.
+
+| Commit | Seeds | Runs | Faults | Result |
+|---|---|---|---|---|
+| 54f5afc | From 14000 | Six soaks, and seven with raw calls that crowd, cancel and time out, two of them beside 0.2.0's nodes | 1,468 | No violation. Legal large requests [could starve](process-memory.md#requests-on-their-way-in), and a stop could take 10 s |
+| 442109d | From 15000 | Five soaks, and ten with raw calls, eight of them with very large submissions | Over 1,100 | No violation in those that ended. **Seeds 15105 and 15107 hung** |
+
+Neither the recorder nor the simulation sends blocks that fill a node's chain, which is how these had lasted:
+
+- **The hang.** One large block filled a follower's chain, its certificate was missed, and the node then fell far behind. It took no history
+  while the chain was full, and only history held a proof for that block. Following the newest certificate already made that exception,
+  and both now ask `CanDrain`. 0.2.0 has the same logic.
+- **Order.** An unnumbered submission whose block died with the stub was offered again, behind later ones from the same node. Both were
+  acknowledged, and the earlier value won. Holding the later ones back would stop an idle network, where nothing shows that the block is lost
+  until another takes its version. So the earlier one now fails. Reading that code showed that a whole block could be passed too.
+
+`tests/sim/lost_messages_test.cc` has a case for each, and all three failed before. The check of seed 1000722's [changed oracle](halt-record.md) found it as strict.

@@ -1,5 +1,6 @@
 #include "replica/committer.h"
 
+#include <algorithm>
 #include <iterator>
 #include <utility>
 
@@ -125,6 +126,13 @@ void Committer::Drive(Term lowest_term) {
   if (marking_ <= chain_.base().version) CommitHighestReady();
 }
 
+bool Committer::CanDrain() const {
+  const auto is_of_a_link = [this](const auto& proof) {
+    return chain_.At(proof.first)->block->hash == proof.second.header.block;
+  };
+  return std::any_of(proofs_.begin(), proofs_.upper_bound(chain_.tip().version), is_of_a_link);
+}
+
 std::shared_ptr<const Certificate> Committer::CheckedNewest() {
   const auto proof = proofs_.find(certified());
   return proof == proofs_.end() || Check(proof->second) ? newest_ : nullptr;
@@ -214,10 +222,8 @@ void Committer::NoteReplacements(const Chain::Reached& reached) {
 void Committer::FollowCertificate() {
   if (proofs_.empty()) return;
   Proof& newest = proofs_.rbegin()->second;
-  // A full chain drains only through a certificate, so it must reach one.
-  const bool past_limit = proofs_.begin()->first > chain_.tip().version;
-  const Chain::Reached reached =
-      chain_.Follow(wire::IdOf(newest.header), Chain::Authority::kCertificate, past_limit);
+  const Chain::Reached reached = chain_.Follow(
+      wire::IdOf(newest.header), Chain::Authority::kCertificate, /*past_limit=*/!CanDrain());
   NoteReplacements(reached);
   missing_ = reached.missing;
   if (reached.contradicts && Check(newest)) {

@@ -64,6 +64,9 @@ class Committer {
   const Order& order() const { return order_; }
   // The block that must arrive before the chain can grow.
   const std::optional<BlockId>& missing() const { return missing_; }
+  // Whether a certificate covers one of the chain's blocks. Until one does, nothing can commit, so
+  // even a full chain must grow.
+  bool CanDrain() const;
   const LatencyHistogram& latency() const { return latency_; }
 
   // What the lifecycle must act on. Detach clears the last three.

@@ -189,7 +189,7 @@ void Fetcher::DriveHistory(Time now) {
   if (history_ != nullptr) {
     if (!committer_.attached()) {
       history_->Cancel();
-    } else if (!chain.full()) {
+    } else if (!chain.full() || !committer_.CanDrain()) {
       if (const std::optional<HistoryBatch> batch = history_->Take()) {
         committer_.AddHistory(*batch, history_->anchor());
         context_.loop.Post([] {});  // The committer has work.

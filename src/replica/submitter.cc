@@ -143,12 +143,21 @@ void Submitter::BeginStream(Term term, NodeId stub) {
   }
 }
 
+// The stub may send a whole block back, and then nothing must have passed it. One that is to follow
+// a version that does not exist yet holds nothing up.
+bool Submitter::MayComeBack(const Entry& entry) const {
+  const std::optional<Version> after = entry.request.submission.whole_block_after;
+  return after && *after <= committer_.order().head.version;
+}
+
 void Submitter::OfferUnsent(Time now, const Engine& engine) {
   while (term_ != Term{0} && !unsent_.empty() && offered_bytes_ < kOfferedBytes) {
+    if (!offered_.empty() && MayComeBack(*offered_.back().entry)) return;
     const EntryPointer entry = unsent_.begin()->second;
     if (now < entry->offer_at || SearchHistoryFirst(entry, engine)) return;
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
+    newest_offered_ = std::max(newest_offered_, entry->serial);
     if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
     offered_.push_back({entry, now});
     offered_bytes_ += entry->bytes;
@@ -190,7 +199,11 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
   if (!entry->open()) return;
   // Another block took the version. What is safe to repeat is offered again by the new term.
   const auto displaced = [this, entry = entry] {
-    if (!entry->request.safe_to_repeat) Requeue(entry);
+    if (entry->request.safe_to_repeat) return;
+    if (entry->serial == newest_offered_) return Requeue(entry);
+    Finish(entry, Error(Code::kUnavailable,
+                        "the ordering stub changed, and these unnumbered transactions lost their "
+                        "place ahead of later ones"));
   };
   const Submission& submission = entry->request.submission;
   const std::size_t count = submission.transactions.size();

@@ -7,7 +7,8 @@
 // Within a term, offers are numbered, so the stub orders each once and in order however often it
 // is sent. A new term starts from nothing, and what was offered to the old one may or may not
 // commit. Numbered transactions and whole blocks are simply offered again. Any other submission
-// waits for the block that it was placed in, or fails if nobody said which that was.
+// waits for the block that it was placed in, or fails if nobody said which that was. If that block
+// is lost, it is offered again only if no later one has been, which keeps their order.
 
 #include <cstddef>
 #include <cstdint>
@@ -73,6 +74,7 @@ class Submitter {
   bool IsLarge(std::size_t bytes) const;
   bool IsBacklogged(Time now) const;
   void BeginStream(Term term, NodeId stub);
+  bool MayComeBack(const Entry& entry) const;
   void OfferUnsent(Time now, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
   void SendOffer(std::uint64_t number);
@@ -96,7 +98,8 @@ class Submitter {
   std::multimap<Version, Placed> placed_;
   std::multimap<Version, std::pair<EntryPointer, Acknowledgement>> decided_;
   std::uint64_t serials_ = 0;
-  std::size_t live_bytes_ = 0;  // Of all but a large one.
+  std::uint64_t newest_offered_ = 0;  // A serial, in any term.
+  std::size_t live_bytes_ = 0;        // Of all but a large one.
   std::size_t large_bytes_ = 0;
   Version acknowledged_{};
   Time expire_at_ = Time::min();
