@@ -341,3 +341,8 @@ Neither the recorder nor the simulation sends blocks that fill a node's chain, w
   until another takes its version. So the earlier one now fails. Reading that code showed that a whole block could be passed too.
 
 `tests/sim/lost_messages_test.cc` has a case for each, and all three failed before. The check of seed 1000722's [changed oracle](halt-record.md) found it as strict.
+
+A third model then checked 92451bd, with 33 runs of 25 to 90 s, from seeds 15105, 15107 and 16000. It found no violation and no hang.
+It showed that a node that lags still lets a later submission pass a whole block whose `after` version it has not heard of, and that 32 whole
+blocks at once now go at 725 to 948 a second, where they went at 1,026 to 1,476. The manual says both. It also found two mutations of the
+new rule for shared connections that its test missed, and the test was tightened.

@@ -1,7 +1,7 @@
 # Running on separate machines
 
 Everything had passed on one machine. These are the runs on rented VMs, in order, with the failed
-ones. The current figures are in [the manual](../docs/network-runs.md), and are of 21f47bc. All of this was measured, unless it says
+ones. The current figures are in [the manual](../docs/network-runs.md), with their commits. All of this was measured, unless it says
 "reasoned".
 
 ## Every connection took 3 to 5 seconds
@@ -161,10 +161,13 @@ All offered 1,100 tx/s under every kind of fault, by `chaos strike`. The first h
 | b95f1e4 | 10130 | 1,500 | 9,145 | 1,088 | 23.4 s | No violation |
 | 21f47bc | 10140 | 1,800 | 10,957 | 1,100 | 25.3 s | No violation |
 | 21f47bc | 10150 | 1,500 | 9,025 | 1,088 | 25.6 s | No violation |
+| 442109d | 20100 | 1,400 | 8,456 | 1,096 | 20.7 s | No violation |
+| 442109d | 20110 | 1,400 | 8,643 | 1,099 | 22.7 s | No violation |
 
 Both failures were [one bug in rewriting the marker](overall-marker.md#tearing-the-copy-that-was-adopted), on five nodes
 in all. The second run began before the first had been traced. The fix is in 9dfb8fd, which repeated the first
-one's seed and options. Only the last two runs count towards the hour in the manual.
+one's seed and options. The hour was first met at 21f47bc, with its two runs and one on a single machine.
+The last two runs, which are the manual's, were side by side on separate machines.
 
 ## A slowdown that was not there
 
@@ -183,3 +186,16 @@ machines. `taskset` took cores away to starve them. These runs were only timed: 
 
 The builds cut the same number of blocks to within about 2%, however starved. On that day's hosts three cores gave waits like those that
 eight had given the day before, so the machines had made the difference.
+
+## 120 validators after the requests were bounded
+
+That change touched every call and the size of each connection's reads, so the sequence ran again at 92451bd. The checker found no
+violation in its 14,946 versions. The manual has seven of its rows, and 21f47bc's are in the table above.
+
+The other two were mistimed, because the faults ran on a clock and the load's audit took 19 s across the sites. So 39 machines lost
+power 4 s before the next load began, and ten disks were emptied 2 s before the last. The recorder's 200 tx/s covered both moments.
+
+| Run | Rate | Longest pause | Serving again, median and slowest | Ordered to committed, p50 and p99 |
+|---|---|---|---|---|
+| Three sites, while 39 are down and come back | 14,981 | 146 ms | 9.1 s, 14.9 s | 122, 244 ms |
+| Ten sync from empty disks | 14,969 | 60 ms | 8.5 s, 13.9 s | 43, 2,317 ms, counting the ten that were catching up |

@@ -104,11 +104,20 @@ TEST_F(ArrivalsTest, OneWithCompanyIsEndedOnceBothItsConnectionAndTheProcessHave
     SetResident(resident_mib);
     return Judge();
   };
+  EXPECT_EQ(Judge(), "o");
   EXPECT_EQ(judge_at(11, 120), "o");
   EXPECT_EQ(judge_at(12, 100), "o");
   EXPECT_EQ(judge_at(70, 900), "o");
   EXPECT_EQ(judge_at(900, 170), "o");
   EXPECT_EQ(judge_at(900, 171), "r");
+
+  Arrival& next = Begin("b", 11);
+  next.has_company = true;
+  EXPECT_EQ(Judge(), "ro");
+  EXPECT_EQ(Judge(), "ro");
+  Grow(next, 71);
+  SetResident(900);
+  EXPECT_EQ(Judge(), "rr");
 }
 
 TEST(ArrivalTest, StartsWithWhatEarlierRequestsDoNotExplainUpToOneWindow) {
