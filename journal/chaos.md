@@ -346,3 +346,6 @@ A third model then checked 92451bd, with 33 runs of 25 to 90 s, from seeds 15105
 It showed that a node that lags still lets a later submission pass a whole block whose `after` version it has not heard of, and that 32 whole
 blocks at once now go at 725 to 948 a second, where they went at 1,026 to 1,476. The manual says both. It also found two mutations of the
 new rule for shared connections that its test missed, and the test was tightened.
+
+The run of 300 nodes on one machine was then repeated at 92451bd with seed 9205, and had no violation. At 21f47bc the hour had been
+70.5 minutes and 23,072 faults.
