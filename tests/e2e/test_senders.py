@@ -1,6 +1,7 @@
 """Clients that send too much at once, or stop half way, against a node with little memory."""
 
 import contextlib
+import math
 import socket
 import threading
 import time
@@ -112,16 +113,8 @@ def test_every_one_of_the_largest_requests_gets_its_turn(node, connections):
         insist(lambda: call(channel, "Ledger/GetBatch", batch))
         # Such blocks can outlast the stub's patience, so they are made safe to send again.
         request = numbered(submission(60), client)
-
-        def submit():
-            try:
-                return call(channel, "Ledger/Submit", request)
-            except grpc.RpcError as error:
-                if not error.details().startswith("unavailable: the ordering stub changed"):
-                    raise
-                return None
-
-        return pb.SubmitReply.FromString(insist(submit)).receipts[-1].version
+        reply = insist(lambda: call(channel, "Ledger/Submit", request))
+        return pb.SubmitReply.FromString(reply).receipts[-1].version
 
     with ThreadPoolExecutor(4) as threads:
         assert len(set(threads.map(send, "abcd", crowd(node, 4, connections)))) == 4
@@ -130,7 +123,8 @@ def test_every_one_of_the_largest_requests_gets_its_turn(node, connections):
 class Bottleneck:
     """Passes one connection on to the node, and holds the client's bytes back after `allowed`."""
 
-    def __init__(self, node, allowed):
+    def __init__(self, node, allowed=math.inf, bytes_per_second=None):
+        self._bytes_per_second = bytes_per_second
         self.holding, self.released = threading.Event(), threading.Event()
         listener = socket.create_server(("127.0.0.1", 0))
         host, _, port = entry_of(node.cluster)["address"].rpartition(":")
@@ -140,13 +134,15 @@ class Bottleneck:
 
     def _serve(self, listener, far, allowed):
         with listener, far, listener.accept()[0] as near:
-            threading.Thread(target=self._copy, args=(far, near, float("inf")), daemon=True).start()
+            threading.Thread(target=self._copy, args=(far, near, math.inf), daemon=True).start()
             self._copy(near, far, allowed)
 
     def _copy(self, source, target, allowed):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 target.sendall(data)
+                if self._bytes_per_second:
+                    time.sleep(len(data) / self._bytes_per_second)
                 allowed -= len(data)
                 if allowed <= 0:
                     self.holding.set()
@@ -159,16 +155,8 @@ class Bottleneck:
         return started
 
 
-class SlowLink(Bottleneck):
-    def _copy(self, source, target, allowed):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                target.sendall(data)
-                time.sleep(len(data) / (32 * MIB))
-
-
 def test_the_largest_batches_take_turns_on_one_slow_connection(node):
-    channel = SlowLink(node, allowed=0).client.channel
+    channel = Bottleneck(node, bytes_per_second=32 * MIB).client.channel
     batch = pb.GetBatchRequest(keys=[{"account": "a" * 4096}] * 10_000).SerializeToString()
 
     def read(_):
