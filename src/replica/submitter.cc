@@ -144,7 +144,7 @@ void Submitter::BeginStream(Term term, NodeId stub) {
 }
 
 // The stub may send a whole block back, and then nothing must have passed it. One that is to follow
-// a version that does not exist yet holds nothing up.
+// a version that this node has not heard of holds nothing up.
 bool Submitter::MayComeBack(const Entry& entry) const {
   const std::optional<Version> after = entry.request.submission.whole_block_after;
   return after && *after <= committer_.order().head.version;

@@ -2,7 +2,7 @@
 
 // How reads and streams stay within the node's memory.
 //
-// The stores cannot tell how large a value or a version is before they have read it. So a call
+// The stores cannot always tell how large a value or a version is without reading it. So a call
 // looks first, and only a few may be looking at once. It then claims memory for what it found, and
 // keeps the claim until gRPC has sent the reply. If there is no room, it drops what it found, waits
 // for that much, and reads again. Looking never waits for a client or for memory.

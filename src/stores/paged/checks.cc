@@ -16,8 +16,7 @@ constexpr std::size_t kVersionsPerRun = 1024;
 
 Status Interrupted() { return Error(Code::kCancelled, "checking was interrupted"); }
 
-}  // namespace
-
+// Checks the log from `position`, which it advances. Returns the bytes, or zero at the end.
 Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position,
                                std::uint64_t budget_bytes) {
   position = std::max(position, log.begin_position());
@@ -29,6 +28,8 @@ Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position,
   }
   return scrubbed.next_position - std::exchange(position, scrubbed.next_position);
 }
+
+}  // namespace
 
 Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
   budget_bytes = std::clamp<std::uint64_t>(budget_bytes, 1, kStepBytes);

@@ -49,9 +49,6 @@ class StateScrubber {
   std::uint64_t merkle_position_ = 0;
 };
 
-// Checks the log from `position`, which it advances. Returns the bytes, or zero at the end.
-Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position, std::uint64_t budget_bytes);
-
 // The shard's root at `version`, from its stored keys and values and no stored hash.
 Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted);
 
