@@ -9,6 +9,8 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build"
 PEERS_BUILD = Path(os.environ.get("CARGO_TARGET_DIR", BUILD / "peers"))
 MIB = 1 << 20
+# The peers are given keys of 32 random bytes, which is what ledgers use. These names hold the same.
+NAME_DIGITS = 64
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,8 @@ class System:
         words = [str(self.program)] + ([] if self.is_peer else ["bench"])
         words += ["--data", str(data), "--accounts", str(case.keys), "--json"]
         words += ["--memory", str(case.memory_bytes)]
+        if not self.is_peer:
+            words += ["--name-digits", str(NAME_DIGITS)]
         if case.record_bytes is not None:
             words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
         return words

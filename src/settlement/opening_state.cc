@@ -1,7 +1,6 @@
 #include "settlement/opening_state.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstring>
 #include <memory>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/mix.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
@@ -19,25 +19,10 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kNameDigits = 10;
 constexpr std::size_t kHashBatch = 1024;
 // The engine reads several prefixes at once, so each is kept small.
 constexpr std::uint64_t kPrefixBytes = 4 << 20;
 constexpr std::uint64_t kBytesPerEntry = 160;
-
-std::array<char, kNameDigits + 1> NameOf(std::uint64_t index) {
-  std::array<char, kNameDigits + 1> name{'n'};
-  for (std::size_t place = kNameDigits; place > 0; --place, index /= 10) {
-    name[place] = static_cast<char>('0' + index % 10);
-  }
-  return name;
-}
-
-bool IsGenerated(std::string_view name, std::uint64_t count) {
-  return name.size() == kNameDigits + 1 && name >= GeneratedName(0) &&
-         name.find_first_not_of("0123456789", 1) == std::string_view::npos && count > 0 &&
-         name <= GeneratedName(count - 1);
-}
 
 // Serves the opening state by prefix. Generated keys are numbered with the accounts first. Only
 // the first byte of each one's hash is kept, and the few that match a prefix are hashed again.
@@ -89,22 +74,22 @@ class OpeningReader {
 
   void AddKey(ByteList& keys, std::uint64_t number) const {
     const bool is_account = number < opening_.generated_accounts;
-    const auto name = NameOf(is_account ? number : number - opening_.generated_accounts);
-    keys.buffer()
-        .append(is_account ? kAccountPrefix : kRecordPrefix)
-        .append(name.data(), name.size());
+    keys.buffer().append(is_account ? kAccountPrefix : kRecordPrefix);
+    opening_.generated_names.Append(keys.buffer(),
+                                    is_account ? number : number - opening_.generated_accounts);
     keys.EndItem();
   }
 
   std::string ValueOf(std::uint64_t number) const {
-    if (number < opening_.generated_accounts) return EncodeNumber(opening_.generated_balance);
+    if (number < opening_.generated_accounts)
+      return EncodeNumber(opening_.GeneratedBalance(number));
     return EncodeRecord(
         GeneratedValue(number - opening_.generated_accounts, opening_.generated_record_bytes));
   }
 
   std::vector<Hash> HashKeys(const std::vector<std::uint64_t>& numbers) const {
     ByteList keys;
-    keys.Reserve(numbers.size(), 16 * numbers.size());
+    keys.Reserve(numbers.size(), (16 + opening_.generated_names.digits) * numbers.size());
     for (const std::uint64_t number : numbers) AddKey(keys, number);
     std::vector<Hash> hashes(numbers.size());
     Sha256Many(keys, hashes);
@@ -151,9 +136,10 @@ class OpeningReader {
   std::string first_bytes_;  // Written once, under indexed_.
 };
 
-Status CheckListed(std::string_view what, std::string_view name, std::uint64_t generated) {
+Status CheckListed(std::string_view what, std::string_view name, const GeneratedNames& names,
+                   std::uint64_t generated) {
   TF_TRY(CheckName(what, name));
-  if (!IsGenerated(name, generated)) return {};
+  if (names.IndexOf(name).value_or(generated) >= generated) return {};
   return Error(Code::kInvalid, "the {} {} is both listed and generated", what, Quote(name));
 }
 
@@ -162,12 +148,17 @@ Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
   if (std::max(opening.generated_accounts, opening.generated_records) > kMaxGenerated) {
     return Error(Code::kInvalid, "at most {} accounts or records can be generated", kMaxGenerated);
   }
+  if (const std::size_t digits = opening.generated_names.digits;
+      digits != 0 && (digits < kLeastNameDigits || digits > kMostNameDigits)) {
+    return Error(Code::kInvalid, "generated names have {} to {} digits, not {}", kLeastNameDigits,
+                 kMostNameDigits, digits);
+  }
   std::size_t largest_value = opening.generated_record_bytes;
   for (const auto& [name, balance] : opening.accounts) {
-    TF_TRY(CheckListed("account", name, opening.generated_accounts));
+    TF_TRY(CheckListed("account", name, opening.generated_names, opening.generated_accounts));
   }
   for (const auto& [key, value] : opening.records) {
-    TF_TRY(CheckListed("record", key, opening.generated_records));
+    TF_TRY(CheckListed("record", key, opening.generated_names, opening.generated_records));
     largest_value = std::max(largest_value, value.size());
   }
   if (largest_value > kMaxValueBytes) {
@@ -178,9 +169,9 @@ Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
 
 }  // namespace
 
-std::string GeneratedName(std::uint64_t index) {
-  const auto name = NameOf(index);
-  return {name.data(), name.size()};
+std::uint64_t OpeningState::GeneratedBalance(std::uint64_t index) const {
+  if (generated_names.digits == 0 || generated_balance < 2) return generated_balance;
+  return generated_balance - Mix(~index) % (generated_balance / 2);
 }
 
 std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
@@ -189,10 +180,7 @@ std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
   std::string value(size_bytes, '\0');
   std::uint64_t state = seed * 0xd1342543de82ef95;
   for (std::size_t at = 0; at < size_bytes; at += sizeof(state)) {
-    std::uint64_t word = state += 0x9e3779b97f4a7c15;
-    word = (word ^ (word >> 30)) * 0xbf58476d1ce4e5b9;
-    word = (word ^ (word >> 27)) * 0x94d049bb133111eb;
-    word ^= word >> 31;
+    const std::uint64_t word = Mix(state += kGoldenGamma);
     std::memcpy(&value[at], &word, std::min(sizeof(word), size_bytes - at));
   }
   return value;
@@ -200,9 +188,10 @@ std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
 
 Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening) {
   TF_TRY(CheckOpening(ledger_id, opening).During("the opening state"));
+  const std::uint64_t entry_bytes = kBytesPerEntry + opening.generated_names.digits;
   const std::uint64_t total_bytes =
-      (opening.generated_accounts + opening.accounts.size()) * kBytesPerEntry +
-      opening.generated_records * (kBytesPerEntry + opening.generated_record_bytes);
+      (opening.generated_accounts + opening.accounts.size()) * entry_bytes +
+      opening.generated_records * (entry_bytes + opening.generated_record_bytes);
   auto reader = std::make_shared<OpeningReader>(ledger_id, opening);
   return GenesisState{
       .prefix_length =

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "settlement/generated_names.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -15,19 +16,20 @@ struct OpeningState {
   std::map<std::string, std::uint64_t> accounts;
   std::map<std::string, std::string> records;
 
-  // Numbered accounts and records for load tests, named by GeneratedName(0) and up.
+  // Accounts and records for load tests, named by generated_names(0) and up.
   std::uint64_t generated_accounts = 0;
   std::uint64_t generated_balance = 1'000'000'000'000;
   std::uint64_t generated_records = 0;
   std::size_t generated_record_bytes = 512;
+  GeneratedNames generated_names;
+
+  // With numbered names this is `generated_balance`. With others the balances are scattered, from
+  // over half of that up to it.
+  std::uint64_t GeneratedBalance(std::uint64_t index) const;
 
   friend bool operator==(const OpeningState&, const OpeningState&) = default;
 };
 
-inline constexpr std::uint64_t kMaxGenerated = 10'000'000'000;
-
-// "n" and ten digits.
-std::string GeneratedName(std::uint64_t index);
 // Bytes that depend only on the seed, and do not compress.
 std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes);
 

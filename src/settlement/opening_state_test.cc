@@ -1,6 +1,7 @@
 #include "settlement/opening_state.h"
 
 #include <algorithm>
+#include <set>
 
 #include "merkle/sha256.h"
 #include "settlement/state_keys.h"
@@ -45,6 +46,44 @@ TEST(OpeningState, ANameCannotBeBothListedAndGenerated) {
   EXPECT_OK(MakeGenesisState("test", opening));
   opening.generated_accounts = 6;
   EXPECT_TRUE(HasCode(MakeGenesisState("test", opening), Code::kInvalid));
+}
+
+TEST(OpeningState, NamesOfHexDigitsAreDistinctAndGiveTheirIndexBack) {
+  for (const std::size_t digits : {16, 17, 40, 64, 256}) {
+    const GeneratedNames names{digits};
+    std::set<std::string> seen;
+    for (const std::uint64_t index : {0UL, 1UL, 2UL, 77UL, kMaxGenerated - 1}) {
+      std::string name = names(index);
+      EXPECT_EQ(name.size(), digits);
+      EXPECT_EQ(name.find_first_not_of("0123456789abcdef"), std::string::npos);
+      EXPECT_TRUE(seen.insert(name).second);
+      EXPECT_EQ(names.IndexOf(name), index);
+      name.back() = name.back() == '0' ? '1' : '0';
+      EXPECT_EQ(names.IndexOf(name), std::nullopt);
+    }
+    EXPECT_EQ(names.IndexOf(""), std::nullopt);
+  }
+  // The first output of SplitMix64 from a seed of zero.
+  EXPECT_EQ(GeneratedNames{16}(0), "e220a8397b1dcdaf");
+}
+
+TEST(OpeningState, NamesOfHexDigitsComeWithScatteredBalances) {
+  OpeningState opening{.generated_accounts = 500, .generated_names = {64}};
+  const EntryList entries = *MakeGenesisState("test", opening)->read(Prefix());
+  std::set<std::uint64_t> balances;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (entries.keys[i] == kLedgerKey) continue;
+    const std::uint64_t balance = **DecodeNumber(Value(entries.values[i]));
+    EXPECT_EQ(balance, opening.GeneratedBalance(
+                           opening.generated_names.IndexOf(entries.keys[i].substr(2)).value()));
+    EXPECT_GT(balance, opening.generated_balance / 2);
+    balances.insert(balance);
+  }
+  EXPECT_EQ(balances.size(), 500U);
+
+  opening.accounts[opening.generated_names(499)] = 1;
+  EXPECT_TRUE(HasCode(MakeGenesisState("test", opening), Code::kInvalid));
+  EXPECT_TRUE(HasCode(MakeGenesisState("test", {.generated_names = {15}}), Code::kInvalid));
 }
 
 }  // namespace

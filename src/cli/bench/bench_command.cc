@@ -24,6 +24,7 @@ using bench::Work;
 struct BenchOptions {
   std::string directory;
   std::uint64_t accounts = 1'000'000;
+  std::uint64_t name_digits = 0;
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
   std::string skew = "zipf";
   std::uint64_t block_transactions = 2000;
@@ -139,7 +140,8 @@ class Benchmark {
  private:
   Status StartReplica(const ProgramContext& context) {
     ReplicaOptions member = network_.MemberOptions();
-    OpeningState opening{.generated_record_bytes = options_.record_bytes};
+    OpeningState opening{.generated_record_bytes = options_.record_bytes,
+                         .generated_names = traffic_options_.names};
     // The size is in the ledger id, so a directory that was loaded for another is refused.
     if (traffic_options_.uses_records()) {
       opening.generated_records = options_.accounts;
@@ -149,6 +151,8 @@ class Benchmark {
       opening.generated_accounts = options_.accounts;
       member.genesis.ledger_id = fmt::format("bench-{}", options_.accounts);
     }
+    if (options_.name_digits != 0)
+      member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
     TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options_.memory_bytes));
     TF_TRY(CheckTreeFits(options_.memory_bytes, options_.accounts));
@@ -234,12 +238,15 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
                                           {"deletes", Work::kDeletes}};
   bench::TrafficOptions traffic{.work = works.at(options.work),
                                 .keys = options.accounts,
+                                .names = {options.name_digits},
                                 .skew = options.skew == "zipf" ? Skew::kZipf : Skew::kUniform,
                                 .block_transactions = options.block_transactions,
                                 .seed = options.seed};
   if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
-  if (traffic.block_transactions * (32 + traffic.record_bytes) > kMaxBlockBytes) {
-    return Error(Code::kInvalid, "a block of that many records would be over the limit of 64 MiB");
+  if (traffic.block_transactions * (32 + 2 * options.name_digits + traffic.record_bytes) >
+      kMaxBlockBytes) {
+    return Error(Code::kInvalid,
+                 "a block of that many transactions would be over the limit of 64 MiB");
   }
   TF_ASSIGN(const Json figures, Benchmark(options, traffic).Run(context));
   if (options.json) {
@@ -269,6 +276,8 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
       .Between(0, 1e9);
   command.Add("--reads-per-txn", options->reads_per_transaction, "Proof reads beside the load")
       .Between(0, 1000);
+  command.Add("--name-digits", options->name_digits, "Names are this many random hex digits")
+      .Between(kLeastNameDigits, kMostNameDigits);
   command.Add("--seed", options->seed, "Picks the traffic");
   command.AddFlag("--json", options->json, "Print JSON");
   command.Add("--work", options->work, "What each transaction does")

@@ -38,7 +38,8 @@ Traffic::Traffic(const TrafficOptions& options)
 }
 
 std::string Traffic::KeyOf(std::uint64_t item) const {
-  return options_.uses_records() ? RecordKey(GeneratedName(item)) : AccountKey(GeneratedName(item));
+  return options_.uses_records() ? RecordKey(options_.names(item))
+                                 : AccountKey(options_.names(item));
 }
 
 Status Traffic::Begin(const Snapshot& snapshot) {
@@ -90,14 +91,14 @@ void Traffic::Generate(std::uint64_t number, std::mt19937_64& random, Part& part
   if (options_.work == Work::kTransfers) {
     const auto [from, to] = picker_.PickPair(random);
     const auto amount = static_cast<std::int64_t>(1 + random() % kLargestAmount);
-    add(Transfer{GeneratedName(from), GeneratedName(to), static_cast<std::uint64_t>(amount)});
+    add(Transfer{options_.names(from), options_.names(to), static_cast<std::uint64_t>(amount)});
     Note(from, {.added = -amount}, part);
     Note(to, {.added = amount}, part);
   } else if (options_.work == Work::kOpens) {
     add(OpenAccount{fmt::format("{}/{}", sender.client, sender.sequence), kLargestAmount});
   } else {
     const std::uint64_t item = picker_.Pick(random);
-    const std::string key = GeneratedName(item);
+    const std::string key = options_.names(item);
     if (options_.work == Work::kDeletes && random() % 2 == 0) {
       add(WriteRecords{.deletes = {key}});
       Note(item, {}, part);

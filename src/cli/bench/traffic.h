@@ -8,6 +8,7 @@
 
 #include "base/worker_pool.h"
 #include "settlement/block.h"
+#include "settlement/generated_names.h"
 #include "settlement/workload.h"
 #include "tallyfold/engine.h"
 
@@ -23,6 +24,7 @@ enum class Work : std::uint8_t {
 struct TrafficOptions {
   Work work = Work::kTransfers;
   std::uint64_t keys = 0;
+  GeneratedNames names;
   std::size_t record_bytes = 0;
   Skew skew = Skew::kZipf;
   std::size_t block_transactions = 0;

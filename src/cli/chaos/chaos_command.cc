@@ -51,10 +51,11 @@ Result<Target> FindTarget(const Arguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget({.cluster = arguments.cluster}));
   const OpeningState& opening = target.network.opening;
   if (opening.generated_accounts < 2 || opening.generated_records > 0 ||
-      !opening.accounts.empty() || !opening.records.empty()) {
+      opening.generated_names.digits != 0 || !opening.accounts.empty() ||
+      !opening.records.empty()) {
     return Error(Code::kInvalid,
                  "the genesis must hold numbered accounts and nothing else: make the cluster with "
-                 "--accounts N");
+                 "--accounts N, and without --name-digits");
   }
   return target;
 }

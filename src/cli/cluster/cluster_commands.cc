@@ -283,8 +283,10 @@ void AddShapeOptions(Command& command, ClusterShape& shape) {
   command.AddSize("--memory", shape.memory_bytes, "The bound on each process (512MiB)");
   command.Add("--threads", shape.threads, "Each node's worker threads").Between(1, 256);
   command.Add("--ledger", shape.ledger_id, "The ledger id (tallyfold-dev)").Named("ID");
-  command.Add("--accounts", shape.accounts, "Open this many numbered accounts at genesis");
+  command.Add("--accounts", shape.accounts, "Open this many accounts at genesis");
   command.Add("--records", shape.records, "Put this many 512-byte records at genesis");
+  command.Add("--name-digits", shape.name_digits, "Name those by this many random hex digits")
+      .Between(kLeastNameDigits, kMostNameDigits);
   command.Add("--retain", shape.retained_versions, "Keep only this many versions").Between(1, 1e18);
   command.AddSize("--segment-size", shape.segment_bytes, "The size of log files");
   command.Add("--replay-limit", shape.replay_limit_versions,

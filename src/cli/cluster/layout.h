@@ -24,6 +24,7 @@ struct ClusterShape {
   std::optional<std::uint64_t> threads;
   std::string ledger_id;
   std::optional<std::uint64_t> accounts;
+  std::uint64_t name_digits = 0;
   std::optional<std::uint64_t> records;
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t segment_bytes = 0;

@@ -81,6 +81,7 @@ OpeningState ReadOpening(TomlTable table) {
   table.Read("generated_balance", opening.generated_balance);
   table.Read("generated_records", opening.generated_records);
   table.ReadSize("generated_record_size", opening.generated_record_bytes);
+  table.Read("generated_name_digits", opening.generated_names.digits);
 
   TomlTable accounts = table.Table("accounts");
   for (const std::string& name : accounts.Keys()) {
@@ -179,14 +180,15 @@ std::string FormatGenesis(const Network& network) {
 ledger = {}
 
 [opening]
-# Numbered accounts and records for load tests, named n0000000000 and up.
+# Accounts and records for load tests. With no digits they are named n0000000000 and up.
 generated_accounts = {}
 generated_balance = {}
 generated_records = {}
 generated_record_size = {}
+generated_name_digits = {}
 {}{})",
       TomlString(network.ledger_id), opening.generated_accounts, opening.generated_balance,
-      opening.generated_records, opening.generated_record_bytes,
+      opening.generated_records, opening.generated_record_bytes, opening.generated_names.digits,
       FormatMembers(network, Role::kValidator), FormatMembers(network, Role::kStub));
 }
 

@@ -65,7 +65,8 @@ class Run {
   Run(const Arguments& arguments, const Target& target, const Genesis& genesis,
       std::uint64_t accounts)
       : arguments_(arguments),
-        picker_(accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform) {
+        accounts_{target.network.opening.generated_names,
+                  {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
     // Clients spread over the validators, and go to followers only when those fail.
     const std::size_t validators = genesis.validators.size();
     ClientOptions options = target.client;
@@ -75,12 +76,12 @@ class Run {
     const std::uint64_t run = runtime_->Random() >> 24;
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {
       options.first_node = index % validators;
-      payers_.emplace_back(options, fmt::format("{:010x}-{}", run, index), picker_,
+      payers_.emplace_back(options, fmt::format("{:010x}-{}", run, index), accounts_,
                            (arguments.seed << 20) + index);
     }
     for (std::uint64_t index = 0; arguments.read_rate > 0 && index < arguments.readers; ++index) {
       options.first_node = index % validators;
-      provers_.emplace_back(options, genesis, picker_, ~((arguments.seed << 20) + index));
+      provers_.emplace_back(options, genesis, accounts_, ~((arguments.seed << 20) + index));
     }
   }
 
@@ -202,7 +203,7 @@ class Run {
 
   const Arguments& arguments_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
-  const KeyPicker picker_;
+  const load::Accounts accounts_;
   std::deque<Payer> payers_;
   std::deque<Prover> provers_;
   std::optional<Schedule> transfers_;

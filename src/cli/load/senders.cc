@@ -12,14 +12,14 @@ constexpr std::uint64_t kLargestAmount = 100;
 
 }  // namespace
 
-Payer::Payer(ClientOptions options, std::string name, const KeyPicker& picker, std::uint64_t seed)
-    : client_(std::move(options)), name_(std::move(name)), picker_(picker), random_(seed) {}
+Payer::Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed)
+    : client_(std::move(options)), name_(std::move(name)), accounts_(accounts), random_(seed) {}
 
 Status Payer::Open(std::uint64_t first, std::uint64_t end) {
   request_.Clear();
   for (std::uint64_t account = first; account < end; ++account) {
     v1::Open& open = *request_.add_transactions()->mutable_open();
-    open.set_account(GeneratedName(account));
+    open.set_account(accounts_.names(account));
     open.set_balance(OpeningState().generated_balance);
   }
   return Send().status();
@@ -30,10 +30,10 @@ Status Payer::Pay(std::uint64_t transfers) {
   while (std::cmp_greater(transactions.size(), transfers)) transactions.RemoveLast();
   while (std::cmp_less(transactions.size(), transfers)) transactions.Add();
   for (v1::Transaction& transaction : transactions) {
-    const auto [from, to] = picker_.PickPair(random_);
+    const auto [from, to] = accounts_.picker.PickPair(random_);
     v1::Transfer& transfer = *transaction.mutable_transfer();
-    transfer.set_from(GeneratedName(from));
-    transfer.set_to(GeneratedName(to));
+    transfer.set_from(accounts_.names(from));
+    transfer.set_to(accounts_.names(to));
     transfer.set_amount(1 + random_() % kLargestAmount);
   }
   TF_ASSIGN(const std::uint64_t failed, Send());
@@ -72,14 +72,17 @@ Status Payer::Audit(Verifier& verifier) {
                name_, sequence_, reply.version(), reply.entries(0).sequence());
 }
 
-Prover::Prover(ClientOptions options, Genesis genesis, const KeyPicker& picker, std::uint64_t seed)
-    : client_(std::move(options)), verifier_(std::move(genesis)), picker_(picker), random_(seed) {}
+Prover::Prover(ClientOptions options, Genesis genesis, const Accounts& accounts, std::uint64_t seed)
+    : client_(std::move(options)),
+      verifier_(std::move(genesis)),
+      accounts_(accounts),
+      random_(seed) {}
 
-Status Prover::Read(std::uint64_t accounts) {
+Status Prover::Read(std::uint64_t count) {
   v1::GetBatchRequest request;
   request.set_prove(true);
-  for (std::uint64_t count = 0; count < accounts; ++count) {
-    request.add_keys()->set_account(GeneratedName(picker_.Pick(random_)));
+  for (std::uint64_t added = 0; added < count; ++added) {
+    request.add_keys()->set_account(accounts_.names(accounts_.picker.Pick(random_)));
   }
   TF_ASSIGN(const v1::GetBatchReply reply, client_.Call(&v1::Ledger::Stub::GetBatch, request));
   TF_TRY(verifier_.Check(request, reply));

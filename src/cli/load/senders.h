@@ -8,16 +8,23 @@
 
 #include "rpc/client.h"
 #include "rpc/verifier.h"
+#include "settlement/generated_names.h"
 #include "settlement/workload.h"
 
 namespace tallyfold::load {
 
+// The accounts that a load uses, which are named as the genesis names its own.
+struct Accounts {
+  GeneratedNames names;
+  KeyPicker picker;
+};
+
 // Sends numbered transactions under one client name, a batch at a time.
 class Payer {
  public:
-  Payer(ClientOptions options, std::string name, const KeyPicker& picker, std::uint64_t seed);
+  Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed);
 
-  // Opens the numbered accounts from `first` up to `end`. Those that exist are left as they are.
+  // Opens the accounts from `first` up to `end`. Those that exist are left as they are.
   Status Open(std::uint64_t first, std::uint64_t end);
   Status Pay(std::uint64_t transfers);
   // Proves that the ledger has run exactly as many of this client's transactions as it sent.
@@ -33,7 +40,7 @@ class Payer {
 
   Client client_;
   const std::string name_;
-  const KeyPicker& picker_;
+  const Accounts& accounts_;
   std::mt19937_64 random_;
   v1::SubmitRequest request_;  // Reused, which spares its allocations.
   std::uint64_t sequence_ = 0;
@@ -44,14 +51,14 @@ class Payer {
 // Makes fresh reads of balances, and verifies every proof.
 class Prover {
  public:
-  Prover(ClientOptions options, Genesis genesis, const KeyPicker& picker, std::uint64_t seed);
+  Prover(ClientOptions options, Genesis genesis, const Accounts& accounts, std::uint64_t seed);
 
-  Status Read(std::uint64_t accounts);
+  Status Read(std::uint64_t count);
 
  private:
   Client client_;
   Verifier verifier_;
-  const KeyPicker& picker_;
+  const Accounts& accounts_;
   std::mt19937_64 random_;
 };
 

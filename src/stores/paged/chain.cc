@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/coding.h"
+#include "base/mix.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -33,11 +34,8 @@ std::uint64_t Links::OldestFrom(std::uint64_t bound) const {
 }
 
 std::size_t LevelOf(std::uint64_t owner, Version version) {
-  // The SplitMix64 mixer, which lets every input bit reach the low bits.
-  std::uint64_t mixed = owner + Number(version) * 0x9e3779b97f4a7c15;
-  mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
-  mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-  return std::min<std::size_t>(std::countr_zero(mixed ^ (mixed >> 31)) / 2, kChainLevels - 1);
+  const std::uint64_t mixed = Mix(owner + Number(version) * kGoldenGamma);
+  return std::min<std::size_t>(std::countr_zero(mixed) / 2, kChainLevels - 1);
 }
 
 Links LinksOf(std::string_view chain) {

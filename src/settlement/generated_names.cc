@@ -1,0 +1,55 @@
+#include "settlement/generated_names.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/mix.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kNumberedPlaces = 10;
+constexpr std::size_t kDigitsPerWord = 16;
+
+// Writes `value` in the last places of the text.
+void FillFromEnd(char* text, std::size_t places, std::uint64_t value, std::uint64_t base) {
+  for (; places > 0; --places, value /= base) text[places - 1] = "0123456789abcdef"[value % base];
+}
+
+}  // namespace
+
+void GeneratedNames::Append(std::string& out, std::uint64_t index) const {
+  std::array<char, kMostNameDigits> name;
+  if (digits == 0) {
+    name[0] = 'n';
+    FillFromEnd(&name[1], kNumberedPlaces, index, 10);
+    out.append(name.data(), 1 + kNumberedPlaces);
+    return;
+  }
+  // The first word alone tells the names apart, and gives the index back.
+  std::uint64_t word = index;
+  for (std::size_t at = 0; at < digits; at += kDigitsPerWord) {
+    word = Mix(word + kGoldenGamma);
+    FillFromEnd(&name[at], kDigitsPerWord, word, 16);
+  }
+  out.append(name.data(), digits);
+}
+
+std::string GeneratedNames::operator()(std::uint64_t index) const {
+  std::string name;
+  Append(name, index);
+  return name;
+}
+
+std::optional<std::uint64_t> GeneratedNames::IndexOf(std::string_view name) const {
+  const std::string_view number = digits == 0 ? name.substr(std::min<std::size_t>(1, name.size()))
+                                              : name.substr(0, kDigitsPerWord);
+  std::uint64_t index = 0;
+  std::from_chars(number.data(), number.data() + number.size(), index, digits == 0 ? 10 : 16);
+  if (digits != 0) index = Unmix(index) - kGoldenGamma;
+  if (index >= kMaxGenerated || (*this)(index) != name) return std::nullopt;
+  return index;
+}
+
+}  // namespace tallyfold
