@@ -31,7 +31,13 @@ void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_af
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
+void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
+void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
+void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
 // clang-format on
+void Fields(auto& f, Is<Inventory> auto& m) {
+  f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
+}
 void Fields(auto& f, Is<Placements> auto& m) {
   f(m.term, m.stream_id, m.acknowledged, m.resend_from, m.placements);
 }

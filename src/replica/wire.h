@@ -12,6 +12,7 @@
 //   replica -> stub          Offer       answered by Placements: transactions to order
 //   replica -> stub          Recall      answered by Placements, again
 //   stub -> standby          Appeal      it hears no quorum, so one that does should take over
+//   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //
 // A member drops a message of a kind that it does not know, so new kinds go at the end of Message.
 
@@ -24,6 +25,7 @@
 #include <vector>
 
 #include "replica/certificate.h"
+#include "replica/holdings.h"
 #include "settlement/block.h"
 
 namespace tallyfold::wire {
@@ -159,8 +161,23 @@ struct Appeal {
   Term term{};
 };
 
+struct Inventory {
+  // What the sender has heard of another member.
+  struct Rumour {
+    NodeId member{};
+    std::uint64_t age_ms = 0;
+    Holding holding;
+  };
+  bool is_answer = false;
+  std::uint64_t nonce = 0;      // An answer repeats its question's.
+  Hash identity;                // Of the ledger id and the validators in the sender's genesis.
+  std::optional<Hash> opening;  // Its state root, for as long as its commit point is version 0.
+  Holding holding;
+  std::optional<std::vector<Rumour>> rumours;  // An answer has them if its question did.
+};
+
 using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal>;
+                             Offer, Recall, Placements, Appeal, Inventory>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -19,6 +19,7 @@ class Wire : public testing::Test {
 TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
   const BlockPointer block = MakeBlock(Version{4}, {}, transactions_);
   const Stream stream{Term{2}, 77, 5};
+  const Holding holding{VersionRange{Version{1}, Version{3}}, Custody::kPrunes, true};
   const std::vector<Message> messages = {
       Ballot{Term{2}, Version{3}, {{certificate_.header}}, certificate_},
       Ask{1, true, certificate_.header},
@@ -32,6 +33,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Recall{stream},
       Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1}}},
       Appeal{Term{2}},
+      Inventory{true, 1, {}, Hash{}, holding, {{{NodeId{2}, 1500, holding}}}},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {

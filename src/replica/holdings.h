@@ -1,0 +1,64 @@
+#pragma once
+
+// What members hold of the ledger's history, and what follows from that. Everything here is pure.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// Both ends are included.
+struct VersionRange {
+  Version first{};
+  Version last{};
+
+  std::uint64_t size() const { return Number(last) - Number(first) + 1; }
+  friend bool operator==(const VersionRange&, const VersionRange&) = default;
+};
+// Such as "versions 3 to 9".
+std::string RangeText(const VersionRange& range);
+
+// Whether others can rely on a member to go on holding what it has. The numbers are sent to peers.
+enum class Custody : std::uint8_t {
+  kKeeps,
+  kPrunes,    // It has a retention window.
+  kDiscards,  // An operator has asked it to resync.
+  kDamaged,   // It knows of damage that it has not mended.
+  kHalted,    // It gives its peers nothing.
+};
+
+struct Holding {
+  std::optional<VersionRange> versions;  // Empty until its stores are open and have a version.
+  Custody custody = Custody::kKeeps;
+  bool serving = false;  // So it also holds whatever has been committed since it said this.
+};
+
+struct HeldRange {
+  VersionRange versions;
+  std::size_t holders = 0;
+
+  friend bool operator==(const HeldRange&, const HeldRange&) = default;
+};
+// Splits versions 0 to `newest` wherever the number of members that hold them changes. A member
+// that is discarding holds nothing.
+std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version newest);
+
+// What discarding a node's stores would delete.
+struct Stake {
+  enum class Kind : std::uint8_t {
+    kNothing,   // They hold at most version 0, which the genesis file gives again.
+    kVersions,  // They hold `versions`.
+    kUnknown,   // They cannot be opened, so they may hold anything.
+  };
+  Kind kind = Kind::kUnknown;
+  VersionRange versions;
+};
+Stake StakeOf(const std::optional<VersionRange>& held);
+
+}  // namespace tallyfold
