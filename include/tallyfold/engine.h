@@ -53,6 +53,9 @@ struct EngineOptions {
   Tuning tuning;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;
+  // Only the restore of a backup sets this, and it holds the directory's lock itself. For anyone
+  // else a directory that such a restore has not finished has no commit point, and does not open.
+  bool within_restore = false;
 };
 
 // The options of the second engine that holds the history below a restored engine's floor. Its
@@ -148,7 +151,8 @@ class RepairSource {
 
 class Engine {
  public:
-  // Always recovers. The disk and the runtime must outlive the engine.
+  // Always recovers. The disk and the runtime must outlive the engine. It fails with kNotReady on
+  // the unfinished restore of a backup.
   static Result<std::unique_ptr<Engine>> Open(EngineOptions options, Disk& disk, Runtime& runtime);
   // Shows the commit point at the time of the call, and writes nothing. It takes no lock, and
   // needs only `directory` in the options. Every writing call fails with kDenied. If another engine

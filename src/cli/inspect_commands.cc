@@ -81,6 +81,11 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
                  "next start mends it");
   }
   if (!verified.committed) {
+    TF_ASSIGN(const auto identity, ReadIdentity(options.directory, *NewRealDisk()));
+    if (!identity) {
+      return Error(Code::kNotFound, "{} holds no ledger: is its volume mounted?",
+                   options.directory);
+    }
     PrintLine("whole: nothing is committed yet");
     return {};
   }

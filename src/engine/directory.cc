@@ -6,6 +6,7 @@
 #include "engine/archive.h"
 #include "engine/recovery.h"
 #include "engine/reserve.h"
+#include "engine/restore_record.h"
 #include "engine/visit.h"
 
 namespace tallyfold {
@@ -37,7 +38,17 @@ void ForeseeLocalRepair(RecoveryReport& report) {
   report.phase = Phase::kLive;
 }
 
+Inspection OfUnfinishedRestore(const Visit& visit) {
+  Inspection inspection{.recovery = {.phase = Phase::kRestoring}};
+  if (visit.written) inspection.identity = visit.marker.identity;
+  for (const std::string& name : StoreNames()) inspection.recovery.stores.push_back({.name = name});
+  return inspection;
+}
+
 Result<Inspection> Inspect(const Visit& visit) {
+  const Status finished = CheckNoUnfinishedRestore(visit.site->options, visit.site->disk);
+  if (finished.code() == Code::kNotReady) return OfUnfinishedRestore(visit);
+  TF_TRY(finished);
   const OverallMarker& marker = visit.marker;
   TF_ASSIGN(Survey survey, SurveyStores(*visit.site, marker, Access::kReadOnly));
   Inspection inspection{.recovery = std::move(survey.plan.report)};
@@ -129,8 +140,10 @@ Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Ru
 Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
   for (int look = 1;; ++look) {
     TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    TF_TRY(CheckNoUnfinishedRestore(options, disk));
     Result<Verification> verification = Verify(visit);
-    if (verification.ok() || disk.Lock(options.directory).status().code() != Code::kLocked) {
+    if (verification.ok() ||
+        LockUnlessWithinRestore(options, disk).status().code() != Code::kLocked) {
       return verification;
     }
     if (look == kLooks) {
@@ -144,12 +157,15 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
 
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
   TF_TRY(CheckOptions(options));
-  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Lock(options.directory));
+  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, LockUnlessWithinRestore(options, disk));
   const Site site(options, disk, runtime);
   Status discarded = Recover(site, {.discard = true}).status();
-  if (discarded.code() != Code::kDiskFull) return discarded;
-  TF_TRY(Reserve(site).Release());
-  return Recover(site, {.discard = true}).status();
+  if (discarded.code() == Code::kDiskFull) {
+    TF_TRY(Reserve(site).Release());
+    discarded = Recover(site, {.discard = true}).status();
+  }
+  TF_TRY(discarded);
+  return options.within_restore ? Status() : RemoveRestoreRecord(disk, options.directory);
 }
 
 }  // namespace tallyfold

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/lifecycle.h"
+#include "engine/restore_record.h"
 #include "engine/snapshot.h"
 
 namespace tallyfold {
@@ -151,6 +152,7 @@ Result<std::unique_ptr<Engine>> Engine::Open(EngineOptions options, Disk& disk, 
 Result<std::unique_ptr<Engine>> Engine::OpenReadOnly(EngineOptions options, Disk& disk,
                                                      Runtime& runtime) {
   TF_ASSIGN(Visit visit, VisitDirectory(std::move(options), disk, runtime));
+  TF_TRY(CheckNoUnfinishedRestore(visit.site->options, disk));
   auto engine = std::make_unique<LocalEngine>(std::move(visit.site), Access::kReadOnly);
   TF_TRY(engine->lifecycle().OpenReadOnly(visit.marker, visit.marker_copy_lost));
   return engine;

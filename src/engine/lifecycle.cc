@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/archive.h"
+#include "engine/restore_record.h"
 
 namespace tallyfold {
 
@@ -29,7 +30,8 @@ Status Lifecycle::Open() {
     return Error(Code::kNotFound, "{} is missing: is its volume mounted?", options.directory);
   }
   TF_TRY(CreateDirectories(site_->disk, options.directory));
-  TF_ASSIGN(directory_lock_, site_->disk.Lock(options.directory));
+  TF_ASSIGN(directory_lock_, LockUnlessWithinRestore(options, site_->disk));
+  TF_TRY(CheckNoUnfinishedRestore(options, site_->disk));
   const std::lock_guard restart_lock(restart_mutex_);
   const Status status = Restart({});
   return phase() == Phase::kDamaged && options.await_repair ? Status() : status;

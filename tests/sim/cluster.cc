@@ -222,8 +222,14 @@ Status Cluster::RestoreFromBackup(NodeId id) {
   }
   Status restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
   if (!member.disk->down()) member.disk->CutPower();
-  TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
   member.disk->Restart();
+  // A node does not start on an unfinished restore, so its operator runs that again.
+  if (!restored.ok()) {
+    member.disk->ClearFaults();
+    restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
+  }
+  if (!restored.ok()) Wipe(id);
+  TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
   return restored;
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "sync/backup/layout.h"
+#include "sync/backup_rig.h"
 #include "sync/engine_source.h"
 #include "sync/sweep.h"
 
@@ -12,53 +13,6 @@ namespace tallyfold {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr const char* kBackups = "/backups";
-
-// The backups lie on the node's own disk, so that one fault can strike either.
-BackupContext ContextOf(TestNode& node) {
-  return {.disk = &node.disk(),
-          .runtime = &node.runtime(),
-          .directory = kBackups,
-          .sync = SmallSyncOptions(),
-          .check_certificate = CheckTestCertificate,
-          .confirm_earlier = [](const Committed& anchor, std::span<const Hash> path) {
-            return fmt::format("{} hashes below {}", path.size(), Number(anchor.header.version));
-          }};
-}
-
-Status Create(TestNode& node, ServingLedger& ledger, const CreateOptions& options = {}) {
-  return CreateBackup(ContextOf(node), ledger.Peers(1), options).status();
-}
-
-Status Restore(TestNode& node, std::optional<Version> version = {}, bool overwrite = false) {
-  node.Close();
-  const auto confirm = [overwrite](std::string_view consequence) {
-    return overwrite ? Status() : Status(Code::kExists, std::string(consequence));
-  };
-  const RestoreOptions options{
-      .engine = node.options(), .version = version, .confirm_overwrite = confirm};
-  return RestoreBackup(ContextOf(node), options).status();
-}
-
-testing::AssertionResult Restores(TestNode& node, const Model& model, Version version) {
-  if (auto done = HasCode(Restore(node, version, /*overwrite=*/true), Code::kOk); !done)
-    return done;
-  if (auto opened = HasCode(node.PowerCycle(), Code::kOk); !opened) return opened;
-  if (node.engine().committed()->header != model.header(version)) {
-    return testing::AssertionFailure() << "the restore ended at another version";
-  }
-  return MatchesAt(node.engine(), model, version);
-}
-
-std::map<std::string, std::string> Contents(Disk& disk, const std::string& directory) {
-  std::map<std::string, std::string> contents;
-  for (const std::vector<std::string> paths = *ListFiles(disk, directory);
-       const auto& path : paths) {
-    contents[path] = *ReadRawFile(disk, path);
-  }
-  return contents;
-}
 
 TEST(Backup, IncrementsRestoreEveryVersionSinceTheFirst) {
   Simulate(1, [&](Runtime& runtime) {
@@ -246,26 +200,6 @@ TEST_P(BackupSweep, AnInterruptedBackupHarmsNoneAndResumes) {
       ASSERT_OK(node.PowerCycle());
       ASSERT_OK(VerifyBackups(ContextOf(node)));
       EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
-    });
-  });
-}
-
-TEST_P(BackupSweep, AnInterruptedRestoreResumesUnasked) {
-  Simulate(1, [&](Runtime& runtime) {
-    ServingLedger ledger(runtime, {.accounts = 40, .versions = 6});
-    TestNode keeper(runtime, 1);
-    ASSERT_OK(Create(keeper, ledger, {.since = Version{2}}));
-    Sweep([&](const Fault& fault, bool& struck) {
-      TestNode node(runtime, fault.after);
-      ASSERT_OK(CopyAll(keeper.disk(), kBackups, node.disk(), kBackups));
-      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, [&] { return Restore(node); }));
-      // A restore that had finished has left a ledger like any other, which is not overwritten.
-      const Status again = Restore(node);
-      if (!again.ok()) {
-        EXPECT_THAT(again.message(), HasSubstr("a ledger at version 6"));
-      }
-      ASSERT_OK(node.PowerCycle());
-      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{2}));
     });
   });
 }

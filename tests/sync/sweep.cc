@@ -7,6 +7,17 @@ namespace {
 
 constexpr std::uint64_t kSlices = 3;
 
+std::vector<SweepCase> Sliced(const std::vector<SweepCase>& kinds) {
+  std::vector<SweepCase> cases;
+  for (const SweepCase& kind : kinds) {
+    for (std::uint64_t slice = 0; slice < kSlices; ++slice) {
+      cases.push_back({.name = fmt::format("{}{}", kind.name, slice), .fault = kind.fault});
+      cases.back().fault.after = slice;
+    }
+  }
+  return cases;
+}
+
 }  // namespace
 
 std::vector<SweepCase> SweepCases() {
@@ -20,14 +31,13 @@ std::vector<SweepCase> SweepCases() {
         .error = Code::kDiskFull}},
       {"ReadError", {.operations = Operations::kRead}},
   };
-  std::vector<SweepCase> cases;
-  for (const SweepCase& kind : kinds) {
-    for (std::uint64_t slice = 0; slice < kSlices; ++slice) {
-      cases.push_back({.name = fmt::format("{}{}", kind.name, slice), .fault = kind.fault});
-      cases.back().fault.after = slice;
-    }
-  }
-  return cases;
+  return Sliced(kinds);
+}
+
+std::vector<SweepCase> SilentSweepCases() {
+  return Sliced(
+      {{"LostWrite", {.kind = Fault::Kind::kLoseWrite, .operations = Operations::kWrite}},
+       {"FlippedBit", {.kind = Fault::Kind::kFlipBit, .operations = Operations::kWrite}}});
 }
 
 void FaultSweep::Sweep(const std::function<void(const Fault&, bool&)>& trial) {

@@ -27,6 +27,8 @@ class FaultSweep : public testing::TestWithParam<SweepCase> {
 
 // Power cuts, kills, failed changes, a full disk and failed reads.
 std::vector<SweepCase> SweepCases();
+// Writes that succeed, and store nothing or a wrong bit.
+std::vector<SweepCase> SilentSweepCases();
 
 // Runs `work` with the fault injected, and then recovers the node, which must succeed. After a kill
 // or an error, the power is cut at every other point too, to drop whatever was only in cache.

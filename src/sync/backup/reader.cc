@@ -135,6 +135,20 @@ Status ReadHistory(const BackupContext& context, const Folder& folder, Version a
   return {};
 }
 
+Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version) {
+  const Manifest& manifest = folder.manifest;
+  if (version == manifest.version()) return manifest.newest.header;
+  if (manifest.snapshot && version == manifest.snapshot->header.version) {
+    return manifest.snapshot->header;
+  }
+  Header header;
+  TF_TRY(ReadHistory(context, folder, Previous(version), version, [&](const HistoryBatch& batch) {
+    header = batch.versions[Number(version) - Number(Next(batch.parent.version))].header;
+    return Status();
+  }));
+  return header;
+}
+
 Status VerifyFolder(const BackupContext& context, const Folder& folder, const Folder* previous) {
   const Manifest& manifest = folder.manifest;
   TF_TRY(CheckManifest(context, folder));

@@ -37,6 +37,9 @@ Status CheckManifest(const BackupContext& context, const Folder& folder);
 Status ReadHistory(const BackupContext& context, const Folder& folder, Version after, Version last,
                    const HistoryConsumer& consume);
 
+// The proved header of a version that the folder holds.
+Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version);
+
 // Proves every file. `previous` is the backup whose newest version its history follows, if any.
 Status VerifyFolder(const BackupContext& context, const Folder& folder, const Folder* previous);
 

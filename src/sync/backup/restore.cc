@@ -1,13 +1,20 @@
 // Restoring a backup: its snapshot by the code of a sync, then its blocks by the code of a commit.
 //
-// While it runs, a note in the data directory names the snapshot. The note is how a later run tells
-// its own unfinished work, which it continues, from somebody's data, which it asks about.
+// The record of the restore (engine/restore_record.h) keeps everyone else off the directory until
+// the end. It is also how a later run tells its own unfinished work from somebody's data.
+//
+//   stopped during            others find       the next run
+//   discarding old data       that, or nothing  asks again
+//   loading or replaying      no commit point   goes on, or starts over if its work is damaged
+//   reading back              no commit point   reads back again
+//   removing the record       either            reads back again, or finds a ledger like any other
 
 #include <algorithm>
 #include <span>
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/restore_record.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/reader.h"
 #include "sync/history_replay.h"
@@ -17,7 +24,8 @@ namespace tallyfold {
 namespace backup {
 namespace {
 
-constexpr std::string_view kNoteFile = "restore-in-progress";
+// How often one run starts over before it blames the disk.
+constexpr int kMostFreshStarts = 2;
 
 // The newest snapshot at or below the version, and the backups from there up to it.
 Result<std::span<const Folder>> FoldersFor(std::span<const Folder> folders, Version version,
@@ -43,31 +51,46 @@ Result<std::span<const Folder>> FoldersFor(std::span<const Folder> folders, Vers
   }
 }
 
+// Whether the error may come from bad bytes in the stores, which a fresh start would be rid of.
+bool MayBeDamage(const Status& error) {
+  return error.code() == Code::kCorrupt || error.code() == Code::kMismatch ||
+         error.code() == Code::kIo;
+}
+
+// What a directory holds that is not surely this restore's own work.
+struct OthersData {
+  std::string description;
+  std::optional<Committed> committed;
+};
+
 class Restorer {
  public:
   Restorer(const BackupContext& context, const RestoreOptions& options,
            std::span<const Folder> folders, Version version)
       : context_(context),
         disk_(*context.disk),
+        runtime_(*context.runtime),
         options_(options),
         folders_(folders),
         version_(version),
         snapshot_(*folders.front().manifest.snapshot),
         engine_options_(options.engine),
-        note_path_(JoinPath(options.engine.directory, kNoteFile)) {}
+        directory_(options.engine.directory) {
+    engine_options_.within_restore = true;
+    // The read-back must find every version that was restored.
+    engine_options_.retained_versions.reset();
+  }
 
   Result<Header> Run() {
     TF_TRY(SettleIdentity());
     for (const Folder& folder : folders_) TF_TRY(CheckManifest(context_, folder));
+    TF_ASSIGN(const Header header, BackedUpHeader(context_, folders_.back(), version_));
+    if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(directory_));
     TF_TRY(MakeWay());
-
-    TF_ASSIGN(const std::unique_ptr<Engine> engine,
-              Engine::Open(engine_options_, disk_, *context_.runtime));
-    TF_TRY(WriteCheckedFile(disk_, note_path_, EncodeHeader(snapshot_.header)));
-    if (engine->phase() != Phase::kLive) TF_TRY(LoadSnapshot(*engine));
-    for (const Folder& folder : folders_) TF_TRY(Replay(*engine, folder));
-    TF_TRY(RemoveAll(disk_, note_path_));
-    return engine->committed()->header;
+    TF_TRY(BuildUntilWhole(header));
+    TF_TRY(RemoveRestoreRecord(disk_, directory_));
+    return header;
   }
 
  private:
@@ -91,50 +114,100 @@ class Restorer {
     return {};
   }
 
-  // What the directory holds that this restore would destroy, if anything.
-  Result<std::optional<std::string>> ExistingData() {
-    const Result<Inspection> found = InspectDirectory(engine_options_, disk_, *context_.runtime);
-    if (found.status().code() == Code::kNotFound) return std::nullopt;
-    if (found.status().code() == Code::kCorrupt) return "data that is damaged";
-    TF_TRY(found.status());
-    const Phase phase = found->recovery.phase;
-    if (phase == Phase::kEmpty) return std::nullopt;
+  // Leaves the directory under a record, and holding nothing but what this restore can go on from.
+  Status MakeWay() {
+    const Result<RestoreRecord> record = ReadRestoreRecord(disk_, directory_);
+    if (record.status().code() == Code::kNewerFormat) return record.status();
+    const Result<Inspection> found = InspectDirectory(engine_options_, disk_, runtime_);
+    const bool same_start = record.ok() && record->snapshot == snapshot_.header;
+    const bool own_work = same_start && record->target;
+    if (!found.ok() &&
+        !(found.status().code() == Code::kCorrupt || (own_work && MayBeDamage(found.status())))) {
+      return found.status();
+    }
+    if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
 
-    const Result<std::string> note = ReadCheckedFile(disk_, note_path_);
-    const bool ours = note.ok() && *note == EncodeHeader(snapshot_.header);
-    if (!found->committed) {
-      if (ours) return std::nullopt;
-      return "an unfinished sync or restore";
-    }
-    const Version held = found->committed->header.version;
-    if (ours && phase == Phase::kLive && snapshot_.header.version <= held && held <= version_) {
-      return std::nullopt;
-    }
-    return fmt::format("a ledger at version {}", Number(held));
+    if (!own_work) others_ = DataIn(found);
+    const bool resumes = same_start && found.ok() &&
+                         (!found->committed || found->committed->header.version <= version_);
+    if (!resumes) return StartOver();
+    // A killed run may have left the record's name only in a cache.
+    return own_work ? WriteRecord() : disk_.SyncDirectory(directory_);
   }
+
+  OthersData DataIn(const Result<Inspection>& found) const {
+    if (!found.ok()) return {"data that is damaged"};
+    if (!found->committed) return {"an unfinished sync or restore"};
+    return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
+            found->committed};
+  }
+
+  Status WriteRecord() { return WriteRestoreRecord(disk_, directory_, snapshot_.header, version_); }
 
   // Data is given up only for a backup that has been read through and found whole.
-  Status MakeWay() {
-    TF_ASSIGN(const std::optional<std::string> existing, ExistingData());
-    if (!existing) return {};
-    TF_TRY(disk_.Lock(engine_options_.directory).status());
-    TF_TRY(options_.confirm_overwrite(fmt::format("{} holds {}, which the restore would discard",
-                                                  engine_options_.directory, *existing)));
-    const Folder* previous = nullptr;
-    for (const Folder& folder : folders_) {
-      TF_TRY(VerifyFolder(context_, folder, std::exchange(previous, &folder)));
+  Status StartOver() {
+    if (others_) TF_TRY(options_.confirm_overwrite(ConsequenceOfDiscarding(*others_)));
+    if (!backup_is_whole_) {
+      const Folder* previous = nullptr;
+      for (const Folder& folder : folders_) {
+        TF_TRY(VerifyFolder(context_, folder, std::exchange(previous, &folder)));
+      }
+      backup_is_whole_ = true;
     }
-    TF_TRY(AnnounceDiscard());
-    return DiscardDirectory(engine_options_, disk_, *context_.runtime);
+    if (others_ && others_->committed && options_.before_discard) {
+      TF_TRY(options_.before_discard(*others_->committed));
+    }
+    TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
+    others_.reset();
+    return WriteRecord();
   }
 
-  Status AnnounceDiscard() {
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(engine_options_.directory));
-    const Result<Inspection> found = InspectDirectory(engine_options_, disk_, *context_.runtime);
-    if (found.status().code() == Code::kCorrupt) return {};
-    TF_TRY(found.status());
-    if (!found->committed || !options_.before_discard) return {};
-    return options_.before_discard(*found->committed);
+  std::string ConsequenceOfDiscarding(const OthersData& data) const {
+    std::string text =
+        fmt::format("{} holds {}, which the restore would discard", directory_, data.description);
+    if (data.committed && data.committed->header.version > version_) {
+      text += fmt::format(
+          ". It does not bring back versions {} to {}, which are lost unless "
+          "another node or backup holds them",
+          Number(Next(version_)), Number(data.committed->header.version));
+    }
+    return text;
+  }
+
+  Status BuildUntilWhole(const Header& wanted) {
+    for (int fresh_starts = 0;; ++fresh_starts) {
+      Status status = Build();
+      if (status.ok()) status = ReadBack(wanted);
+      if (!MayBeDamage(status)) return status;
+      if (fresh_starts == kMostFreshStarts) {
+        return status.During(
+            fmt::format("the backup is whole, but {} attempts to restore it into "
+                        "{} failed, so check that disk. The last",
+                        fresh_starts + 1, directory_));
+      }
+      // If the backup is at fault this says so, and keeps the work that was done.
+      TF_TRY(StartOver());
+      runtime_.Log(Severity::kWarning, "restore: starting over, after: " + status.message());
+    }
+  }
+
+  Status Build() {
+    TF_ASSIGN(const std::unique_ptr<Engine> engine, Engine::Open(engine_options_, disk_, runtime_));
+    if (engine->phase() != Phase::kLive) TF_TRY(LoadSnapshot(*engine));
+    for (const Folder& folder : folders_) TF_TRY(Replay(*engine, folder));
+    return {};
+  }
+
+  // The engine is closed, so every byte comes from the disk.
+  Status ReadBack(const Header& wanted) {
+    BackupSession progress = ReadingSession(context_, folders_.back());
+    progress->meter().Begin(SyncPhase::kVerifying, version_);
+    TF_ASSIGN(const Verification found, VerifyDirectory(engine_options_, disk_, runtime_));
+    if (found.committed && found.committed->header == wanted && !found.marker_copy_lost) {
+      return {};
+    }
+    return Error(Code::kCorrupt, "the overall marker of {} does not read back as version {}",
+                 directory_, Number(version_));
   }
 
   Result<std::string> CertificateOf(const Header& header, const AnchorPath& path,
@@ -177,12 +250,15 @@ class Restorer {
 
   const BackupContext& context_;
   Disk& disk_;
+  Runtime& runtime_;
   const RestoreOptions& options_;
   const std::span<const Folder> folders_;
   const Version version_;
   const SnapshotHead& snapshot_;
   EngineOptions engine_options_;
-  const std::string note_path_;
+  const std::string directory_;
+  std::optional<OthersData> others_;
+  bool backup_is_whole_ = false;
 };
 
 }  // namespace
