@@ -46,7 +46,8 @@ class ThreadedOrderer final : public Orderer {
     if (!message.ok()) return;
     // One malformed transaction in a block would stop every replica.
     if (const auto* offer = std::get_if<wire::Offer>(&*message);
-        offer != nullptr && !CheckBlock(offer->transactions).ok()) {
+        offer != nullptr && (context_.options.barred_from_offers.contains(from) ||
+                             !CheckBlock(offer->transactions).ok())) {
       return;
     }
     loop_.Offer(bytes->size(), [this, from, message = *std::move(message)]() mutable {

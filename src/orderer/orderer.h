@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/transport.h"
 #include "replica/certificate.h"
@@ -22,6 +23,8 @@ struct OrdererOptions {
   NodeId self{};
   std::optional<SigningKey> key;
   Timing timing;
+  // The members that the network's files do not let pass on submissions.
+  std::set<NodeId> barred_from_offers;
   // The least time between blocks that are not full. By default it is 0.2 ms for each validator,
   // and 4 ms or more, and a small block waits up to 25 ms for the last to be acknowledged. The stub
   // stretches it by itself when commits are slow.

@@ -19,13 +19,24 @@ std::string_view CertificateOf(const grpc::ServerContext& context) {
 
 }  // namespace
 
-AccessList::AccessList(std::span<const Endpoint> members, std::span<const std::string> submitters,
-                       std::span<const std::string> admins)
-    : submitters_(submitters.begin(), submitters.end()), admins_(admins.begin(), admins.end()) {
-  for (std::uint32_t index = 0; index < members.size(); ++index) {
-    members_.emplace(members[index].certificate, NodeId{index});
+AccessList::AccessList(const Membership& membership, NodeId self)
+    : readers_(membership.readers.begin(), membership.readers.end()),
+      submitters_(membership.submitters.begin(), membership.submitters.end()),
+      admins_(membership.admins.begin(), membership.admins.end()),
+      anyone_reads_(membership.anyone_reads),
+      takes_submissions_(membership.members[Number(self)].PassesOnSubmissions()) {
+  for (std::uint32_t index = 0; index < membership.members.size(); ++index) {
+    members_.emplace(membership.members[index].endpoint.certificate, NodeId{index});
+    readers_.insert(membership.members[index].endpoint.certificate);
   }
-  TF_CHECK(!members_.contains("") && !submitters_.contains("") && !admins_.contains(""));
+  readers_.insert(submitters_.begin(), submitters_.end());
+  readers_.insert(admins_.begin(), admins_.end());
+  TF_CHECK(!readers_.contains(""));
+}
+
+Status AccessList::RequireReader(const grpc::ServerContext& context) const {
+  if (anyone_reads_ || readers_.contains(CertificateOf(context))) return {};
+  return Error(Code::kDenied, "reading needs a client certificate listed in access.read");
 }
 
 Result<NodeId> AccessList::RequireMember(const grpc::ServerContext& context) const {
@@ -35,6 +46,9 @@ Result<NodeId> AccessList::RequireMember(const grpc::ServerContext& context) con
 }
 
 Status AccessList::RequireSubmitter(const grpc::ServerContext& context) const {
+  if (!takes_submissions_) {
+    return Error(Code::kDenied, "the followers file does not mark this follower as may_submit");
+  }
   if (submitters_.contains(CertificateOf(context))) return {};
   return Error(Code::kDenied, "submitting needs a client certificate listed in access.submit");
 }

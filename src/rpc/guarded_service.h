@@ -59,12 +59,12 @@ class GuardedService : public grpc::Service {
     });
   }
 
-  // Anyone may call a stream.
   template <typename Request, typename Reply>
-  void AddStream(const char* path,
+  void AddStream(const Method& method,
                  const Handler<Request, grpc::internal::WriterInterface<Reply>>& handle) {
     using Stream = grpc::ServerReaderWriter<Reply, grpc::ByteBuffer>;
-    const auto serve = [this, handle](grpc::ServerContext& call, Stream& stream) -> Status {
+    const auto serve = [this, method, handle](grpc::ServerContext& call, Stream& stream) -> Status {
+      if (method.admit) TF_TRY(method.admit(call));
       const Reception::Ticket ticket = reception_.Begin(RequestKind::kQuestion, call);
       grpc::ByteBuffer bytes;
       stream.Read(&bytes);
@@ -80,7 +80,7 @@ class GuardedService : public grpc::Service {
     const auto run = [serve](Service*, auto* call, Stream* stream) {
       return ToGrpc(serve(*call, *stream));
     };
-    Add(path, Entry::BIDI_STREAMING,
+    Add(method.path, Entry::BIDI_STREAMING,
         new grpc::internal::BidiStreamingHandler<Service, grpc::ByteBuffer, Reply>(run, this));
   }
 

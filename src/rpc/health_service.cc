@@ -22,7 +22,7 @@ class HealthService final : public GuardedService {
     AddCall<Request, Response>(
         {"/grpc.health.v1.Health/Check"},
         [this](auto& /*call*/, auto& request, auto& response) { return Check(request, response); });
-    AddStream<Request, Response>("/grpc.health.v1.Health/Watch",
+    AddStream<Request, Response>({"/grpc.health.v1.Health/Watch"},
                                  std::bind_front(&HealthService::Watch, this));
   }
 

@@ -107,14 +107,22 @@ Duration QueueingTime(const ServerContext& context) {
 class StatusService : public GuardedService {
  public:
   explicit StatusService(const ServiceContext& context)
-      : GuardedService(*context.reception), status_(context.status) {
+      : GuardedService(*context.reception), access_(*context.access), status_(context.status) {
     AddCall<v1::GetStatusRequest, v1::NodeStatus>(
-        {"/tallyfold.v1.Ledger/GetStatus"}, [this](auto& /*call*/, auto& /*request*/, auto& reply) {
+        ForReaders("/tallyfold.v1.Ledger/GetStatus"),
+        [this](auto& /*call*/, auto& /*request*/, auto& reply) {
           const Result<Turnstile::Pass> pass = questions_.Enter();
           if (pass.ok()) reply = status_();
           return pass.status();
         });
   }
+
+ protected:
+  Method ForReaders(const char* path) const {
+    return {.path = path, .admit = std::bind_front(&AccessList::RequireReader, &access_)};
+  }
+
+  const AccessList& access_;
 
  private:
   const std::function<v1::NodeStatus()> status_;
@@ -142,7 +150,8 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
     AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
     AddStream<v1::SubscribeRequest, grpc::ByteBuffer>(
-        "/tallyfold.v1.Ledger/Subscribe", std::bind_front(&LedgerService::Subscribe, this));
+        ForReaders("/tallyfold.v1.Ledger/Subscribe"),
+        std::bind_front(&LedgerService::Subscribe, this));
   }
 
  private:
@@ -156,8 +165,12 @@ class LedgerService final : public StatusService {
   template <typename Request, typename Reply>
   void AddRead(const char* path,
                Status (LedgerService::*answer)(const Read&, const Request&, Reply&)) {
+    // A client checks its genesis file against version 0's header, at validators that do not know
+    // it.
+    constexpr bool kIsHeader = std::is_same_v<Request, v1::GetHeaderRequest>;
     const auto read = [this, answer](ServerContext& context, const Request& request,
                                      ClaimedReply& out) -> Status {
+      if (kIsHeader && VersionOf(request) != Version{0}) TF_TRY(access_.RequireReader(context));
       Claim& claim = out.claim.emplace(reads_, context);
       TF_TRY(claim.Enter());
       TF_ASSIGN(const SnapshotPointer snapshot, Choose(context, VersionOf(request)));
@@ -173,11 +186,12 @@ class LedgerService final : public StatusService {
       claim.Sending(out.bytes.size());
       return {};
     };
-    AddCall<Request, ClaimedReply>({path}, [read](auto& context, auto& request, auto& out) {
-      Status status = read(context, request, out);
-      if (!status.ok()) out.claim.reset();
-      return status;
-    });
+    AddCall<Request, ClaimedReply>(kIsHeader ? Method{path} : ForReaders(path),
+                                   [read](auto& context, auto& request, auto& out) {
+                                     Status status = read(context, request, out);
+                                     if (!status.ok()) out.claim.reset();
+                                     return status;
+                                   });
   }
 
   Status GetAccount(const Read& read, const v1::GetAccountRequest& request,

@@ -94,7 +94,9 @@ class PeerTransportTest : public testing::Test {
 
   ServerOptions OptionsOf(NodeId id) const {
     return {.listen_address = members_[Number(id)].address,
-            .peers = {.members = members_, .identity = identities_[Number(id)]}};
+            .peers = {.members = members_, .identity = identities_[Number(id)]},
+            .membership = {.members = {{.endpoint = members_[0]}, {.endpoint = members_[1]}}},
+            .self = id};
   }
 
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();

@@ -34,7 +34,7 @@ grpc::ServerBuilder NewBuilder() {
 Server::Server(const ServerOptions& options, Runtime& runtime)
     : listen_address_(options.listen_address),
       identity_(options.peers.identity),
-      access_(options.peers.members, options.submitters, options.admins),
+      access_(options.membership, options.self),
       builder_(NewBuilder()),
       transport_(options.peers, access_, builder_, runtime),
       threads_(runtime) {

@@ -19,9 +19,8 @@ namespace tallyfold {
 struct ServerOptions {
   std::string listen_address;
   PeerTransportOptions peers;
-  // Canonical PEM certificates.
-  std::vector<std::string> submitters;
-  std::vector<std::string> admins;
+  Membership membership;
+  NodeId self{};
 };
 
 // A member's one gRPC listener, which is always TLS, with its transport to the other members. One

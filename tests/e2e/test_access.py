@@ -8,6 +8,7 @@ from harness import block_lines, open_account, tallyfold
 from tallyfold.v1 import ledger_pb2
 
 Code = grpc.StatusCode
+LEDGER = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"]
 ADMIN_CALLS = ["Admin/ClearHalt", "Admin/Resync", "Admin/Export", "Admin/InjectFault"]
 
 
@@ -45,14 +46,17 @@ def test_each_certificate_gets_only_its_own_rights(cluster, tmp_path):
     # The stranger's certificate has the same subject as the operator's.
     tallyfold("keygen", "--dir", tmp_path / "stranger", "--name", "operator", "--role", "client")
     writes = ["Ledger/Submit", *ADMIN_CALLS]
+    reads = [f"Ledger/{method.name}" for method in LEDGER.methods if method.name != "Submit"]
     for identity, refused in [
-        (None, [*writes, "Peer/Call", "Peer/Link"]),
-        (tmp_path / "stranger", [*writes, "Peer/Call", "Peer/Link"]),
+        (None, [*reads, *writes, "Peer/Call", "Peer/Link"]),
+        (tmp_path / "stranger", [*reads, *writes, "Peer/Call", "Peer/Link"]),
         (cluster.directory / "v1", writes),
         (cluster.directory / "client", ["Peer/Call", "Peer/Link"]),
     ]:
         with connect(cluster, identity) as channel:
-            call(channel, "Ledger/GetAccount", ledger_pb2.GetAccountRequest(account="a"))
+            call(channel, "Ledger/GetHeader", ledger_pb2.GetHeaderRequest(version=0))
+            if "Ledger/GetAccount" not in refused:
+                call(channel, "Ledger/GetAccount", ledger_pb2.GetAccountRequest(account="a"))
             for method in refused:
                 assert refusal(channel, method).code() == Code.PERMISSION_DENIED, method
 
@@ -61,6 +65,63 @@ def test_each_certificate_gets_only_its_own_rights(cluster, tmp_path):
         "submit", "-", "--identity", tmp_path / "stranger", input=lines, code=harness.DENIED
     )
     assert cluster.converge()["version"] == 0
+
+
+def edit(path, old, new):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+def restart(cluster):
+    cluster.down()
+    cluster.up()
+
+
+def test_readers_are_listed_or_anyone_by_choice(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    cluster.submit([[open_account("a", 1)]])
+    reader, config = tmp_path / "reader", cluster.directory / "v0/node.toml"
+    tallyfold("keygen", "--dir", reader, "--name", "reader", "--role", "client")
+    listed = f'read = ["{reader}/tls.crt"]'
+    newest = ledger_pb2.GetHeaderRequest(version=1)
+
+    edit(config, "read = []", listed)
+    restart(cluster)
+    with connect(cluster, reader) as known, connect(cluster) as anonymous:
+        call(known, "Ledger/GetHeader", newest)
+        assert refusal(known, "Ledger/Submit").code() == Code.PERMISSION_DENIED
+        assert "access.read" in refusal(anonymous, "Ledger/GetHeader", newest).details()
+
+    edit(config, listed, 'read = "anyone"')
+    restart(cluster)
+    with connect(cluster) as anonymous:
+        call(anonymous, "Ledger/GetHeader", newest)
+        assert refusal(anonymous, "Ledger/Submit").code() == Code.PERMISSION_DENIED
+
+    edit(config, '= "anyone"', '= "everyone"')
+    assert "access.read" in tallyfold("config", "check", config, code=harness.INVALID).stderr
+
+
+def test_only_the_networks_files_let_a_follower_pass_on_submissions(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    followers = cluster.directory / "followers.toml"
+    marked = followers.read_text()
+    cluster.submit([[open_account("a", 1)]], "--node", "f0")
+    lines = block_lines([[open_account("b", 1)]])
+
+    edit(followers, "may_submit = true", "")
+    restart(cluster)
+    refused = cluster.run("submit", "-", "--node", "f0", input=lines, code=harness.DENIED)
+    assert "may_submit" in refused.stderr
+
+    # The follower's operator marks it in a copy of the file, which the stubs do not read.
+    (cluster.directory / "f0/followers.toml").write_text(marked)
+    edit(cluster.directory / "f0/node.toml", "../followers.toml", "followers.toml")
+    restart(cluster)
+    late = cluster.run("submit", "-", "--node", "f0", "--timeout", "2s", input=lines, code=None)
+    assert late.returncode not in (0, harness.DENIED)
+    cluster.submit([[open_account("c", 1)]], "--node", "v0")
+    assert cluster.balance("b") is None
 
 
 def test_both_ends_insist_on_tls(cluster):
@@ -78,6 +139,7 @@ def test_both_ends_insist_on_tls(cluster):
 
 def test_a_proof_is_checked_against_the_clients_own_genesis(cluster, tmp_path):
     genesis = (cluster.directory / "genesis.toml").read_text()
+    (tmp_path / "client").symlink_to(cluster.directory / "client")
     (tmp_path / "genesis.toml").write_text(genesis.replace("accounts = 0", "accounts = 1"))
     result = tallyfold("get", "--cluster", tmp_path, "--prove", "account", "a", code=None)
     assert result.returncode == 10 and result.stdout == ""
@@ -134,7 +196,7 @@ def test_bad_requests_are_refused_by_name(cluster):
 
 def test_streams_are_bounded_and_stalled_ones_hold_nothing_up(cluster):
     value = {"write": {"puts": [{"key": "k", "value": "AAAA" * 20_000}]}}
-    with connect(cluster) as channel:
+    with connect(cluster, cluster.directory / "client") as channel:
         subscribe = channel.unary_stream("/tallyfold.v1.Ledger/Subscribe")
         request = ledger_pb2.SubscribeRequest(from_version=0).SerializeToString()
         streams = [subscribe(request) for _ in range(64)]

@@ -65,7 +65,10 @@ def test_a_network_from_init_to_sigterm(network, run_node):
 
     assert await_answer(watcher, "account", "zoë")["balance"] == 2**64 - 1
     assert await_answer(north, "record", "k")["value"] == "aGk="
-    tallyfold("submit", "--config", watcher, "-", input=block_lines([[open_account("a", 7)]]))
+    lines = block_lines([[open_account("a", 7)]])
+    refused = tallyfold("submit", "--config", watcher, "-", input=lines, code=None)
+    assert refused.returncode == 17 and "may_submit" in refused.stderr
+    tallyfold("submit", "--config", north, "-", input=lines)
     assert await_answer(north, "account", "a")["balance"] == 7
     assert list((network / "elsewhere/state_15").iterdir())
     tallyfold("node", "--config", north, code=harness.LOCKED)

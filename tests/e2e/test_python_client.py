@@ -14,6 +14,7 @@ from tallyfold import (
     DeniedError,
     Event,
     EventKind,
+    Identity,
     InvalidError,
     Network,
     NotFoundError,
@@ -166,7 +167,11 @@ def test_refused_requests_say_why_and_use_no_number(cluster):
         assert client.open("b").ok
         assert client.last_sequence() == 2
 
-    with Client(replace(network, identity=None)) as reader:
+    with Client(replace(network, identity=None)) as stranger, pytest.raises(DeniedError):
+        stranger.balance("b")
+    keys = cluster.directory / "v0"
+    member = Identity.load(keys / "tls.crt", keys / "tls.key")
+    with Client(replace(network, identity=member)) as reader:
         assert reader.balance("b").value == 0
         for _ in range(2):
             with pytest.raises(DeniedError):

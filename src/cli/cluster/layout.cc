@@ -81,6 +81,8 @@ Result<std::vector<Placed>> PlaceMembers(const ClusterShape& shape, const Hosts&
       }
       TF_ASSIGN(MemberKeys keys, GenerateMemberKeys(role, fmt::format("{}{}", prefix, index),
                                                     fmt::format("{}:{}", host, port)));
+      // One operator holds every key of a generated network, so its followers are as trusted.
+      keys.member.marked_to_submit = role == Role::kFollower;
       placed.push_back({std::move(keys), host, port});
     }
     return {};

@@ -27,6 +27,14 @@ Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths
   return certificates;
 }
 
+Result<Membership> LoadMembership(const NodeConfig& config, const Network& network) {
+  Membership membership{.members = network.members, .anyone_reads = config.anyone_reads};
+  TF_ASSIGN(membership.submitters, LoadCertificates(config.submit_certificates));
+  TF_ASSIGN(membership.admins, LoadCertificates(config.admin_certificates));
+  TF_ASSIGN(membership.readers, LoadCertificates(config.read_certificates));
+  return membership;
+}
+
 // Retention frees whole segments, so one should hold about a window of the smallest versions. A
 // node with much memory is likely to be busy, and keeps larger ones so that it seldom has to start
 // one.
@@ -98,8 +106,8 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config));
   setup.server.listen_address = config.grpc_address;
   setup.server.peers.members = setup.network.Endpoints();
-  TF_ASSIGN(setup.server.submitters, LoadCertificates(config.submit_certificates));
-  TF_ASSIGN(setup.server.admins, LoadCertificates(config.admin_certificates));
+  setup.server.self = setup.self;
+  TF_ASSIGN(setup.server.membership, LoadMembership(config, setup.network));
   return setup;
 }
 

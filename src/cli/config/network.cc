@@ -55,7 +55,10 @@ class MemberReader {
     if (certificate.ok()) endpoint.certificate = *certificate;
     Claim(entry, "certificate", endpoint.certificate);
 
-    if (role == Role::kFollower) return member;
+    if (role == Role::kFollower) {
+      entry.Read("may_submit", member.marked_to_submit);
+      return member;
+    }
     std::string hex;
     entry.Require("public_key", hex);
     const Result<PublicKey> key = ParsePublicKey(hex);
@@ -169,6 +172,7 @@ std::string FormatMember(const Member& member) {
       fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", RoleName(member.role),
                   TomlString(member.endpoint.name), TomlString(member.endpoint.address));
   if (member.key) text += fmt::format("public_key = \"{}\"\n", ToHex(member.key->view()));
+  if (member.marked_to_submit) text += "may_submit = true\n";
   return text + fmt::format("certificate = '''\n{}'''\n", member.endpoint.certificate);
 }
 
@@ -193,7 +197,9 @@ generated_name_digits = {}
 }
 
 std::string FormatFollowers(const Network& network) {
-  return "# The nodes that follow the ledger without voting. Add new ones at the end.\n" +
+  return "# The nodes that follow the ledger without voting. Add new ones at the end.\n"
+         "# The operator of one that has may_submit chooses payers, who can move anyone's "
+         "money.\n" +
          FormatMembers(network, Role::kFollower);
 }
 

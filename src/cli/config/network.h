@@ -10,20 +10,13 @@
 
 #include "cli/local_files.h"
 #include "replica/genesis.h"
-#include "rpc/endpoint.h"
+#include "rpc/membership.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
 
-enum class Role : std::uint8_t { kValidator, kStub, kFollower };
 std::string_view RoleName(Role role);
-
-struct Member {
-  Role role = Role::kValidator;
-  Endpoint endpoint;
-  std::optional<PublicKey> key;  // Followers sign nothing.
-};
 
 struct Network {
   std::string ledger_id{kDefaultLedgerId};

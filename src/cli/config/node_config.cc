@@ -69,6 +69,21 @@ void ReadMonitor(TomlTable table, std::string_view grpc_address, MonitorOptions&
   }
 }
 
+void ReadAccess(TomlTable table, NodeConfig& config) {
+  if (table.HasText("read")) {
+    std::string word;
+    table.Read("read", word);
+    config.anyone_reads = word == "anyone";
+    if (!config.anyone_reads) {
+      table.Check("read", Error(Code::kInvalid, "expected a list of paths, or \"anyone\""));
+    }
+  } else {
+    table.Read("read", config.read_certificates);
+  }
+  table.Read("submit", config.submit_certificates);
+  table.Read("admin", config.admin_certificates);
+}
+
 void ReadStorage(TomlTable table, NodeConfig& config) {
   table.Read("data_dir", config.data_dir);
   table.Read("volume", config.volume);
@@ -215,9 +230,7 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   listen.Read("grpc", config.grpc_address);
   listen.Check("grpc", ParseAddress(config.grpc_address).status());
 
-  TomlTable access = file.Table("access");
-  access.Read("submit", config.submit_certificates);
-  access.Read("admin", config.admin_certificates);
+  ReadAccess(file.Table("access"), config);
 
   TomlTable resources = file.Table("resources");
   resources.ReadSize("memory", config.memory_bytes);
@@ -263,8 +276,10 @@ grpc = {grpc}
 # certificate = "tls.crt"
 # key = "tls.key"
 
-# Anyone who can connect may read. These are the client certificates that may do more.
+# Lists of client certificates. Members, submitters and admins may read too.
 [access]
+# With "anyone" in place of a list, whoever can connect reads every balance and payment.
+read = {read}
 submit = {submit}
 admin = {admin}
 
@@ -297,6 +312,7 @@ format = "{format}"  # text or json
       fmt::arg("grpc", TomlString(config.grpc_address)),
       fmt::arg("monitor", Line("listen", !config.monitor.listen.empty(),
                                TomlString(config.monitor.listen), "\"127.0.0.1:7401\"")),
+      fmt::arg("read", config.anyone_reads ? TomlString("anyone") : Text(config.read_certificates)),
       fmt::arg("submit", Text(config.submit_certificates)),
       fmt::arg("admin", Text(config.admin_certificates)),
       fmt::arg("memory", SizeText(config.memory_bytes)),

@@ -36,6 +36,8 @@ struct NodeConfig {
   std::string grpc_address = "127.0.0.1:7400";
   MonitorOptions monitor;  // An empty address turns it off.
 
+  bool anyone_reads = false;
+  std::vector<Path> read_certificates;
   std::vector<Path> submit_certificates;
   std::vector<Path> admin_certificates;
 

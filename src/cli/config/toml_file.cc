@@ -77,6 +77,11 @@ Result<std::string> ToText(const toml::node& node) {
   return node.as_string()->get();
 }
 
+Result<bool> ToFlag(const toml::node& node) {
+  if (!node.is_boolean()) return Error(Code::kInvalid, "expected true or false");
+  return node.as_boolean()->get();
+}
+
 // TOML's integers are signed, so the largest numbers are written in quotes.
 Result<std::uint64_t> ToNumber(const toml::node& node) {
   if (node.is_integer() && node.as_integer()->get() >= 0) {
@@ -124,6 +129,8 @@ Result<TomlTable> TomlTable::Parse(std::string_view text, const Path& path) {
 void TomlTable::Read(std::string_view key, std::string& value) {
   place_->ReadWith(key, value, ToText);
 }
+
+void TomlTable::Read(std::string_view key, bool& value) { place_->ReadWith(key, value, ToFlag); }
 
 void TomlTable::Read(std::string_view key, std::uint64_t& value) {
   place_->ReadWith(key, value, ToNumber);
@@ -178,6 +185,8 @@ std::vector<TomlTable> TomlTable::Tables(std::string_view key) {
 }
 
 bool TomlTable::Has(std::string_view key) const { return place_->table->contains(key); }
+
+bool TomlTable::HasText(std::string_view key) const { return (*place_->table)[key].is_string(); }
 
 std::vector<std::string> TomlTable::Keys() const {
   std::vector<std::string> keys;

@@ -25,6 +25,7 @@ class TomlTable {
 
   // Each leaves its value as it is if the key is absent.
   void Read(std::string_view key, std::string& value);
+  void Read(std::string_view key, bool& value);
   void Read(std::string_view key, std::uint64_t& value);
   void Read(std::string_view key, std::optional<std::uint64_t>& value);
   void Read(std::string_view key, Duration& value);
@@ -42,6 +43,7 @@ class TomlTable {
   TomlTable Table(std::string_view key);
   std::vector<TomlTable> Tables(std::string_view key);
   bool Has(std::string_view key) const;
+  bool HasText(std::string_view key) const;
   std::vector<std::string> Keys() const;
 
   // Latches an error, if it is one, at the key's line.

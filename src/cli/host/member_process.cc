@@ -128,6 +128,10 @@ class MemberProcess {
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
+    const std::vector<Member>& members = setup_.server.membership.members;
+    for (std::uint32_t index = 0; index < members.size(); ++index) {
+      if (!members[index].PassesOnSubmissions()) options.barred_from_offers.insert(NodeId{index});
+    }
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 8);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
