@@ -110,9 +110,9 @@ class Log {
   // in cache, so a caller that relies on them stages their contents again, and records elsewhere
   // that its live frames start there.
   Result<std::optional<Progress>> FindEnd(const std::optional<Progress>& after);
-  // Whether a later frame starts past the one at which FindEnd stopped. If each frame was flushed
-  // before the next was staged, then that one was damaged after its sync, and not torn.
-  Result<bool> HasFramePastEnd();
+  // The next frame that starts past the one at which FindEnd stopped. Only its header is known to
+  // be whole. FindEnd goes on from it if it is given the frame's previous().
+  Result<std::optional<FrameInfo>> FramePastEnd();
 
   // Durably drops everything after `keep`, or everything, staged frames included. It creates the
   // directory if need be, and otherwise needs no free space (C6).

@@ -135,16 +135,14 @@ Result<std::optional<Progress>> Log::FindEnd(const std::optional<Progress>& afte
   return end;
 }
 
-Result<bool> Log::HasFramePastEnd() {
+Result<std::optional<FrameInfo>> Log::FramePastEnd() {
   Segments& segments = parts_->segments;
   TF_ASSIGN(const std::vector<std::uint64_t> indexes, segments.Load());
-  if (indexes.empty()) return false;
+  if (indexes.empty()) return std::nullopt;
   const std::uint64_t limit = segments.StartOf(indexes.back() + 1);
   TF_ASSIGN(const Extent extent, Measure(segments, indexes, limit));
   FrameReader reader(segments, limit, 1, FrameReader::OnReadError::kFail);
-  TF_ASSIGN(const std::optional<FrameInfo> later,
-            reader.NextHeader(parts_->FlushedSector() + 1, extent.stored_end));
-  return later.has_value();
+  return reader.NextHeader(parts_->FlushedSector() + 1, extent.stored_end);
 }
 
 Status Log::Cut(const std::optional<Progress>& keep) {

@@ -226,7 +226,7 @@ TEST_P(LogTest, DamageBeforeTheLastFrameIsNoTornTail) {
   for (const std::size_t damaged : {2, 1, 0}) {
     Flip(Files().front(), kPageBytes + frames_[damaged].position / 500 * 512);
     EXPECT_EQ(*log_->FindEnd(std::nullopt), frames_[damaged].previous());
-    EXPECT_EQ(*log_->HasFramePastEnd(), damaged < 2);
+    EXPECT_EQ(log_->FramePastEnd()->has_value(), damaged < 2);
     Flip(Files().front(), kPageBytes + frames_[damaged].position / 500 * 512);
   }
 }

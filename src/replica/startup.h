@@ -21,11 +21,18 @@ class Startup {
   Startup(Context& context, Committer& committer, Voter& voter);
 
   void OnAnswer(NodeId from, const wire::Answer& answer) { canvass_.Add(from, answer); }
+  void OnSupply(const wire::Supply& /*supply*/) {}
   void Drive(Time now);
 
   // Empty until a quorum has been heard.
   const CommitPoint& target() const { return target_; }
   std::size_t heard() const { return canvass_.replies().size(); }
+  // Whether the node may vote and serve, once it has reached the target.
+  bool finished() const { return target_.has_value(); }
+  // Why it has not finished.
+  std::string obstacle() const {
+    return fmt::format("heard {} validators, and needs {}", heard(), context_.genesis.quorum());
+  }
 
  private:
   // Returns the validator whose report fails its check, if any.

@@ -13,6 +13,72 @@ namespace tallyfold::replica {
 namespace {
 
 constexpr std::uint64_t kSegmentBytes = std::uint64_t{64} << 20;
+// A record's copies share one sync, unless it is so large that they should not share memory.
+constexpr std::uint64_t kSharedSyncBytes = std::uint64_t{2} << 20;
+
+// A record opens with a zero and its format. Format 1 had neither, and opened with the term and a
+// byte of 0 or 1, so no record of it starts as a later one does. The fields are the same, and it
+// wrote each record once.
+constexpr std::uint8_t kFormat = 2;
+
+std::uint8_t ReadFormat(Reader& reader) {
+  Reader ahead = reader;
+  const bool marked = ahead.ReadByte() == 0;
+  const std::uint8_t format = ahead.ReadByte();
+  if (!marked || format < 2) return 1;
+  reader = ahead;
+  return format;
+}
+
+// Merges the records of one generation, stepping over the frames that it cannot read.
+class GenerationReader {
+ public:
+  explicit GenerationReader(CommitPoint marked) : marked_(marked) {}
+
+  // kCorrupt if a record is missing that must have been synced.
+  Status Read(Log& log) {
+    for (std::optional<Progress> after;;) {
+      TF_ASSIGN(const std::optional<Progress> end, log.FindEnd(after));
+      TF_ASSIGN(const std::optional<FrameInfo> later, log.FramePastEnd());
+      if (end != after) TF_TRY(ReadFrom(log, after ? after->end_position : 0));
+      if (!later) return {};
+      // Each record is synced before the next is written, so only the last can be torn.
+      if (RecordOf(*later) > records_) return Error(Code::kCorrupt, "a record is damaged");
+      after = later->previous();
+    }
+  }
+
+  // Empty if not even the first record is whole.
+  std::optional<VoteRecord>& merged() { return merged_; }
+
+ private:
+  std::uint64_t RecordOf(const FrameInfo& frame) const { return Number(frame.version()) / copies_; }
+
+  Status ReadFrom(const Log& log, std::uint64_t position) {
+    for (LogScanner scanner(log, position);;) {
+      TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
+      if (!frame) return {};
+      if (RecordOf(frame->info) < records_) continue;
+      if (Reader reader(frame->payload); ReadFormat(reader) == 1) copies_ = 1;
+      if (RecordOf(frame->info) > records_) return Error(Code::kCorrupt, "a record is damaged");
+      TF_ASSIGN(const VoteRecord addition, DecodeVoteRecord(frame->payload));
+      ++records_;
+      if (!merged_) merged_.emplace();
+      merged_->Merge(addition);
+      std::map<Version, VoteRecord::Voted>& voted = merged_->voted;
+      if (marked_) voted.erase(voted.begin(), voted.upper_bound(*marked_));
+    }
+  }
+
+  const CommitPoint marked_;
+  std::uint64_t copies_ = kVoteRecordCopies;
+  std::uint64_t records_ = 0;
+  std::optional<VoteRecord> merged_;
+};
+
+bool IsDamage(Code code) {
+  return code == Code::kCorrupt || code == Code::kPruned || code == Code::kMismatch;
+}
 
 }  // namespace
 
@@ -31,6 +97,8 @@ void VoteRecord::Merge(const VoteRecord& later) {
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
   std::string out;
+  PutByte(out, 0);
+  PutByte(out, kFormat);
   PutVarint(out, Number(record.term));
   PutByte(out, record.lost);
   PutByte(out, record.committed.has_value());
@@ -48,6 +116,10 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
 
 Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
   Reader reader(bytes);
+  if (const std::uint8_t format = ReadFormat(reader); format > kFormat) {
+    return Error(Code::kNewerFormat, "the vote log has format {}, and this release reads up to {}",
+                 format, kFormat);
+  }
   VoteRecord record{Term{reader.ReadVarint()}, reader.ReadBool()};
   if (reader.ReadBool()) record.committed = {ReadHeader(reader), std::string(reader.ReadBytes())};
   for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
@@ -65,17 +137,27 @@ VoteLog::VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledg
 Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   if (!generations.empty()) highest_ = generations.back();
+  bool damaged = false;
   for (std::size_t i = generations.size(); i-- > 0;) {
-    TF_ASSIGN(std::optional<VoteRecord> record, ReadGeneration(generations[i], marked));
+    Log log(disk_, OptionsOf(generations[i]));
+    GenerationReader reader(marked);
+    const Status read = reader.Read(log);
+    if (!IsDamage(read.code())) TF_TRY(read);
+    damaged = damaged || !read.ok();
+    std::optional<VoteRecord>& record = reader.merged();
     if (!record) continue;
     current_ = generations[i];
+    record->lost = record->lost || damaged;
     return *std::move(record);
   }
   return VoteRecord{.lost = true};
 }
 
 Status VoteLog::Replace(const VoteRecord& everything) {
-  if (log_ == nullptr) TF_TRY(CreateDirectories(disk_, directory_));
+  TF_TRY(CreateDirectories(disk_, directory_));
+  // The directory may have been swapped for another, whose generations must not outrank this one.
+  TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
+  if (!generations.empty()) highest_ = std::max(highest_, generations.back());
   // Attempts that failed would otherwise pile up on a full disk.
   if (highest_ > current_) TF_TRY(RemoveAllBut(0, current_));
   log_ = std::make_unique<Log>(disk_, OptionsOf(++highest_));
@@ -119,33 +201,6 @@ Result<std::vector<std::uint64_t>> VoteLog::ListGenerations() const {
   return generations;
 }
 
-Result<std::optional<VoteRecord>> VoteLog::ReadGeneration(std::uint64_t generation,
-                                                          CommitPoint marked) const {
-  Log log(disk_, OptionsOf(generation));
-  std::optional<VoteRecord> record;
-  const Status read = [&]() -> Status {
-    TF_ASSIGN(const std::optional<Progress> end, log.FindEnd(std::nullopt));
-    if (!end) return {};
-    // Each frame is synced before the next is written, so only the last can be torn.
-    TF_ASSIGN(const bool damaged, log.HasFramePastEnd());
-    for (LogScanner scanner(log, 0);;) {
-      TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
-      if (!frame) return damaged ? Error(Code::kCorrupt, "a frame is damaged") : Status();
-      TF_ASSIGN(const VoteRecord addition, DecodeVoteRecord(frame->payload));
-      if (!record) record.emplace();
-      record->Merge(addition);
-      if (marked) record->voted.erase(record->voted.begin(), record->voted.upper_bound(*marked));
-    }
-  }();
-  if (read.code() == Code::kCorrupt || read.code() == Code::kPruned ||
-      read.code() == Code::kMismatch) {
-    if (record) record->lost = true;
-  } else {
-    TF_TRY(read);
-  }
-  return record;
-}
-
 Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const {
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   for (const std::uint64_t generation : generations) {
@@ -157,10 +212,13 @@ Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_ke
 }
 
 Status VoteLog::Write(const VoteRecord& record) {
-  const Version frame = std::exchange(next_frame_, Next(next_frame_));
-  log_->Stage(frame, EncodeVoteRecord(record));
-  TF_TRY(log_->Flush(frame));
-  log_->Release(frame);
+  for (std::uint64_t copy = 1; copy <= kVoteRecordCopies; ++copy) {
+    const Version frame = std::exchange(next_frame_, Next(next_frame_));
+    const FrameInfo staged = log_->Stage(frame, EncodeVoteRecord(record));
+    if (copy < kVoteRecordCopies && staged.payload_bytes <= kSharedSyncBytes) continue;
+    TF_TRY(log_->Flush(frame));
+    log_->Release(frame);
+  }
   return {};
 }
 

@@ -2,12 +2,15 @@
 
 // What a validator has promised, made durable before it says so (A2, A3).
 //
-// The log lives in numbered generations. A generation's first frame holds everything, and each
-// later frame adds to it. A new generation is written to trim the log, after any error, and at
-// every start, since frames that read back may be only in the cache. The old ones go afterwards.
+// The log lives in numbered generations. A generation's first record holds everything, and each
+// later record adds to it. A new generation is written to trim the log, after any error, and at
+// every start, since records that read back may be only in the cache. The old ones go afterwards.
+//
+// A damaged frame at the end of a log looks like a torn one, on which nothing was promised. So each
+// record is written as two equal frames, and either will do.
 //
 //   crash during                recovery reads
-//   a later frame               the frames before it, or it too: nothing was promised on it
+//   a later record              the records before it, or it too: nothing was promised on it
 //   a new generation's first    the old generation, or the new one, which holds all of it
 //   removing old generations    the new one
 
@@ -25,6 +28,8 @@
 
 namespace tallyfold::replica {
 
+inline constexpr std::uint64_t kVoteRecordCopies = 2;
+
 struct VoteRecord {
   struct Voted {
     Term term{};
@@ -32,7 +37,7 @@ struct VoteRecord {
   };
 
   Term term{};
-  // The validator may have forgotten earlier promises, and has not yet forced a new term.
+  // The log was missing or damaged, and the validator has neither healed nor had a permit (A9).
   bool lost = false;
   std::optional<Committed> committed;  // Its marker was durable before this record was made.
   std::map<Version, Voted> voted;      // Above `committed`: the vote of the highest term.
@@ -43,6 +48,7 @@ struct VoteRecord {
 };
 
 std::string EncodeVoteRecord(const VoteRecord& record);
+// Also reads what releases before 0.3.0 wrote. A later release's record is kNewerFormat.
 Result<VoteRecord> DecodeVoteRecord(std::string_view bytes);
 
 // One thread at a time may call it, while the data directory is locked.
@@ -66,15 +72,13 @@ class VoteLog {
  private:
   LogOptions OptionsOf(std::uint64_t generation) const;
   Result<std::vector<std::uint64_t>> ListGenerations() const;
-  Result<std::optional<VoteRecord>> ReadGeneration(std::uint64_t generation,
-                                                   CommitPoint marked) const;
   Status RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const;
   Status Write(const VoteRecord& record);
 
   Disk& disk_;
   const std::string directory_;
   const Hash ledger_;
-  std::uint64_t current_ = 0;  // The newest generation whose first frame is whole.
+  std::uint64_t current_ = 0;  // The newest generation whose first record is whole.
   std::uint64_t highest_ = 0;  // Numbers are never used twice.
   std::unique_ptr<Log> log_;
   Version next_frame_{};

@@ -1,5 +1,8 @@
 #include "replica/vote_log.h"
 
+#include <fstream>
+#include <sstream>
+
 #include "base/check.h"
 #include "disk/fault_disk.h"
 #include "disk/files.h"
@@ -92,20 +95,88 @@ TEST_F(VoteLogTest, Gap19_NothingIsPromisedOnTopOfAFrameThatIsOnlyInCache) {
   }
 }
 
-TEST_F(VoteLogTest, AMissingOrDamagedLogIsLost) {
-  // The blocks hold 700 bytes each, so these fall in the first frame and in the second.
-  for (const std::size_t skipped : {0, 1000}) {
-    Reset(0);
-    EXPECT_TRUE(Recover().lost);
-    ASSERT_OK(Run(3));
-    EXPECT_FALSE(Recover().lost);
+TEST_F(VoteLogTest, AMissingLogIsBlank) {
+  Reset(0);
+  EXPECT_TRUE(Recover().lost);
+  ASSERT_OK(Run(3));
+  EXPECT_FALSE(Recover().lost);
+}
 
+TEST_F(VoteLogTest, NoFlippedBitLowersTheTermOrLosesAVote) {
+  for (const std::uint64_t votes : {1, 3}) {
+    Reset(0);
+    ASSERT_OK(Run(votes));
     const std::string path = ListFiles(*base_, "/data")->front();
-    std::string bytes = *ReadRawFile(*base_, path);
-    bytes.at(bytes.find("xxxx", bytes.find("xxxx") + skipped)) ^= 1;
-    ASSERT_OK(WriteRawFile(*base_, path, bytes));
-    EXPECT_TRUE(Recover().lost) << skipped;
+    const std::string whole = *ReadRawFile(*base_, path);
+    for (std::size_t offset = 0; offset < whole.size(); offset += 61) {
+      std::string bytes = whole;
+      bytes[offset] ^= 1;
+      ASSERT_OK(WriteRawFile(*base_, path, bytes));
+      const VoteRecord record = Recover();
+      ASSERT_FALSE(record.lost) << "byte " << offset;
+      ASSERT_EQ(record.term, promised_) << "byte " << offset;
+      ASSERT_EQ(record.voted.size(), votes) << "byte " << offset;
+    }
   }
+}
+
+TEST_F(VoteLogTest, ARecordWithNoWholeCopyMakesItBlankThoughAnOlderGenerationIsWhole) {
+  for (const std::uint64_t spoilt : {2, 3}) {
+    Reset(0);
+    VoteLog log(*disk_, "/data", {});
+    ASSERT_OK(log.Replace(VoteInTerm(1)));
+    ASSERT_OK(log.Replace(VoteInTerm(2)));
+    ASSERT_OK(log.Append(VoteInTerm(3)));
+    ASSERT_OK(log.Append(VoteInTerm(4)));
+    const std::string path = ListFiles(*base_, "/data")->back();
+    std::string bytes = *ReadRawFile(*base_, path);
+    const std::string start = EncodeVoteRecord(VoteInTerm(spoilt)).substr(0, 100);
+    for (std::uint64_t copy = 0; copy < kVoteRecordCopies; ++copy) bytes.at(bytes.find(start)) ^= 1;
+    ASSERT_OK(WriteRawFile(*base_, path, bytes));
+    EXPECT_TRUE(Recover().lost) << spoilt;
+  }
+}
+
+// Both files are as those releases left them, so never remake them.
+TEST_F(VoteLogTest, AnEarlierReleasesLogOpensWithNothingForgotten) {
+  struct Saved {
+    const char* name;
+    std::size_t votes;
+  };
+  for (const auto [name, votes] : {Saved{"votes-0.1.0.log", 10}, Saved{"votes-0.2.0.log", 10}}) {
+    Reset(0);
+    std::ifstream file(JoinPath(TALLYFOLD_FIXTURES, name), std::ios::binary);
+    const std::string bytes = (std::ostringstream() << file.rdbuf()).str();
+    ASSERT_OK(CreateDirectories(*disk_, "/data/votes/1"));
+    const std::string path = "/data/votes/1/00000000000000-00000000020000.log";
+    ASSERT_OK(WriteRawFile(*disk_, path, bytes));
+    const Hash ledger = Reader(std::string_view(bytes).substr(12)).ReadHash();
+
+    VoteLog log(*disk_, "/data", ledger);
+    const VoteRecord old = *log.Recover();
+    EXPECT_FALSE(old.lost) << name;
+    EXPECT_EQ(old.term, Term{1}) << name;
+    EXPECT_EQ(old.voted.size(), votes) << name;
+
+    // Its frames have no copies, and damage to one is still noticed.
+    std::string flipped = bytes;
+    flipped[bytes.size() / 2] ^= 1;
+    ASSERT_OK(WriteRawFile(*disk_, path, flipped));
+    EXPECT_TRUE(VoteLog(*disk_, "/data", ledger).Recover()->lost) << name;
+    ASSERT_OK(WriteRawFile(*disk_, path, bytes));
+
+    ASSERT_OK(log.Replace(old));
+    ASSERT_OK(log.RemoveBelow(log.generation()));
+    EXPECT_EQ(EncodeVoteRecord(*VoteLog(*disk_, "/data", ledger).Recover()), EncodeVoteRecord(old));
+  }
+}
+
+TEST(VoteRecord, TheFirstFormatsLostIsBlankAndALaterFormatIsRefused) {
+  using namespace std::string_view_literals;
+  EXPECT_TRUE(DecodeVoteRecord("\0\1\0\0"sv)->lost);
+  EXPECT_FALSE(DecodeVoteRecord("\0\0\0\0"sv)->lost);
+  EXPECT_EQ(DecodeVoteRecord("\2\1\0\0"sv)->term, Term{2});
+  EXPECT_EQ(DecodeVoteRecord("\0\3\0\0\0\0"sv).status().code(), Code::kNewerFormat);
 }
 
 TEST(VoteRecord, OnlyACommitTrimsItAndNothingFalls) {

@@ -48,6 +48,8 @@ std::vector<BlockPointer> Voter::LoggedBlocks() const {
 
 void Voter::MarkLost() { record_.lost = must_write_ = context_.is_validator(); }
 
+void Voter::OnLogLost() { must_write_ = must_replace_ = context_.is_validator(); }
+
 void Voter::Rejoin(Term reported) {
   if (!record_.lost) return;
   RaiseTerm(reported);

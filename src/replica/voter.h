@@ -40,6 +40,8 @@ class Voter {
 
   void RaiseTerm(Term term) { record_.term = std::max(record_.term, term); }
   void MarkLost();
+  // The log's files are no longer the ones at their paths. It writes them afresh.
+  void OnLogLost();
   // Called with the highest term that a quorum has reported. A lost validator refuses that term,
   // which makes the stub take a new one.
   void Rejoin(Term reported);

@@ -18,11 +18,9 @@ void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate); }
-void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own); }
-void Fields(auto& f, Is<Answer> auto& m) { f(m.nonce, m.term, m.live_stub, m.committed, m.evidence); }
-void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce); }
-void Fields(auto& f, Is<Grant::Voted> auto& m) { f(m.term, m.block, m.parent); }
-void Fields(auto& f, Is<Grant> auto& m) { f(m.nonce, m.granted, m.term, m.certificate, m.voted); }
+void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
+void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to); }
+void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again); }
 void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
@@ -35,6 +33,12 @@ void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
 void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
 // clang-format on
+void Fields(auto& f, Is<Answer> auto& m) {
+  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted);
+}
+void Fields(auto& f, Is<Grant> auto& m) {
+  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank);
+}
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
 }
@@ -124,7 +128,9 @@ class Parser {
   Reader& reader_;
 };
 
-// A message's first byte is its index in Message.
+// A message's first byte is this plus its protocol, and the second is its index in Message.
+// Protocol 1 opened with the index, which is always lower.
+constexpr std::uint8_t kProtocolMark = 0x80;
 constexpr std::uint8_t kBulletinKind = 0;
 
 template <std::size_t kKind = 0>
@@ -133,6 +139,25 @@ Message EmptyMessage(std::uint8_t kind) {
     if (kind != kKind) return EmptyMessage<kKind + 1>(kind);
   }
   return Message(std::in_place_index<kKind>);
+}
+
+std::string Opening(std::size_t kind) {
+  std::string out;
+  PutByte(out, kProtocolMark + kProtocol);
+  PutByte(out, static_cast<std::uint8_t>(kind));
+  return out;
+}
+
+Result<std::uint8_t> ReadKind(Reader& reader) {
+  const std::uint8_t first = reader.ReadByte();
+  if (reader.ok() && first != kProtocolMark + kProtocol) {
+    const bool is_older = first < kProtocolMark + kProtocol;
+    return Error(Code::kMismatch, "it runs {}, which speaks another protocol",
+                 is_older ? "a release before 0.3.0" : "a later release");
+  }
+  const std::uint8_t kind = reader.ReadByte();
+  if (kind >= std::variant_size_v<Message>) reader.Fail();
+  return kind;
 }
 
 // The prefix keeps a bulletin's signature from passing for any other.
@@ -156,26 +181,36 @@ Status CheckBulletin(const Genesis& genesis, const Bulletin& bulletin, std::stri
 
 Bytes Encode(const Message& message) {
   TF_CHECK(message.index() != kBulletinKind);
-  std::string out;
-  PutByte(out, static_cast<std::uint8_t>(message.index()));
+  std::string out = Opening(message.index());
   std::visit(Writer(out), message);
   return std::make_shared<const std::string>(std::move(out));
 }
 
 Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
-  std::string out;
+  std::string out = Opening(kBulletinKind);
   Writer write(out);
-  write(kBulletinKind, bulletin);
+  write(bulletin);
   write(stub_key.Sign(BulletinMessage(out)), bulletin.block != nullptr);
   if (bulletin.block != nullptr) write(bulletin.block);
   return std::make_shared<const std::string>(std::move(out));
 }
 
+bool IsPrompt(std::string_view bytes) {
+  Reader reader(bytes);
+  const Result<std::uint8_t> kind = ReadKind(reader);
+  if (!kind.ok() || !reader.ok()) return false;
+  return std::visit(
+      []<typename Kind>(const Kind&) {
+        return !(Is<Kind, Bulletin> || Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> ||
+                 Is<Kind, Subscribe>);
+      },
+      EmptyMessage(*kind));
+}
+
 Result<Message> Decode(const Genesis& genesis, std::string_view bytes) {
   Reader reader(bytes);
   Parser read(reader);
-  const std::uint8_t kind = reader.ReadByte();
-  if (kind >= std::variant_size_v<Message>) reader.Fail();
+  TF_ASSIGN(const std::uint8_t kind, ReadKind(reader));
   Message message = EmptyMessage(kind);
   std::visit(read, message);
 

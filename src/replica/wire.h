@@ -5,7 +5,7 @@
 //
 //   stub -> all, by relays   Bulletin    a block, a certificate, or only a sign of life
 //   validator -> stub        Ballot      votes, and how far it has got
-//   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7)
+//   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7, A8)
 //   stub -> validator        Claim       answered by Grant: a new term (A3)
 //   anyone -> anyone         Want        answered by Supply: recent blocks that went astray
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
@@ -14,7 +14,9 @@
 //   stub -> standby          Appeal      it hears no quorum, so one that does should take over
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //
-// A member drops a message of a kind that it does not know, so new kinds go at the end of Message.
+// Every message opens with the protocol's number, and members of different protocols do not work
+// together. A member drops a message of a kind that it does not know, so new kinds go at the end of
+// Message.
 
 #include <cstdint>
 #include <memory>
@@ -29,6 +31,9 @@
 #include "settlement/block.h"
 
 namespace tallyfold::wire {
+
+// It rises with any release that changes a message's fields or meaning.
+inline constexpr std::uint8_t kProtocol = 2;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -69,9 +74,20 @@ struct Ballot {
     Signature signature;  // Over VoteMessage(header, term).
   };
   Term term{};            // The validator refuses anything older.
-  CommitPoint committed;  // Its durable marker.
+  CommitPoint committed;  // Its durable marker, if it may report that in this term (A6).
   std::vector<Signed> votes;
   std::optional<Certificate> certificate;  // One that the stub seems to lack.
+};
+
+// Drawn at random by each process, and again if it loses its vote log. It is never stored, so two
+// answers under one boot id show that nothing was forgotten between them (A8).
+enum class BootId : std::uint64_t {};
+
+// A block in a validator's vote log.
+struct Voted {
+  Term term{};
+  BlockId block;
+  Hash parent;
 };
 
 struct Ask {
@@ -80,6 +96,11 @@ struct Ask {
   // or contradicts it.
   bool wants_evidence = false;
   std::optional<Header> own;
+  // Only a validator that has healed answers, unless the asker is a healer or a stub (A8).
+  bool of_unhealed_too = false;
+  // A healer's second round. The answer waits until the validator's term is at least this, and
+  // lists its vote log.
+  std::optional<Term> raise_to;
 };
 
 struct Answer {
@@ -88,24 +109,26 @@ struct Answer {
   std::optional<NodeId> live_stub;  // One that it has heard from lately.
   CommitPoint committed;
   std::optional<Committed> evidence;
+  BootId boot{};
+  bool blank = false;        // Its disk is, under A9.
+  std::vector<Voted> voted;  // In a second round: its vote log above `committed`, ascending.
 };
 
 struct Claim {
   Term term{};
   std::uint64_t nonce = 0;
+  bool again = false;  // It asks whether the term that was granted is still the validator's.
 };
 
 struct Grant {
-  struct Voted {
-    Term term{};
-    BlockId block;
-    Hash parent;
-  };
+  using Voted = wire::Voted;
   std::uint64_t nonce = 0;
   bool granted = false;
   Term term{};                             // The validator's, after the claim.
   std::optional<Certificate> certificate;  // Of its commit point, or of a later version.
   std::vector<Voted> voted;                // Its vote log above that, ascending.
+  BootId boot{};
+  bool blank = false;
 };
 
 struct Want {
@@ -184,7 +207,11 @@ using Bytes = std::shared_ptr<const std::string>;
 Bytes Encode(const Message& message);
 Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
 
+// Whether an encoded message is small, and may overtake those that carry blocks.
+bool IsPrompt(std::string_view bytes);
+
 // Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
+// A message of another protocol is kMismatch, which says what its sender runs.
 // Certificates and votes inside are not checked.
 Result<Message> Decode(const Genesis& genesis, std::string_view bytes);
 

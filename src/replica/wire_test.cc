@@ -1,5 +1,7 @@
 #include "replica/wire.h"
 
+#include <gmock/gmock.h>
+
 #include "support/expect.h"
 
 namespace tallyfold::wire {
@@ -22,10 +24,17 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
   const Holding holding{VersionRange{Version{1}, Version{3}}, Custody::kPrunes, true};
   const std::vector<Message> messages = {
       Ballot{Term{2}, Version{3}, {{certificate_.header}}, certificate_},
-      Ask{1, true, certificate_.header},
-      Answer{1, Term{2}, NodeId{1}, Version{3}, CommittedOf(certificate_)},
-      Claim{Term{3}, 9},
-      Grant{9, true, Term{3}, certificate_, {{Term{2}, IdOf(*block)}}},
+      Ask{1, true, certificate_.header, true, Term{3}},
+      Answer{1,
+             Term{2},
+             NodeId{1},
+             Version{3},
+             CommittedOf(certificate_),
+             BootId{7},
+             true,
+             {{Term{2}, IdOf(*block)}}},
+      Claim{Term{3}, 9, true},
+      Grant{9, true, Term{3}, certificate_, {{Term{2}, IdOf(*block)}}, BootId{7}, true},
       Want{IdOf(*block), Version{1}, Version{2}},
       Supply{{block}, certificate_},
       Subscribe{},
@@ -46,6 +55,24 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       EXPECT_FALSE(Decode(genesis_, bytes.substr(0, size)).ok());
     }
   }
+}
+
+TEST_F(Wire, AnotherReleaseIsNamed) {
+  using namespace std::string_view_literals;
+  const Status old_ask = Decode(genesis_, "\2\1\0\0"sv).status();
+  EXPECT_EQ(old_ask.code(), Code::kMismatch);
+  EXPECT_THAT(old_ask.message(), testing::HasSubstr("a release before 0.3.0"));
+
+  std::string later = *Encode(Subscribe{});
+  ++later[0];
+  EXPECT_THAT(Decode(genesis_, later).status().message(), testing::HasSubstr("a later release"));
+}
+
+TEST_F(Wire, OnlyWhatCarriesNoTransactionsAndKeepsNoOrderIsPrompt) {
+  EXPECT_TRUE(IsPrompt(*Encode(Ballot{})));
+  EXPECT_FALSE(IsPrompt(*Encode(Offer{})));
+  EXPECT_FALSE(IsPrompt(*SignBulletin({}, stub_key_)));
+  EXPECT_FALSE(IsPrompt(""));
 }
 
 TEST_F(Wire, NoByteOfABulletinCanBeChanged) {

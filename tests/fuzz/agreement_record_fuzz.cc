@@ -19,7 +19,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(!CheckCommitted(genesis, {{}, std::string(bytes)}).ok());
   }
   if (const auto record = replica::DecodeVoteRecord(bytes); record.ok()) {
-    TF_CHECK(replica::EncodeVoteRecord(*record) == bytes);
+    // One of the first format gains the two bytes that name the present one.
+    const std::string encoded = replica::EncodeVoteRecord(*record);
+    TF_CHECK(encoded == bytes || encoded.substr(2) == bytes);
   }
   if (const auto record = DecodeHaltRecord(bytes); record.ok()) {
     TF_CHECK(EncodeHaltRecord(*record) == bytes);

@@ -65,6 +65,7 @@ Json ReadVoteFrames(Disk& disk, const Path& votes, std::uint64_t generation, con
   for (LogScanner scanner(log, 0);;) {
     const auto frame = scanner.Next();
     if (!frame.ok() || !frame->has_value()) return frames;
+    if (Number(frame->value().info.version()) % replica::kVoteRecordCopies != 0) continue;
     const auto record = replica::DecodeVoteRecord(frame->value().payload);
     if (!record.ok()) return frames;
     frames.push_back(ToJson(*record));
