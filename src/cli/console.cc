@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 #include <iostream>
 #include <string>
@@ -15,8 +16,15 @@
 namespace tallyfold {
 namespace {
 
-std::string Serialize(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+constexpr std::uint64_t kLeastInexactInteger = std::uint64_t{1} << 53;
+
+void QuoteLargeIntegers(Json& value) {
+  if (value.is_structured()) {
+    for (Json& item : value) QuoteLargeIntegers(item);
+  } else if (value.is_number_integer() &&
+             std::abs(value.get<double>()) >= static_cast<double>(kLeastInexactInteger)) {
+    value = value.dump();
+  }
 }
 
 // A failure stays in the stream's error flag, which the program checks before it exits.
@@ -29,7 +37,12 @@ void Write(std::FILE* stream, std::string_view text) {
 
 void PrintLine(std::string_view line) { Write(stdout, fmt::format("{}\n", line)); }
 
-void PrintJson(const Json& value) { PrintLine(Serialize(value)); }
+void PrintJson(const Json& value) { PrintLine(FormatJson(value)); }
+
+std::string FormatJson(Json value, int indent) {
+  QuoteLargeIntegers(value);
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
 
 void ShowProgress(std::string_view line) {
   const bool terminal = isatty(STDERR_FILENO) != 0;
@@ -66,7 +79,7 @@ LogSink NewLogSink(Severity least, LogFormat format) {
         absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
     const std::string line =
         format == LogFormat::kJson
-            ? Serialize({{"time", time}, {"level", level}, {"message", message}})
+            ? FormatJson({{"time", time}, {"level", level}, {"message", message}})
             : fmt::format("{} {:7} {}", time, level, message);
     Write(stderr, line + '\n');
   };

@@ -19,6 +19,9 @@ using Json = nlohmann::ordered_json;
 // Writes one line to standard output, and flushes it.
 void PrintLine(std::string_view line);
 void PrintJson(const Json& value);
+// The text of all JSON output. An integer of 2^53 or more becomes a decimal string, since many
+// readers hold numbers as doubles. With no indent it is one line.
+std::string FormatJson(Json value, int indent = -1);
 
 // A line on standard error that a terminal redraws in place. Elsewhere each is a line of its own.
 void ShowProgress(std::string_view line);

@@ -3,11 +3,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cerrno>
-#include <filesystem>
-#include <fstream>
-#include <iostream>
-#include <system_error>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -57,17 +52,6 @@ std::size_t DefaultThreads() {
 std::size_t DefaultThreads(std::uint64_t process_bytes) {
   constexpr std::uint64_t kBytesPerThread = 32 << 20;
   return std::min(DefaultThreads(), std::max<std::size_t>(process_bytes / kBytesPerThread, 2));
-}
-
-Result<std::unique_ptr<std::istream>> OpenInput(const std::string& path) {
-  if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
-    return Error(Code::kInvalid, "{} is a directory, not a file", Quote(path));
-  }
-  if (path == "-") return std::make_unique<std::istream>(std::cin.rdbuf());
-  auto file = std::make_unique<std::ifstream>(path, std::ios::binary);
-  if (*file) return file;
-  return Error(errno == ENOENT ? Code::kNotFound : Code::kIo, "cannot open {}: {}", Quote(path),
-               std::generic_category().message(errno));
 }
 
 }  // namespace tallyfold

@@ -4,9 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <istream>
-#include <memory>
-#include <string>
 
 #include "tallyfold/status.h"
 
@@ -26,8 +23,5 @@ Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys);
 std::size_t DefaultThreads();
 // The same, but fewer under a small bound on the process, since each thread has buffers.
 std::size_t DefaultThreads(std::uint64_t process_bytes);
-
-// A file, or standard input for "-".
-Result<std::unique_ptr<std::istream>> OpenInput(const std::string& path);
 
 }  // namespace tallyfold

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/console.h"
+#include "cli/input.h"
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
@@ -89,7 +90,8 @@ class Committer {
                       {"failed", applied.outcomes.size() - succeeded}};
     {
       const std::lock_guard lock(mutex_);
-      pending_[Number(header.version) - Number(pending_.front().version)].report = report.dump();
+      pending_[Number(header.version) - Number(pending_.front().version)].report =
+          FormatJson(report);
     }
     const Vote vote{Genesis::Validator(0), key_.Sign(VoteMessage(header, kTerm))};
     pipeline_.Commit(CommittedOf({.header = header, .term = kTerm, .votes = {vote}}));

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "replica/event_loop.h"
 #include "replica/messenger.h"
+#include "replica/origins.h"
 #include "replica/replica.h"
 
 namespace tallyfold::replica {
@@ -54,6 +55,7 @@ class Context {
   };
   std::map<NodeId, Peer> peers;
   ReplicaCounters counters;
+  Origins origins{MemoryShare(128, 256 << 10, 16 << 20)};
   WorkerPool* workers = nullptr;  // The engine's, once it is open.
 
   // The other replicas that may hold history: those heard from lately first, each group shuffled.

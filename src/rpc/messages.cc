@@ -139,7 +139,7 @@ v1::Outcome ToMessage(Outcome outcome) {
 }
 
 Result<Outcome> FromMessage(v1::Outcome outcome) {
-  if (outcome < v1::OUTCOME_OK || outcome > v1::Outcome_MAX) {
+  if (outcome < v1::OUTCOME_OK || outcome > v1::OUTCOME_OUT_OF_ORDER) {
     return Error(Code::kCorrupt, "{} is not an outcome", static_cast<int>(outcome));
   }
   return static_cast<Outcome>(outcome - v1::OUTCOME_OK);

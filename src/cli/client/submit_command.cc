@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/client/target.h"
-#include "cli/process.h"
+#include "cli/input.h"
 #include "cli/program.h"
 #include "merkle/sha256.h"
 #include "rpc/messages.h"
@@ -36,11 +36,9 @@ struct SubmitArguments {
 // A pipe cannot be read again, so it is kept in memory.
 Result<std::unique_ptr<std::istream>> OpenRereadable(const std::string& path) {
   TF_ASSIGN(std::unique_ptr<std::istream> input, OpenInput(path));
-  if (std::error_code ignored; path != "-" && std::filesystem::is_regular_file(path, ignored)) {
-    return input;
-  }
   auto copy = std::make_unique<std::stringstream>();
   *copy << input->rdbuf();
+  if (input->bad()) return Error(Code::kIo, "cannot read {}", Quote(path));
   return copy;
 }
 
