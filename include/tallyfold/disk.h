@@ -18,11 +18,26 @@ namespace tallyfold {
 // A multiple of every supported sector size, so I/O aligned to it is always legal.
 inline constexpr std::size_t kPageBytes = 4096;
 
+// Tells a file or a directory from any other, even from a later one of the same name.
+struct FileId {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t birth_ns = 0;  // Zero where the file system keeps none.
+  friend bool operator==(const FileId&, const FileId&) = default;
+};
+
+struct PathFacts {
+  enum class Kind : std::uint8_t { kFile, kDirectory, kLink };
+  Kind kind = Kind::kFile;
+  FileId id;  // Of what the path leads to. It is all zeros for a link that leads nowhere.
+};
+
 class File {
  public:
   virtual ~File() = default;
 
   virtual const std::string& path() const = 0;
+  virtual FileId id() const = 0;
   // The unit that the device writes without touching its neighbours: 512 to 4096.
   virtual std::size_t sector_bytes() const = 0;
 
@@ -35,6 +50,11 @@ class File {
   virtual Status Sync() = 0;
   virtual Status Truncate(std::uint64_t size_bytes) = 0;
   virtual Result<std::uint64_t> Size() = 0;
+
+  // Grows an empty file to this many zeros, and takes the space for them now.
+  virtual Status Allocate(std::uint64_t size_bytes) = 0;
+  // What removing the file would free: neither its holes, nor blocks that a copy shares.
+  virtual Result<std::uint64_t> OwnedBytes() = 0;
 };
 
 struct ReadRequest {
@@ -56,14 +76,17 @@ class DirectoryLock {
   virtual ~DirectoryLock() = default;
 };
 
-// A missing path is kNotFound, and a lack of bytes or inodes is kDiskFull. A create, rename or
-// remove is durable only after SyncDirectory of its parent.
+// A missing path is kNotFound, a lack of bytes or inodes is kDiskFull, and a lack of descriptors or
+// memory is kOverloaded. A create, rename or remove is durable only after SyncDirectory of its
+// parent.
 class Disk {
  public:
   virtual ~Disk() = default;
 
   virtual Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) = 0;
-  virtual Status Remove(const std::string& path) = 0;  // A file or an empty directory.
+  virtual Result<PathFacts> Stat(const std::string& path) = 0;
+  // Removes a file, a link itself or an empty directory. A mount point is kLocked.
+  virtual Status Remove(const std::string& path) = 0;
   virtual Status Rename(const std::string& from, const std::string& to) = 0;
   virtual Status CreateDirectory(const std::string& path) = 0;  // Succeeds if it exists.
   virtual Status SyncDirectory(const std::string& path) = 0;

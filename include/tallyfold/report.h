@@ -30,6 +30,10 @@ struct Damage {
   // The archive's start with "archive/".
   std::string store;
   std::string cause;
+  // The bytes, as far as they are known. A length of zero stands for the whole file.
+  std::string file;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
 };
 
 struct StoreRecovery {
@@ -74,7 +78,8 @@ struct EngineStatistics {
   std::uint64_t sync_rounds = 0;
   std::uint64_t marker_writes = 0;
   std::uint64_t recoveries = 0;
-  Status error;  // The latched error, which only Abort clears.
+  std::uint64_t repairs = 0;  // The recoveries that mended something, the first included.
+  Status error;               // The latched error, which only Abort clears.
   ScrubProgress scrub;
   std::vector<Damage> damage;  // Found by recovery, reads or the scrub, and not yet repaired.
 };

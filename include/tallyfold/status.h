@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,7 +27,7 @@ enum class Code : std::uint8_t {
   kNewerFormat = 12,  // Written by a later release.
   kLocked = 13,       // Another process holds the directory.
   kUnavailable = 14,  // A peer or a quorum did not answer in time.
-  kOverloaded = 15,   // A bounded queue is full. Worth retrying after a pause.
+  kOverloaded = 15,   // A queue is full, or descriptors or memory are short. Worth retrying.
   kCancelled = 16,
   kDenied = 17,
   kExists = 18,
@@ -34,6 +35,15 @@ enum class Code : std::uint8_t {
 
 // A stable lower-case name, such as "not_yet_committed".
 std::string_view CodeName(Code code);
+
+// Where in the stored data an error was met. What is not known is empty.
+struct Location {
+  std::string store;
+  std::string file;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;  // Zero stands for the whole file.
+  friend bool operator==(const Location&, const Location&) = default;
+};
 
 // Success, or a cause with a message that says what was being done and where.
 class [[nodiscard]] Status {
@@ -45,6 +55,11 @@ class [[nodiscard]] Status {
   Code code() const { return code_; }
   const std::string& message() const { return message_; }
 
+  // Code branches on this and on the cause, never on the message.
+  Location location() const;
+
+  // The same error, with those parts of `location` that it did not know. Success stays success.
+  Status At(Location location) const;
   // The same error with "context: " before its message. Success stays success.
   Status During(std::string_view context) const;
   std::string ToString() const;
@@ -52,6 +67,7 @@ class [[nodiscard]] Status {
  private:
   Code code_ = Code::kOk;
   std::string message_;
+  std::shared_ptr<const Location> location_;
 };
 
 // Reports a bug in the caller or in this library, and aborts. Bad bytes never come here.

@@ -17,9 +17,24 @@ std::string_view CodeName(Code code) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+Location Status::location() const { return location_ ? *location_ : Location(); }
+
+Status Status::At(Location location) const {
+  if (ok()) return {};
+  if (location_ && !location_->store.empty()) location.store = location_->store;
+  if (location_ && !location_->file.empty()) {
+    location = {std::move(location.store), location_->file, location_->offset, location_->length};
+  }
+  Status located = *this;
+  located.location_ = std::make_shared<const Location>(std::move(location));
+  return located;
+}
+
 Status Status::During(std::string_view context) const {
   if (ok()) return {};
-  return {code_, fmt::format("{}: {}", context, message_)};
+  Status longer(code_, fmt::format("{}: {}", context, message_));
+  longer.location_ = location_;
+  return longer;
 }
 
 std::string Status::ToString() const {

@@ -85,6 +85,9 @@ class FaultyDisk final : public FaultDisk {
                   [&] { return names_.SyncDirectory(path); });
   }
 
+  Result<PathFacts> Stat(const std::string& path) override {
+    return WhileUp(life_, [&] { return base_.Stat(path); });
+  }
   Result<std::vector<std::string>> List(const std::string& path) override {
     return WhileUp(life_, [&] { return base_.List(path); });
   }
@@ -185,6 +188,7 @@ class FaultyDisk final : public FaultDisk {
     }
 
     const std::string& path() const override { return name; }
+    FileId id() const override { return tracked->cache().id(); }
     std::size_t sector_bytes() const override { return tracked->cache().sector_bytes(); }
 
     Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
@@ -234,6 +238,16 @@ class FaultyDisk final : public FaultDisk {
 
     Result<std::uint64_t> Size() override {
       return disk.WhileUp(life, [&] { return tracked->cache().Size(); });
+    }
+
+    // The quota counts sizes, so growing the file is all that can go wrong.
+    Status Allocate(std::uint64_t size_bytes) override {
+      TF_TRY(Truncate(size_bytes));
+      return disk.WhileUp(life, [&] { return tracked->cache().Allocate(size_bytes); });
+    }
+
+    Result<std::uint64_t> OwnedBytes() override {
+      return disk.WhileUp(life, [&] { return tracked->cache().OwnedBytes(); });
     }
 
     // A write that meets the quota is short.

@@ -25,12 +25,18 @@ Status Replace(File& file, std::string_view bytes) {
   return file.Truncate(bytes.size());
 }
 
+Status UnlessMissing(const Status& status) {
+  return status.code() == Code::kNotFound ? Status() : status;
+}
+
 Status RemoveTree(Disk& disk, const std::string& path) {
-  if (const auto names = disk.List(path); names.ok()) {
-    for (const std::string& name : *names) TF_TRY(RemoveTree(disk, JoinPath(path, name)));
+  const Result<PathFacts> facts = disk.Stat(path);
+  TF_TRY(UnlessMissing(facts.status()));
+  if (facts.ok() && facts->kind == PathFacts::Kind::kDirectory) {
+    TF_ASSIGN(const std::vector<std::string> names, disk.List(path));
+    for (const std::string& name : names) TF_TRY(RemoveTree(disk, JoinPath(path, name)));
   }
-  const Status removed = disk.Remove(path);
-  return removed.code() == Code::kNotFound ? Status() : removed;
+  return UnlessMissing(disk.Remove(path));
 }
 
 }  // namespace
@@ -57,10 +63,45 @@ Status CreateDirectories(Disk& disk, const std::string& path) {
   return !missing && synced.code() == Code::kDenied ? Status() : synced;
 }
 
+// Each of these syncs even if it finds nothing, since an earlier run may have died before it did.
+Status RemoveFile(Disk& disk, const std::string& path) {
+  TF_TRY(UnlessMissing(disk.Remove(path)));
+  return UnlessMissing(disk.SyncDirectory(ParentOf(path)));
+}
+
+Status RemoveOwnFiles(Disk& disk, const std::string& directory, const NameTest& is_own) {
+  TF_ASSIGN(const std::vector<std::string> paths, ListOwnFiles(disk, directory, is_own));
+  for (const std::string& path : paths) TF_TRY(UnlessMissing(disk.Remove(path)));
+  return UnlessMissing(disk.SyncDirectory(directory));
+}
+
+Status RemoveIfEmpty(Disk& disk, const std::string& directory) {
+  const Result<PathFacts> facts = disk.Stat(directory);
+  TF_TRY(UnlessMissing(facts.status()));
+  if (facts.ok()) {
+    if (facts->kind != PathFacts::Kind::kDirectory) return {};
+    TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
+    if (!names.empty()) return {};
+  }
+  const Status removed = RemoveFile(disk, directory);
+  return removed.code() == Code::kLocked ? Status() : removed;
+}
+
 Status RemoveAll(Disk& disk, const std::string& path) {
   TF_TRY(RemoveTree(disk, path));
-  const Status synced = disk.SyncDirectory(ParentOf(path));
-  return synced.code() == Code::kNotFound ? Status() : synced;
+  return UnlessMissing(disk.SyncDirectory(ParentOf(path)));
+}
+
+Result<std::vector<std::string>> ListOwnFiles(Disk& disk, const std::string& directory,
+                                              const NameTest& is_own) {
+  std::vector<std::string> paths;
+  const Result<std::vector<std::string>> names = disk.List(directory);
+  if (names.status().code() == Code::kNotFound) return paths;
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    if (is_own(name)) paths.push_back(JoinPath(directory, name));
+  }
+  return paths;
 }
 
 Result<std::vector<std::string>> ListFiles(Disk& disk, const std::string& path) {
@@ -94,10 +135,20 @@ Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const st
   return {};
 }
 
+Status CheckStillAtPath(Disk& disk, const std::string& path, const FileId& id) {
+  const Result<PathFacts> facts = disk.Stat(path);
+  if (facts.ok() && facts->id == id) return {};
+  const Code code = facts.status().code();
+  if (!facts.ok() && code != Code::kNotFound && code != Code::kInvalid) return facts.status();
+  return Error(Code::kIo, "{} was {} while in use", path, facts.ok() ? "replaced" : "removed")
+      .At({.file = path});
+}
+
 Status ReadExactly(File& file, std::uint64_t offset, std::span<char> buffer) {
   TF_ASSIGN(const std::size_t length, file.Read(offset, buffer));
   if (length == buffer.size()) return {};
-  return Error(Code::kCorrupt, "{} ends before byte {}", file.path(), offset + buffer.size());
+  return Error(Code::kCorrupt, "{} ends before byte {}", file.path(), offset + buffer.size())
+      .At({.file = file.path(), .offset = offset + length, .length = buffer.size() - length});
 }
 
 Status ReadPadded(File& file, std::uint64_t offset, std::span<char> buffer) {
@@ -152,7 +203,7 @@ Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path) {
   Reader reader(bytes);
   const std::uint64_t checksum = reader.ReadFixed64();
   if (!reader.ok() || checksum != Checksum(reader.rest())) {
-    return Error(Code::kCorrupt, "{} fails its checksum", path);
+    return Error(Code::kCorrupt, "{} fails its checksum", path).At({.file = path});
   }
   return std::string(reader.rest());
 }

@@ -3,6 +3,7 @@
 // Small jobs on files and directories, written once over any Disk.
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,12 +20,32 @@ std::string ParentOf(std::string_view path);
 // Makes the directory and any missing parents. On return its name is durable, even if an earlier
 // run made it and crashed before the sync.
 Status CreateDirectories(Disk& disk, const std::string& path);
-// Durably removes a file, or a directory with all that it holds. A missing path is success.
+
+// None of these removes what a link leads to, and for each a missing path is success (H6).
+
+// Durably removes one file, or a link itself.
+Status RemoveFile(Disk& disk, const std::string& path);
+// Says whether a name is one that the caller gives to its files.
+using NameTest = std::function<bool(std::string_view name)>;
+// Durably removes the files of those names from a directory. It leaves all else, and the directory.
+Status RemoveOwnFiles(Disk& disk, const std::string& directory, const NameTest& is_own);
+// Durably removes a directory, unless it holds anything, or is a link or a mount point.
+Status RemoveIfEmpty(Disk& disk, const std::string& directory);
+// Durably removes a file, or a directory with all that it holds, whoever wrote that. It is for
+// scratch space, and never for a node's data.
 Status RemoveAll(Disk& disk, const std::string& path);
+
+// The paths of the files of those names in a directory. A missing directory has none.
+Result<std::vector<std::string>> ListOwnFiles(Disk& disk, const std::string& directory,
+                                              const NameTest& is_own);
 // The paths of all files at or under `path`, sorted. A missing path has none.
 Result<std::vector<std::string>> ListFiles(Disk& disk, const std::string& path);
 // Copies a file or a directory tree, durably. The disks may be the same.
 Status CopyAll(Disk& from_disk, const std::string& from, Disk& to_disk, const std::string& to);
+
+// An open file takes writes and syncs even after it has been removed, replaced or unmounted, and no
+// restart would find them. This fails with kIo unless `path` still leads to the file of that id.
+Status CheckStillAtPath(Disk& disk, const std::string& path, const FileId& id);
 
 // A read that meets the end of the file is kCorrupt.
 Status ReadExactly(File& file, std::uint64_t offset, std::span<char> buffer);

@@ -18,11 +18,13 @@ namespace {
 struct Inode {
   using Page = std::array<char, kPageBytes>;
 
+  FileId id;
   bool directory = false;
   std::weak_ptr<int> holder;  // Of the directory's lock. Guarded by the disk's mutex_.
   std::mutex mutex;
   std::uint64_t size = 0;               // Guarded by mutex.
   std::map<std::uint64_t, Page> pages;  // Guarded by mutex. Holes are left out.
+  bool allocated = false;               // Guarded by mutex. Its holes count as taken.
 };
 
 class MemoryFile final : public File {
@@ -36,6 +38,7 @@ class MemoryFile final : public File {
         counters_(counters) {}
 
   const std::string& path() const override { return path_; }
+  FileId id() const override { return inode_->id; }
   std::size_t sector_bytes() const override { return sector_bytes_; }
 
   Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
@@ -85,12 +88,25 @@ class MemoryFile final : public File {
       std::fill(last->second.begin() + size_bytes % kPageBytes, last->second.end(), 0);
     }
     inode_->size = size_bytes;
+    inode_->allocated = false;
     return {};
   }
 
   Result<std::uint64_t> Size() override {
     const std::lock_guard lock(inode_->mutex);
     return inode_->size;
+  }
+
+  Status Allocate(std::uint64_t size_bytes) override {
+    TF_TRY(Truncate(size_bytes));
+    const std::lock_guard lock(inode_->mutex);
+    inode_->allocated = true;
+    return {};
+  }
+
+  Result<std::uint64_t> OwnedBytes() override {
+    const std::lock_guard lock(inode_->mutex);
+    return inode_->allocated ? inode_->size : inode_->pages.size() * kPageBytes;
   }
 
  private:
@@ -113,7 +129,7 @@ struct MemoryLock final : DirectoryLock {
 class MemoryDisk final : public Disk {
  public:
   explicit MemoryDisk(std::size_t sector_bytes) : sector_bytes_(sector_bytes) {
-    (inodes_["/"] = std::make_shared<Inode>())->directory = true;
+    inodes_["/"] = NewInode(true);
   }
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
@@ -121,6 +137,15 @@ class MemoryDisk final : public Disk {
     if (mode == OpenMode::kCreate) TF_TRY(Create(path, false));
     TF_ASSIGN(std::shared_ptr<Inode> inode, Lookup(path, false));
     return std::make_unique<MemoryFile>(std::move(inode), path, mode, sector_bytes_, counters_);
+  }
+
+  Result<PathFacts> Stat(const std::string& path) override {
+    const std::lock_guard lock(mutex_);
+    const auto found = inodes_.find(path);
+    if (found == inodes_.end()) return Missing(path);
+    const Inode& inode = *found->second;
+    return PathFacts{inode.directory ? PathFacts::Kind::kDirectory : PathFacts::Kind::kFile,
+                     inode.id};
   }
 
   Status Remove(const std::string& path) override {
@@ -205,10 +230,17 @@ class MemoryDisk final : public Disk {
     return Error(Code::kInvalid, "{} is not a {}", path, directory ? "directory" : "file");
   }
 
+  std::shared_ptr<Inode> NewInode(bool directory) {
+    auto inode = std::make_shared<Inode>();
+    inode->id.inode = ++inodes_made_;
+    inode->directory = directory;
+    return inode;
+  }
+
   Status Create(const std::string& path, bool directory) {
     if (inodes_.contains(path)) return {};
     TF_TRY(Lookup(ParentOf(path), true).status());
-    (inodes_[path] = std::make_shared<Inode>())->directory = directory;
+    inodes_[path] = NewInode(directory);
     return {};
   }
 
@@ -226,6 +258,7 @@ class MemoryDisk final : public Disk {
   IoCounters counters_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Inode>> inodes_;  // Guarded by mutex_.
+  std::uint64_t inodes_made_ = 0;                         // Guarded by mutex_.
 };
 
 }  // namespace

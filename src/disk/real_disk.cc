@@ -1,8 +1,12 @@
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -14,6 +18,7 @@
 #include <map>
 #include <system_error>
 
+#include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
@@ -24,6 +29,8 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kSmallestSectorBytes = 512;
+constexpr std::uint64_t kZerosPerWrite = 1 << 20;
+constexpr std::uint32_t kExtentsPerQuery = 64;
 
 Status SystemError(std::string_view action, std::string_view path, int number = errno) {
   Code code = Code::kIo;
@@ -31,7 +38,47 @@ Status SystemError(std::string_view action, std::string_view path, int number = 
   if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = Code::kDiskFull;
   if (number == ENOTDIR || number == EISDIR) code = Code::kInvalid;
   if (number == EACCES || number == EPERM) code = Code::kDenied;
-  return Error(code, "cannot {} {}: {}", action, path, std::generic_category().message(number));
+  if (number == EBUSY) code = Code::kLocked;
+  if (number == EMFILE || number == ENFILE || number == ENOMEM || number == ENOBUFS ||
+      number == ENOLCK || number == EAGAIN) {
+    code = Code::kOverloaded;
+  }
+  return Error(code, "cannot {} {}: {}", action, path, std::generic_category().message(number))
+      .At({.file = std::string(path)});
+}
+
+// Returns false, with errno set, on failure.
+bool Examine(int directory, const char* path, int flags, struct statx& facts) {
+  return statx(directory, path, flags, STATX_TYPE | STATX_INO | STATX_BTIME, &facts) == 0;
+}
+
+FileId IdOf(const struct statx& facts) {
+  FileId id{.device = makedev(facts.stx_dev_major, facts.stx_dev_minor), .inode = facts.stx_ino};
+  if ((facts.stx_mask & STATX_BTIME) != 0) {
+    id.birth_ns = static_cast<std::uint64_t>(facts.stx_btime.tv_sec) * 1'000'000'000 +
+                  facts.stx_btime.tv_nsec;
+  }
+  return id;
+}
+
+// A file system that cannot map extents shares none that it could show.
+std::uint64_t SharedBytes(int descriptor) {
+  const AlignedBuffer buffer(kPageBytes);
+  static_assert(sizeof(fiemap) + kExtentsPerQuery * sizeof(fiemap_extent) <= kPageBytes);
+  auto& map = *reinterpret_cast<fiemap*>(buffer.data());
+  std::uint64_t shared_bytes = 0;
+  for (std::uint64_t start = 0;;) {
+    std::ranges::fill(buffer.span(), 0);
+    map.fm_start = start;
+    map.fm_length = FIEMAP_MAX_OFFSET - start;
+    map.fm_extent_count = kExtentsPerQuery;
+    if (ioctl(descriptor, FS_IOC_FIEMAP, &map) != 0) return shared_bytes;
+    for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
+      if ((extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0) shared_bytes += extent.fe_length;
+      start = extent.fe_logical + extent.fe_length;
+    }
+    if (map.fm_mapped_extents < kExtentsPerQuery) return shared_bytes;
+  }
 }
 
 class Descriptor {
@@ -70,14 +117,17 @@ std::size_t SectorBytesOfDevice(dev_t device) {
 
 class RealFile final : public File {
  public:
-  RealFile(Descriptor descriptor, std::string path, std::size_t sector_bytes, IoCounters& counters)
+  RealFile(Descriptor descriptor, std::string path, FileId id, std::size_t sector_bytes,
+           IoCounters& counters)
       : descriptor_(std::move(descriptor)),
         path_(std::move(path)),
+        id_(id),
         sector_bytes_(sector_bytes),
         counters_(counters) {}
 
   int descriptor() const { return descriptor_.number(); }
   const std::string& path() const override { return path_; }
+  FileId id() const override { return id_; }
   std::size_t sector_bytes() const override { return sector_bytes_; }
 
   Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
@@ -120,9 +170,30 @@ class RealFile final : public File {
     return static_cast<std::uint64_t>(facts.st_size);
   }
 
+  // Space that was never written is not compressed, and XFS does not share it with a copy.
+  Status Allocate(std::uint64_t size_bytes) override {
+    if (fallocate(descriptor(), 0, 0, static_cast<off_t>(size_bytes)) == 0) return {};
+    if (errno != EOPNOTSUPP) return SystemError("allocate", path_);
+    const std::uint64_t padded_bytes = RoundUp(size_bytes, sector_bytes_);
+    const AlignedBuffer zeros(std::min(padded_bytes, kZerosPerWrite));
+    std::ranges::fill(zeros.span(), 0);
+    for (std::uint64_t offset = 0; offset < padded_bytes; offset += zeros.size()) {
+      TF_TRY(Write(offset, zeros.span().first(std::min(zeros.size(), padded_bytes - offset))));
+    }
+    return Truncate(size_bytes);
+  }
+
+  Result<std::uint64_t> OwnedBytes() override {
+    struct stat facts{};
+    if (fstat(descriptor(), &facts) != 0) return SystemError("measure", path_);
+    const auto stored_bytes = static_cast<std::uint64_t>(facts.st_blocks) * S_BLKSIZE;
+    return stored_bytes - std::min(stored_bytes, SharedBytes(descriptor()));
+  }
+
  private:
   const Descriptor descriptor_;
   const std::string path_;
+  const FileId id_;
   const std::size_t sector_bytes_;
   IoCounters& counters_;
 };
@@ -138,17 +209,32 @@ class RealDisk final : public Disk {
     const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
                       (mode == OpenMode::kCreate ? O_CREAT : 0);
     Descriptor descriptor(open(path.c_str(), flags, 0644));
-    struct stat facts{};
-    if (descriptor.number() < 0 || fstat(descriptor.number(), &facts) != 0) {
+    struct statx facts{};
+    if (descriptor.number() < 0 || !Examine(descriptor.number(), "", AT_EMPTY_PATH, facts)) {
       return SystemError("open", path);
     }
-    if (S_ISDIR(facts.st_mode)) return SystemError("open", path, EISDIR);
+    if (S_ISDIR(facts.stx_mode)) return SystemError("open", path, EISDIR);
     // A file system with no direct I/O, such as an older tmpfs, works through its cache.
     if (fcntl(descriptor.number(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
       return SystemError("open", path);
     }
-    return std::make_unique<RealFile>(std::move(descriptor), path, SectorBytesAt(path, facts),
-                                      counters_);
+    const FileId id = IdOf(facts);
+    return std::make_unique<RealFile>(std::move(descriptor), path, id,
+                                      SectorBytesAt(path, id.device), counters_);
+  }
+
+  Result<PathFacts> Stat(const std::string& path) override {
+    using Kind = PathFacts::Kind;
+    struct statx facts{};
+    if (!Examine(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, facts)) {
+      return SystemError("examine", path);
+    }
+    if (!S_ISLNK(facts.stx_mode)) {
+      return PathFacts{S_ISDIR(facts.stx_mode) ? Kind::kDirectory : Kind::kFile, IdOf(facts)};
+    }
+    if (Examine(AT_FDCWD, path.c_str(), 0, facts)) return PathFacts{Kind::kLink, IdOf(facts)};
+    if (errno == ENOMEM || errno == EIO) return SystemError("examine", path);
+    return PathFacts{Kind::kLink};
   }
 
   Status Remove(const std::string& path) override {
@@ -192,14 +278,15 @@ class RealDisk final : public Disk {
   }
 
   Result<std::uint64_t> FreeBytes(const std::string& path) override {
-    struct statfs facts{};
-    if (statfs(path.c_str(), &facts) != 0) return SystemError("measure", path);
-    return std::uint64_t{facts.f_bavail} * static_cast<std::uint64_t>(facts.f_bsize);
+    struct statvfs facts{};
+    if (statvfs(path.c_str(), &facts) != 0) return SystemError("measure", path);
+    // Blocks are counted in f_frsize. f_bsize is only the size of I/O that the file system prefers.
+    return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
   std::size_t SectorBytes(const std::string& path) override {
     struct stat facts{};
-    if (stat(path.c_str(), &facts) == 0) return SectorBytesAt(path, facts);
+    if (stat(path.c_str(), &facts) == 0) return SectorBytesAt(path, facts.st_dev);
     const std::string parent = ParentOf(path);
     return parent == path ? kPageBytes : SectorBytes(parent);
   }
@@ -230,13 +317,13 @@ class RealDisk final : public Disk {
   Counters counters() const override { return counters_.Get(); }
 
  private:
-  std::size_t SectorBytesAt(const std::string& path, const struct stat& facts) {
+  std::size_t SectorBytesAt(const std::string& path, dev_t device) {
     const std::lock_guard lock(mutex_);
-    std::size_t& bytes = sector_bytes_[facts.st_dev];
+    std::size_t& bytes = sector_bytes_[device];
     if (bytes == 0) {
       struct statfs system{};
       const bool in_memory = statfs(path.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
-      bytes = in_memory ? kSmallestSectorBytes : SectorBytesOfDevice(facts.st_dev);
+      bytes = in_memory ? kSmallestSectorBytes : SectorBytesOfDevice(device);
     }
     return bytes;
   }

@@ -23,7 +23,11 @@ bool TrackedNames::Change::Precedes(const Change& later) const {
 }
 
 Result<std::shared_ptr<TrackedFile>> TrackedNames::OpenLocked(const std::string& path) {
-  if (const auto found = files_.find(path); found != files_.end()) return found->second;
+  if (const auto found = files_.find(path); found != files_.end()) {
+    // Someone else may have removed or replaced it.
+    if (CheckStillAtPath(base_, path, found->second->cache().id()).ok()) return found->second;
+    files_.erase(found);
+  }
   TF_ASSIGN(std::unique_ptr<File> file, base_.Open(path, OpenMode::kWrite));
   return files_[path] = std::make_shared<TrackedFile>(std::move(file));
 }

@@ -165,6 +165,8 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
     if (!copy.ok()) copy = ReadCopy(disk, path);
     const Code code = copy.status().code();
     if (code == Code::kNewerFormat) return copy.status().During(path);
+    // A shortage says nothing of the copy, which may be the higher one.
+    if (code == Code::kOverloaded) return copy.status();
     if (!copy.ok()) {
       if (!invalid) invalid = index;
       if (code != Code::kNotFound && code != Code::kCorrupt) unreadable = copy.status();
@@ -221,6 +223,7 @@ Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {
     TF_ASSIGN(file, disk_->Open(PathOf(directory_, copy), OpenMode::kCreate));
   }
   TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(marker, ++sequence_)));
+  TF_TRY(CheckStillAtPath(*disk_, file->path(), file->id()));
   // Even a file that was already there may have a name that is not yet durable.
   return first_write ? disk_->SyncDirectory(directory_) : Status();
 }

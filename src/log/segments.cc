@@ -6,6 +6,7 @@
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/files.h"
+#include "log/log_files.h"
 
 namespace tallyfold::logs {
 namespace {
@@ -51,7 +52,8 @@ Status Segments::Unreadable(std::uint64_t sector) const {
                  options_.store);
   }
   return Error(Code::kCorrupt, "{} is damaged at position {} (byte {} of {})", options_.store,
-               PositionOf(sector), OffsetOf(sector), PathOf(IndexOf(sector)));
+               PositionOf(sector), OffsetOf(sector), PathOf(IndexOf(sector)))
+      .At({options_.store, PathOf(IndexOf(sector)), OffsetOf(sector), kSectorBytes});
 }
 
 Result<std::vector<std::uint64_t>> Segments::Load() {
@@ -216,8 +218,11 @@ Status SegmentWriter::WriteAt(std::uint64_t offset, std::span<const char> bytes)
 Status SegmentWriter::SyncFile() {
   if (unsynced_.empty()) return {};
   Status synced = file_->Sync();
+  if (synced.ok()) {
+    unsynced_.clear();
+    return CheckStillAtPath(segments_.disk(), file_->path(), file_->id());
+  }
   for (const auto& [offset, length] : std::exchange(unsynced_, {})) {
-    if (synced.ok()) break;
     const AlignedBuffer zeros(length);
     std::ranges::fill(zeros.span(), 0);
     if (!WriteAt(offset, zeros.span()).ok()) break;
@@ -233,3 +238,14 @@ Status SegmentWriter::Sync() {
 }
 
 }  // namespace tallyfold::logs
+
+namespace tallyfold {
+
+bool IsSegmentName(std::string_view name) { return logs::ParseName(name).has_value(); }
+
+Status RemoveLog(Disk& disk, const std::string& directory) {
+  TF_TRY(RemoveOwnFiles(disk, directory, IsSegmentName));
+  return RemoveIfEmpty(disk, directory);
+}
+
+}  // namespace tallyfold
