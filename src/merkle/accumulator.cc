@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -43,6 +44,7 @@ struct Range {
   std::uint64_t end = 0;
 
   std::uint64_t size() const { return end - begin; }
+  friend auto operator<=>(const Range&, const Range&) = default;
 };
 
 // A walk down from the root. Building a proof and checking one both follow it.
@@ -116,10 +118,33 @@ std::optional<Climbed> Climb(const Walk& walk, const Hash& start, std::span<cons
   return climbed;
 }
 
+// The nodes on the way from a run's last leaf to the root, those beside that way, and the peaks
+// that the run started from.
+std::map<Range, Hash> NodesAround(const ProvedLeaves& run, const Walk& walk) {
+  std::map<Range, Hash> nodes;
+  Range reached = walk.reached;
+  Hash hash = run.leaf_hashes.back();
+  for (std::size_t i = 0; i < walk.beside.size(); ++i) {
+    const Range& sibling = walk.beside[i];
+    nodes[reached] = hash;
+    nodes[sibling] = run.last_proof[i];
+    hash =
+        sibling < reached ? NodeHash(run.last_proof[i], hash) : NodeHash(hash, run.last_proof[i]);
+    reached = {std::min(reached.begin, sibling.begin), std::max(reached.end, sibling.end)};
+  }
+  Range peak;
+  for (const Hash& root : run.start.peaks()) {
+    peak = {peak.end, peak.end + std::bit_floor(run.start.size() - peak.end)};
+    nodes[peak] = root;
+  }
+  return nodes;
+}
+
 bool IsConsistent(const TreeHead& older, const TreeHead& newer, std::span<const Hash> proof) {
   if (older.size > newer.size) return false;
+  if (older.size == 0 && older.root != RootOfPeaks({})) return false;
   if (older.size == newer.size) return proof.empty() && older.root == newer.root;
-  if (older.size == 0) return proof.empty() && older.root == RootOfPeaks({});
+  if (older.size == 0) return proof.empty();
 
   // The proof opens with the old tree's last peak, unless that is the old root itself.
   const Walk walk = WalkToOldEdge(older.size, newer.size);
@@ -196,6 +221,31 @@ Result<std::vector<Hash>> ProveInclusion(std::uint64_t index, std::uint64_t size
     return Error(Code::kInvalid, "an accumulator of {} leaves has no leaf {}", size, index);
   }
   return FetchRoots(WalkToLeaf(index, size).beside, source);
+}
+
+Result<std::vector<std::vector<Hash>>> ProveFromLastLeaf(const ProvedLeaves& run,
+                                                         std::span<const std::uint64_t> indexes,
+                                                         std::uint64_t size) {
+  const std::uint64_t last = run.start.size() + run.leaf_hashes.size() - 1;
+  const Walk last_walk = WalkToLeaf(std::min(last, size - 1), size);
+  if (last >= size || last_walk.beside.size() != run.last_proof.size()) {
+    return Error(Code::kInvalid, "the proof is not of leaf {} among {}", last, size);
+  }
+  const std::map<Range, Hash> around = NodesAround(run, last_walk);
+  // Any other node beside the way to one of the leaves ends within the run, which completed it.
+  const CompletedNodes completed = Frontier(run.start).Append(run.leaf_hashes);
+  const auto root_of = [&](const Range& range) {
+    if (const auto node = around.find(range); node != around.end()) return node->second;
+    const CompletedNodes::Level& level = completed.levels[std::countr_zero(range.size())];
+    return level.hashes[range.begin / range.size() - level.first_index];
+  };
+  std::vector<std::vector<Hash>> proofs;
+  for (const std::uint64_t index : indexes) {
+    TF_CHECK(index >= run.start.size() && index <= last);
+    std::vector<Hash>& proof = proofs.emplace_back();
+    for (const Range& range : WalkToLeaf(index, size).beside) proof.push_back(root_of(range));
+  }
+  return proofs;
 }
 
 Result<std::vector<Hash>> ProveConsistency(std::uint64_t old_size, std::uint64_t new_size,

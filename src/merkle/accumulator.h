@@ -73,6 +73,19 @@ Result<Frontier> FrontierAt(std::uint64_t size, const NodeSource& source);
 // kInvalid unless index < size.
 Result<std::vector<Hash>> ProveInclusion(std::uint64_t index, std::uint64_t size,
                                          const NodeSource& source);
+
+// Leaves that follow one another, with what lies on either side of them.
+struct ProvedLeaves {
+  const Frontier& start;
+  std::span<const Hash> leaf_hashes;  // Not empty.
+  std::span<const Hash> last_proof;   // The inclusion proof of the last of them.
+};
+// The inclusion proofs of some of the run's leaves, in the same tree of `size` leaves. It fetches
+// nothing.
+Result<std::vector<std::vector<Hash>>> ProveFromLastLeaf(const ProvedLeaves& run,
+                                                         std::span<const std::uint64_t> indexes,
+                                                         std::uint64_t size);
+
 // kInvalid unless old_size <= new_size. Empty when they are equal or the old one is zero.
 Result<std::vector<Hash>> ProveConsistency(std::uint64_t old_size, std::uint64_t new_size,
                                            const NodeSource& source);

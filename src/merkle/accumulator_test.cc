@@ -54,6 +54,34 @@ TEST_F(AccumulatorTest, BatchesOfAnySizeMatchTheModel) {
   EXPECT_EQ(AccumulatorRoot(leaves_), frontier_.Root());
 }
 
+TEST_F(AccumulatorTest, OneProofGivesThoseOfTheLeavesBeforeIt) {
+  Grow(21);
+  for (std::uint64_t size = 1; size <= leaves_.size(); ++size) {
+    for (std::uint64_t last = 0; last < size; ++last) {
+      const std::vector<Hash> last_proof = *ProveInclusion(last, size, source_);
+      std::vector<std::uint64_t> indexes;
+      std::vector<std::vector<Hash>> expected;
+      for (std::uint64_t first = last + 1; first-- > 0;) {
+        indexes.push_back(first);
+        expected.push_back(*ProveInclusion(first, size, source_));
+        const Frontier start = *FrontierAt(first, source_);
+        const ProvedLeaves run{start, std::span(leaves_).subspan(first, indexes.size()),
+                               last_proof};
+        ASSERT_EQ(*ProveFromLastLeaf(run, indexes, size), expected) << first << " to " << last;
+      }
+    }
+  }
+}
+
+TEST_F(AccumulatorTest, AnEmptyTreeHasOnlyOneRoot) {
+  Grow(1);
+  const TreeHead wrong{0, leaves_[0]};
+  EXPECT_OK(VerifyConsistency(Head(0), Head(0), {}));
+  EXPECT_TRUE(HasCode(VerifyConsistency(wrong, wrong, {}), Code::kCorrupt));
+  EXPECT_TRUE(HasCode(VerifyConsistency(Head(0), wrong, {}), Code::kCorrupt));
+  EXPECT_TRUE(HasCode(VerifyConsistency(wrong, Head(1), {}), Code::kCorrupt));
+}
+
 TEST_F(AccumulatorTest, LargeBatchesOnWorkersMatchTheModel) {
   const auto runtime = NewRealRuntime();
   WorkerPool workers(*runtime, "test", 4);

@@ -6,25 +6,24 @@
 #include <functional>
 #include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/ics23.h"
+#include "rpc/caller.h"
+#include "rpc/confirmations.h"
 #include "rpc/messages.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
 
-// Proofs and records are read at most this many at a time, with the reply's size checked in
-// between.
-constexpr std::size_t kSliceKeys = 32;
-constexpr std::size_t kUnprovedSliceKeys = 128;
-constexpr std::uint32_t kDefaultStatementLimit = 100;
-// What a key or a change takes on its way through the stores and into a reply, beside its value.
-constexpr std::size_t kEntryOverheadBytes = 384;
+// Keys are read at most this many at a time. In between, the reply's size is checked, and the work
+// stops if the caller has left.
+constexpr std::size_t kProvedSliceKeys = 32;
+constexpr std::size_t kRecordSliceKeys = 128;
+constexpr std::size_t kNumberSliceKeys = 2'048;
 
 Status ReadSlice(const Snapshot& snapshot, const v1::GetBatchRequest& request,
                  std::span<const std::string_view> state_keys, v1::GetBatchReply& reply) {
@@ -82,41 +81,17 @@ Status LookAtValues(const Snapshot& snapshot, std::span<const std::string_view> 
   return {};
 }
 
-// Fills one page of a statement from changes that come newest first.
-class StatementPage {
- public:
-  StatementPage(const v1::Key& key, std::size_t limit, ReadRoom::Claim& claim,
-                v1::GetStatementReply& reply)
-      : key_(key), limit_(limit), claim_(claim), reply_(reply) {}
-
-  // One change more than the page holds shows where the next page starts.
-  std::size_t wanted() const {
-    if (reply_.has_next_version()) return 0;
-    return bytes_ > kPartBytes ? 1 : limit_ - reply_.changes_size() + 1;
-  }
-
-  Status Add(std::span<const Snapshot::Change> changes) {
-    for (const Snapshot::Change& change : changes) {
-      if (wanted() == 1) {
-        reply_.set_next_version(Number(change.version));
-        break;
-      }
-      v1::GetStatementReply::Change& added = *reply_.add_changes();
-      added.set_version(Number(change.version));
-      TF_TRY(ToEntry(key_, change.value, *added.mutable_entry()));
-      bytes_ += added.entry().value().size();
-      TF_TRY(claim_.Add(2 * added.entry().value().size()));
-    }
+// The oldest kept version's parent is pruned, but its header stays with that version's records.
+Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim) {
+  Result<Header> parent = engine.HeaderAt(Previous(snapshot.header().version));
+  if (parent.status().code() != Code::kPruned) return parent;
+  TF_TRY(claim.Look(1, [&]() -> Status {
+    TF_ASSIGN(const VersionRecords version, snapshot.ExportRecords());
+    parent = version.parent;
     return {};
-  }
-
- private:
-  const v1::Key& key_;
-  const std::size_t limit_;
-  ReadRoom::Claim& claim_;
-  v1::GetStatementReply& reply_;
-  std::size_t bytes_ = 0;
-};
+  }));
+  return parent;
+}
 
 }  // namespace
 
@@ -124,20 +99,6 @@ grpc::Slice Encode(const google::protobuf::MessageLite& message) {
   grpc_slice bytes = grpc_slice_malloc(message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(GRPC_SLICE_START_PTR(bytes));
   return {bytes, grpc::Slice::STEAL_REF};
-}
-
-Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& out) {
-  TF_ASSIGN(const CertifiedSnapshot certified, replica.ReadCertified());
-  const Version anchor = certified.snapshot->header().version;
-  if (anchor < header.version) {
-    return Error(Code::kNotReady, "no certificate covers version {} yet", Number(header.version));
-  }
-  ToMessage(header, *out.mutable_header());
-  if (certified.certificate) ToMessage(*certified.certificate, *out.mutable_certificate());
-  if (anchor == header.version) return {};
-  TF_ASSIGN(const auto path, certified.snapshot->ProveInclusion(header.accumulator_size));
-  ToMessage(path, *out.mutable_path());
-  return {};
 }
 
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
@@ -162,51 +123,16 @@ Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
     return Error(Code::kInvalid, "the reply would pass {}: ask for fewer keys at a time",
                  FormatSize(kMaxBatchReplyBytes));
   };
-  // Balances alone go in one slice.
-  const bool all_small =
-      !request.prove() && std::ranges::none_of(request.keys(), &v1::Key::has_record);
-  const std::size_t slice_keys = request.prove() ? kSliceKeys : kUnprovedSliceKeys;
+  const bool has_records = std::ranges::any_of(request.keys(), &v1::Key::has_record);
+  const std::size_t unproved_keys = has_records ? kRecordSliceKeys : kNumberSliceKeys;
+  const std::size_t slice_keys = request.prove() ? kProvedSliceKeys : unproved_keys;
   for (std::span rest(views); !rest.empty();) {
-    const auto slice = rest.first(all_small ? rest.size() : std::min(slice_keys, rest.size()));
+    TF_TRY(CheckCaller(claim.call()));
+    const auto slice = rest.first(std::min(slice_keys, rest.size()));
     rest = rest.subspan(slice.size());
     TF_ASSIGN(const bool small, AreSmall(snapshot, request, reply.entries_size(), slice));
     TF_TRY(small ? read(slice) : LookAtValues(snapshot, slice, claim, read));
   }
-  return {};
-}
-
-Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
-                       const v1::GetStatementRequest& request, ReadRoom::Claim& claim,
-                       v1::GetStatementReply& reply) {
-  TF_ASSIGN(const std::string state_key, StateKeyOf(request.key()));
-  if (request.limit() > kMaxStatementLimit) {
-    return Error(Code::kInvalid, "a page holds at most {} changes", kMaxStatementLimit);
-  }
-  std::size_t limit = request.limit() == 0 ? kDefaultStatementLimit : request.limit();
-  const bool large = request.key().has_record();
-  if (large) limit = std::min(limit, kSliceKeys);
-  TF_TRY(claim.Add(limit * kEntryOverheadBytes));
-
-  const auto floor = [&] { return replica.engine()->floor().value_or(Version{}); };
-  const Version first_floor = floor();
-  StatementPage page(request.key(), limit, claim, reply);
-  // Values that may be large are read a few at a time, each lot from just below the one before.
-  for (CommitPoint from = snapshot.header().version; from && page.wanted() > 0;) {
-    const Version version = *std::exchange(from, std::nullopt);
-    const std::size_t count = large ? std::min(page.wanted(), claim.widest_look()) : page.wanted();
-    const auto read = [&]() -> Status {
-      TF_ASSIGN(const auto source, replica.ReadAt(version));
-      TF_ASSIGN(const std::vector<Snapshot::Change> changes, source->Changes(state_key, count));
-      if (changes.size() == count && changes.back().version > first_floor) {
-        from = Previous(changes.back().version);
-      }
-      return page.Add(changes);
-    };
-    const Status status = large ? claim.Look(count, read) : read();
-    // If retention has overtaken the page, it ends at the new floor.
-    if (status.code() != Code::kPruned || reply.changes().empty()) TF_TRY(status);
-  }
-  reply.set_floor(Number(std::max(first_floor, floor())));
   return {};
 }
 
@@ -231,7 +157,7 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
   reply.set_leaf_index(header.accumulator_size - snapshot.transaction_count() + request.index());
   TF_ASSIGN(const std::vector<Hash> path, snapshot.ProveInclusion(reply.leaf_index()));
   ToMessage(path, *reply.mutable_path());
-  TF_ASSIGN(const Header parent, replica.engine()->HeaderAt(Previous(header.version)));
+  TF_ASSIGN(const Header parent, ParentOf(*replica.engine(), snapshot, claim));
   ToMessage(parent, *reply.mutable_parent());
   return Confirm(replica, header, *reply.mutable_confirmation());
 }

@@ -17,22 +17,16 @@ namespace tallyfold {
 inline constexpr int kMaxBatchKeys = 10'000;
 inline constexpr std::size_t kMaxBatchReplyBytes = 64 << 20;
 inline constexpr std::uint32_t kMaxStatementLimit = 10'000;
-// Pages and stream parts end once they pass this.
+// The size of a page, and of a part of the stream.
 inline constexpr std::size_t kPartBytes = 1 << 20;
+// What a key or a change takes on its way through the stores and into a reply, beside its value.
+inline constexpr std::size_t kEntryOverheadBytes = 384;
 
 grpc::Slice Encode(const google::protobuf::MessageLite& message);
-
-// Ties a committed header to the replica's newest certificate.
-Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& out);
 
 // Fills in the entries. A reply that would pass kMaxBatchReplyBytes is kInvalid.
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
                    ReadRoom::Claim& claim, v1::GetBatchReply& reply);
-
-// Fills in the changes and the next version.
-Status AnswerStatement(const Replica& replica, const Snapshot& snapshot,
-                       const v1::GetStatementRequest& request, ReadRoom::Claim& claim,
-                       v1::GetStatementReply& reply);
 
 Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
                          const v1::GetTransactionRequest& request, ReadRoom::Claim& claim,

@@ -32,7 +32,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {Code::kDenied, grpc::PERMISSION_DENIED},
     {Code::kExists, grpc::ALREADY_EXISTS},
     {Code::kIo, grpc::INTERNAL},
-    {Code::kMismatch, grpc::INTERNAL},
+    {Code::kMismatch, grpc::FAILED_PRECONDITION},
     {Code::kNewerFormat, grpc::INTERNAL},
     {Code::kLocked, grpc::INTERNAL},
 });

@@ -4,10 +4,13 @@
 
 #include "base/check.h"
 #include "rpc/answers.h"
+#include "rpc/caller.h"
+#include "rpc/confirmations.h"
 #include "rpc/guarded_service.h"
 #include "rpc/messages.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
+#include "rpc/statement.h"
 #include "rpc/stream.h"
 #include "rpc/turnstile.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -39,19 +42,9 @@ namespace {
 using namespace std::chrono_literals;
 using grpc::ServerContext;
 using Claim = ReadRoom::Claim;
-using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
-constexpr Duration kLongestWait = 30s;
-// A quorum may acknowledge a version a moment before this node commits it.
-constexpr Duration kLagAllowance = 500ms;
 // How long a read, or a stream that has not begun, waits for room.
 constexpr Duration kLongestQueueing = 5s;
-
-// A little less than the caller will wait, so that it hears the node's reason for giving up.
-Duration TimeLeft(const ServerContext& context) {
-  const auto now = std::chrono::system_clock::now();
-  return std::max<Duration>(std::min(context.deadline(), now + kLongestWait) - now, 0s) * 9 / 10;
-}
 
 template <typename Request>
 CommitPoint VersionOf(const Request& request) {
@@ -173,7 +166,7 @@ class LedgerService final : public StatusService {
       if (kIsHeader && VersionOf(request) != Version{0}) TF_TRY(access_.RequireReader(context));
       Claim& claim = out.claim.emplace(reads_, context);
       TF_TRY(claim.Enter());
-      TF_ASSIGN(const SnapshotPointer snapshot, Choose(context, VersionOf(request)));
+      TF_ASSIGN(const SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
       claim.SetPatience(QueueingTime(context));
       TF_TRY(claim.Build([&]() -> Status {
         Reply reply;
@@ -255,7 +248,8 @@ class LedgerService final : public StatusService {
   Status GetConsistency(const Read& read, const v1::GetConsistencyRequest& request,
                         v1::GetConsistencyReply& reply) {
     const Snapshot& newer = read.snapshot;
-    TF_ASSIGN(const SnapshotPointer older, Choose(read.context, Version{request.older_version()}));
+    TF_ASSIGN(const SnapshotPointer older,
+              ReadFor(read.context, replica_, Version{request.older_version()}));
     if (older->header().version > newer.header().version) {
       return Error(Code::kInvalid, "older_version is above version {}", reply.version());
     }
@@ -269,14 +263,9 @@ class LedgerService final : public StatusService {
                    grpc::internal::WriterInterface<grpc::ByteBuffer>& writer) {
     Claim claim(streams_, context);
     TF_TRY(claim.Enter());
-    Version first{request.from_version()};
-    if (!request.has_from_version()) {
-      TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
-      first = Next(newest->header().version);
-    }
     claim.SetPatience(QueueingTime(context));
     const auto write = [&](const grpc::ByteBuffer& part) { return writer.Write(part); };
-    return StreamVersions(replica_, request, first, {context, claim, write});
+    return StreamVersions(replica_, request, {claim, write});
   }
 
   Status Submit(const ServerContext& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
@@ -305,15 +294,6 @@ class LedgerService final : public StatusService {
       submission.whole_block_after = newest->header().version;
     }
     return submission;
-  }
-
-  Result<SnapshotPointer> Choose(const ServerContext& context, CommitPoint version) {
-    if (!version) return replica_.ReadFresh(TimeLeft(context));
-    Result<SnapshotPointer> snapshot = replica_.ReadAt(*version);
-    if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
-    if (*version > replica_.status().ordered) return snapshot;
-    TF_TRY(replica_.WaitForVersion(*version, std::min(kLagAllowance, TimeLeft(context))).status());
-    return replica_.ReadAt(*version);
   }
 
   Replica& replica_;

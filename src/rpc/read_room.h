@@ -39,6 +39,8 @@ class ReadRoom {
     Claim(ReadRoom& room, grpc::ServerContext& call)
         : room_(room), call_(call), seat_(room.calls_), memory_(room.bytes_) {}
 
+    const grpc::ServerContext& call() const { return call_; }
+
     // Comes first, and never waits.
     Status Enter();
     // From now on each wait ends with kOverloaded after this long, if a time is given.

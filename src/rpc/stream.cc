@@ -1,14 +1,16 @@
 #include "rpc/stream.h"
 
 #include <algorithm>
-#include <deque>
-#include <string>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
-#include "rpc/answers.h"
+#include "merkle/ledger_leaves.h"
+#include "rpc/caller.h"
+#include "rpc/confirmations.h"
 #include "rpc/messages.h"
+#include "rpc/stream_parts.h"
 
 namespace tallyfold {
 namespace {
@@ -17,143 +19,166 @@ using namespace std::chrono_literals;
 
 // A stream that is behind reads this much of its versions at a time.
 constexpr std::size_t kRunBytes = 128 << 10;
+constexpr std::size_t kPathBytes = 48 * sizeof(Hash);
 // How often an idle stream looks whether its reader is still there.
 constexpr Duration kIdleStep = 250ms;
-// What a transaction takes beyond its records' bytes, in the lists or encoded.
-constexpr std::size_t kTransactionOverheadBytes = 32;
-constexpr std::size_t kPieceBytes = 16 << 10;
-
-TransactionRecords RecordsAt(const BlockRecords& records, std::size_t index) {
-  return {records.transactions[index], records.outcomes[index], records.events[index],
-          records.write_sets[index]};
-}
-
-std::size_t BytesOf(const TransactionRecords& one) {
-  return one.transaction.size() + one.events.size() + one.write_set.size();
-}
-
-// The memory for a run of versions: their records, and one part as a message and encoded.
-std::size_t MemoryToSend(const std::vector<VersionRecords>& run) {
-  std::size_t all = 0;
-  std::size_t largest_part = 0;
-  for (const VersionRecords& version : run) {
-    std::size_t bytes = 0;
-    std::size_t largest = 0;
-    for (std::size_t index = 0; index < version.records.transactions.size(); ++index) {
-      const std::size_t one = BytesOf(RecordsAt(version.records, index));
-      bytes += one + kTransactionOverheadBytes;
-      largest = std::max(largest, one);
-    }
-    all += sizeof(version) + bytes;
-    largest_part = std::max(largest_part, std::min(bytes, kPartBytes + largest) + largest);
-  }
-  return all + largest_part;
-}
+// A node that is cut off is as quiet as an idle ledger. So after this many idle steps the stream
+// asks a quorum for the newest version, and it ends if the node cannot show that in time.
+constexpr int kStepsPerQuestion = 8;
+constexpr Duration kQuorumPatience = 3s;
 
 class Stream {
  public:
   Stream(Replica& replica, const v1::SubscribeRequest& request, const Subscriber& subscriber)
-      : replica_(replica), request_(request), subscriber_(subscriber), claim_(subscriber.claim) {}
+      : replica_(replica),
+        request_(request),
+        subscriber_(subscriber),
+        call_(subscriber.claim.call()),
+        claim_(subscriber.claim) {}
 
-  Status Run(Version next) {
-    std::size_t first_index = request_.from_index();
-    while (next <= last_) {
-      if (subscriber_.call.IsCancelled()) {
-        return Error(Code::kCancelled, "the stream was cancelled");
-      }
-      const Result<std::shared_ptr<const Snapshot>> snapshot = replica_.ReadAt(next);
-      if (snapshot.status().code() == Code::kNotYetCommitted) {
-        claim_.SetPatience(std::nullopt);
-        const Status waited = replica_.WaitForVersion(next, kIdleStep).status();
-        if (waited.code() != Code::kNotYetCommitted) TF_TRY(waited);
-        continue;
-      }
-      TF_TRY(snapshot.status());
-      TF_TRY(SendVersion(**snapshot, std::exchange(first_index, 0)));
-      next = Next(next);
+  Status Run() {
+    TF_TRY(Begin());
+    while (next_ <= last_) {
+      TF_ASSIGN(const SnapshotPointer snapshot, AwaitNext());
+      TF_TRY(SendVersion(*snapshot));
+      next_ = Next(next_);
+      parent_ = HeaderHash(snapshot->header());
+      is_first_ = false;
     }
     return {};
   }
 
  private:
-  Status ReadAhead(const Snapshot& snapshot) {
-    return claim_.Look(1, [&]() -> Status {
-      TF_ASSIGN(std::vector<VersionRecords> run, snapshot.RecordsOnward(last_, kRunBytes));
-      TF_TRY(claim_.Add(MemoryToSend(run)));
-      for (VersionRecords& version : run) read_ahead_.push_back(std::move(version.records));
+  Status Begin() {
+    if (request_.has_after()) {
+      TF_ASSIGN(const Header after, SavedHeader());
+      next_ = Next(after.version);
+      parent_ = HeaderHash(after);
+    } else if (request_.has_from_version()) {
+      next_ = Version{request_.from_version()};
+    } else {
+      TF_ASSIGN(const SnapshotPointer newest, ReadFor(call_, replica_, std::nullopt));
+      next_ = Next(newest->header().version);
       return {};
-    });
+    }
+    const Status held = replica_.ReadAt(next_).status();
+    if (held.code() != Code::kNotYetCommitted) return held;
+
+    // A reader that is ahead of the whole ledger has followed a history that a restore gave up. If
+    // it waited, it would miss the versions that take that history's place.
+    TF_TRY(CatchUp(std::min(kQuorumPatience, TimeLeft(call_))));
+    const Result<SnapshotPointer> before = ReadFor(call_, replica_, Previous(next_));
+    TF_TRY(before.status().During(fmt::format("resuming at version {}", Number(next_))));
+    return CheckParent(HeaderHash((*before)->header()));
   }
 
-  Status SendVersion(const Snapshot& snapshot, std::size_t next) {
-    if (request_.headers_only()) {
-      read_ahead_.emplace_back();
-    } else if (read_ahead_.empty()) {
-      TF_TRY(claim_.Build([&] { return ReadAhead(snapshot); }));
+  Result<Header> SavedHeader() const {
+    const Result<Header> after = FromMessage(request_.after());
+    if (after.ok() && after->version != Version{UINT64_MAX} && !request_.has_from_version()) {
+      return after;
     }
-    const std::size_t count = read_ahead_.front().transactions.size();
-    next = std::min(next, count);
-    do {
-      TF_ASSIGN(const grpc::ByteBuffer part, EncodePart(snapshot, read_ahead_.front(), next));
-      if (next == count) read_ahead_.pop_front();
-      if (read_ahead_.empty()) claim_.Keep(part.Length());
+    return Error(Code::kInvalid, "after takes a whole header, in place of from_version");
+  }
+
+  Status CheckParent(const Hash& parent) const {
+    if (!parent_ || *parent_ == parent) return {};
+    return Error(Code::kMismatch, "the ledger's version {} is not the one that the reader has seen",
+                 Number(Previous(next_)));
+  }
+
+  Status CatchUp(Duration timeout) {
+    return ReadFreshFor(call_, replica_, timeout)
+        .status()
+        .During("checking that the stream is up to date");
+  }
+
+  Result<SnapshotPointer> AwaitNext() {
+    for (int steps = 1;; ++steps) {
+      TF_TRY(CheckCaller(call_));
+      Result<SnapshotPointer> snapshot = replica_.ReadAt(next_);
+      if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
+      claim_.SetPatience(std::nullopt);
+      const Status waited = replica_.WaitForVersion(next_, kIdleStep).status();
+      if (waited.code() != Code::kNotYetCommitted) TF_TRY(waited);
+      if (steps % kStepsPerQuestion == 0) TF_TRY(CatchUp(kQuorumPatience));
+    }
+  }
+
+  Status ReadRun(const Snapshot& snapshot) {
+    std::vector<VersionRecords> run;
+    if (request_.headers_only()) {
+      run.push_back({.header = snapshot.header()});
+    } else {
+      TF_TRY(claim_.Build([&] {
+        return claim_.Look(1, [&]() -> Status {
+          TF_ASSIGN(auto found, snapshot.RecordsOnward(last_, kRunBytes));
+          const std::size_t path_bytes = request_.prove() ? found.size() * kPathBytes : 0;
+          TF_TRY(claim_.Add(PartEncoder::MemoryToSend(found) + path_bytes));
+          run = std::move(found);
+          return {};
+        });
+      }));
+    }
+    if (request_.prove()) {
+      TF_ASSIGN(confirmations_, RunConfirmations::Of(replica_, run));
+    }
+    std::ranges::reverse(run);
+    unsent_ = std::move(run);
+    return {};
+  }
+
+  v1::VersionPart EndingOf(const VersionRecords& version) const {
+    v1::VersionPart ending;
+    if (!confirmations_) return ending;
+    confirmations_->Confirm(version.header, *ending.mutable_confirmation());
+    if (is_first_ && next_ > Version{0} && !request_.headers_only()) {
+      ToMessage(version.parent, *ending.mutable_parent());
+      ToMessage(version.parent_frontier, *ending.mutable_parent_frontier());
+    }
+    return ending;
+  }
+
+  Status SendVersion(const Snapshot& snapshot) {
+    TF_TRY(CheckParent(snapshot.header().parent));
+    if (unsent_.empty()) TF_TRY(ReadRun(snapshot));
+    const v1::VersionPart ending = EndingOf(unsent_.back());
+    PartEncoder parts(unsent_.back(), ending,
+                      {.transaction_count = snapshot.transaction_count(),
+                       .first_index = is_first_ ? request_.from_index() : 0,
+                       .whole_transactions = request_.whole_transactions()});
+    while (!parts.done()) {
+      TF_ASSIGN(const grpc::ByteBuffer part, parts.Next());
+      if (parts.done()) unsent_.pop_back();
+      if (unsent_.empty()) claim_.Keep(part.Length());
       claim_.Sending(part.Length());
       if (!subscriber_.write(part)) return Error(Code::kCancelled, "the reader has gone");
       claim_.Sent();
-    } while (next < count);
-    if (read_ahead_.empty()) claim_.Keep(0);
+    }
+    if (unsent_.empty()) claim_.Keep(0);
     // A stream that has begun waits for its turn however long that takes.
     claim_.SetPatience(std::nullopt);
     return {};
   }
 
-  // Encodes the part that starts at `next`, and moves `next` past it. Small transactions take many
-  // times their bytes as messages, so it encodes a piece at a time: joined, they parse as one.
-  Result<grpc::ByteBuffer> EncodePart(const Snapshot& snapshot, const BlockRecords& records,
-                                      std::size_t& next) const {
-    const std::size_t count = records.transactions.size();
-    std::vector<grpc::Slice> pieces;
-    google::protobuf::Arena arena;
-    const auto new_piece = [&] {
-      arena.Reset();
-      return google::protobuf::Arena::CreateMessage<v1::VersionPart>(&arena);
-    };
-    v1::VersionPart* piece = new_piece();
-    piece->set_version(Number(snapshot.header().version));
-    ToMessage(snapshot.header(), *piece->mutable_header());
-    piece->set_transaction_count(static_cast<std::uint32_t>(snapshot.transaction_count()));
-    piece->set_first_index(static_cast<std::uint32_t>(next));
-    for (std::size_t bytes = 0, encoded = 0; next < count && bytes < kPartBytes; ++next) {
-      if (bytes - encoded >= kPieceBytes) {
-        pieces.push_back(Encode(*piece));
-        piece = new_piece();
-        encoded = bytes;
-      }
-      const TransactionRecords one = RecordsAt(records, next);
-      TF_TRY(ToMessage(one, *piece->add_transactions()));
-      bytes += BytesOf(one);
-    }
-    piece->set_last(next == count);
-    if (piece->last() && request_.prove()) {
-      TF_TRY(Confirm(replica_, snapshot.header(), *piece->mutable_confirmation()));
-    }
-    pieces.push_back(Encode(*piece));
-    return grpc::ByteBuffer(pieces.data(), pieces.size());
-  }
-
   Replica& replica_;
   const v1::SubscribeRequest& request_;
   const Subscriber& subscriber_;
+  const grpc::ServerContext& call_;
   ReadRoom::Claim& claim_;
   const Version last_{request_.has_to_version() ? request_.to_version() : UINT64_MAX};
-  std::deque<BlockRecords> read_ahead_;  // The first is the version that is being sent.
+
+  Version next_{};
+  std::optional<Hash> parent_;  // What the header of `next_` must name, if the reader has seen it.
+  bool is_first_ = true;
+  std::vector<VersionRecords> unsent_;             // The rest of a run, with `next_` at the back.
+  std::optional<RunConfirmations> confirmations_;  // Of that run.
 };
 
 }  // namespace
 
-Status StreamVersions(Replica& replica, const v1::SubscribeRequest& request, Version first,
+Status StreamVersions(Replica& replica, const v1::SubscribeRequest& request,
                       const Subscriber& subscriber) {
-  return Stream(replica, request, subscriber).Run(first);
+  return Stream(replica, request, subscriber).Run();
 }
 
 }  // namespace tallyfold

@@ -25,43 +25,63 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender) {
     return receipt->second;
   };
   if (const std::optional<Receipt> receipt = recall()) return receipt;
-  TF_ASSIGN(const bool used, IsUsedAt(newest_, sender));
-  if (!used || sender.sequence == 0) return std::nullopt;
-  TF_ASSIGN(const Version version, FirstUse(sender));
+  TF_ASSIGN(const Sample newest, SampleAt(Number(newest_), sender.client));
+  if (newest.sequence < sender.sequence || sender.sequence == 0) return std::nullopt;
+  const Version floor = engine_.floor().value_or(newest_);
+  TF_ASSIGN(const Version version, FirstUse(sender, newest, floor));
   TF_TRY(Remember(version, sender.client));
   if (const std::optional<Receipt> receipt = recall()) return receipt;
+  if (version <= floor) {
+    return Error(Code::kPruned,
+                 "sequence {} of client {} was used before version {}, where this node's history "
+                 "starts",
+                 sender.sequence, Quote(sender.client), Number(floor));
+  }
   return Error(Code::kCorrupt, "version {} used sequence {} of client {}, but does not hold it",
                Number(version), sender.sequence, Quote(sender.client));
 }
 
-Result<bool> ReceiptFinder::IsUsedAt(Version version, const Sender& sender) const {
-  TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
-  TF_ASSIGN(const std::uint64_t last, LastSequence(*snapshot, sender.client));
-  return last >= sender.sequence;
+Result<ReceiptFinder::Sample> ReceiptFinder::SampleAt(std::uint64_t version,
+                                                      std::string_view client) const {
+  TF_ASSIGN(const auto snapshot, engine_.ReadAt(Version{version}));
+  TF_ASSIGN(const std::uint64_t sequence, LastSequence(*snapshot, client));
+  return Sample{version, sequence};
 }
 
-// Most retries are recent, so the search steps back in doubling strides before it bisects.
-Result<Version> ReceiptFinder::FirstUse(const Sender& sender) const {
-  const std::uint64_t floor = Number(engine_.floor().value_or(newest_));
-  std::uint64_t used = Number(newest_);
-  std::uint64_t unused = used;
-  for (std::uint64_t stride = 1; unused == used; stride *= 2) {
-    if (used <= floor) {
-      return Error(Code::kPruned,
-                   "sequence {} of client {} was used at or before version {}, "
-                   "where this node's history starts",
-                   sender.sequence, Quote(sender.client), floor);
-    }
-    unused = used - std::min(stride, used - floor);
-    TF_ASSIGN(const bool is_used, IsUsedAt(Version{unused}, sender));
-    if (is_used) used = unused;
+// A busy client uses its numbers at a steady rate, so the samples so far say where to look next.
+// Strides at least double on the way back, and every third sample after that halves the range,
+// which bounds the search whatever the client did.
+Result<Version> ReceiptFinder::FirstUse(const Sender& sender, const Sample& newest,
+                                        Version floor) const {
+  // How many versions before `later` the number was used, at the rate between the two samples.
+  const auto distance = [&](const Sample& earlier, const Sample& later) {
+    if (earlier.sequence == later.sequence) return 0.0;
+    return (static_cast<double>(later.sequence - sender.sequence) + 0.5) *
+           static_cast<double>(later.version - earlier.version) /
+           static_cast<double>(later.sequence - earlier.sequence);
+  };
+
+  // Most retries are recent, so the first stride is one version.
+  Sample used = newest;
+  Sample unused = newest;
+  for (double stride = 1; unused.sequence >= sender.sequence;) {
+    used = unused;
+    if (used.version <= Number(floor)) return Version{used.version};
+    const auto room = static_cast<double>(used.version - Number(floor));
+    const auto step = static_cast<std::uint64_t>(std::min(stride, room));
+    TF_ASSIGN(unused, SampleAt(used.version - step, sender.client));
+    stride = std::max(2 * stride, distance(unused, newest) + 1 -
+                                      static_cast<double>(newest.version - unused.version));
   }
-  while (unused + 1 < used) {
-    const std::uint64_t middle = unused + (used - unused) / 2;
-    TF_ASSIGN(const bool is_used, IsUsedAt(Version{middle}, sender));
-    (is_used ? used : unused) = middle;
+  for (std::size_t samples = 1; unused.version + 1 < used.version; ++samples) {
+    const std::uint64_t span = used.version - unused.version;
+    const auto step =
+        samples % 3 == 0 ? span / 2 : static_cast<std::uint64_t>(distance(unused, used));
+    TF_ASSIGN(const Sample sample,
+              SampleAt(used.version - std::clamp<std::uint64_t>(step, 1, span - 1), sender.client));
+    (sample.sequence >= sender.sequence ? used : unused) = sample;
   }
-  return Version{used};
+  return Version{used.version};
 }
 
 Status ReceiptFinder::Remember(Version version, std::string_view client) {

@@ -35,12 +35,19 @@ class ReceiptFinder {
   // It sees the versions up to `newest`.
   ReceiptFinder(const Engine& engine, Version newest) : engine_(engine), newest_(newest) {}
 
-  // Nothing if the number is unused, and kPruned if it was used at or below the history floor.
+  // Nothing if the number is unused, and kPruned if it was used below the history floor.
   Result<std::optional<Receipt>> Find(const Sender& sender);
 
  private:
-  Result<bool> IsUsedAt(Version version, const Sender& sender) const;
-  Result<Version> FirstUse(const Sender& sender) const;
+  // A client's last sequence number as of a version.
+  struct Sample {
+    std::uint64_t version = 0;
+    std::uint64_t sequence = 0;
+  };
+
+  Result<Sample> SampleAt(std::uint64_t version, std::string_view client) const;
+  // The oldest version, down to `floor`, at which the number is used. It is used at `newest`.
+  Result<Version> FirstUse(const Sender& sender, const Sample& newest, Version floor) const;
   Status Remember(Version version, std::string_view client);
 
   const Engine& engine_;

@@ -180,7 +180,10 @@ LIES = {
     "dropped": ("Subscribe", lambda r: r.transactions.pop(), block),
     "reordered": ("Subscribe", lambda r: r.transactions.reverse(), block),
     "write": ("Subscribe", lambda r: flip(r.transactions[0].write_set[0], "value"), block),
-    "frontier": ("GetConsistency", lambda r: r.path.reverse(), block),
+    "frontier": ("Subscribe", lambda r: r.parent_frontier.reverse(), block),
+    "short frontier": ("Subscribe", lambda r: r.parent_frontier.pop(), block),
+    "stream's parent": ("Subscribe", lambda r: flip(r.parent, "block"), block),
+    "consistency": ("GetConsistency", lambda r: r.path.reverse(), lambda c: c.extend(c.header(1))),
     "entry": ("GetStatement", lambda r: add_one(r.changes[0].entry, "balance"), statement),
     "entry order": ("GetStatement", lambda r: r.changes.reverse(), statement),
     "receipt": ("GetReceipt", lambda r: add_one(r.receipt, "index"), lambda c: c.receipt(3)),
@@ -216,6 +219,7 @@ def test_true_answers_to_other_questions_are_caught(network, relay):
             (set_in("GetBatch", "version", 1), balance),
             (set_in("GetBatch", "version", 2), old_balance),
             (set_in("GetTransaction", "index", 1), transaction),
+            (set_in("GetConsistency", "version", 1), lambda c: c.extend(c.header(1))),
             (lambda _, request: setattr(request.keys[0], "account", "a"), balance),
         ):
             with pytest.raises(VerificationError):

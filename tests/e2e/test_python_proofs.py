@@ -6,6 +6,7 @@ import itertools
 import pytest
 from tallyfold import VerificationError
 from tallyfold.accumulator import (
+    EMPTY_ROOT,
     Frontier,
     TreeHead,
     frontier_from_consistency,
@@ -73,6 +74,15 @@ def test_accumulator_proofs(size):
         assert frontier.head() == tree
 
 
+def test_an_empty_accumulator_has_only_one_root():
+    empty, wrong, one = TreeHead(0, EMPTY_ROOT), TreeHead(0, bytes(32)), TreeHead(1, bytes(32))
+    verify_consistency(empty, empty, [])
+    verify_consistency(empty, one, [])
+    for older, newer in ((wrong, wrong), (empty, wrong), (wrong, empty), (wrong, one)):
+        with pytest.raises(VerificationError):
+            verify_consistency(older, newer, [])
+
+
 def field(number, data):
     length = bytes([len(data)] if len(data) < 128 else [len(data) % 128 + 128, len(data) // 128])
     return bytes([number << 3 | 2]) + length + data if data else b""
@@ -96,8 +106,10 @@ def state_tree(keys, depth=0):
     return sha256(b"\1" + left + right), proofs
 
 
+# ICS-23's own vectors name the absent key by its hash, and a node names it as it is.
+@pytest.mark.parametrize("name", [bytes, sha256])
 @pytest.mark.parametrize("size", [1, 2, 3, 12])
-def test_only_the_true_neighbours_show_absence(size):
+def test_only_the_true_neighbours_show_absence(size, name):
     keys = sorted((b"key %d" % i for i in range(size)), key=sha256)
     root, proofs = state_tree(set(keys))
     for key in (b"key %d" % i for i in range(size + 12)):
@@ -105,7 +117,7 @@ def test_only_the_true_neighbours_show_absence(size):
         after = [other for other in keys if sha256(other) > sha256(key)] + [None]
         for left, right in itertools.product([None, *keys], repeat=2):
             neighbours = field(2, proofs.get(left, b"")) + field(3, proofs.get(right, b""))
-            proof = field(2, field(1, key) + neighbours)
+            proof = field(2, field(1, name(key)) + neighbours)
             if key not in keys and (left, right) == (before[-1], after[0]):
                 assert verify_state_proof(root, key, proof) is None
             else:

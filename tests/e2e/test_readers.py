@@ -97,12 +97,25 @@ def insist(attempt):
     return wait_for(answer, "the node to have room")
 
 
+def transactions_in(parts):
+    """Each transaction with its version, joined again if it came in pieces."""
+    pieces = b""
+    for part in parts:
+        for executed in part.transactions:
+            pieces += executed.piece.bytes
+            if not executed.HasField("piece"):
+                yield part.version, executed
+            elif executed.piece.last:
+                yield part.version, pb.ExecutedTransaction.FromString(pieces)
+                pieces = b""
+
+
 def check_whole_stream(parts, pause_seconds=0):
     versions = []
-    for part in parts:
-        assert part.transactions[0].transaction.write.puts[0].value == value_at(part.version)
-        versions.append(part.version)
-        time.sleep(pause_seconds if part.version == 1 else 0)
+    for version, executed in transactions_in(parts):
+        assert executed.transaction.write.puts[0].value == value_at(version)
+        versions.append(version)
+        time.sleep(pause_seconds if version == 1 else 0)
     assert versions == list(range(1, VERSIONS + 1))
     return True
 
@@ -229,4 +242,7 @@ def test_the_largest_requests_succeed_on_a_node_too_small_for_them(make_cluster)
     puts = [{"key": key, "value": value_at(1)} for key in "abc"]
     node.call("Submit", transactions=[{"write": {"puts": puts}}] * 2)
     assert len(node.call("GetBatch", keys=[{"record": "a"}] * 7, prove=True).entries) == 7
-    assert [part.last for part in node.subscribe(from_version=1, to_version=1)] == [False, True]
+    whole = list(node.subscribe(from_version=1, to_version=1, whole_transactions=True))
+    assert [part.last for part in whole] == [False, True]
+    in_pieces = node.subscribe(from_version=1, to_version=1)
+    assert list(transactions_in(in_pieces)) == list(transactions_in(whole))

@@ -47,6 +47,7 @@ void LedgerCopy::Follow(Dice dice) {
     };
     v1::SubscribeRequest request;
     request.set_from_version(next_);
+    request.set_whole_transactions(true);
     const Duration timeout = dice.OneIn(8) ? std::max(turn, 3 * kTurn) : turn;
     const Status ended = session_.Subscribe(node, request, timeout, keep);
     if (next_ > request.from_version()) {
@@ -70,6 +71,7 @@ Status RecordDigests(Session& session, MemberIndex node, std::uint64_t first, st
   v1::SubscribeRequest request;
   request.set_from_version(first);
   request.set_to_version(last);
+  request.set_whole_transactions(true);
   const Time began = session.runtime().Now();
   std::string digests;
   const auto add = [&](std::uint64_t /*version*/, const std::vector<std::string>& parts) {

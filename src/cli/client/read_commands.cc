@@ -24,6 +24,7 @@ struct ReadArguments {
   std::string kind;
   std::string name;
   std::uint64_t number = 0;  // A statement's limit, a transaction's index or a sequence.
+  std::uint64_t since = 0;   // A statement's oldest version.
 };
 
 Result<v1::Key> KeyOf(const ReadArguments& arguments) {
@@ -146,24 +147,32 @@ Status Statement(const ReadArguments& arguments) {
   if (arguments.version) request.set_version(*arguments.version);
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   Client client(target.client);
+  std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
   for (std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number; left > 0;) {
     request.set_limit(
         static_cast<std::uint32_t>(std::min<std::uint64_t>(left, kMaxStatementLimit)));
-    TF_ASSIGN(const auto page, client.Call(&Ledger::GetStatement, request));
-    for (const auto& change : page.changes()) {
+    const auto page = client.Call(&Ledger::GetStatement, request);
+    if (page.status().code() == Code::kPruned && covered) {
+      return page.status().During(fmt::format(
+          "the statement goes back only to version {0}, as --since {0} would ask", *covered));
+    }
+    TF_TRY(page.status());
+    for (const auto& change : page->changes()) {
+      if (change.version() < arguments.since) return {};
       if (arguments.json) {
         PrintJson(ToJson(change.version(), change.entry()));
       } else {
         PrintLine(fmt::format("version {}: {}", change.version(), ToText(change.entry())));
       }
     }
-    if (!page.has_next_version()) {
-      if (page.floor() > 0)
-        fmt::print(stderr, "This history starts at version {}.\n", page.floor());
-      break;
+    if (page->first_version() > page->version()) {
+      return Error(Code::kCorrupt, "a page of the statement covers no version");
     }
-    left -= std::min<std::uint64_t>(left, page.changes_size());
-    request.set_version(page.next_version());
+    covered = page->first_version();
+    if (*covered <= arguments.since) break;
+    left -= std::min<std::uint64_t>(left, page->changes_size());
+    // Where one node's history ends, the client goes on to any that keeps more.
+    request.set_version(*covered - 1);
   }
   return {};
 }
@@ -239,6 +248,7 @@ void AddReadCommands(Command program) {
   AddKey(statement, *arguments);
   arguments->number = 100;
   statement.Add("--limit", arguments->number, "How many to list, or 0 for all");
+  statement.Add("--since", arguments->since, "The oldest version to list");
 
   Command transaction = program.Subcommand("transaction", "Show a transaction and what it did");
   arguments = Declare(transaction, ShowTransaction);

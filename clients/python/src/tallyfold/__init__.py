@@ -4,6 +4,7 @@ from tallyfold.client import Client
 from tallyfold.config import Endpoint, Genesis, Identity, Network, Validator
 from tallyfold.errors import (
     DeniedError,
+    DivergedError,
     HaltedError,
     InvalidError,
     NotFoundError,
@@ -36,6 +37,7 @@ __all__ = [
     "Block",
     "Client",
     "DeniedError",
+    "DivergedError",
     "Endpoint",
     "Event",
     "EventKind",

@@ -1,7 +1,6 @@
 """The ledger's canonical bytes, which are what is hashed and signed."""
 
 import hashlib
-import struct
 
 from tallyfold._messages import from_event_kind, from_outcome
 from tallyfold.errors import VerificationError
@@ -10,7 +9,6 @@ from tallyfold.v1 import ledger_pb2 as pb
 
 HASH_BYTES = 32
 ZERO_HASH = bytes(HASH_BYTES)
-_HEADER = struct.Struct(">32s32sQ32s32s32s32sQ")
 _HAS_SENDER = 0x80
 
 
@@ -32,12 +30,14 @@ def counted(data: bytes) -> bytes:
 
 
 def encode_header(header: Header) -> bytes:
-    before = (header.ledger, header.validators)
-    after = (header.parent, header.block, header.state_root, header.accumulator_root)
-    # `struct` would pad or cut a hash of the wrong length, so that two headers had one encoding.
-    if any(len(digest) != HASH_BYTES for digest in before + after):
-        raise VerificationError("a header is missing or malformed")
-    return _HEADER.pack(*before, header.version, *after, header.accumulator_size)
+    try:
+        return header.to_bytes()
+    except ValueError:
+        raise VerificationError("a header is missing or malformed") from None
+
+
+def header_hash(header: Header) -> bytes:
+    return sha256(encode_header(header))
 
 
 def header_leaf(header: Header) -> bytes:

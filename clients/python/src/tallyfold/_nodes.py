@@ -39,13 +39,20 @@ _CAUSES: dict[str, type[errors.TallyfoldError]] = {
     "not_found": errors.NotFoundError,
     "not_yet_committed": errors.NotYetCommittedError,
     "pruned": errors.PrunedError,
+    "mismatch": errors.DivergedError,
     "denied": errors.DeniedError,
     "halted": errors.HaltedError,
 }
 # Every honest node would say the same.
 _FINAL = (errors.InvalidError, errors.NotFoundError, errors.NotYetCommittedError)
 # Another node may do better, but asking this one again will not.
-_REFUSALS = (errors.PrunedError, errors.DeniedError, errors.HaltedError, errors.VerificationError)
+_REFUSALS = (
+    errors.PrunedError,
+    errors.DivergedError,
+    errors.DeniedError,
+    errors.HaltedError,
+    errors.VerificationError,
+)
 
 
 class SilenceError(errors.UnavailableError):

@@ -3,7 +3,6 @@
 With no verifier they ask for no proof, and take the node's word.
 """
 
-import itertools
 from collections.abc import Sequence
 
 from tallyfold._messages import from_header, from_outcome, from_receipt
@@ -18,11 +17,9 @@ from tallyfold.v1.confirmation_pb2 import Confirmation
 
 _STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/"}
 _RECORD_TAG = b"\x01"
-_PAGE_CHANGES = 1000
-_VERIFIED_PAGE_CHANGES = 16
 
 
-def _stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
+def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
     """What the state holds under `key`, according to `entry`."""
     if not entry.found:
         return None
@@ -39,7 +36,7 @@ def as_record(stored: bytes | None) -> bytes | None:
     return None if stored is None else stored.removeprefix(_RECORD_TAG)
 
 
-def _state_key(key: pb.Key) -> bytes:
+def state_key(key: pb.Key) -> bytes:
     kind = key.WhichOneof("name") or ""
     name: str = getattr(key, kind)
     return _STATE_PREFIXES[kind] + name.encode()
@@ -75,32 +72,11 @@ class Reads:
         version = reply.version if version is None else version
         pairs = zip(keys, reply.entries, strict=True)
         if self.verifier is None:
-            return version, [_stored_value(key, entry) for key, entry in pairs]
+            return version, [stored_value(key, entry) for key, entry in pairs]
         root = self.verifier.confirm(reply.confirmation, version).state_root
         return version, [
-            verify_state_proof(root, _state_key(key), entry.proof) for key, entry in pairs
+            verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs
         ]
-
-    def changes(
-        self, key: pb.Key, version: int, node: Node, seconds: float
-    ) -> tuple[list[tuple[int, bytes | None]], int | None]:
-        """One page of a key's changes, and the version that the next page starts at."""
-        # Each change needs a proof of its own, so a verified page is a short one.
-        limit = _PAGE_CHANGES if self.verifier is None else _VERIFIED_PAGE_CHANGES
-        request = pb.GetStatementRequest(key=key, version=version, limit=limit)
-        reply = node.call("GetStatement", request, pb.GetStatementReply, seconds)
-        page = [(change.version, _stored_value(key, change.entry)) for change in reply.changes]
-        following = reply.next_version if reply.HasField("next_version") else None
-
-        versions = [version + 1, *(changed for changed, _ in page)]
-        versions.append(-1 if following is None else following)
-        if following == version or any(a <= b for a, b in itertools.pairwise(versions)):
-            raise VerificationError("a statement is out of order")
-        if self.verifier is not None:
-            for changed, stored in page:
-                if self.values(node, seconds, [key], changed)[1] != [stored]:
-                    raise VerificationError(f"a statement is wrong about version {changed}")
-        return page, following
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""
@@ -131,9 +107,9 @@ class Reads:
             self.verifier.check_transaction(reply, version, index)
         return reply.executed
 
-    def extension(self, node: Node, seconds: float, older: Header, version: int | None) -> Header:
+    def extension(self, node: Node, seconds: float, older: Header, version: int) -> Header:
         request = pb.GetConsistencyRequest(older_version=older.version, version=version)
         reply = node.call("GetConsistency", request, pb.GetConsistencyReply, seconds)
-        newer = self.confirm(reply.newer, reply.version if version is None else version)
+        newer = self.confirm(reply.newer, version)
         verify_consistency(tree_of(older), tree_of(newer), reply.path)
         return newer

@@ -2,17 +2,19 @@
 
 It needs no proof for each transaction. It keeps the accumulator's frontier, appends each version's
 leaves itself, and compares the root with the certified header's. So a version with a transaction
-changed, missing or out of place is refused whole.
+changed, missing or out of place is refused whole. Each header must also name the one before it, so
+the stream never passes from one history to another.
 """
 
 from collections.abc import Generator
+from dataclasses import asdict
 
-from tallyfold._coding import header_leaf, transaction_leaf
+from tallyfold._coding import header_hash, header_leaf, transaction_leaf
 from tallyfold._messages import from_header
 from tallyfold._nodes import Node, Nodes, SilenceError
 from tallyfold._verifier import Verifier, tree_of
-from tallyfold.accumulator import Frontier, frontier_from_consistency
-from tallyfold.errors import TallyfoldError, VerificationError
+from tallyfold.accumulator import Frontier
+from tallyfold.errors import DivergedError, TallyfoldError, VerificationError
 from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -25,14 +27,18 @@ class Stream:
     """One thread at a time may use it."""
 
     def __init__(
-        self, nodes: Nodes, verifier: Verifier | None, first: int, last: int | None
+        self, nodes: Nodes, verifier: Verifier | None, start: int | Header, last: int | None
     ) -> None:
+        """`start` is the first version, or the header before it."""
         self._nodes = nodes
         self._verifier = verifier
-        self._version = first
+        self._previous = start if isinstance(start, Header) else None
+        self._version = start.version + 1 if isinstance(start, Header) else start
         self._last = last
+        # Whether the version before the next is known to exist. A node without it is then behind.
+        self.on_ledger = False
         self._received: list[pb.ExecutedTransaction] = []  # Of _version, so far.
-        self._verified: tuple[Header, Frontier] | None = None  # Of the version before it.
+        self._frontier: Frontier | None = None  # Of the version before it.
         self._parts: Generator[pb.VersionPart, None, None] | None = None
         self._heard_anything = False  # From _parts.
 
@@ -41,43 +47,49 @@ class Stream:
             self._parts.close()
         self._parts = None
 
+    @property
+    def ended(self) -> bool:
+        return self._last is not None and self._version > self._last
+
     def read(self) -> WholeVersion:
         """Returns the next version from any node, however long the ledger stays idle."""
-        while not (whole := self._nodes.ask(self._read_unless_silent, committed=True)):
+        while not (whole := self._nodes.ask(self._read_unless_silent, committed=self.on_ledger)):
             pass
         return whole
 
     def read_from(self, node: Node, seconds: float) -> WholeVersion:
         if self._parts is None:
             request = pb.SubscribeRequest(
-                from_version=self._version,
+                from_version=self._version if self._previous is None else None,
+                after=None if self._previous is None else asdict(self._previous),
                 from_index=len(self._received),
                 to_version=self._last,
                 prove=self._verifier is not None,
+                whole_transactions=True,
             )
             self._parts = node.subscribe(request, seconds)
             self._heard_anything = False
         try:
-            return self._assemble(node, seconds, self._parts)
+            return self._assemble(self._parts)
         except TallyfoldError as error:
             self.close()
-            if isinstance(error, VerificationError):
+            if isinstance(error, VerificationError | DivergedError):
                 self._received = []
             raise
 
     def _read_unless_silent(self, node: Node, seconds: float) -> WholeVersion | None:
-        # A paused or cut-off node is as silent as an idle ledger. So every subscription runs out
-        # after a while, and if it brought nothing, the next one goes to another node.
+        # A paused or lying node is as silent as an idle ledger. So every subscription runs out
+        # after a while. If it brought nothing, the node must answer a fresh read, and the next
+        # subscription goes to another.
         try:
             return self.read_from(node, seconds)
         except SilenceError:
             if not self._heard_anything:
+                node.call("GetBatch", pb.GetBatchRequest(), pb.GetBatchReply, seconds)
                 self._nodes.leave(node)
             return None
 
-    def _assemble(
-        self, node: Node, seconds: float, parts: Generator[pb.VersionPart, None, None]
-    ) -> WholeVersion:
+    def _assemble(self, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
         for part in parts:
             if (part.version, part.first_index) != (self._version, len(self._received)):
                 raise VerificationError(f"the stream has a gap at version {self._version}")
@@ -88,40 +100,43 @@ class Stream:
                 self._heard_anything = True
                 continue
             transactions = [*self._received, *part.transactions]
-            header = self._check(node, seconds, part, transactions)
-            self._heard_anything = True
+            header = self._check(part, transactions)
+            self._heard_anything = self.on_ledger = True
+            self._previous = header
             self._received = []
             self._version += 1
             return header, transactions
         raise VerificationError(f"the stream ended before version {self._version}")
 
     def _check(
-        self,
-        node: Node,
-        seconds: float,
-        last_part: pb.VersionPart,
-        transactions: list[pb.ExecutedTransaction],
+        self, last_part: pb.VersionPart, transactions: list[pb.ExecutedTransaction]
     ) -> Header:
         if self._verifier is None:
-            return from_header(last_part.header)
-        header = self._verifier.confirm(last_part.confirmation, self._version)
+            header = from_header(last_part.header)
+        else:
+            header = self._verifier.confirm(last_part.confirmation, self._version)
+        if self._previous is not None and header.parent != header_hash(self._previous):
+            raise DivergedError(
+                f"the ledger's version {self._previous.version} is not the one that was seen"
+            )
+        if self._verifier is None:
+            return header
+
         frontier = Frontier()
         if header.version > 0:
-            parent, before = self._verified or _fetch_parent(self._verifier, node, seconds, header)
-            frontier = before.copy()
+            parent = self._previous or from_header(last_part.parent)
+            frontier = (self._frontier or _frontier_before(header, parent, last_part)).copy()
             frontier.append(header_leaf(parent))
         for transaction in transactions:
             frontier.append(transaction_leaf(transaction))
         if frontier.head() != tree_of(header):
             raise VerificationError(f"version {header.version} does not match its header")
-        self._verified = header, frontier
+        self._frontier = frontier
         return header
 
 
-def _fetch_parent(
-    verifier: Verifier, node: Node, seconds: float, header: Header
-) -> tuple[Header, Frontier]:
-    request = pb.GetConsistencyRequest(older_version=header.version - 1, version=header.version)
-    reply = node.call("GetConsistency", request, pb.GetConsistencyReply, seconds)
-    parent = verifier.confirm(reply.older, header.version - 1)
-    return parent, frontier_from_consistency(tree_of(parent), tree_of(header), reply.path)
+def _frontier_before(header: Header, parent: Header, part: pb.VersionPart) -> Frontier:
+    frontier = Frontier(parent.accumulator_size, part.parent_frontier)
+    if header_hash(parent) != header.parent or frontier.head() != tree_of(parent):
+        raise VerificationError(f"version {header.version} came with the wrong parent")
+    return frontier

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from tallyfold._coding import (
     encode_header,
+    header_hash,
     header_leaf,
     sha256,
     transaction_leaf,
@@ -63,7 +64,7 @@ class Verifier:
     def check_transaction(self, reply: pb.GetTransactionReply, version: int, index: int) -> None:
         header = self.confirm(reply.confirmation, version)
         parent = from_header(reply.parent)
-        if sha256(encode_header(parent)) != header.parent:
+        if header_hash(parent) != header.parent:
             raise VerificationError(f"version {version} came with the wrong parent")
         leaf = transaction_leaf(reply.executed)
         verify_inclusion(tree_of(header), parent.accumulator_size + 1 + index, leaf, reply.path)

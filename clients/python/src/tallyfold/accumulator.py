@@ -29,6 +29,10 @@ class Frontier:
     """The roots of a tree's largest complete subtrees, which are enough to go on appending."""
 
     def __init__(self, size: int = 0, peaks: Sequence[bytes] = ()) -> None:
+        if len(peaks) != size.bit_count():
+            raise VerificationError(
+                f"an accumulator of {size} leaves cannot have {len(peaks)} peaks"
+            )
         self._size = size
         self._peaks = list(peaks)
 
@@ -81,7 +85,7 @@ def verify_inclusion(tree: TreeHead, index: int, leaf: bytes, proof: Sequence[by
 
 def frontier_from_consistency(older: TreeHead, newer: TreeHead, proof: Sequence[bytes]) -> Frontier:
     """Checks that `newer` extends a smaller `older`, and returns the frontier of `older`."""
-    if older == TreeHead(0, EMPTY_ROOT) and not proof:
+    if older == TreeHead(0, EMPTY_ROOT) and not proof and (newer.size > 0 or newer == older):
         return Frontier()
     if 0 < older.size < newer.size and proof:
         # The proof opens with the old tree's last peak, unless that is the old root itself.
@@ -98,5 +102,5 @@ def frontier_from_consistency(older: TreeHead, newer: TreeHead, proof: Sequence[
 
 def verify_consistency(older: TreeHead, newer: TreeHead, proof: Sequence[bytes]) -> None:
     """Checks that the leaves of `older` are the first leaves of `newer`."""
-    if older != newer or proof:
+    if older != newer or proof or older.size == 0:
         frontier_from_consistency(older, newer, proof)

@@ -1,6 +1,6 @@
 """The client."""
 
-import itertools
+import threading
 import uuid
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
@@ -10,6 +10,7 @@ from typing import Self, TypeVar
 from tallyfold._messages import check_unsigned, from_executed, names_of
 from tallyfold._nodes import Node, Nodes, ask_each
 from tallyfold._reads import Reads, as_number, as_record
+from tallyfold._statement import read_page
 from tallyfold._stream import Stream
 from tallyfold._submitter import Submitter
 from tallyfold._verifier import Verifier
@@ -17,6 +18,7 @@ from tallyfold.config import Network, StrPath
 from tallyfold.errors import (
     InvalidError,
     NotYetCommittedError,
+    PrunedError,
     TallyfoldError,
     VerificationError,
 )
@@ -68,6 +70,8 @@ class Client:
             raise InvalidError("the network has no nodes")
         self.name = f"python-{uuid.uuid4()}" if name is None else name
         self._attempt_seconds = attempt_seconds
+        self._lock = threading.Lock()
+        self._newest_seen = 0  # By a fresh read. Changes under _lock.
         self._reads = Reads(Verifier(network.genesis) if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
@@ -150,33 +154,39 @@ class Client:
             clients={name: as_number(next(values)) for name in clients},
         )
 
-    def statement(self, account: str, *, version: int | None = None) -> Iterator[Versioned[int]]:
-        """The balance after each version that changed it, newest first, fetched as needed."""
-        for changed, stored in self._changes(pb.Key(account=account), version):
+    def statement(
+        self, account: str, *, version: int | None = None, since: int = 0
+    ) -> Iterator[Versioned[int]]:
+        """The balance after each version that changed it, newest first, fetched as needed.
+
+        It ends only at `since`. Where no node keeps the history before that, it raises PrunedError.
+        """
+        for changed, stored in self._changes(pb.Key(account=account), version, since):
             yield Versioned(changed, as_number(stored))
 
-    def record_history(self, key: str, *, version: int | None = None) -> Iterator[Versioned[bytes]]:
-        """The value after each version that changed it, newest first, fetched as needed."""
-        for changed, stored in self._changes(pb.Key(record=key), version):
+    def record_history(
+        self, key: str, *, version: int | None = None, since: int = 0
+    ) -> Iterator[Versioned[bytes]]:
+        """As `statement`, for a record."""
+        for changed, stored in self._changes(pb.Key(record=key), version, since):
             yield Versioned(changed, as_record(stored))
 
     # Reading the history.
 
     def header(self, version: int | None = None) -> Header:
-        oldest = self._submitter.acknowledged if version is None else 0
-
-        def attempt(node: Node, seconds: float) -> Header:
-            header = self._reads.header(node, seconds, version)
-            _check_fresh(header.version, oldest)
-            return header
-
-        return self._ask_at(version, attempt)
+        return self._read_at(
+            version,
+            lambda node, seconds: self._reads.header(node, seconds, version),
+            lambda header: header.version,
+        )
 
     def extend(self, older: Header, version: int | None = None) -> Header:
         """Returns a later header, having checked that its history begins with that of `older`."""
+        newer = self.header().version if version is None else version
+        if version is None and newer < older.version:
+            raise NotYetCommittedError(f"version {older.version} is above the newest, {newer}")
         return self._ask_at(
-            older.version if version is None else version,
-            lambda node, seconds: self._reads.extension(node, seconds, older, version),
+            newer, lambda node, seconds: self._reads.extension(node, seconds, older, newer)
         )
 
     def transaction(self, version: int, index: int) -> Transaction:
@@ -203,15 +213,19 @@ class Client:
         return block
 
     def blocks(
-        self, first: int | None = None, last: int | None = None
+        self, first: int | None = None, last: int | None = None, *, after: Header | None = None
     ) -> Generator[Block, None, None]:
         """Every version from `first` to `last`, once and in order, waiting for each to commit.
 
         By default it starts after the version that is newest when it is called, and never ends.
+        To resume, give the header of the last block handled as `after`. If the ledger does not
+        continue that header, as after a restore, it raises DivergedError or NotYetCommittedError.
         """
         check_unsigned(first)
         check_unsigned(last)
-        return self._blocks(self.header().version + 1 if first is None else first, last)
+        if first is not None and after is not None:
+            raise InvalidError("give either the first version or the header before it")
+        return self._blocks((after or self.header()) if first is None else first, last)
 
     def status(self) -> list[NodeStatus]:
         """Asks every node how it is."""
@@ -227,29 +241,69 @@ class Client:
                 raise
         return self._nodes.ask(attempt, committed=True)
 
+    def _read_at(
+        self,
+        version: int | None,
+        attempt: Callable[[Node, float], T],
+        version_of: Callable[[T], int],
+    ) -> T:
+        """No proof shows that a fresh answer is the newest, but the client may know a newer one."""
+        if version is not None:
+            return self._ask_at(version, attempt)
+        acknowledged, seen = self._submitter.acknowledged, self._newest_seen
+
+        def attempt_fresh(node: Node, seconds: float) -> T:
+            answer = attempt(node, seconds)
+            got = version_of(answer)
+            if got < acknowledged:
+                raise VerificationError(
+                    f"a fresh read got version {got}, from before {acknowledged}"
+                )
+            # One node may commit a version before a quorum has, so this need not be a lie.
+            if got < seen:
+                raise NotYetCommittedError(f"a fresh read got version {got}, from before {seen}")
+            with self._lock:
+                self._newest_seen = max(self._newest_seen, got)
+            return answer
+
+        return self._ask_at(None, attempt_fresh)
+
     def _values(
         self, keys: Sequence[pb.Key], version: int | None
     ) -> tuple[int, list[bytes | None]]:
-        oldest = self._submitter.acknowledged if version is None else 0
+        return self._read_at(
+            version,
+            lambda node, seconds: self._reads.values(node, seconds, keys, version),
+            lambda answer: answer[0],
+        )
 
-        def attempt(node: Node, seconds: float) -> tuple[int, list[bytes | None]]:
-            answered, stored = self._reads.values(node, seconds, keys, version)
-            _check_fresh(answered, oldest)
-            return answered, stored
+    def _changes(
+        self, key: pb.Key, version: int | None, since: int
+    ) -> Iterator[tuple[int, bytes | None]]:
+        check_unsigned(version)
+        check_unsigned(since)
+        last = newest = self.header().version if version is None else version
+        while last >= since:
+            # Where one node's history ends, this goes on to any that keeps more.
+            try:
+                page = self._ask_at(last, partial(read_page, self._nodes, self._reads, key, last))
+            except PrunedError as error:
+                if last == newest:
+                    raise
+                raise PrunedError(
+                    f"the statement goes back only to version {last + 1}: {error}"
+                ) from None
+            yield from (change for change in page.changes if change[0] >= since)
+            last = page.first - 1
 
-        return self._ask_at(version, attempt)
-
-    def _changes(self, key: pb.Key, version: int | None) -> Iterator[tuple[int, bytes | None]]:
-        newest: int | None = self.header().version if version is None else version
-        while newest is not None:
-            page, newest = self._ask_at(newest, partial(self._reads.changes, key, newest))
-            yield from page
-
-    def _blocks(self, first: int, last: int | None) -> Generator[Block, None, None]:
-        with closing(Stream(self._nodes, self._reads.verifier, first, last)) as stream:
-            for version in itertools.count(first) if last is None else range(first, last + 1):
+    def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:
+        with closing(Stream(self._nodes, self._reads.verifier, start, last)) as stream:
+            stream.on_ledger = isinstance(start, Header) and start.version <= self._newest_seen
+            while not stream.ended:
                 header, executed = stream.read()
-                transactions = (from_executed(version, *item) for item in enumerate(executed))
+                transactions = (
+                    from_executed(header.version, *item) for item in enumerate(executed)
+                )
                 yield Block(header, tuple(transactions))
 
     def _status_of(self, node: Node) -> NodeStatus:
@@ -260,8 +314,3 @@ class Client:
             return NodeStatus(node.name, "down", str(error), None)
         version = status.version if status.HasField("version") else None
         return NodeStatus(node.name, status.state, status.reason, version)
-
-
-def _check_fresh(version: int, acknowledged: int) -> None:
-    if version < acknowledged:
-        raise VerificationError(f"a fresh read got version {version}, from before {acknowledged}")

@@ -25,6 +25,10 @@ class PrunedError(TallyfoldError):
     """The nodes no longer keep the version."""
 
 
+class DivergedError(TallyfoldError):
+    """The ledger's history does not hold a header that was seen before, as after a restore."""
+
+
 class DeniedError(TallyfoldError):
     """The nodes do not accept submissions from this TLS identity."""
 

@@ -1,11 +1,14 @@
 """The values that the client takes and returns."""
 
 import enum
+import struct
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 T = TypeVar("T")
+
+_HEADER = struct.Struct(">32s32sQ32s32s32s32sQ")
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,6 +111,21 @@ class Header:
     state_root: bytes
     accumulator_root: bytes
     accumulator_size: int
+
+    def to_bytes(self) -> bytes:
+        """The canonical bytes, which are also the form to save it in."""
+        before = (self.ledger, self.validators)
+        after = (self.parent, self.block, self.state_root, self.accumulator_root)
+        # `struct` would pad or cut a hash of the wrong length, so two headers had one encoding.
+        if any(len(digest) != 32 for digest in before + after):
+            raise ValueError("a header's hashes are 32 bytes each")
+        return _HEADER.pack(*before, self.version, *after, self.accumulator_size)
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        if len(data) != _HEADER.size:
+            raise ValueError(f"a header is {_HEADER.size} bytes, not {len(data)}")
+        return cls(*_HEADER.unpack(data))
 
 
 @dataclass(frozen=True, slots=True)

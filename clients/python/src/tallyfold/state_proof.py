@@ -97,7 +97,8 @@ def _verify_leaf(root: bytes, existence_proof: bytes) -> _Leaf:
 
 def _verify_absence(root: bytes, key: bytes, non_existence_proof: bytes) -> None:
     reader = _Reader(non_existence_proof)
-    _require(_field(reader, 1) == key, "is for another key")
+    # ICS-23 gives this field no meaning. Some provers put the key there, and some its hash.
+    _field(reader, 1)
     left, right = (
         _verify_leaf(root, proof) if proof else None
         for proof in (_field(reader, 2), _field(reader, 3))

@@ -1,0 +1,101 @@
+"""A key's changes, a page at a time, each proved to be at the version that it names.
+
+A change at version V is proved by the key's value at V, and by another value at V - 1. That one
+must be the next older change's, which ties the entries together. Where the two values are equal, or
+V - 1 is pruned, the proof is V's own transactions. So a node can hide only changes that cancel out.
+"""
+
+import functools
+import itertools
+from contextlib import closing
+from dataclasses import dataclass
+
+from tallyfold._nodes import Node, Nodes
+from tallyfold._reads import Reads, state_key, stored_value
+from tallyfold._stream import Stream
+from tallyfold.errors import PrunedError, VerificationError
+from tallyfold.v1 import ledger_pb2 as pb
+
+_PAGE_CHANGES = 1000
+# Each change needs proofs of its own, so a verified page is a short one.
+_VERIFIED_PAGE_CHANGES = 16
+
+
+@dataclass(frozen=True)
+class Page:
+    """Every change from version `first` to `last`, newest first, with the stored value after it."""
+
+    first: int
+    last: int
+    changes: list[tuple[int, bytes | None]]
+
+
+def read_page(
+    nodes: Nodes, reads: Reads, key: pb.Key, last: int, node: Node, seconds: float
+) -> Page:
+    limit = _PAGE_CHANGES if reads.verifier is None else _VERIFIED_PAGE_CHANGES
+    request = pb.GetStatementRequest(key=key, version=last, limit=limit)
+    reply = node.call("GetStatement", request, pb.GetStatementReply, seconds)
+    changes = [(change.version, stored_value(key, change.entry)) for change in reply.changes]
+    page = Page(reply.first_version, last, changes)
+    versions = [last + 1, *(version for version, _ in changes), page.first - 1]
+    if page.first > last or any(a <= b for a, b in itertools.pairwise(versions)):
+        raise VerificationError("a statement is out of order")
+    if reads.verifier is not None:
+        _Audit(nodes, reads, key, node, seconds).check(page)
+    return page
+
+
+def _require(condition: bool, version: int) -> None:
+    if not condition:
+        raise VerificationError(f"a statement is wrong about version {version}")
+
+
+class _Audit:
+    """Asks one node for the proofs of its own page."""
+
+    def __init__(self, nodes: Nodes, reads: Reads, key: pb.Key, node: Node, seconds: float) -> None:
+        self._nodes = nodes
+        self._reads = reads
+        self._key = key
+        self._node = node
+        self._seconds = seconds
+        self._value_at = functools.cache(self._read_value)
+
+    def check(self, page: Page) -> None:
+        top = page.last
+        for version, stored in page.changes:
+            _require(self._value_at(top) == stored == self._value_at(version), version)
+            # Putting the same value again is a change, and deleting an absent record is not.
+            is_change = self._differs_before(version) or (
+                stored is not None and self._is_written_by(version)
+            )
+            _require(is_change, version)
+            top = version - 1
+        if top < page.first:
+            return
+        if page.first == 0 and not self._key.HasField("record"):
+            # Only records are deleted, so a node needs no older history to say this.
+            _require(self._value_at(top) is None, top)
+        else:
+            _require(self._value_at(top) == self._value_at(page.first), top)
+            differs = self._differs_before(page.first)
+            changed = self._is_written_by(page.first) if differs is None else differs
+            _require(not changed, page.first)
+
+    def _read_value(self, version: int) -> bytes | None:
+        return self._reads.values(self._node, self._seconds, [self._key], version)[1][0]
+
+    def _differs_before(self, version: int) -> bool | None:
+        """Whether the key held something else before this version. None if that is pruned."""
+        value = self._value_at(version)
+        try:
+            return value != (self._value_at(version - 1) if version > 0 else None)
+        except PrunedError:
+            return None
+
+    def _is_written_by(self, version: int) -> bool:
+        with closing(Stream(self._nodes, self._reads.verifier, version, version)) as stream:
+            _, transactions = stream.read_from(self._node, self._seconds)
+        key = state_key(self._key)
+        return any(write.key == key for executed in transactions for write in executed.write_set)

@@ -1,0 +1,31 @@
+#pragma once
+
+// What a read may wait for on its caller's behalf. Every wait here ends with kCancelled soon after
+// the caller has left. Any thread may call these.
+
+#include <grpcpp/server_context.h>
+
+#include <memory>
+
+#include "replica/replica.h"
+
+namespace tallyfold {
+
+using SnapshotPointer = std::shared_ptr<const Snapshot>;
+
+// A little less than the caller will wait, so that it hears the node's reason for giving up.
+Duration TimeLeft(const grpc::ServerContext& call);
+
+// kCancelled once the caller has left, or its deadline has passed. Long work asks between steps.
+Status CheckCaller(const grpc::ServerContext& call);
+
+// As Replica::ReadFresh.
+Result<SnapshotPointer> ReadFreshFor(const grpc::ServerContext& call, Replica& replica,
+                                     Duration timeout);
+
+// The version that a request names, or a fresh one if it names none. It waits a moment for a
+// version that the node knows to be ordered.
+Result<SnapshotPointer> ReadFor(const grpc::ServerContext& call, Replica& replica,
+                                CommitPoint version);
+
+}  // namespace tallyfold

@@ -1,0 +1,114 @@
+// Encoded messages that are joined parse as one, with their repeated fields in order. So a part is
+// built as slices: its head, some runs of transactions or one piece, and its ending.
+
+#include "rpc/stream_parts.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "rpc/answers.h"
+#include "rpc/messages.h"
+
+namespace tallyfold {
+namespace {
+
+// What a transaction takes beyond its records' bytes, in the lists or encoded.
+constexpr std::size_t kTransactionOverheadBytes = 32;
+// A field's tag and length.
+constexpr std::size_t kFieldOverheadBytes = 4;
+// Small transactions take many times their bytes as messages, so this much is encoded at a time.
+constexpr std::size_t kSliceBytes = 16 << 10;
+
+TransactionRecords RecordsAt(const BlockRecords& records, std::size_t index) {
+  return {records.transactions[index], records.outcomes[index], records.events[index],
+          records.write_sets[index]};
+}
+
+std::size_t BytesOf(const TransactionRecords& one) {
+  return one.transaction.size() + one.events.size() + one.write_set.size();
+}
+
+}  // namespace
+
+PartEncoder::PartEncoder(const VersionRecords& version, const v1::VersionPart& ending,
+                         const Options& options)
+    : version_(version),
+      ending_(ending),
+      options_(options),
+      next_(std::min(options.first_index, version.records.transactions.size())) {}
+
+std::size_t PartEncoder::MemoryToSend(std::span<const VersionRecords> run) {
+  std::size_t all = 0;
+  std::size_t largest_part = 0;
+  for (const VersionRecords& version : run) {
+    std::size_t bytes = 0;
+    std::size_t largest = 0;
+    for (std::size_t index = 0; index < version.records.transactions.size(); ++index) {
+      const std::size_t one = BytesOf(RecordsAt(version.records, index));
+      bytes += one + kTransactionOverheadBytes;
+      largest = std::max(largest, one);
+    }
+    all += sizeof(version) + bytes;
+    largest_part = std::max(largest_part, std::min(bytes, kPartBytes + largest) + largest);
+  }
+  return all + largest_part;
+}
+
+Result<grpc::ByteBuffer> PartEncoder::Next() {
+  v1::VersionPart head;
+  head.set_version(Number(version_.header.version));
+  ToMessage(version_.header, *head.mutable_header());
+  head.set_transaction_count(static_cast<std::uint32_t>(options_.transaction_count));
+  head.set_first_index(static_cast<std::uint32_t>(next_));
+
+  std::vector<grpc::Slice> slices(1);
+  if (unsent_.size() == 0) TF_TRY(AddTransactions(slices));
+  if (unsent_.size() > 0) AddPiece(slices);
+  done_ = next_ == version_.records.transactions.size();
+  head.set_last(done_);
+  slices.front() = Encode(head);
+  if (done_) slices.push_back(Encode(ending_));
+  return grpc::ByteBuffer(slices.data(), slices.size());
+}
+
+// Adds those that fit. If not even the first does, it becomes `unsent_`.
+Status PartEncoder::AddTransactions(std::vector<grpc::Slice>& slices) {
+  google::protobuf::Arena arena;
+  auto* slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
+  const BlockRecords& records = version_.records;
+  for (std::size_t bytes = 0, encoded = 0; next_ < records.transactions.size(); ++next_) {
+    const TransactionRecords one = RecordsAt(records, next_);
+    // A message is hardly ever smaller than its records, so this spares decoding one twice.
+    if (bytes > 0 && bytes + BytesOf(one) > kPartBytes) break;
+    if (bytes - encoded >= kSliceBytes) {
+      slices.push_back(Encode(*slice));
+      arena.Reset();
+      slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
+      encoded = bytes;
+    }
+    v1::ExecutedTransaction& added = *slice->add_transactions();
+    TF_TRY(ToMessage(one, added));
+    const std::size_t more = added.ByteSizeLong() + kFieldOverheadBytes;
+    if (bytes + more > kPartBytes && (bytes > 0 || !options_.whole_transactions)) {
+      if (bytes == 0) unsent_ = Encode(added);
+      slice->mutable_transactions()->RemoveLast();
+      break;
+    }
+    bytes += more;
+  }
+  slices.push_back(Encode(*slice));
+  return {};
+}
+
+void PartEncoder::AddPiece(std::vector<grpc::Slice>& slices) {
+  const std::size_t bytes = std::min(unsent_.size(), kPartBytes);
+  v1::VersionPart slice;
+  v1::ExecutedTransaction::Piece& piece = *slice.add_transactions()->mutable_piece();
+  piece.set_bytes(unsent_.begin(), bytes);
+  piece.set_last(bytes == unsent_.size());
+  slices.push_back(Encode(slice));
+  unsent_ = piece.last() ? grpc::Slice() : unsent_.sub(bytes, unsent_.size());
+  if (piece.last()) ++next_;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <grpcpp/support/byte_buffer.h>
+#include <grpcpp/support/slice.h>
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "tallyfold/block.h"
+#include "tallyfold/v1/ledger.pb.h"
+
+namespace tallyfold {
+
+// Cuts one version into encoded VersionPart messages, each with kPartBytes of transactions at most.
+// One thread at a time may call it.
+class PartEncoder {
+ public:
+  struct Options {
+    std::size_t transaction_count = 0;  // The records are empty in a stream of headers.
+    std::size_t first_index = 0;
+    bool whole_transactions = false;  // One that is larger than a part goes alone, not in pieces.
+  };
+
+  // The last part also gets the fields of `ending`. Both arguments must outlive the encoder.
+  PartEncoder(const VersionRecords& version, const v1::VersionPart& ending, const Options& options);
+
+  // The memory that it takes to send these versions: their records, and one part as a message and
+  // encoded.
+  static std::size_t MemoryToSend(std::span<const VersionRecords> run);
+
+  // There is always one part at least.
+  Result<grpc::ByteBuffer> Next();
+  bool done() const { return done_; }
+
+ private:
+  Status AddTransactions(std::vector<grpc::Slice>& slices);
+  void AddPiece(std::vector<grpc::Slice>& slices);
+
+  const VersionRecords& version_;
+  const v1::VersionPart& ending_;
+  const Options options_;
+  std::size_t next_;
+  grpc::Slice unsent_;  // What is left of the transaction that is going in pieces.
+  bool done_ = false;
+};
+
+}  // namespace tallyfold

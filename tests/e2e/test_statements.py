@@ -1,0 +1,182 @@
+"""Statements, receipts and proofs at the edge of what a node keeps, and statements that lie."""
+
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+from harness import PRUNED, json_lines, open_account, transfer, wait_for
+from relay import Relay
+from tallyfold import (
+    Client,
+    Network,
+    Open,
+    PrunedError,
+    Transfer,
+    UnavailableError,
+    VerificationError,
+    Versioned,
+    Write,
+)
+from tallyfold.v1 import ledger_pb2 as pb
+from test_readers import Connection
+
+VERSIONS = 60
+
+
+def block_at(version):
+    """Every version changes `busy` and the client `teller`, and puts `same` again."""
+    first = [open_account(name, 1000) for name in ("busy", "other", "quiet")]
+    payment = transfer("busy", "other", 1) | {"client": "teller", "sequence": version}
+    write = {"write": {"puts": [{"key": "same", "value": ""}], "deletes": ["never"]}}
+    late = [open_account("late", 5)] if version == VERSIONS else []
+    return [*(first if version == 1 else []), payment, write, *late]
+
+
+@pytest.fixture
+def ledger(make_cluster):
+    """v0 keeps everything, and f0 a short window. Gives the cluster and f0's floor."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    config = cluster.directory / "f0/node.toml"
+    config.write_text(config.read_text().replace("data_dir =", "retain_versions = 4\ndata_dir ="))
+    cluster.start("f0")
+    cluster.converge()
+    cluster.submit(map(block_at, range(1, VERSIONS + 1)), "--as-blocks")
+    floor = VERSIONS - 3
+
+    def is_pruned():
+        asked = ("--node", "f0", "--version", floor - 1)
+        return cluster.run("get", "account", "busy", *asked, code=None).returncode == PRUNED
+
+    wait_for(is_pruned, "the floor to settle")
+    return cluster, floor
+
+
+def only(cluster, name, **options):
+    network = Network.load(cluster.directory)
+    endpoints = [endpoint for endpoint in network.endpoints if endpoint.name == name]
+    return Client(replace(network, endpoints=endpoints), **options)
+
+
+def versions_until_pruned(changes):
+    versions = []
+    with pytest.raises(PrunedError, match="goes back only to version"):
+        versions.extend(change.version for change in changes)
+    return versions
+
+
+def test_the_oldest_kept_version_is_exact_and_a_statement_says_where_it_ends(ledger):
+    cluster, floor = ledger
+    kept = list(range(VERSIONS, floor - 1, -1))
+
+    def statement(*arguments, code=0):
+        result = cluster.run("statement", "--json", "--node", "f0", *arguments, code=code)
+        return [line["version"] for line in json_lines(result.stdout)], result.stderr
+
+    versions, complaint = statement("account", "busy", code=PRUNED)
+    assert versions == kept
+    assert f"--since {floor}" in complaint
+    assert statement("account", "busy", "--since", floor) == (kept, "")
+    assert statement("account", "quiet", "--since", floor) == ([], "")
+    assert statement("record", "same", "--since", floor) == (kept, "")
+    assert statement("account", "late") == ([VERSIONS], "")
+    # The floor deleted this record, and nothing kept shows that it was absent anyway.
+    assert statement("record", "never", "--since", floor, code=PRUNED)[0] == []
+    assert statement("record", "never", "--since", floor + 1) == ([], "")
+    for limit in range(1, len(kept) + 1):
+        assert statement("account", "busy", "--limit", limit)[0] == kept[:limit]
+
+    on_f0 = ("--json", "--node", "f0")
+    assert json_lines(cluster.run("transaction", *on_f0, "--prove", floor, 0).stdout)[0]["verified"]
+    assert json_lines(cluster.run("receipt", *on_f0, "teller", floor).stdout)[0]["version"] == floor
+    cluster.run("receipt", *on_f0, "teller", floor - 1, code=PRUNED)
+
+    for verify in (True, False):
+        with only(cluster, "f0", verify=verify) as client:
+            assert versions_until_pruned(client.statement("busy")) == kept
+            assert versions_until_pruned(client.record_history("same")) == kept
+            assert versions_until_pruned(client.statement("quiet")) == []
+            assert [change.version for change in client.statement("busy", since=floor)] == kept
+            assert list(client.statement("late")) == [Versioned(VERSIONS, 5)]
+            assert client.block(floor).transactions[0] == client.transaction(floor, 0)
+            assert client.receipt(floor, client="teller").version == floor
+
+    # Whichever node a client starts at, it goes on to the one that has the rest.
+    whole = [Versioned(version, 1000 - version) for version in range(VERSIONS, 0, -1)]
+    for _ in range(6):
+        with Client(cluster.directory) as client:
+            assert list(client.statement("busy")) == whole
+            assert list(client.statement("quiet")) == [Versioned(1, 1000)]
+
+
+def test_every_receipt_of_an_uneven_client_is_found(make_cluster):
+    node = Connection(make_cluster(validators=1))
+    receipts = []
+    for count in [1, 0, 0, 40, 1, 1, *[0] * 20, 3, *[5] * 20, 0, 100, 1, *[0] * 9]:
+        numbers = range(len(receipts) + 1, len(receipts) + 1 + count)
+        block = [{"write": {}, "client": "c", "sequence": number} for number in numbers]
+        receipts += node.call("Submit", transactions=block, as_block=True).receipts
+    for sequence, receipt in enumerate(receipts, 1):
+        assert node.call("GetReceipt", client="c", sequence=sequence).receipt == receipt
+
+
+def move(index, by):
+    def change(reply):
+        reply.changes[index].version += by
+
+    return change
+
+
+def drop(index):
+    return lambda reply: reply.changes.pop(index)
+
+
+def repeat_later(reply):
+    again = pb.GetStatementReply.Change(version=5, entry=reply.changes[1].entry)
+    reply.changes.insert(1, again)
+
+
+def end_early(reply):
+    del reply.changes[1:]
+    reply.first_version = 2
+
+
+@pytest.fixture
+def relayed(make_cluster):
+    network = Network.load(make_cluster(validators=1).directory)
+    with closing(Relay(network.endpoints[0], network.identity)) as relay:
+        yield relay, replace(network, endpoints=[relay.endpoint])
+
+
+def test_a_statement_cannot_move_add_or_drop_a_payment(relayed):
+    relay, network = relayed
+    idle = [Write({"other": b""})]
+    there_and_back = [Transfer("a", "b", 9), Transfer("b", "a", 9)]
+    pay = [Transfer("a", "b", 1)]
+    with Client(network) as client:
+        for block in ([Open("a", 50), Open("b")], idle, pay, idle, idle, pay, idle):
+            client.submit(block)
+        truth = [Versioned(6, 2), Versioned(3, 1), Versioned(1, 0)]
+        assert list(client.statement("b")) == truth
+        lies = [move(0, 1), move(1, 2), move(2, 1), move(1, -1), repeat_later, end_early]
+        for lie in (*lies, drop(0), drop(1), drop(2), lambda r: r.ClearField("changes")):
+            relay.tamper = lambda method, reply, lie=lie: method == "GetStatement" and lie(reply)
+            with pytest.raises(VerificationError):
+                list(client.statement("b"))
+
+        relay.tamper = lambda method, reply: None
+        client.submit(there_and_back)
+        assert list(client.statement("b")) == [Versioned(8, 2), *truth]
+
+
+def test_a_fresh_read_never_goes_back(relayed):
+    relay, network = relayed
+    with Client(network) as writer, Client(network, timeout_seconds=2) as reader:
+        writer.open("a")
+        first = reader.header()
+        writer.open("b")
+        assert reader.extend(first).version == 2
+        relay.rewrite = lambda method, request: setattr(request, "version", 1)
+        for read in (reader.header, lambda: reader.extend(first)):
+            with pytest.raises(UnavailableError):
+                read()
