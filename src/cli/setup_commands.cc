@@ -1,8 +1,10 @@
-// The commands that take one member from nothing to running: init, keygen, config check and node.
+// The commands that take one member from nothing to running: init, keygen, config check, permit and
+// node.
 
 #include <memory>
 
 #include "base/check.h"
+#include "cli/cluster/permits.h"
 #include "cli/config/member_setup.h"
 #include "cli/console.h"
 #include "cli/host/member_process.h"
@@ -19,6 +21,7 @@ struct MemberArguments {
   std::string role = "validator";
   std::string address = "127.0.0.1:7400";
   std::string data_dir;
+  bool new_ledger = false;
 };
 
 Role RoleOf(const MemberArguments& arguments) {
@@ -76,6 +79,7 @@ Status Init(const MemberArguments& arguments) {
     const Path data_dir = directory / config.data_dir;
     TF_TRY(MakeDirectories(data_dir));
     if (MountPointOf(data_dir) != MountPointOf(directory)) config.volume = MountPointOf(data_dir);
+    if (arguments.new_ledger && role == Role::kValidator) TF_TRY(DeclareNewLedger(data_dir));
   }
   if (!Exists(directory / kClientDirectory)) {
     TF_TRY(MakeClientKeys(directory / kClientDirectory, "operator"));
@@ -84,6 +88,11 @@ Status Init(const MemberArguments& arguments) {
   TF_TRY(WriteNewFile(directory / kConfigFile, FormatNodeConfig(config, role)));
   PrintLine(fmt::format("Wrote {}. Put the network's {} beside it, then run `config check`.",
                         (directory / kConfigFile).string(), kGenesisFile));
+  if (role == Role::kValidator && !arguments.new_ledger) {
+    PrintLine(
+        "It will join a ledger that exists. If this one is new, as --new-ledger would have said, "
+        "run `permit --version 0` too.");
+  }
   return {};
 }
 
@@ -116,6 +125,8 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
   const auto member = AddMemberArguments(init, {"validator", "follower", "stub"});
   init.Add("--data-dir", member->data_dir, "Where the ledger goes, if not in DIR/data")
       .Named("DIR");
+  init.AddFlag("--new-ledger", member->new_ledger,
+               "The network has never run. Leave it out when replacing a validator's machine");
   init.Run([member] { return Init(*member); });
 
   Command keygen = program.Subcommand("keygen", "Make the keys of a member or a client");
@@ -127,6 +138,14 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
                       .Subcommand("check", "Test a configuration and every file that it names");
   check.Add("file,--config", *path, "The member's node.toml").Named("FILE").Required();
   check.Run([path] { return CheckConfig(*path); });
+
+  Command permit = program.Subcommand("permit", "Let a validator whose disk is blank go on");
+  const auto version = std::make_shared<std::uint64_t>();
+  permit.Add("file,--config", *path, "The validator's node.toml").Named("FILE").Required();
+  permit.Add("--version", *version, "The highest version that any node or backup holds")
+      .Named("V")
+      .Required();
+  permit.Run([path, version] { return PermitValidator(*path, Version{*version}); });
 
   Command node = program.Subcommand("node", "Run a validator, a follower or an ordering stub");
   const auto options = std::make_shared<MemberProcessOptions>();

@@ -17,7 +17,9 @@ def network(tmp_path, base_port):
     """Each member has its own directory, and they share nothing but their public entries."""
     for index, (name, role) in enumerate(MEMBERS.items()):
         member = ("--dir", tmp_path / name, "--name", name, "--role", role)
-        tallyfold("init", *member, "--address", f"127.0.0.1:{base_port + 2 * index}")
+        tallyfold(
+            "init", *member, "--new-ledger", "--address", f"127.0.0.1:{base_port + 2 * index}"
+        )
     entry = {name: (tmp_path / name / "member.toml").read_text() for name in MEMBERS}
     opening = '[opening.accounts]\n"zoë" = "18446744073709551615"\n[opening.records]\nk = "aGk="\n'
     for name in MEMBERS:
@@ -63,7 +65,7 @@ def test_a_network_from_init_to_sigterm(network, run_node):
         assert "is good" in tallyfold("config", "check", network / name / "node.toml").stdout
     processes = [run_node(network / name / "node.toml", "--json-logs") for name in MEMBERS]
 
-    assert await_answer(watcher, "account", "zoë")["balance"] == 2**64 - 1
+    assert await_answer(watcher, "account", "zoë")["balance"] == str(2**64 - 1)
     assert await_answer(north, "record", "k")["value"] == "aGk="
     lines = block_lines([[open_account("a", 7)]])
     refused = tallyfold("submit", "--config", watcher, "-", input=lines, code=None)
@@ -162,7 +164,7 @@ def test_the_listeners_cannot_share_an_address(network, grpc, monitor, code):
 
 def test_an_unmounted_volume_is_not_taken_for_a_new_node(network):
     config, data = network / "north/node.toml", network / "north/data"
-    data.rmdir()
+    shutil.rmtree(data)
     assert "mount" in tallyfold("node", config, code=harness.NOT_FOUND).stderr
     assert not data.exists()
 

@@ -13,6 +13,7 @@
 #include "cli/client/target.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/layout.h"
+#include "cli/cluster/permits.h"
 #include "cli/cluster/survey.h"
 #include "cli/config/member_setup.h"
 #include "cli/program.h"
@@ -77,12 +78,15 @@ class Cluster {
     return Error(Code::kNotFound, "{} runs on another host, at {}", name, member.endpoint.address);
   }
 
-  Status Start(const Member& member) const {
+  Status MakeDataDirectory(const Member& member) const {
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(member)));
     // The volume that holds the configuration is evidently mounted.
-    if (config.data_dir.parent_path() == DirectoryOf(member)) {
-      TF_TRY(MakeDirectories(config.data_dir));
-    }
+    if (config.data_dir.parent_path() != DirectoryOf(member)) return {};
+    return MakeDirectories(config.data_dir);
+  }
+
+  Status Start(const Member& member) const {
+    TF_TRY(MakeDataDirectory(member));
     std::vector<std::string> arguments = {"node", "--config", ConfigOf(member).string()};
     if (Exists(directory / kAllowFaultsFile)) arguments.emplace_back("--allow-faults");
     return StartProcess(DirectoryOf(member), arguments);
@@ -253,6 +257,12 @@ Status StopOne(const ClusterArguments& arguments) {
   return cluster.Stop({member});
 }
 
+Status Permit(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  for (const Member* member : cluster.Local()) TF_TRY(cluster.MakeDataDirectory(*member));
+  return PermitCluster(cluster.directory, cluster.network);
+}
+
 // It reads no configuration, so a cluster whose files have been spoilt can still be stopped.
 Status Down(const ClusterArguments& arguments) {
   std::error_code error;
@@ -326,6 +336,7 @@ void AddClusterCommands(Command program) {
       .Named("")
       .Required();
   declare("down", "Stop every member, and keep the data", Down);
+  declare("permit", "Let validators with blank disks go on from the highest version held", Permit);
 
   Command plan = declare("plan", "Write a directory for each host of a network", Plan);
   plan.Add("--hosts", arguments->hosts, "Where the members run").Named("HOST,...").Required();

@@ -14,6 +14,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/cluster/permits.h"
 #include "cli/process.h"
 
 namespace tallyfold {
@@ -168,6 +169,8 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
     TF_TRY(SaveMemberKeys(own, placed.keys));
     TF_TRY(WriteNewFile(own / kConfigFile, FormatNodeConfig(config, placed.keys.member.role)));
     if (!config.data_dir.empty()) TF_TRY(MakeDirectories(own / config.data_dir));
+    if (placed.keys.member.role == Role::kValidator)
+      TF_TRY(DeclareNewLedger(own / config.data_dir));
   }
   for (const Path& share : shares) TF_TRY(WriteSharedFiles(share, network, client));
   if (!shares.contains(directory)) TF_TRY(WriteSharedFiles(directory, network, client));

@@ -1,0 +1,96 @@
+#include "cli/cluster/permits.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "cli/cluster/survey.h"
+#include "cli/config/member_setup.h"
+#include "cli/console.h"
+#include "replica/permit.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+Path ConfigOf(const Path& directory, const Member& member) {
+  return directory / member.endpoint.name / kConfigFile;
+}
+
+Result<CommitPoint> HeldBy(const Path& directory, const Sighting& node) {
+  if (node.status.has_version()) return CommitPoint(Version{node.status.version()});
+  if (!node.local) {
+    if (!node.status.name().empty()) return CommitPoint();
+    return Error(Code::kUnavailable,
+                 "{} does not say what it holds: start it, or name a version with `tallyfold "
+                 "permit` on each validator",
+                 node.member->endpoint.name);
+  }
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(directory, *node.member)));
+  TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
+  const Result<Inspection> found = InspectDirectory(options, *NewRealDisk(), *NewRealRuntime());
+  if (found.status().code() == Code::kNotFound) return CommitPoint();
+  if (found.status().code() == Code::kCorrupt) {
+    fmt::print(stderr, "{} is left out: {}\n", node.member->endpoint.name,
+               found.status().message());
+    return CommitPoint();
+  }
+  TF_TRY(found.status().During(node.member->endpoint.name));
+  return found->committed ? CommitPoint(found->committed->header.version) : CommitPoint();
+}
+
+}  // namespace
+
+Status DeclareNewLedger(const Path& data_dir) {
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  TF_ASSIGN(const std::optional<Identity> identity, ReadIdentity(data_dir, *disk));
+  if (identity) {
+    return Error(Code::kExists, "{} already holds a ledger, so it cannot start a new one",
+                 data_dir.string());
+  }
+  return replica::WritePermit(*disk, data_dir, Version{0});
+}
+
+Status PermitValidator(const Path& config_path, Version version) {
+  TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
+  if (setup.member().role != Role::kValidator) {
+    return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
+                 RoleName(setup.member().role));
+  }
+  TF_TRY(replica::WritePermit(*NewRealDisk(), setup.config.data_dir, version));
+  PrintLine(fmt::format("If its disk is blank, {} may go on once it holds version {}",
+                        setup.config.name, Number(version)));
+  return {};
+}
+
+Status PermitCluster(const Path& directory, const Network& network) {
+  std::vector<const Member*> members;
+  for (const Member& member : network.members) {
+    if (member.role != Role::kStub) members.push_back(&member);
+  }
+  const std::vector<Sighting> nodes = Survey(directory, members);
+  CommitPoint highest;
+  for (const Sighting& node : nodes) {
+    TF_ASSIGN(const CommitPoint held, HeldBy(directory, node));
+    highest = std::max(highest, held);
+  }
+  if (!highest) {
+    return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
+  }
+
+  for (const Sighting& node : nodes) {
+    if (node.member->role != Role::kValidator) continue;
+    if (node.local) {
+      TF_TRY(PermitValidator(ConfigOf(directory, *node.member), *highest));
+    } else {
+      fmt::print(stderr, "{} runs on another host: give it its permit there\n",
+                 node.member->endpoint.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace tallyfold
