@@ -36,7 +36,7 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
     const auto next = latest.find(Next(parent.version));
     if (next == latest.end() || next->second.parent != parent.hash) return inheritance;
     parent = next->second.block;
-    inheritance.blocks.push_back({parent, holders[parent]});
+    inheritance.blocks.push_back({parent, holders[parent], next->second.term});
   }
 }
 

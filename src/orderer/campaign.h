@@ -24,6 +24,7 @@ struct Inheritance {
   struct Voted {
     wire::BlockId block;
     std::vector<NodeId> holders;
+    Term term{};  // The highest in which it was voted for.
   };
 
   Term term{};

@@ -33,7 +33,7 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   const Original::Waiter waiter{{from, offer.stream.id}, offer.number};
   if (const std::shared_ptr<Original> original = originals_.Find(offer)) {
     ++context_.status.retries_shared;
-    if (original->block) return Tell(waiter, *original);
+    if (original->block) return Tell(waiter, *original, /*shared=*/true);
     original->waiters.push_back(waiter);
     bytes_ += sizeof(waiter);
     return;
@@ -55,7 +55,7 @@ bool Intake::HasFullBlock() const {
          (!empty() && front().whole_block_after);
 }
 
-BlockPointer Intake::Cut(const wire::BlockId& parent) {
+std::pair<BlockPointer, Origin> Intake::Cut(const wire::BlockId& parent) {
   const bool whole = front().whole_block_after.has_value();
   ByteList transactions;
   const auto next_fits = [&] {
@@ -65,21 +65,23 @@ BlockPointer Intake::Cut(const wire::BlockId& parent) {
            ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes;
   };
   std::vector<std::shared_ptr<Original>> taken;
+  Origin origin{term_, Next(parent.version)};
   do {
     Original& original = *taken.emplace_back(Pop());
     original.first_index = static_cast<std::uint32_t>(transactions.size());
     transactions.Append(original.offer.transactions);
+    origin.parts.push_back({original.first_index, original.offer.request});
   } while (next_fits());
 
   BlockPointer block = MakeBlock(Next(parent.version), parent.hash, std::move(transactions));
   for (const std::shared_ptr<Original>& original : taken) {
-    Place(*original, wire::IdOf(*block));
+    Place(*original, wire::IdOf(*block), /*is_new=*/true);
     remembered_.push_back(original);
   }
-  return block;
+  return {std::move(block), std::move(origin)};
 }
 
-void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block); }
+void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block, /*is_new=*/false); }
 
 void Intake::Report(Version acknowledged) {
   if (!std::exchange(has_news_, false) && acknowledged == acknowledged_) return;
@@ -127,15 +129,17 @@ std::shared_ptr<Original> Intake::Pop() {
   return original;
 }
 
-void Intake::Place(Original& original, const wire::BlockId& block) {
+void Intake::Place(Original& original, const wire::BlockId& block, bool is_new) {
   original.block = block;
-  for (const Original::Waiter& waiter : original.waiters) Tell(waiter, original);
+  for (const Original::Waiter& waiter : original.waiters) {
+    Tell(waiter, original, /*shared=*/!std::exchange(is_new, false));
+  }
 }
 
-void Intake::Tell(const Original::Waiter& waiter, const Original& placed) {
+void Intake::Tell(const Original::Waiter& waiter, const Original& placed, bool shared) {
   const auto found = streams_.find(waiter.stream);
   if (found == streams_.end()) return;
-  found->second.placements.push_back({waiter.number, *placed.block, placed.first_index});
+  found->second.placements.push_back({waiter.number, *placed.block, placed.first_index, shared});
   ++found->second.unreported;
   found->second.awaited = std::max(found->second.awaited, placed.block->version);
   has_news_ = true;

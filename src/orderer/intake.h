@@ -32,7 +32,7 @@ class Intake {
   bool HasFullBlock() const;
 
   // Takes a whole block if that is first, and otherwise as many offers as fill a block.
-  BlockPointer Cut(const wire::BlockId& parent);
+  std::pair<BlockPointer, Origin> Cut(const wire::BlockId& parent);
   // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
   void PlaceFront(const wire::BlockId& block);
 
@@ -55,8 +55,8 @@ class Intake {
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
   std::shared_ptr<Original> Pop();
-  void Place(Original& original, const wire::BlockId& block);
-  void Tell(const Original::Waiter& waiter, const Original& placed);
+  void Place(Original& original, const wire::BlockId& block, bool is_new);
+  void Tell(const Original::Waiter& waiter, const Original& placed, bool shared);
   void Send(const StreamId& id, Stream& stream, std::size_t placements,
             std::optional<std::uint64_t> resend_from);
 

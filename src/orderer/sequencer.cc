@@ -91,8 +91,8 @@ void Sequencer::OnSupply(const wire::Supply& supply) {
   for (auto block = supply.blocks.rbegin(); block != supply.blocks.rend(); ++block) {
     if (inherited_.empty() || wire::IdOf(**block) != inherited_.front().block) continue;
     if ((*block)->parent != head_.hash) return;
+    Order(*block, {term_, (*block)->version, inherited_.front().term}, now);
     inherited_.pop_front();
-    Order(*block, now);
     want_at_ = supplied_at_ = now;
   }
 }
@@ -167,12 +167,14 @@ void Sequencer::FetchInherited(Time now) {
 void Sequencer::CutBlocks(Time now) {
   while (!intake_.empty() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
-    Order(intake_.Cut(head_), now);
+    auto [block, origin] = intake_.Cut(head_);
+    Order(std::move(block), std::move(origin), now);
     cut_at_ = now + BlockInterval();
   }
 }
 
-// Every block that can still commit is on this term's chain, so a search of it is complete.
+// Every block that can still commit is on this term's chain, so a search of it is complete. Whose
+// an inherited block is, only the replicas can tell, once they have committed it.
 bool Sequencer::AnswerRepeatedBlock() {
   const wire::Offer& offer = intake_.front();
   if (!offer.whole_block_after) return false;
@@ -182,22 +184,24 @@ bool Sequencer::AnswerRepeatedBlock() {
     return true;
   }
   for (const Slot& slot : slots_) {
-    if (slot.block->version > after && slot.block->transactions == offer.transactions) {
-      intake_.PlaceFront(wire::IdOf(*slot.block));
+    if (slot.block->version > after && slot.request.value_or(offer.request) == offer.request &&
+        slot.block->transactions == offer.transactions) {
+      intake_.PlaceFront(slot.request ? wire::IdOf(*slot.block) : wire::BlockId{});
       return true;
     }
   }
   return false;
 }
 
-void Sequencer::Order(BlockPointer block, Time now) {
+void Sequencer::Order(BlockPointer block, Origin origin, Time now) {
   head_ = wire::IdOf(*block);
   slot_bytes_ += BlockBytes(*block);
   if (head_.version > acknowledged_) window_bytes_ += BlockBytes(*block);
   ++context_.status.blocks_ordered;
   context_.status.transactions_ordered += block->transactions.size();
   slots_.push_back({block, now, {context_.genesis, term_, context_.workers}});
-  Broadcast({.block = std::move(block)}, now);
+  if (!origin.inherited_from) slots_.back().request = origin.parts.front().request;
+  Broadcast({.block = std::move(block), .origins = {{std::move(origin)}}}, now);
 }
 
 Time Sequencer::NextCut() const {

@@ -45,6 +45,7 @@ class Sequencer {
     BlockPointer block;
     Time ordered_at;
     Tally tally;
+    std::optional<RequestId> request;  // The first that it was cut from, unless it is inherited.
     std::optional<Time> certified_at;
     std::map<NodeId, Time> supply_again_at;
   };
@@ -57,7 +58,7 @@ class Sequencer {
   void FetchInherited(Time now);
   void CutBlocks(Time now);
   bool AnswerRepeatedBlock();
-  void Order(BlockPointer block, Time now);
+  void Order(BlockPointer block, Origin origin, Time now);
   Time NextCut() const;
   Duration BlockInterval() const;
 

@@ -6,6 +6,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMostTerms = 1024;
+constexpr std::size_t kPartBytes = 12;
 
 std::size_t BytesOf(const Origin& origin) {
   constexpr std::size_t kMapEntryBytes = 128;
@@ -34,7 +35,6 @@ void PutOriginFacts(std::string& out, const OriginFacts& facts) {
     PutVarint(out, origin.parts.size());
     for (const Origin::Part& part : origin.parts) {
       PutFixed32(out, part.first_index);
-      PutFixed32(out, part.count);
       PutFixed64(out, static_cast<std::uint64_t>(part.request));
     }
   }
@@ -51,9 +51,9 @@ OriginFacts ReadOriginFacts(Reader& reader) {
     Origin& origin =
         facts.origins.emplace_back(Origin{Term{reader.ReadVarint()}, Version{reader.ReadVarint()}});
     if (reader.ReadBool()) origin.inherited_from = Term{reader.ReadVarint()};
-    origin.parts.resize(reader.ReadCount(sizeof(Origin::Part)));
+    origin.parts.resize(reader.ReadCount(kPartBytes));
     for (Origin::Part& part : origin.parts) {
-      part = {reader.ReadFixed32(), reader.ReadFixed32(), RequestId{reader.ReadFixed64()}};
+      part = {reader.ReadFixed32(), RequestId{reader.ReadFixed64()}};
     }
   }
   for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
@@ -93,10 +93,7 @@ std::optional<RequestId> Origins::RequestOf(Version version, std::uint32_t index
     const Origin* const cut = IsCertified(origin.term, version) ? FirstCut(origin) : nullptr;
     if (cut == nullptr) continue;
     const auto next = std::ranges::upper_bound(cut->parts, index, {}, &Origin::Part::first_index);
-    if (next == cut->parts.begin()) return RequestId::kAnonymous;
-    const Origin::Part& part = *std::prev(next);
-    return index - part.first_index < std::max(part.count, 1U) ? part.request
-                                                               : RequestId::kAnonymous;
+    if (next != cut->parts.begin()) return std::prev(next)->request;
   }
   return std::nullopt;
 }

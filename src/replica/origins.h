@@ -29,16 +29,16 @@ enum class RequestId : std::uint64_t { kAnonymous = 0 };
 
 // How one term came by the block of one version.
 struct Origin {
+  // One request's transactions, which end where the next part begins.
   struct Part {
     std::uint32_t first_index = 0;
-    std::uint32_t count = 0;
     RequestId request{};
   };
 
   Term term{};
   Version version{};
   std::optional<Term> inherited_from;
-  std::vector<Part> parts;  // If the term cut it. Anonymous requests may be left out.
+  std::vector<Part> parts;  // Ascending, if the term cut it.
 };
 
 struct OriginFacts {

@@ -11,7 +11,7 @@ constexpr Version kVersion{5};
 constexpr std::size_t kAmpleBytes = 1 << 20;
 
 OriginFacts Cut(std::uint64_t term, RequestId request, Version version = kVersion) {
-  return {{{.term = Term{term}, .version = version, .parts = {{0, 0, request}}}}};
+  return {{{.term = Term{term}, .version = version, .parts = {{0, request}}}}};
 }
 
 OriginFacts Inherited(std::uint64_t term, std::uint64_t from) {
@@ -44,10 +44,9 @@ TEST(Origins, AnInheritedBlockIsTracedToItsCutThroughWhatOthersKnow) {
 
 TEST(Origins, EachPartOfABlockHasItsOwnRequest) {
   Origins origins(kAmpleBytes);
-  origins.Learn({{{Term{1}, kVersion, {}, {{1, 2, kAlice}, {4, 1, kBob}}}}, {{Term{1}, kVersion}}});
-  const RequestId none = RequestId::kAnonymous;
+  origins.Learn({{{Term{1}, kVersion, {}, {{0, kAlice}, {2, kBob}}}}, {{Term{1}, kVersion}}});
   std::uint32_t index = 0;
-  for (const RequestId expected : {none, kAlice, kAlice, none, kBob, none}) {
+  for (const RequestId expected : {kAlice, kAlice, kBob, kBob}) {
     EXPECT_EQ(origins.RequestOf(kVersion, index++), expected);
   }
 }

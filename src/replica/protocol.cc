@@ -51,6 +51,10 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     fetcher_->OnSupply(*supply);
   } else if (const auto* placements = std::get_if<wire::Placements>(&message)) {
     submitter_.OnPlacements(from, *placements);
+  } else if (const auto* trace = std::get_if<wire::Trace>(&message)) {
+    submitter_.OnTrace(from, *trace);
+  } else if (const auto* traced = std::get_if<wire::Traced>(&message)) {
+    submitter_.OnTraced(from, *traced);
   } else if (std::holds_alternative<wire::Subscribe>(message)) {
     relay_.OnSubscribe(from);
   }
@@ -105,7 +109,7 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
   voter_.RaiseTerm(bulletin.term);
   committer_.OnBulletin(bulletin, voter_.term());
   voter_.OnBulletin(bulletin);
-  submitter_.NoteAcknowledged(bulletin.acknowledged);
+  submitter_.OnBulletin(bulletin);
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {

@@ -1,6 +1,7 @@
 #include "replica/receipts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -20,6 +21,7 @@ Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
   }
   Acknowledgement acknowledgement{version};
   acknowledgement.receipts.reserve(count);
+  acknowledgement.credits.resize(count, Credit::kThisCall);
   for (std::size_t index = first_index; index < first_index + count; ++index) {
     TF_ASSIGN(const Outcome outcome, DecodeOutcome(outcomes[index]));
     acknowledgement.receipts.push_back({version, static_cast<std::uint32_t>(index), outcome});
@@ -46,6 +48,8 @@ bool HasDuplicates(const Acknowledgement& acknowledgement) {
 Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
                         Acknowledgement& acknowledgement) {
   ReceiptFinder finder(engine, acknowledgement.version);
+  Version held{};
+  ByteList held_transactions;
   for (std::size_t i = 0; i < transactions.size(); ++i) {
     if (acknowledgement.receipts[i].outcome != Outcome::kDuplicate) continue;
     const Result<std::optional<Receipt>> original = finder.Find(*SenderOf(transactions[i]));
@@ -56,7 +60,15 @@ Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
                    i, Number(engine.floor().value_or(Version{0})));
     }
     TF_TRY(original.status());
-    if (*original) acknowledgement.receipts[i] = **original;
+    if (!*original) continue;
+    const Receipt& receipt = **original;
+    if (std::exchange(held, receipt.version) != receipt.version) {
+      TF_ASSIGN(const std::shared_ptr<const Snapshot> snapshot, engine.ReadAt(held));
+      TF_ASSIGN(held_transactions, snapshot->Transactions());
+    }
+    const bool is_retry = held_transactions[receipt.index] == transactions[i];
+    if (is_retry) acknowledgement.receipts[i] = receipt;
+    acknowledgement.credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
   }
   return {};
 }

@@ -12,7 +12,7 @@
 
 namespace tallyfold::replica {
 
-// For `count` transactions of one version, from `first_index`.
+// For `count` transactions of one version, from `first_index`, each credited to this call.
 Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
                                    std::size_t first_index, std::size_t count);
 
@@ -22,7 +22,8 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     std::size_t first_index, std::size_t count);
 
 bool HasDuplicates(const Acknowledgement& acknowledgement);
-// Gives each duplicate the receipt of the transaction that used its number, or fails with kPruned.
+// Gives each duplicate the receipt of the transaction that used its number, as kUntraced, or else
+// marks it as a conflict. It fails with kPruned if this node no longer holds that transaction.
 Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
                         Acknowledgement& acknowledgement);
 

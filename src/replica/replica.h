@@ -15,6 +15,7 @@
 #include "base/transport.h"
 #include "replica/certificate.h"
 #include "replica/genesis.h"
+#include "replica/origins.h"
 #include "replica/status.h"
 #include "replica/timing.h"
 #include "settlement/ledger_view.h"
@@ -45,18 +46,38 @@ struct Submission {
   // Canonical bytes, within the limits of one block. They are ordered together, and after those of
   // every earlier submission to this node.
   ByteList transactions;
-  // When set, the transactions become exactly one version, which may be empty. If a version after
-  // this one already holds exactly these transactions, that is the answer and nothing is ordered.
+  // When set, the transactions become exactly one version, which may be empty. If this request
+  // already made a version after this one, that is the answer and nothing is ordered.
   // So a retry with the same value is safe at any node. Give a fresh read's version for a first
   // block, and the previous block's version after that.
   std::optional<Version> whole_block_after;
+  // Tells a retry from another sender's identical request. Identical whole blocks that are
+  // anonymous count as one request.
+  RequestId request = RequestId::kAnonymous;
 };
+
+// What made a transaction run.
+enum class Credit : std::uint8_t {
+  kThisCall,
+  kThisRequest,  // This call, or an earlier one with the same request id.
+  kOtherRequest,
+  kUntraced,  // An earlier call, whose request is anonymous or no longer known.
+  kConflict,  // Nothing did: its number was used for other content.
+};
+
+// Whether a submission that fails with this code has surely ordered nothing.
+constexpr bool OrderedNothing(Code code) {
+  return code == Code::kInvalid || code == Code::kDenied || code == Code::kOverloaded ||
+         code == Code::kNotReady;
+}
 
 // A quorum holds the marker of `version` durably (A6).
 struct Acknowledgement {
   Version version{};
-  // One for each transaction. Outside a whole block, a retry gets its original receipt.
+  // One for each transaction. Outside a whole block, a retry gets its original receipt. A conflict
+  // keeps its own, which says that it is a duplicate.
   std::vector<Receipt> receipts;
+  std::vector<Credit> credits;  // One for each receipt.
 };
 
 // A version with its own certificate, against which every earlier version can be proved.
@@ -85,8 +106,8 @@ class Replica : public Receiver {
   // For statistics and reports, not for answering clients. Null until it is open.
   virtual const Engine* engine() const = 0;
 
-  // Fails with kInvalid or kOverloaded having ordered nothing. After any other error the
-  // transactions may yet commit, and only numbered ones and whole blocks are safe to send again.
+  // After an error that OrderedNothing does not list, the transactions may yet commit, and only
+  // numbered ones and whole blocks are safe to send again.
   // kPruned means that this node's history no longer shows what became of an earlier attempt.
   using SubmitCallback = std::function<void(Result<Acknowledgement>)>;
   virtual void Submit(Submission submission, Duration timeout, SubmitCallback done) = 0;

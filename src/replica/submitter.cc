@@ -15,6 +15,8 @@ constexpr std::size_t kEntryOverheadBytes = 1024;
 constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
 // How long a submission may have waited for a block before more are refused, in takeover times.
 constexpr int kLongestQueue = 2;
+// How long validators are asked whose request a version holds, in takeover times.
+constexpr int kLongestTrace = 2;
 
 }  // namespace
 
@@ -43,7 +45,13 @@ void Submitter::Submit(Request request) {
     ++context_.counters.submissions_overloaded;
     return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
   }
-  const auto entry = std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes});
+  Submission& submission = request.submission;
+  const bool anonymous = submission.request == RequestId::kAnonymous;
+  if (anonymous && !submission.whole_block_after) {
+    submission.request = RequestId{context_.runtime.Random()};
+  }
+  const auto entry =
+      std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes, anonymous});
   (IsLarge(bytes) ? large_bytes_ : live_bytes_) += bytes;
   live_.emplace(entry->serial, entry);
   unsent_.emplace(entry->serial, entry);
@@ -51,7 +59,7 @@ void Submitter::Submit(Request request) {
 
 void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
   if (!context_.genesis.IsStub(from)) return;
-  NoteAcknowledged(message.acknowledged);
+  acknowledged_ = std::max(acknowledged_, message.acknowledged);
   if (message.term != term_ || message.stream_id != stream_id_) return;
 
   const Time now = context_.runtime.Now();
@@ -65,7 +73,7 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
       Requeue(entry);
     } else {
       entry->stage = Entry::Stage::kPlaced;
-      placed_.emplace(placement.block.version, Placed{entry, placement});
+      placed_.emplace(placement.block.version, Placed{entry, placement, term_});
     }
   }
   for (; !offered_.empty() && offered_.front().placed; ++first_unplaced_) {
@@ -83,7 +91,26 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
   }
 }
 
+void Submitter::OnBulletin(const wire::Bulletin& bulletin) {
+  acknowledged_ = std::max(acknowledged_, bulletin.acknowledged);
+  context_.origins.Learn(bulletin.origins);
+  if (const std::optional<Certificate>& certificate = bulletin.certificate) {
+    context_.origins.NoteCertified(certificate->term, certificate->header.version);
+  }
+}
+
+void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
+  context_.messenger.Send(from, wire::Traced{context_.origins.FactsAbout(trace.version)});
+}
+
+void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
+  if (context_.genesis.IsValidator(from)) context_.origins.Learn(traced.facts);
+}
+
 void Submitter::Drive(Time now, const Engine* engine) {
+  if (const std::shared_ptr<const Certificate>& newest = committer_.newest()) {
+    context_.origins.NoteCertified(newest->term, newest->header.version);
+  }
   if (relay_.news() && relay_.news()->term > term_) {
     BeginStream(relay_.news()->term, relay_.news()->stub);
   }
@@ -92,6 +119,7 @@ void Submitter::Drive(Time now, const Engine* engine) {
     while (!placed_.empty() && placed_.begin()->first <= committed) {
       Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
     }
+    for (Candidate& candidate : std::exchange(untraced_, {})) Trace(std::move(candidate), now);
     while (!decided_.empty() && decided_.begin()->first <= acknowledged_) {
       auto [entry, acknowledgement] = std::move(decided_.extract(decided_.begin()).mapped());
       Finish(entry, std::move(acknowledgement));
@@ -112,6 +140,7 @@ void Submitter::Drive(Time now, const Engine* engine) {
 void Submitter::FailAll(const Status& error) {
   while (!live_.empty()) Finish(EntryPointer(live_.begin()->second), error);
   placed_.clear();
+  untraced_.clear();
   decided_.clear();
 }
 
@@ -157,6 +186,7 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     if (now < entry->offer_at || SearchHistoryFirst(entry, engine)) return;
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
+    entry->was_offered = true;
     newest_offered_ = std::max(newest_offered_, entry->serial);
     if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
     offered_.push_back({entry, now});
@@ -171,22 +201,20 @@ bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engi
   const Version committed = committer_.chain().base().version;
   if (entry->with_clerk) return true;
   if (!after || *after >= committed || std::exchange(entry->searched, false)) return false;
-  AskClerk(
-      entry,
-      [&engine, entry, after, committed] {
-        return FindWholeBlock(engine, entry->request.submission.transactions, *after, committed);
-      },
-      [entry, committed] {
-        entry->request.submission.whole_block_after = committed;
-        entry->searched = true;
-      });
+  const auto search_on = [entry, committed](std::optional<Version> anothers) {
+    entry->request.submission.whole_block_after = anothers.value_or(committed);
+    entry->searched = !anothers;
+  };
+  AskClerk({.entry = entry, .otherwise = search_on}, [&engine, entry, after, committed] {
+    return FindWholeBlock(engine, entry->request.submission.transactions, *after, committed);
+  });
   return true;
 }
 
 void Submitter::SendOffer(std::uint64_t number) {
   const Submission& submission = offered_[number - first_unplaced_].entry->request.submission;
-  context_.messenger.Send(
-      stub_, wire::Offer{stream(), number, submission.whole_block_after, submission.transactions});
+  context_.messenger.Send(stub_, wire::Offer{stream(), number, submission.whole_block_after,
+                                             submission.transactions, submission.request});
 }
 
 void Submitter::Requeue(const EntryPointer& entry) {
@@ -195,10 +223,10 @@ void Submitter::Requeue(const EntryPointer& entry) {
 }
 
 void Submitter::Resolve(const Placed& placed, const Engine& engine) {
-  const auto& [entry, placement] = placed;
+  const auto& [entry, placement, term] = placed;
   if (!entry->open()) return;
   // Another block took the version. What is safe to repeat is offered again by the new term.
-  const auto displaced = [this, entry = entry] {
+  const auto displaced = [this, entry = entry](std::optional<Version> /*taken*/) {
     if (entry->request.safe_to_repeat) return;
     if (entry->serial == newest_offered_) return Requeue(entry);
     Finish(entry, Error(Code::kUnavailable,
@@ -209,18 +237,21 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
   const std::size_t count = submission.transactions.size();
   const bool as_written = submission.whole_block_after.has_value();
 
+  Candidate candidate{entry, placement.shared ? std::nullopt : std::optional(term), displaced};
   std::optional<Acknowledgement> known;
   if (const Chain::Link* link = committer_.chain().At(placement.block.version);
       link != nullptr && link->header) {
-    if (link->block->hash != placement.block.hash) return displaced();
+    if (link->block->hash != placement.block.hash) return displaced(std::nullopt);
     Result<Acknowledgement> receipts =
         ReceiptsOf(placement.block.version, link->outcomes, placement.first_index, count);
     if (!receipts.ok()) return Finish(entry, receipts.status());
-    if (as_written || !HasDuplicates(*receipts)) return Decide(entry, *std::move(receipts));
+    if (as_written || !HasDuplicates(*receipts)) {
+      return Consider(std::move(candidate), *std::move(receipts));
+    }
     known = *std::move(receipts);
   }
   AskClerk(
-      entry,
+      std::move(candidate),
       [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
         if (!known) {
           Found stored =
@@ -239,23 +270,105 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
           TF_TRY(RestoreOriginals(engine, placed.entry->request.submission.transactions, *known));
         }
         return std::move(known);
-      },
-      displaced);
+      });
 }
 
-void Submitter::AskClerk(const EntryPointer& entry, std::function<Found()> search,
-                         std::function<void()> if_absent) {
+void Submitter::AskClerk(Candidate candidate, std::function<Found()> search) {
   if (!std::exchange(clerk_started_, true)) clerk_.Start("receipts");
-  entry->with_clerk = true;
-  clerk_.Post([this, entry, search = std::move(search), if_absent = std::move(if_absent)] {
-    context_.loop.Post([this, entry, if_absent, found = search()]() mutable {
+  candidate.entry->with_clerk = true;
+  clerk_.Post([this, candidate = std::move(candidate), search = std::move(search)] {
+    context_.loop.Post([this, candidate, found = search()]() mutable {
+      const EntryPointer& entry = candidate.entry;
       entry->with_clerk = false;
       if (!entry->open()) return;
       if (!found.ok()) return Finish(entry, found.status().During("looking up an outcome"));
-      if (*found) return Decide(entry, **std::move(found));
-      if_absent();
+      if (*found) return Consider(candidate, **std::move(found));
+      candidate.otherwise(std::nullopt);
     });
   });
+}
+
+void Submitter::Consider(Candidate candidate, Acknowledgement acknowledgement) {
+  const Time now = context_.runtime.Now();
+  candidate.acknowledgement = std::move(acknowledgement);
+  candidate.give_up_at = now + kLongestTrace * context_.timing.takeover;
+  Trace(std::move(candidate), now);
+}
+
+// A numbered transaction has one outcome whoever sent it, so its sender is told whose it was. Any
+// other submission is acknowledged only with transactions that are surely its own.
+void Submitter::Trace(Candidate candidate, Time now) {
+  const EntryPointer entry = candidate.entry;
+  entry->with_clerk = false;
+  if (!entry->open()) return;
+  Acknowledgement& acknowledgement = candidate.acknowledgement;
+  const std::vector<Receipt>& receipts = acknowledgement.receipts;
+  std::vector<Credit> credits = acknowledgement.credits;
+  const bool is_whole = entry->request.submission.whole_block_after.has_value();
+  const bool is_numbered = entry->request.safe_to_repeat && !is_whole;
+  std::optional<Version> unknown;
+  if (is_numbered) {
+    for (std::size_t i = 0; i < credits.size(); ++i) {
+      if (credits[i] == Credit::kConflict) continue;
+      credits[i] = CreditOf(candidate, receipts[i], credits[i] == Credit::kUntraced);
+      if (credits[i] == Credit::kUntraced && !entry->anonymous) unknown = receipts[i].version;
+    }
+  } else {
+    const Version version = acknowledgement.version;
+    const Credit credit =
+        CreditOf(candidate, is_whole ? Receipt{version} : receipts.front(), false);
+    if (credit == Credit::kOtherRequest) return candidate.otherwise(version);
+    if (credit == Credit::kUntraced && !(is_whole && entry->anonymous)) unknown = version;
+    std::ranges::fill(credits, credit);
+  }
+
+  if (unknown && now < candidate.give_up_at) {
+    if (now >= candidate.ask_at) {
+      AskValidators(*unknown);
+      candidate.ask_at = now + 2 * context_.timing.retry;
+    }
+    entry->with_clerk = true;
+    return untraced_.push_back(std::move(candidate));
+  }
+  if (unknown && !is_numbered) {
+    return Finish(entry, Error(Code::kUnavailable,
+                               "version {} holds these transactions, and no validator can say "
+                               "whether they are this request's or another sender's",
+                               Number(*unknown)));
+  }
+  acknowledgement.credits = std::move(credits);
+  Decide(entry, std::move(acknowledgement));
+}
+// `is_original` says that the receipt stands in for a duplicate's.
+Credit Submitter::CreditOf(const Candidate& candidate, const Receipt& receipt,
+                           bool is_original) const {
+  const Origins& origins = context_.origins;
+  if (!is_original && candidate.placed_in &&
+      origins.IsCertified(*candidate.placed_in, receipt.version)) {
+    return Credit::kThisCall;
+  }
+  const Entry& entry = *candidate.entry;
+  const Submission& submission = entry.request.submission;
+  const std::optional<RequestId> request = origins.RequestOf(receipt.version, receipt.index);
+  if (!request) return Credit::kUntraced;
+  if (*request != submission.request) {
+    // A retry of an anonymous numbered submission gets a new id, so it looks like another's.
+    const bool may_be_retry =
+        entry.anonymous && entry.request.safe_to_repeat && !submission.whole_block_after;
+    return may_be_retry ? Credit::kUntraced : Credit::kOtherRequest;
+  }
+  if (!entry.anonymous) return Credit::kThisRequest;
+  // This node drew the id for this call, which may have been offered in several terms.
+  const bool repeats_itself = is_original && receipt.version == candidate.acknowledgement.version;
+  return submission.whole_block_after || repeats_itself ? Credit::kUntraced : Credit::kThisCall;
+}
+
+void Submitter::AskValidators(Version version) {
+  for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
+    const NodeId validator = Genesis::Validator(i);
+    if (validator != context_.options.self)
+      context_.messenger.Send(validator, wire::Trace{version});
+  }
 }
 
 void Submitter::Decide(const EntryPointer& entry, Acknowledgement acknowledgement) {
@@ -271,6 +384,9 @@ void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result
   entry->stage = Entry::Stage::kDecided;
   unsent_.erase(entry->serial);
   (IsLarge(entry->bytes) ? large_bytes_ : live_bytes_) -= entry->bytes;
+  if (entry->was_offered && OrderedNothing(result.status().code())) {
+    result = Status(Code::kUnavailable, result.status().message());
+  }
   if (result.ok()) ++context_.counters.submissions_acknowledged;
   std::exchange(entry->request.done, nullptr)(std::move(result));
 }

@@ -9,6 +9,9 @@
 // commit. Numbered transactions and whole blocks are simply offered again. Any other submission
 // waits for the block that it was placed in, or fails if nobody said which that was. If that block
 // is lost, it is offered again only if no later one has been, which keeps their order.
+//
+// A committed block that holds the right transactions may still be another sender's. So each is
+// traced to its request (origins.h) before it is acknowledged, by asking validators if need be.
 
 #include <cstddef>
 #include <cstdint>
@@ -17,6 +20,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replica/committer.h"
 #include "replica/context.h"
@@ -39,7 +43,9 @@ class Submitter {
   void Submit(Request request);
 
   void OnPlacements(NodeId from, const wire::Placements& message);
-  void NoteAcknowledged(Version version) { acknowledged_ = std::max(acknowledged_, version); }
+  void OnBulletin(const wire::Bulletin& bulletin);
+  void OnTrace(NodeId from, const wire::Trace& trace);
+  void OnTraced(NodeId from, const wire::Traced& traced);
   // `engine` is null unless the node is serving, and nothing is acknowledged without it.
   void Drive(Time now, const Engine* engine);
   void FailAll(const Status& error);
@@ -52,9 +58,11 @@ class Submitter {
     std::uint64_t serial = 0;
     Request request;
     std::size_t bytes = 0;
+    bool anonymous = false;  // Its sender gave no request id.
     enum class Stage : std::uint8_t { kUnsent, kOffered, kPlaced, kDecided } stage = Stage::kUnsent;
-    bool with_clerk = false;
-    bool searched = false;  // For a whole block: its history was searched a moment ago.
+    bool was_offered = false;
+    bool with_clerk = false;  // Or being traced.
+    bool searched = false;    // For a whole block: its history was searched a moment ago.
     Time offer_at = Time::min();
 
     bool open() const { return stage != Stage::kDecided; }
@@ -68,6 +76,17 @@ class Submitter {
   struct Placed {
     EntryPointer entry;
     wire::Placements::Placement placement;
+    Term term{};
+  };
+  // Committed transactions that may be the entry's.
+  struct Candidate {
+    EntryPointer entry;
+    std::optional<Term> placed_in;  // The term that gave this very call the place.
+    // Gets the version if it holds another sender's transactions, and nothing if it holds none.
+    std::function<void(std::optional<Version>)> otherwise;
+    Acknowledgement acknowledgement;
+    Time ask_at = Time::min();
+    Time give_up_at;
   };
   using Found = Result<std::optional<Acknowledgement>>;
 
@@ -82,8 +101,11 @@ class Submitter {
   void Requeue(const EntryPointer& entry);
 
   void Resolve(const Placed& placed, const Engine& engine);
-  void AskClerk(const EntryPointer& entry, std::function<Found()> search,
-                std::function<void()> if_absent);
+  void AskClerk(Candidate candidate, std::function<Found()> search);
+  void Consider(Candidate candidate, Acknowledgement acknowledgement);
+  void Trace(Candidate candidate, Time now);
+  Credit CreditOf(const Candidate& candidate, const Receipt& receipt, bool is_original) const;
+  void AskValidators(Version version);
   void Decide(const EntryPointer& entry, Acknowledgement acknowledgement);
   void Finish(const EntryPointer& entry, Result<Acknowledgement> result);
   void Expire(Time now);
@@ -96,6 +118,7 @@ class Submitter {
   std::map<std::uint64_t, EntryPointer> live_;  // All that await an answer, by serial.
   std::map<std::uint64_t, EntryPointer> unsent_;
   std::multimap<Version, Placed> placed_;
+  std::vector<Candidate> untraced_;
   std::multimap<Version, std::pair<EntryPointer, Acknowledgement>> decided_;
   std::uint64_t serials_ = 0;
   std::uint64_t newest_offered_ = 0;  // A serial, in any term.

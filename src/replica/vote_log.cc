@@ -17,7 +17,7 @@ constexpr std::uint64_t kSegmentBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kSharedSyncBytes = std::uint64_t{2} << 20;
 
 // A record opens with a zero and its format. Format 1 had neither, and opened with the term and a
-// byte of 0 or 1, so no record of it starts as a later one does. The fields are the same, and it
+// byte of 0 or 1, so no record of it starts as a later one does. It had no origins, and it
 // wrote each record once.
 constexpr std::uint8_t kFormat = 2;
 
@@ -93,6 +93,7 @@ void VoteRecord::Merge(const VoteRecord& later) {
   lost = later.lost;
   for (const auto& [version, vote] : later.voted) voted[version] = vote;
   if (later.committed) Commit(*later.committed);
+  origins.Merge(later.origins);
 }
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
@@ -111,12 +112,14 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
     PutVarint(out, Number(vote.term));
     PutBlock(out, *vote.block);
   }
+  PutOriginFacts(out, record.origins);
   return out;
 }
 
 Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
   Reader reader(bytes);
-  if (const std::uint8_t format = ReadFormat(reader); format > kFormat) {
+  const std::uint8_t format = ReadFormat(reader);
+  if (format > kFormat) {
     return Error(Code::kNewerFormat, "the vote log has format {}, and this release reads up to {}",
                  format, kFormat);
   }
@@ -127,6 +130,7 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
     if (!record.voted.empty() && record.voted.rbegin()->first >= vote.block->version) reader.Fail();
     record.voted[vote.block->version] = vote;
   }
+  if (format > 1) record.origins = ReadOriginFacts(reader);
   TF_TRY(reader.Finish("a vote log's frame"));
   return record;
 }

@@ -24,6 +24,7 @@
 
 #include "log/log.h"
 #include "replica/certificate.h"
+#include "replica/origins.h"
 #include "settlement/block.h"
 
 namespace tallyfold::replica {
@@ -41,6 +42,8 @@ struct VoteRecord {
   bool lost = false;
   std::optional<Committed> committed;  // Its marker was durable before this record was made.
   std::map<Version, Voted> voted;      // Above `committed`: the vote of the highest term.
+  // No promise, but it outlives a restart of every member only here.
+  OriginFacts origins;
 
   // Raises `committed`, and drops the votes that it covers.
   void Commit(const Committed& newer);

@@ -27,6 +27,7 @@ void Voter::Stop() {
 
 void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
+  context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
   open_ = true;
   must_write_ = context_.is_validator();
@@ -150,6 +151,7 @@ void Voter::StartWrite() {
   frame.term = record_.term;
   frame.lost = record_.lost;
   if (replace) frame = record_;
+  frame.origins = context_.origins.TakeUnlogged(replace);
   must_write_ = false;
   writing_ = true;
 

@@ -25,13 +25,15 @@ void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
-void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions); }
+void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
-void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index); }
+void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
 void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
+void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
+void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted);
@@ -48,7 +50,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // What the stub signs. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.stub, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
-    m.certificate, m.dissent);
+    m.certificate, m.dissent, m.origins);
 }
 
 template <typename T>
@@ -66,6 +68,7 @@ class Writer {
   void Put(const Signature& signature) { out_ += signature.view(); }
   void Put(const Certificate& certificate) { PutCertificate(out_, certificate); }
   void Put(const BlockPointer& block) { PutBlock(out_, *block); }
+  void Put(const OriginFacts& facts) { PutOriginFacts(out_, facts); }
   void Put(const ByteList& list) { PutByteList(out_, list); }
   void Put(const std::string& bytes) { PutBytes(out_, bytes); }
   template <typename T>
@@ -102,6 +105,7 @@ class Parser {
   void Read(Signature& signature) { signature = ReadSignature(reader_); }
   void Read(Certificate& certificate) { certificate = ReadCertificate(reader_); }
   void Read(BlockPointer& block) { block = ReadBlock(reader_); }
+  void Read(OriginFacts& facts) { facts = ReadOriginFacts(reader_); }
   void Read(ByteList& list) { list = reader_.ReadByteList(); }
   void Read(std::string& bytes) { bytes = reader_.ReadBytes(); }
   template <typename T>

@@ -13,6 +13,7 @@
 //   replica -> stub          Recall      answered by Placements, again
 //   stub -> standby          Appeal      it hears no quorum, so one that does should take over
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
+//   replica -> validator     Trace       answered by Traced: whose requests a version holds
 //
 // Every message opens with the protocol's number, and members of different protocols do not work
 // together. A member drops a message of a kind that it does not know, so new kinds go at the end of
@@ -28,6 +29,7 @@
 
 #include "replica/certificate.h"
 #include "replica/holdings.h"
+#include "replica/origins.h"
 #include "settlement/block.h"
 
 namespace tallyfold::wire {
@@ -65,7 +67,8 @@ struct Bulletin {
   std::optional<Certificate> certificate;
   // Where votes disagree, each header that more than a third have signed (A4).
   std::vector<Certificate> dissent;
-  BlockPointer block;  // The head block, or null.
+  BlockPointer block;   // The head block, or null.
+  OriginFacts origins;  // Of that block.
 };
 
 struct Ballot {
@@ -156,9 +159,10 @@ struct Stream {
 struct Offer {
   Stream stream;
   std::uint64_t number = 0;
-  // Asks for a block of its own, unless one with the same transactions follows this version.
+  // Asks for a block of its own, unless this request made one that follows this version.
   std::optional<Version> whole_block_after;
   ByteList transactions;
+  RequestId request{};
 };
 
 struct Recall {
@@ -168,9 +172,10 @@ struct Recall {
 struct Placements {
   struct Placement {
     std::uint64_t number = 0;
-    // Version 0 refuses a whole block, because the stub cannot see as far back as was asked.
+    // Version 0 refuses a whole block, because the stub cannot tell whether it is a retry.
     BlockId block;
     std::uint32_t first_index = 0;
+    bool shared = false;  // An earlier offer took this place.
   };
   Term term{};
   std::uint64_t stream_id = 0;
@@ -199,8 +204,16 @@ struct Inventory {
   std::optional<std::vector<Rumour>> rumours;  // An answer has them if its question did.
 };
 
+struct Trace {
+  Version version{};
+};
+
+struct Traced {
+  OriginFacts facts;
+};
+
 using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal, Inventory>;
+                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -38,11 +38,13 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Want{IdOf(*block), Version{1}, Version{2}},
       Supply{{block}, certificate_},
       Subscribe{},
-      Offer{stream, 6, Version{3}, transactions_},
+      Offer{stream, 6, Version{3}, transactions_, RequestId{8}},
       Recall{stream},
-      Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1}}},
+      Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1, true}}},
       Appeal{Term{2}},
       Inventory{true, 1, {}, Hash{}, holding, {{{NodeId{2}, 1500, holding}}}},
+      Trace{Version{4}},
+      Traced{{{{Term{2}, Version{4}, Term{1}, {{0, RequestId{8}}}}}, {{Term{2}, Version{4}}}}},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {
