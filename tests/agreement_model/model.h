@@ -1,0 +1,171 @@
+#pragma once
+
+// A finite model of agreement and healing (A1 to A9), small enough to search completely. It shares
+// no code with the node, and leaves out halting, permits, fetching and timing.
+//
+// - A reply goes straight to its collector, which may act on it at any later time. So grants,
+//   votes, reports and answers all outlive their sender's restart. A lost message is a step that is
+//   not taken.
+// - Each term has its own stub, which never has to stop. A dead stub is one that takes no steps.
+// - A certificate, an acknowledgement and a stale read each happen as soon as they can. So a
+//   follower may have committed every certificate, and a reader may have begun at any moment.
+// - Boot ids are not stored: a restart voids the first-round answers that carried the old one. So a
+//   run may have any number of restarts and lost disks.
+// - An old image is any well-formed disk, which includes every earlier durable state.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tallyfold::agreement_model {
+
+inline constexpr int kMostValidators = 7;
+inline constexpr int kMostTerms = 3;
+inline constexpr int kMostVersions = 2;
+inline constexpr int kMostHealers = 2;
+// The stubs' canvasses come first, and then the healers'.
+inline constexpr int kCanvasses = kMostTerms + kMostHealers;
+
+// Each is a part of the rules that a model can leave out, to show that it is needed.
+enum class Clause : std::uint8_t {
+  kSecondRound,     // A8: a healer closes the highest term, in a second round.
+  kHealerBootIds,   // A8: its rounds need the same boot ids.
+  kAdoptTerm,       // A8: it adopts the highest term,
+  kAdoptBlocks,     //     the blocks of the highest term,
+  kReplaceOwnVote,  //     even over its own older votes,
+  kReachCommit,     //     and the highest commit point.
+  kPassOnAdopted,   // A8, A3: answers and grants include adopted blocks.
+  kNoVotes,         // A8: until it has healed it gives no votes,
+  kNoReports,       //     no commit reports,
+  kNoReads,         //     and no answers to fresh reads.
+  kSecondGrants,    // A3: a stub asks twice,
+  kStubBootIds,     //     and needs the same boot ids.
+  kReportsOwnTerm,  // A6: a report counts only in the reporter's own term,
+  kReportsOnceWon,  //     and only once that term has been won.
+  kBlankHealers,    // A9: enough of a healer's quorum are not blank,
+  kBlankStubs,      //     and enough of a stub's.
+};
+// Takes a name such as "second-round".
+std::optional<Clause> ClauseNamed(std::string_view name);
+std::vector<std::string_view> ClauseNames();
+
+struct Options {
+  int validators = 4;
+  int terms = 2;
+  int versions = 1;
+  int healers = 1;  // Validators that are part-way through their rounds at once. Any may wait.
+  std::optional<int> lost;  // Validators that are lost at once. By default, fewer than a third.
+  bool images = false;      // Old images as well as empty disks.
+  bool restarts = false;    // Restarts with an intact disk, which drop a term that is not synced.
+  bool extra = false;       // A round may take more answers than a quorum.
+  bool begun = false;       // Term 1 has been won at the start.
+  bool forks_only = false;  // Acknowledgements and reads are left out.
+  std::optional<Clause> without;
+};
+
+// Terms are doubled in a validator: 2T is stub T's term, and 2T + 1 says that T is closed. A block
+// is named by its version and its undoubled term, since a stub orders one chain. Arrays start at
+// version 1 and at term 1.
+using Log = std::array<std::uint8_t, kMostVersions>;
+
+enum class Heard : std::uint8_t { kNot, kOnce, kCounted };
+
+struct Validator {
+  std::uint8_t term = 0;
+  std::uint8_t synced_term = 0;  // Kept only if there are restarts.
+  std::uint8_t commit = 0;
+  Log log{};
+  std::array<bool, kMostVersions> withheld{};  // Adopted, in a model that does not pass those on.
+  bool blank = false;
+  bool healed = true;
+  bool lost = false;         // Known only to the checker.
+  std::uint8_t canvass = 0;  // Its own as a healer, or 0.
+
+  // What others hold from it, which a restart does not take back.
+  std::array<std::array<bool, kMostVersions>, kMostTerms> voted{};
+  std::array<std::uint8_t, kMostTerms> reported{};
+  std::array<bool, kMostVersions>
+      denied{};  // It answered a reader below this acknowledged version.
+  std::array<Heard, kCanvasses> heard{};
+};
+
+struct Canvass {
+  bool second = false;
+  std::uint8_t closing = 0;
+  // The answers that count, merged.
+  std::uint8_t term = 0;
+  std::uint8_t commit = 0;
+  Log log{};
+  std::uint8_t not_blank = 0;
+};
+
+// A chain has one bit for each version, which tells apart two blocks on one parent.
+using Chain = std::uint8_t;
+
+struct Stub {
+  bool won = false;
+  std::uint8_t base = 0;
+  Chain chain = 0;
+};
+
+enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost };
+std::string_view ViolationName(Violation violation);
+
+// It is only bytes, with no padding, so it is sorted and hashed as such.
+struct State {
+  std::array<Validator, kMostValidators> validators{};
+  std::array<Canvass, kCanvasses> canvasses{};
+  std::array<Stub, kMostTerms> stubs{};
+  std::uint8_t certified = 0;
+  Chain chain = 0;
+  std::uint8_t acknowledged = 0;
+  Violation violation = Violation::kNone;
+};
+
+struct Step {
+  enum class Kind : std::uint8_t {
+    kGrant,      // `who` grants term `number`.
+    kConfirm,    // `who` grants it a second time.
+    kWin,        // Stub `number` wins, and orders `chain` after what it inherits.
+    kVote,       // `who` votes for `version` in term `number`.
+    kCommit,     // `who` commits `version`.
+    kHear,       // `who` hears term `number`'s bulletin.
+    kAsk,        // `who` begins to heal.
+    kAnswer,     // `who` answers validator `number`.
+    kHeal,       // `who` adopts what it has heard.
+    kNextRound,  // Canvass `number` ends its first round.
+    kGiveUp,     // Canvass `number` starts again.
+    kRestart,
+    kWipe,
+    kImage,  // `who` gets a disk with the doubled term `number`, commit point `version` and `log`.
+  };
+  Kind kind{};
+  int who = 0;
+  int number = 0;
+  int version = 0;
+  Chain chain = 0;
+  Log log{};
+};
+// Such as "a votes t1 v1".
+std::string Describe(const Step& step);
+
+class Model {
+ public:
+  explicit Model(Options options);
+
+  const Options& options() const { return options_; }
+  // Every step within the bounds, whether or not a given state allows it.
+  const std::vector<Step>& steps() const { return steps_; }
+  State Initial() const;
+  // Returns false if the rules refuse the step, and the state is then unspecified.
+  bool Apply(State& state, const Step& step) const;
+
+ private:
+  Options options_;
+  std::vector<Step> steps_;
+};
+
+}  // namespace tallyfold::agreement_model

@@ -1,0 +1,145 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "agreement_model/search.h"
+
+namespace tallyfold::agreement_model {
+namespace {
+
+using enum Clause;
+
+// Each of the validators, which are named by letters, takes the step in turn.
+std::string Each(std::string_view validators, std::string_view step) {
+  std::string steps;
+  for (const char validator : validators) steps += fmt::format("{} {}; ", validator, step);
+  return steps;
+}
+
+std::string WinTerm(int term, int chain, std::string_view granters) {
+  return Each(granters, fmt::format("grants {}", term)) +
+         Each(granters, fmt::format("confirms {}", term)) +
+         fmt::format("stub {} wins {}; ", term, chain);
+}
+
+std::string Heal(char healer, std::string_view others) {
+  const std::string round = Each(others, fmt::format("answers {}", healer));
+  return fmt::format("{0} asks; {1}{1}{0} heals; ", healer, round);
+}
+
+std::string WipeAndHeal(char healer, std::string_view others) {
+  return fmt::format("{} wiped; ", healer) + Heal(healer, others);
+}
+
+struct Counterexample {
+  Options options;
+  std::string schedule;
+};
+
+// The searches that found most of these are too long to repeat here.
+std::map<Clause, Counterexample> Counterexamples() {
+  const Options four{.begun = true};
+  const Options three_lost{.lost = 3, .begun = true, .forks_only = true};
+  const std::string certify = Each("abc", "votes t1 v1");
+  const std::string acknowledge = certify + Each("abc", "commits 1");
+  const std::string fork = certify + WipeAndHeal('a', "bd") + WipeAndHeal('b', "ad") +
+                           WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
+  return {
+      {kSecondRound,
+       {four, certify + "a commits 1; " + WipeAndHeal('a', "bd") + Each("bc", "commits 1") +
+                  WipeAndHeal('b', "ad")}},
+      {kHealerBootIds,
+       {{.validators = 7, .healers = 2, .images = true, .begun = true},
+        Each("abcde", "votes t1 v1") + "a image 2t=0 c=0 log=0,0; a asks; " +
+            Each("bcfgfg", "answers a") + "b image 2t=0 c=0 log=0,0; b answers a; " +
+            Heal('b', "cdef") + "c image 2t=0 c=0 log=0,0; c answers a; a heals; " +
+            "b image 2t=0 c=0 log=0,0; " + Heal('b', "acfg") + WinTerm(2, 1, "abcfg") +
+            Each("abdfg", "votes t2 v1")}},
+      {kAdoptTerm,
+       {{.validators = 7, .terms = 3, .healers = 2, .begun = true},
+        WinTerm(2, 1, "abcde") + Each("abcde", "votes t2 v1") + "a wiped; a asks; " +
+            Each("fg", "answers a") + "b wiped; b answers a; " + Heal('b', "cdef") + "c wiped; " +
+            Each("cbcfg", "answers a") + "a heals; a votes t1 v1; " + WipeAndHeal('b', "acfg") +
+            WinTerm(3, 0, "abcfg") + Each("abdfg", "votes t3 v1")}},
+      {kAdoptBlocks, {four, fork}},
+      {kReplaceOwnVote,
+       {{.terms = 3, .images = true, .begun = true},
+        "a votes t1 v1; " + WinTerm(2, 1, "bcd") + Each("abc", "votes t2 v1") +
+            "a image 2t=2 c=0 log=1,0; " + Heal('a', "bd") + "b wiped; " + WinTerm(3, 0, "abd") +
+            Each("acd", "votes t3 v1")}},
+      {kReachCommit, {four, acknowledge + WipeAndHeal('a', "bc") + WipeAndHeal('b', "ad")}},
+      {kPassOnAdopted, {four, fork}},
+      {kNoVotes,
+       {four, "d votes t1 v1; " + WinTerm(2, 1, "abc") +
+                  "a wiped; a votes t1 v1; a asks; d answers a; b answers a; b answers a; "
+                  "d votes t2 v1; d answers a; a heals; b wiped; b votes t1 v1; " +
+                  Each("bc", "votes t2 v1")}},
+      {kNoReports,
+       {four, certify + Each("ab", "commits 1") + WipeAndHeal('a', "cd") +
+                  "d wiped; d hears 1; d commits 1; " + WipeAndHeal('d', "ac")}},
+      {kNoReads, {four, acknowledge + WipeAndHeal('a', "bc") + "b wiped"}},
+      {kSecondGrants,
+       {four,
+        "a votes t1 v1; b grants 2; b wiped; b asks; a grants 2; c votes t1 v1; d votes t1 v1; "
+        "c answers b; d answers b; c answers b; a commits 1; d answers b; c grants 2; b heals; "
+        "stub 2 wins 0; a wiped; a asks; b answers a; d answers a; c commits 1; b hears 2; "
+        "d answers a; b answers a; b commits 1; a heals; " +
+            WipeAndHeal('b', "ad")}},
+      {kStubBootIds,
+       {four,
+        "d votes t1 v1; a grants 2; a wiped; a asks; b votes t1 v1; c votes t1 v1; b grants 2; "
+        "c answers a; b commits 1; d answers a; c answers a; d answers a; c grants 2; "
+        "b confirms 2; c confirms 2; a heals; c wiped; c asks; d answers c; a answers c; "
+        "d answers c; a answers c; a grants 2; a confirms 2; c heals; stub 2 wins 0; b wiped; "
+        "b asks; c answers b; d answers b; c hears 2; a commits 1; d answers b; c answers b; "
+        "c commits 1; b heals; " +
+            WipeAndHeal('a', "bd")}},
+      {kReportsOwnTerm,
+       {four,
+        Each("dab", "votes t1 v1") +
+            "a grants 2; c commits 1; c wiped; c asks; b answers c; d answers c; a commits 1; "
+            "b grants 2; d grants 2; a confirms 2; b confirms 2; d confirms 2; b answers c; "
+            "d answers c; c heals; b commits 1; " +
+            WipeAndHeal('a', "cd") + "stub 2 wins 0"}},
+      {kReportsOnceWon,
+       {four, certify +
+                  "d commits 1; d grants 2; a commits 1; a grants 2; a wiped; a asks; b answers a; "
+                  "c answers a; b grants 2; c grants 2; d confirms 2; b confirms 2; c confirms 2; "
+                  "b answers a; c answers a; a heals; b commits 1; " +
+                  WipeAndHeal('b', "ac") + "stub 2 wins 0"}},
+      {kBlankHealers,
+       {three_lost, certify + Each("abc", "wiped") + Heal('a', "bc") + Heal('b', "ac") +
+                        Heal('c', "ab") + WinTerm(2, 1, "abc") + Each("abc", "votes t2 v1")}},
+      {kBlankStubs,
+       {three_lost, certify + Each("ab", "wiped") + "b asks; " + Each("cdc", "answers b") +
+                        WinTerm(2, 1, "abd") + "d answers b; b heals; " +
+                        Each("bcd", "votes t2 v1")}},
+  };
+}
+
+TEST(AgreementModel, NoScheduleOfEmptyDisksAndOldImagesBreaksTheRulesInOneTerm) {
+  const Finding finding = Search(Model({.terms = 1, .images = true}));
+  EXPECT_EQ(finding.violation, Violation::kNone) << finding.schedule;
+  EXPECT_GT(finding.states, 40'000);
+}
+
+TEST(AgreementModel, ASearchFindsAScheduleThatReplays) {
+  const Model model({.terms = 1, .without = kSecondRound});
+  const Finding finding = Search(model);
+  EXPECT_EQ(finding.violation, Violation::kStaleRead);
+  EXPECT_EQ(Play(model, finding.schedule), Violation::kStaleRead) << finding.schedule;
+}
+
+TEST(AgreementModel, EachClauseStopsAScheduleThatSucceedsWithoutIt) {
+  const std::map<Clause, Counterexample> counterexamples = Counterexamples();
+  for (const std::string_view name : ClauseNames()) {
+    auto [options, schedule] = counterexamples.at(*ClauseNamed(name));
+    EXPECT_EQ(Play(Model(options), schedule), Violation::kNone) << name;
+    options.without = ClauseNamed(name);
+    EXPECT_NE(Play(Model(options), schedule), Violation::kNone) << name;
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::agreement_model
