@@ -12,6 +12,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kCopyBytes = 1 << 20;
+constexpr std::string_view kDraftSuffix = ".new";
 
 std::string_view WithoutTrailingSlashes(std::string_view path) {
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
@@ -182,6 +183,13 @@ Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes)
   return Replace(*file, bytes);
 }
 
+std::string DraftOf(std::string_view path) { return fmt::format("{}{}", path, kDraftSuffix); }
+
+std::string_view WithoutDraftSuffix(std::string_view path) {
+  if (path.ends_with(kDraftSuffix)) path.remove_suffix(kDraftSuffix.size());
+  return path;
+}
+
 Status OverwriteCheckedFile(File& file, std::string_view contents) {
   std::string bytes;
   PutFixed64(bytes, Checksum(contents));
@@ -191,9 +199,17 @@ Status OverwriteCheckedFile(File& file, std::string_view contents) {
 }
 
 Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
-  const std::string temporary = path + ".new";
+  const std::string temporary = DraftOf(path);
   TF_ASSIGN(const auto file, disk.Open(temporary, OpenMode::kCreate));
   TF_TRY(OverwriteCheckedFile(*file, contents));
+  const Result<std::string> stored = ReadCheckedFile(disk, temporary);
+  if (stored.status().code() != Code::kCorrupt) TF_TRY(stored.status());
+  if (!stored.ok() || *stored != contents) {
+    // Written again, the same draft would lie on the same sectors.
+    TF_TRY(disk.Remove(temporary));
+    return Error(Code::kIo, "{} does not read back as it was written", temporary)
+        .At({.file = temporary});
+  }
   TF_TRY(disk.Rename(temporary, path));
   return disk.SyncDirectory(ParentOf(path));
 }

@@ -58,8 +58,12 @@ Status CopyContents(File& from, File& to);
 Result<std::string> ReadRawFile(Disk& disk, const std::string& path);
 Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes);
 
-// Durably replaces a small file with `contents` and a checksum, by way of "<path>.new". A crash or
-// an error leaves the old contents or the new. It needs free space.
+// A file that replaces another is first written as a draft, "<path>.new".
+std::string DraftOf(std::string_view path);
+std::string_view WithoutDraftSuffix(std::string_view path);
+
+// Durably replaces a small file with `contents` and a checksum, by way of a draft that it reads
+// back first (H6). A crash or an error leaves the old contents or the new. It needs free space.
 Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents);
 // Writes and syncs the same bytes in place, which needs no free space if the file is long enough.
 // A crash or an error may leave it damaged.

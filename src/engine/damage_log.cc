@@ -9,9 +9,17 @@ namespace {
 
 constexpr std::size_t kMaxLedgerDamage = 64;
 
+Damage DamageAt(const Location& location, std::string store, std::string cause) {
+  return {.store = std::move(store),
+          .cause = std::move(cause),
+          .file = location.file,
+          .offset = location.offset,
+          .length = location.length};
+}
+
 Damage Describe(const LedgerDamage& damage) {
-  return {.store = damage.part ? StoreNames()[IndexOf(*damage.part)] : "ledger",
-          .cause = damage.cause};
+  return DamageAt(damage.location, damage.part ? StoreNames()[IndexOf(*damage.part)] : "ledger",
+                  damage.cause);
 }
 
 }  // namespace
@@ -19,7 +27,11 @@ Damage Describe(const LedgerDamage& damage) {
 std::vector<Damage> KnownDamage::List() const {
   std::vector<Damage> list;
   std::ranges::transform(ledger, std::back_inserter(list), Describe);
-  if (state) list.push_back({.store = "state", .cause = *state});
+  if (state) {
+    const Location location = state->location();
+    list.push_back(
+        DamageAt(location, location.store.empty() ? "state" : location.store, state->message()));
+  }
   return list;
 }
 
@@ -37,13 +49,13 @@ void DamageLog::AddLedger(LedgerDamage damage) {
   runtime_.Log(Severity::kError, fmt::format("damage in {}: {}", described.store, described.cause));
 }
 
-void DamageLog::AddState(const std::string& cause) {
+void DamageLog::AddState(const Status& error) {
   {
     const std::lock_guard lock(mutex_);
     if (known_.state) return;
-    known_.state = cause;
+    known_.state = error;
   }
-  runtime_.Log(Severity::kError, "damage in the state: " + cause);
+  runtime_.Log(Severity::kError, "damage in the state: " + error.message());
 }
 
 KnownDamage DamageLog::known() const {

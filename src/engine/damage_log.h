@@ -12,7 +12,7 @@ namespace tallyfold {
 
 struct KnownDamage {
   std::vector<LedgerDamage> ledger;
-  std::optional<std::string> state;  // The first cause. The state finds its own bad bytes again.
+  std::optional<Status> state;  // The first error. The state finds its own bad bytes again.
 
   bool empty() const { return ledger.empty() && !state; }
   std::vector<Damage> List() const;
@@ -25,7 +25,7 @@ class DamageLog {
   explicit DamageLog(Runtime& runtime) : runtime_(runtime) {}
 
   void AddLedger(LedgerDamage damage);
-  void AddState(const std::string& cause);
+  void AddState(const Status& error);
   KnownDamage known() const;
   void Clear();
 

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/archive.h"
+#include "engine/folders.h"
 #include "engine/recovery.h"
 #include "engine/reserve.h"
 #include "engine/restore_record.h"
@@ -116,6 +117,7 @@ Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime
     options.store_directories.insert(found->store_directories.begin(),
                                      found->store_directories.end());
   }
+  TF_TRY(CheckStoreFolders(options, disk, files.found()));
   Visit visit{.site = std::make_unique<Site>(std::move(options), disk, runtime),
               .written = files.found().has_value(),
               .marker_copy_lost = files.copy_lost()};

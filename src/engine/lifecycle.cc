@@ -162,7 +162,7 @@ Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
   }
   if (!ArchiveIsLost(status)) return status;
   if (!repair || request.peers == nullptr) {
-    if (archive_site_->damage.known().empty()) archive_site_->damage.AddState(status.message());
+    if (archive_site_->damage.known().empty()) archive_site_->damage.AddState(status);
     return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
   }
   archive_site_->damage.Clear();
@@ -251,8 +251,9 @@ EngineStatistics Lifecycle::statistics() const {
       .marker_writes = commit_counters_.marker_writes,
       .scrub = {.passes = scrub_counters_.passes, .checked_bytes = scrub_counters_.checked_bytes},
       .damage = site_->damage.known().List()};
-  for (const Damage& damage : archive_site_->damage.known().List()) {
-    statistics.damage.push_back({.store = "archive/" + damage.store, .cause = damage.cause});
+  for (Damage& damage : archive_site_->damage.known().List()) {
+    damage.store.insert(0, "archive/");
+    statistics.damage.push_back(std::move(damage));
   }
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;

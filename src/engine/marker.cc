@@ -154,6 +154,11 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
   return copy;
 }
 
+bool IsMarkerFileName(std::string_view name) {
+  name = WithoutDraftSuffix(name);
+  return name == "marker.0" || name == "marker.1";
+}
+
 Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) {
   MarkerFiles files(disk, directory);
   std::optional<std::size_t> invalid;
@@ -210,10 +215,10 @@ Status MarkerFiles::SettleDoubt() {
 
 Status MarkerFiles::ReplaceSecondCopy() {
   const std::string path = PathOf(directory_, 1 - first_copy_);
-  TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(path + ".new", OpenMode::kCreate));
+  TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(DraftOf(path), OpenMode::kCreate));
   // The lower sequence tells any later recovery that the other copy is still the one in doubt.
   TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, 0)));
-  return disk_->Rename(path + ".new", path);
+  return disk_->Rename(DraftOf(path), path);
 }
 
 Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {

@@ -83,6 +83,9 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
 // Ignores whatever follows the copy, which may be the end of a longer one.
 Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes);
 
+// Whether it names a copy, or one that is about to replace a copy.
+bool IsMarkerFileName(std::string_view name);
+
 // One thread at a time may call it.
 class MarkerFiles {
  public:

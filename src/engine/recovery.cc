@@ -1,10 +1,12 @@
 #include "engine/recovery.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/folders.h"
 #include "engine/repair.h"
 
 namespace tallyfold {
@@ -17,28 +19,6 @@ OverallMarker EmptyMarker(const Site& site) {
   return {.identity = site.identity(), .store_directories = site.options.store_directories};
 }
 
-// Refuses to take the empty mount point of a volume for a store that has lost its data.
-Status CheckVolumes(const Site& site, const OverallMarker& marker) {
-  for (const std::string& name : StoreNames()) {
-    const auto outside = site.options.store_directories.find(name);
-    const bool is_outside = outside != site.options.store_directories.end();
-    std::string needed;
-    if (marker.phase == Phase::kEmpty) {
-      if (is_outside) needed = outside->second;
-    } else if (is_outside || marker.store_directories.contains(name)) {
-      needed = site.DirectoryOf(name);
-    }
-    if (needed.empty()) continue;
-    const Status listed = site.disk.List(needed).status();
-    if (listed.code() == Code::kNotFound) {
-      return Error(Code::kNotFound, "{} is missing: is the volume of the {} store mounted?", needed,
-                   name);
-    }
-    TF_TRY(listed);
-  }
-  return {};
-}
-
 // Runs one recovery. Each method is a step of Run.
 class Recovery {
  public:
@@ -47,7 +27,11 @@ class Recovery {
 
   Result<Recovered> Run() && {
     const Time began = site_.runtime.Now();
+    TF_TRY(CheckStoreFolders(site_.options, site_.disk, result_.marker_files.found()));
     if (request_.discard) {
+      // Data with no marker is what a discard is for. Anything else in the way stops it too.
+      const Status adopted = AdoptMarker(site_, result_.marker_files).status();
+      if (adopted.code() != Code::kCorrupt) TF_TRY(adopted);
       TF_TRY(DiscardEverything());
     } else {
       TF_ASSIGN(marker(), AdoptMarker(site_, result_.marker_files));
@@ -81,7 +65,7 @@ class Recovery {
     if (marker().identity != site_.identity()) return StartOver();
     TF_TRY(CutStores());
     if (marker().phase == Phase::kEmpty) {
-      return RemoveAll(site_.disk, ArchiveOptions(site_.options).directory);
+      return RemoveArchive(site_.options, site_.disk, site_.options.ledger);
     }
     Result<std::vector<Prefix>> chunks = result_.stores->state().BeginLoad(marker().version());
     if (chunks.status().code() == Code::kCorrupt) return StartOver();
@@ -122,7 +106,7 @@ class Recovery {
     const std::string cause = "an earlier repair did not finish";
     for (const auto& [store, note] : marker().repairs) {
       if (store >= kFirstStateStore) {
-        site_.damage.AddState(cause);
+        site_.damage.AddState(Status(Code::kCorrupt, cause));
       } else {
         const std::uint64_t position = note.before.value_or(Progress{}).end_position;
         site_.damage.AddLedger({.part = kLedgerParts[store], .position = position, .cause = cause});
@@ -149,6 +133,12 @@ class Recovery {
   }
 
   Status WriteMarker() {
+    // Once a marker names a store's directory, a missing folder there means a missing volume.
+    if (!std::exchange(folders_made_, true)) {
+      for (const auto& [name, directory] : site_.options.store_directories) {
+        TF_TRY(CreateDirectories(site_.disk, site_.DirectoryOf(name)));
+      }
+    }
     marker().store_directories = site_.options.store_directories;
     return result_.marker_files.Write(marker());
   }
@@ -205,12 +195,10 @@ class Recovery {
     result_.stores.reset();
     const std::optional<OverallMarker>& found = result_.marker_files.found();
     marker() = EmptyMarker(site_);
-    TF_TRY(CheckVolumes(site_, marker()));
     if (found) marker().identity = found->identity;
     TF_TRY(WriteMarker());
-    for (const std::string& name : StoreNames()) {
-      TF_TRY(RemoveAll(site_.disk, site_.DirectoryOf(name)));
-    }
+    TF_TRY(RemoveStoreFiles(site_.options, site_.disk));
+    TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));
     marker() = EmptyMarker(site_);
     site_.damage.Clear();
     return {};
@@ -220,6 +208,7 @@ class Recovery {
   const RecoveryRequest request_;
   Recovered result_;
   RecoveryPlan plan_;
+  bool folders_made_ = false;
 };
 
 }  // namespace
@@ -263,7 +252,6 @@ Result<RecoveryPlan> PlanRecovery(const OverallMarker& marker,
 }
 
 Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Access access) {
-  TF_TRY(CheckVolumes(site, marker));
   Survey survey;
   TF_ASSIGN(survey.stores, StoreSet::Open(site, marker, access));
   TF_ASSIGN(const std::vector<Store::Found> found, survey.stores->Examine());
@@ -273,13 +261,12 @@ Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Acces
 
 Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files) {
   if (files.found()) return *files.found();
-  for (const std::string& name : StoreNames()) {
-    TF_ASSIGN(const std::vector<std::string> held, ListFiles(site.disk, site.DirectoryOf(name)));
-    if (!held.empty()) {
-      return Error(Code::kCorrupt, "{} has no valid overall marker, but the {} store holds data",
-                   site.options.directory, name);
-    }
+  TF_ASSIGN(const std::optional<std::string> store, FindStoreWithData(site.options, site.disk));
+  if (store) {
+    return Error(Code::kCorrupt, "{} has no valid overall marker, but the {} store holds data",
+                 site.options.directory, *store);
   }
+  TF_TRY(CheckNothingInTheWay(site.options, site.disk));
   return EmptyMarker(site);
 }
 

@@ -13,6 +13,7 @@
 //   none        missing or empty    write an Empty marker
 //   none        not empty           fail, and write nothing
 //   any         another's           fail, and write nothing
+//   any         on a lost volume    fail, and write nothing (folders.h)
 //   Empty       anything            cut it to nothing
 //   Restoring   a ledger store      cut it to nothing
 //   Restoring   a state store       leave it to take up its load

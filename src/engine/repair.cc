@@ -184,7 +184,7 @@ class LedgerStoreRepair {
 };
 
 Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,
-                                          std::string cause) {
+                                          const std::optional<Status>& met) {
   const OverallMarker& marker = stores.opened_at();
   Ledger& ledger = stores.ledger();
   Result<std::vector<Progress>> progress = stores.state().Repair({
@@ -201,7 +201,7 @@ Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,
         TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
         return peers->FetchEntries(summary.header, prefix);
       },
-      .cause = std::move(cause),
+      .met_at = met ? std::optional(met->location()) : std::nullopt,
   });
   if (peers == nullptr && progress.status().code() == Code::kUnavailable) {
     return Status(Code::kCorrupt, progress.status().message());
@@ -231,7 +231,7 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& jo
               LedgerStoreRepair(stores, part, job, source, report.stores[index]).Run());
   }
 
-  std::string what = known.state.value_or("");
+  std::string what = known.state ? known.state->message() : "";
   if (known.state && report.stores[kFirstStateStore].damage.empty()) {
     report.stores[kFirstStateStore].damage = "the state was checked and mended, after: " + what;
   }
@@ -241,8 +241,7 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& jo
   }
   if (what.empty()) return progress;
   TF_TRY(write_note(kFirstStateStore, {}));
-  const Result<std::vector<Progress>> repaired =
-      RepairState(stores, request.peers, known.state.value_or(""));
+  const Result<std::vector<Progress>> repaired = RepairState(stores, request.peers, known.state);
   TF_TRY(repaired.status().During(what));
   TF_CHECK(repaired->size() == kStoreCount - kFirstStateStore);
   std::ranges::copy(*repaired, progress.begin() + kFirstStateStore);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/folders.h"
 
 namespace tallyfold {
 namespace {
@@ -55,9 +56,7 @@ std::unique_ptr<Site> Site::Archive() const {
 }
 
 std::string Site::DirectoryOf(std::string_view store_name) const {
-  const auto outside = options.store_directories.find(std::string(store_name));
-  return JoinPath(outside == options.store_directories.end() ? options.directory : outside->second,
-                  store_name);
+  return StoreFolderOf(options, store_name);
 }
 
 Status CheckOptions(const EngineOptions& options) {

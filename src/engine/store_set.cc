@@ -82,7 +82,6 @@ Status StoreSet::Claim() {
       TF_TRY(site_.disk.CreateDirectory(directory));
       continue;
     }
-    TF_TRY(CreateDirectories(site_.disk, directory));
     TF_ASSIGN(locks_.emplace_back(), site_.disk.Lock(directory));
   }
   return site_.disk.SyncDirectory(options.directory);
@@ -139,7 +138,7 @@ std::vector<StoreStatistics> StoreSet::Statistics() const {
 }
 
 void StoreSet::NoteDamage(const Status& state_status) const {
-  if (state_status.code() == Code::kCorrupt) site_.damage.AddState(state_status.message());
+  if (state_status.code() == Code::kCorrupt) site_.damage.AddState(state_status);
 }
 
 }  // namespace tallyfold

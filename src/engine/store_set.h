@@ -47,7 +47,7 @@ class StoreSet {
 
   // Compares every store with the marker. Writes nothing.
   Result<std::vector<Store::Found>> Examine();
-  // Makes the stores' directories, and locks those that the engine's own lock does not cover.
+  // Makes the folders in the engine's directory, and locks those elsewhere.
   Status Claim();
   // Rebuilds what is in memory at the marker, and checks both its roots (R4).
   Result<Frontier> Resume();

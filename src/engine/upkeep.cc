@@ -4,13 +4,14 @@
 #include <utility>
 
 #include "base/check.h"
-#include "disk/files.h"
+#include "engine/folders.h"
 
 namespace tallyfold {
 namespace {
 
 constexpr Time kNever = Time::max();
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+constexpr Duration kLongestRest = std::chrono::seconds(5);
 // A scrub waits before its first pass as if it had read this much, and takes at least as long over
 // each pass as the second would, so that it leaves a restart and a small ledger in peace.
 constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
@@ -100,8 +101,9 @@ Time Upkeep::Prune() {
     if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
     return rest_until_ = ended + kRetryPause;
   }
-  // Pruning takes at most a quarter of the time, so that it leaves the disk to commits.
-  rest_until_ = in_a_hurry_ ? ended : ended + 3 * (ended - began);
+  // Short passes take at most a quarter of the time, which leaves the disk to commits. A long one
+  // has either written new bases, which the state spaces out itself, or waited for a sick disk.
+  rest_until_ = in_a_hurry_ ? ended : ended + std::min(3 * (ended - began), kLongestRest);
   // A lease or a checkpoint may have held the floor back, so it is worth another look.
   return due ? std::max(rest_until_, ended + kRetryPause) : kNever;
 }
@@ -135,7 +137,7 @@ Status Upkeep::DropFiles() {
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
   if (archive_dropped) {
-    TF_TRY(RemoveAll(site_.disk, ArchiveOptions(site_.options).directory));
+    TF_TRY(RemoveArchive(site_.options, site_.disk, site_.options.ledger));
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));

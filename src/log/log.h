@@ -169,6 +169,9 @@ class Log {
   // Checks about `length` bytes on the disk, from `position` or from begin_position().
   Result<Scrubbed> Scrub(std::uint64_t position, std::uint64_t length) const;
 
+  // The file and the sector that hold a position.
+  Location Locate(std::uint64_t position) const;
+
   // Checks the labels of the segments from the one that holds `position`. A LogScanner checks all
   // the other bytes.
   Status CheckLabels(std::uint64_t position) const;

@@ -69,6 +69,10 @@ Result<Log::Scrubbed> Log::Scrub(std::uint64_t position, std::uint64_t length) c
   return Scrubbed{.next_position = PositionOf(end)};
 }
 
+Location Log::Locate(std::uint64_t position) const {
+  return parts_->segments.Locate(SectorOf(position));
+}
+
 Status Log::CheckLabels(std::uint64_t position) const {
   Segments& segments = parts_->segments;
   const std::uint64_t limit = parts_->FlushedSector();

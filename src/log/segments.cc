@@ -46,6 +46,10 @@ std::string Segments::PathOf(std::uint64_t index) const {
   return JoinPath(options_.directory, NameOf({StartOf(index), StartOf(index + 1)}));
 }
 
+Location Segments::Locate(std::uint64_t sector) const {
+  return {options_.store, PathOf(IndexOf(sector)), OffsetOf(sector), kSectorBytes};
+}
+
 Status Segments::Unreadable(std::uint64_t sector) const {
   if (sector < begin_) {
     return Error(Code::kPruned, "position {} of {} has been dropped", PositionOf(sector),
@@ -53,7 +57,7 @@ Status Segments::Unreadable(std::uint64_t sector) const {
   }
   return Error(Code::kCorrupt, "{} is damaged at position {} (byte {} of {})", options_.store,
                PositionOf(sector), OffsetOf(sector), PathOf(IndexOf(sector)))
-      .At({options_.store, PathOf(IndexOf(sector)), OffsetOf(sector), kSectorBytes});
+      .At(Locate(sector));
 }
 
 Result<std::vector<std::uint64_t>> Segments::Load() {

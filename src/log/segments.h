@@ -34,6 +34,7 @@ class Segments {
   // The first sector that has not been dropped.
   std::uint64_t begin() const { return begin_; }
   void set_begin(std::uint64_t sector) { begin_ = sector; }
+  Location Locate(std::uint64_t sector) const;
   // Why a sector failed its checks: kPruned or kCorrupt.
   Status Unreadable(std::uint64_t sector) const;
 

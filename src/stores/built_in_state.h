@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string_view>
 
 #include "stores/paged/paged_state.h"
 
@@ -10,5 +11,7 @@ namespace tallyfold {
 inline Result<std::unique_ptr<State>> OpenBuiltInState(const StateOptions& options) {
   return OpenPagedState(options);
 }
+
+inline bool IsBuiltInStateFileName(std::string_view name) { return IsPagedStateFileName(name); }
 
 }  // namespace tallyfold

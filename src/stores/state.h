@@ -43,9 +43,8 @@ struct StateRepair {
   std::function<Result<Hash>(Version)> root;
   // Proved entries from peers, or kUnavailable.
   std::function<Result<EntryList>(Version, const Prefix&)> fetch;
-  // The error that showed the damage, if one did. It spares a search of large shards that it does
-  // not name.
-  std::string cause;
+  // Where the damage was met, if it was. It spares a search of the other large shards.
+  std::optional<Location> met_at;
 };
 
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.

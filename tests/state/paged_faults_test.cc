@@ -255,14 +255,14 @@ TEST(PagedRepair, ABadBlockOfTheBaseFetchesOnlyItsKeys) {
 TEST(PagedRepair, ALargeShardThatIsNotSuspectedIsNotSearched) {
   PagedRig::Run(1, [](PagedRig& rig) {
     ASSERT_NO_FATAL_FAILURE(rig.CommitBlocks(150));
-    const auto reads_to_repair = [&](std::string cause) {
+    const auto reads_to_repair = [&](std::optional<Location> met_at) {
       rig.driver.Close();
       const std::uint64_t before = rig.disk->counters().read_bytes;
-      EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, std::move(cause)));
+      EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, std::move(met_at)));
       return rig.disk->counters().read_bytes - before;
     };
-    const std::uint64_t searching_all = reads_to_repair("");
-    EXPECT_LT(reads_to_repair("state_03 is damaged"), searching_all * 2 / 3);
+    const std::uint64_t searching_all = reads_to_repair(std::nullopt);
+    EXPECT_LT(reads_to_repair(Location{.store = "state_03"}), searching_all * 2 / 3);
 
     const std::string path = rig.Files("state_00/0").front();
     std::string bytes = rig.Read(path);
@@ -271,7 +271,7 @@ TEST(PagedRepair, ALargeShardThatIsNotSuspectedIsNotSearched) {
     ASSERT_NO_FATAL_FAILURE(rig.Restart());
     const Status damage = rig.driver.state().Verify(rig.model.tip()).status();
     ASSERT_TRUE(HasCode(damage, Code::kCorrupt));
-    reads_to_repair(damage.message());
+    reads_to_repair(damage.location());
     ASSERT_NO_FATAL_FAILURE(rig.Restart());
     rig.ExpectWhole();
   });
@@ -288,21 +288,22 @@ TEST(PagedRepair, DamagedPagesAreMendedWithoutRebuildingTheRest) {
       if (rebased) {
         ASSERT_OK(rig.driver.Prune(Version{70}));
       }
-      const auto writes_to_repair = [&](const std::string& cause) {
+      const auto writes_to_repair = [&](const std::optional<Location>& met_at) {
         const std::uint64_t before = rig.disk->counters().written_bytes;
-        EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, cause));
+        EXPECT_OK(rig.driver.Repair(rig.model, /*with_peers=*/false, met_at));
         return rig.disk->counters().written_bytes - before;
       };
 
       ASSERT_NO_FATAL_FAILURE(DamagePages(rig));
-      const std::uint64_t mending = writes_to_repair(rig.Files("state_00/pages_").front());
+      const std::uint64_t mending =
+          writes_to_repair(Location{.file = rig.Files("state_00/pages_").front()});
       ASSERT_NO_FATAL_FAILURE(rig.Restart());
       ASSERT_NO_FATAL_FAILURE(rig.ExpectWhole());
 
       rig.driver.Close();
       rig.Restore({}, "state_00/pages_");
       EXPECT_GT(mending, 0);
-      EXPECT_LT(mending, writes_to_repair("") / 4);
+      EXPECT_LT(mending, writes_to_repair(std::nullopt) / 4);
     });
   }
 }

@@ -96,7 +96,8 @@ Status StateDriver::Prune(Version wanted) {
   return state_->DropBelow(floor_);
 }
 
-Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers, std::string cause) {
+Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers,
+                                        std::optional<Location> met_at) {
   TF_TRY(Open());
   std::atomic<std::size_t> fetched = 0;
   const StateRepair repair{
@@ -115,7 +116,7 @@ Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers, std
         fetched += entries.size();
         return entries;
       },
-      .cause = std::move(cause)};
+      .met_at = std::move(met_at)};
   TF_ASSIGN(marker_, state_->Repair(repair));
   return fetched.load();
 }

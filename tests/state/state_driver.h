@@ -46,7 +46,8 @@ class StateDriver {
   Status Prune(Version wanted);
   // Opens the state and repairs it, with the model as its write sets and, if asked, its peers.
   // Returns how many entries were fetched.
-  Result<std::size_t> Repair(const Model& model, bool with_peers, std::string cause = {});
+  Result<std::size_t> Repair(const Model& model, bool with_peers,
+                             std::optional<Location> met_at = {});
 
   // How each store stands against the marker.
   Result<std::vector<Store::Standing>> Examine();

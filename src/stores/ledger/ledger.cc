@@ -156,7 +156,8 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
     options_.on_damage({.part = part,
                         .position = scrubbed.damaged_position,
                         .cause = fmt::format("the scrub found bad bytes at position {}",
-                                             *scrubbed.damaged_position)});
+                                             *scrubbed.damaged_position),
+                        .location = log.Locate(*scrubbed.damaged_position)});
   }
   State::ScrubStep step{.checked_bytes = std::max(scrubbed.next_position, from) - from};
   scrub_position_ = scrubbed.next_position;
@@ -205,10 +206,15 @@ Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {
   const Code code = status.code();
   const bool damaged = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound;
   if (damaged) {
-    options_.on_damage({.part = part, .version = version, .cause = status.message()});
+    options_.on_damage({.part = part,
+                        .version = version,
+                        .cause = status.message(),
+                        .location = status.location()});
   }
   return Error(damaged ? Code::kCorrupt : code, "reading version {} of {}: {}", Number(version),
-               store(part).name(), status.message());
+               store(part).name(), status.message())
+      .At(status.location())
+      .At({.store = store(part).name()});
 }
 
 }  // namespace tallyfold

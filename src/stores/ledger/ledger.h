@@ -23,6 +23,7 @@ struct LedgerDamage {
   std::optional<Version> version;         // Known to a read.
   std::optional<std::uint64_t> position;  // Known to a scrub.
   std::string cause;
+  Location location;
 };
 
 struct LedgerOptions {

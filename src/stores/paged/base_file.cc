@@ -97,7 +97,8 @@ Result<EntryList> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
   entries.values.Reserve(0, total_bytes);
   for (const Extent& extent : extents) {
     TF_ASSIGN(const std::string_view block,
-              files_.data.Unseal(extent.bytes, BaseLabel(version_, extent.offset), file_->path()));
+              files_.data.Unseal(extent.bytes, BaseLabel(version_, extent.offset), file_->path(),
+                                 extent.offset));
     TF_TRY(DecodeBaseBlock(block, entries));
   }
   entries.key_hashes.resize(entries.keys.size());

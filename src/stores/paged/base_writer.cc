@@ -94,7 +94,7 @@ Result<BaseWriter::StoredChunk> BaseWriter::ReadHeader(std::uint64_t offset,
   }
   TF_ASSIGN(const std::string_view header,
             files_.data.Unseal(extent.bytes.substr(0, extent.length), BaseLabel(version_, offset),
-                               file_->path()));
+                               file_->path(), offset));
   Reader reader(header);
   StoredChunk chunk{.blocks = std::vector<BaseBlock>(reader.ReadFixed32()),
                     .end = offset + extent.length};
@@ -119,7 +119,7 @@ Status BaseWriter::CheckAndRewrite(const StoredChunk& chunk) {
   for (const BaseBlock& block : chunk.blocks) {
     TF_TRY(files_.data
                .Unseal(extent.bytes.substr(block.offset - end_, block.length),
-                       BaseLabel(version_, block.offset), file_->path())
+                       BaseLabel(version_, block.offset), file_->path(), block.offset)
                .status());
   }
   return file_->Write(end_, buffer.span());

@@ -131,8 +131,7 @@ void Checkpointer::Work() {
     Shard& shard = *shards_[index];
     const Status outcome = due ? Checkpoint(shard) : shard.checkpoints().WriteEarly();
     lock.lock();
-    if (error_.ok())
-      error_ = outcome.During(fmt::format("checkpointing {}", shards_[index]->name()));
+    if (error_.ok()) error_ = shard.Blame(outcome).During("checkpointing");
     standings_[index].busy = false;
     Assess(index);
     --busy_threads_;

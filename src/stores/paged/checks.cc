@@ -24,7 +24,8 @@ Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position,
   TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(position, budget_bytes));
   if (scrubbed.damaged_position) {
     return Error(Code::kCorrupt, "the log of {} is damaged at {}", log.options().store,
-                 *scrubbed.damaged_position);
+                 *scrubbed.damaged_position)
+        .At(log.Locate(*scrubbed.damaged_position));
   }
   return scrubbed.next_position - std::exchange(position, scrubbed.next_position);
 }
@@ -53,7 +54,7 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
     case Part::kDone:
       return checked;
   }
-  TF_TRY(checked.status().During(shard_->name()));
+  TF_TRY(shard_->Blame(checked.status()));
   if (*checked == 0) {
     part_ = static_cast<Part>(static_cast<int>(part_) + 1);
     cursor_ = 0;
@@ -174,7 +175,8 @@ Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shard
         TF_ASSIGN(const Subtree root, RootIn(frame));
         if (root == crown.shard(index)) continue;
         return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shards[index]->name(),
-                     Number(frame.info.version()));
+                     Number(frame.info.version()))
+            .At({.store = shards[index]->name()});
       }
       return {};
     }));

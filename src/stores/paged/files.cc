@@ -3,18 +3,35 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/files.h"
+#include "stores/paged/paged_state.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kLargestReadBytes = 256 << 10;
 
+std::string NameOf(std::string_view stem, std::uint64_t number) {
+  return fmt::format("{}{:06}", stem, number);
+}
+
+// The number of a file or of its draft. A name that merely starts like one is someone else's (H6).
+std::optional<std::uint64_t> NumberIn(std::string_view name, std::string_view stem) {
+  name = WithoutDraftSuffix(name);
+  if (!name.starts_with(stem)) return std::nullopt;
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + stem.size(), name.data() + name.size(), number);
+  return name == NameOf(stem, number) ? std::optional(number) : std::nullopt;
+}
+
 }  // namespace
+
+std::string CheckpointStem(std::size_t shard) { return fmt::format("tree_{:02}_", shard); }
 
 FileFamily::FileFamily(Disk& disk, std::string directory, std::string stem, std::string_view owner)
     : disk_(&disk),
@@ -23,7 +40,12 @@ FileFamily::FileFamily(Disk& disk, std::string directory, std::string stem, std:
       seed_(Checksum(stem_, Checksum(owner))) {}
 
 std::string FileFamily::PathOf(std::uint64_t number) const {
-  return JoinPath(directory_, fmt::format("{}{:06}", stem_, number));
+  return JoinPath(directory_, NameOf(stem_, number));
+}
+
+bool FileFamily::Holds(std::string_view path) const {
+  const std::string folder = JoinPath(directory_, "");
+  return path.starts_with(folder) && NumberIn(path.substr(folder.size()), stem_).has_value();
 }
 
 Result<std::vector<FileFamily::Name>> FileFamily::Names() const {
@@ -32,11 +54,7 @@ Result<std::vector<FileFamily::Name>> FileFamily::Names() const {
   if (listed.status().code() == Code::kNotFound) return names;
   TF_TRY(listed.status());
   for (std::string& text : *listed) {
-    if (!text.starts_with(stem_)) continue;
-    std::uint64_t number = 0;
-    const auto parsed =
-        std::from_chars(text.data() + stem_.size(), text.data() + text.size(), number);
-    if (parsed.ec == std::errc()) names.push_back({number, std::move(text)});
+    if (const auto number = NumberIn(text, stem_)) names.push_back({*number, std::move(text)});
   }
   std::ranges::stable_sort(names, {}, &Name::number);
   return names;
@@ -71,14 +89,15 @@ void FileFamily::Seal(std::string& out, std::size_t begin, std::uint64_t label) 
 }
 
 Result<std::string_view> FileFamily::Unseal(std::string_view piece, std::uint64_t label,
-                                            std::string_view file) const {
+                                            const std::string& file, std::uint64_t offset) const {
   if (piece.size() >= kSealBytes) {
     const std::string_view bytes = piece.substr(0, piece.size() - kSealBytes);
     if (Reader(piece.substr(bytes.size())).ReadFixed64() == Checksum(bytes, seed_ + label)) {
       return bytes;
     }
   }
-  return Error(Code::kCorrupt, "part of {} fails its checksum", file);
+  return Error(Code::kCorrupt, "part of {} fails its checksum", file)
+      .At({.file = file, .offset = offset, .length = piece.size()});
 }
 
 Status FileFamily::WriteWhole(std::uint64_t number, std::string contents) const {
@@ -89,7 +108,7 @@ Status FileFamily::WriteWhole(std::uint64_t number, std::string contents) const 
 Result<std::string> FileFamily::ReadWhole(std::uint64_t number) const {
   Result<std::string> contents = ReadCheckedFile(*disk_, PathOf(number));
   TF_TRY(MissingIsCorrupt(contents.status()));
-  TF_TRY(Unseal(*contents, number, PathOf(number)).status());
+  TF_TRY(Unseal(*contents, number, PathOf(number), 0).status());
   contents->resize(contents->size() - kSealBytes);
   return contents;
 }
@@ -142,7 +161,20 @@ Result<AlignedBuffer> ReadExtents(Disk& disk, std::span<Extent> extents, std::si
 }
 
 Status MissingIsCorrupt(const Status& status) {
-  return status.code() == Code::kNotFound ? Status(Code::kCorrupt, status.message()) : status;
+  if (status.code() != Code::kNotFound) return status;
+  return Status(Code::kCorrupt, status.message()).At(status.location());
 }
 
 }  // namespace tallyfold::paged
+
+namespace tallyfold {
+
+bool IsPagedStateFileName(std::string_view name) {
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (paged::NumberIn(name, paged::CheckpointStem(shard))) return true;
+  }
+  return paged::NumberIn(name, paged::kBaseStem) || paged::NumberIn(name, paged::kBaseIndexStem) ||
+         paged::NumberIn(name, paged::kPagesStem);
+}
+
+}  // namespace tallyfold

@@ -17,6 +17,11 @@
 
 namespace tallyfold::paged {
 
+inline constexpr std::string_view kBaseStem = "base_";
+inline constexpr std::string_view kBaseIndexStem = "base_index_";
+inline constexpr std::string_view kPagesStem = "pages_";
+std::string CheckpointStem(std::size_t shard);
+
 // Files in one directory that are named by a stem and a number. Any thread may call it.
 class FileFamily {
  public:
@@ -25,6 +30,8 @@ class FileFamily {
 
   Disk& disk() const { return *disk_; }
   std::string PathOf(std::uint64_t number) const;
+  // Whether it is the path of one of these files.
+  bool Holds(std::string_view path) const;
   // Ascending. A missing directory holds none.
   Result<std::vector<std::uint64_t>> List() const;
   Status SyncNames() const { return disk_->SyncDirectory(directory_); }
@@ -36,9 +43,9 @@ class FileFamily {
   static constexpr std::size_t kSealBytes = 8;
   // Seals the piece that runs from `begin` to the end of `out`.
   void Seal(std::string& out, std::size_t begin, std::uint64_t label) const;
-  // The piece without its seal. A failure names `file`.
+  // The piece without its seal. A failure says that it lay at `offset` in `file`.
   Result<std::string_view> Unseal(std::string_view piece, std::uint64_t label,
-                                  std::string_view file) const;
+                                  const std::string& file, std::uint64_t offset) const;
 
   // A file that is written whole, atomically and durably, and read whole.
   Status WriteWhole(std::uint64_t number, std::string contents) const;

@@ -18,6 +18,11 @@ class LogStore : public Store {
  public:
   LogStore(const StateOptions& options, std::string_view name);
 
+  // The same error, known to concern this store.
+  Status Blame(const Status& status) const {
+    return status.ok() ? status : status.At({.store = name()}).During(name());
+  }
+
   Log& log() { return log_; }
   const Log& log() const { return log_; }
 

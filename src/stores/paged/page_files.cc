@@ -60,14 +60,15 @@ PageHandle PageFiles::Hold(NodeId node, PageAddress address) const {
 }
 
 Result<std::string_view> PageFiles::Unseal(const PageHandle& page, std::string_view bytes) const {
-  return family_.Unseal(bytes, page.node, page.file->path());
+  return family_.Unseal(bytes, page.node, page.file->path(), page.address.offset());
 }
 
 Status PageFiles::Count(PageAddress address) {
   const auto found = files_.find(address.file());
   if (found == files_.end() || address.length() < FileFamily::kSealBytes ||
       address.offset() + address.length() > found->second.size_bytes) {
-    return Error(Code::kCorrupt, "{} is missing or short", family_.PathOf(address.file()));
+    return Error(Code::kCorrupt, "{} is missing or short", family_.PathOf(address.file()))
+        .At({.file = family_.PathOf(address.file())});
   }
   found->second.live_bytes += address.length();
   live_bytes_ += address.length();

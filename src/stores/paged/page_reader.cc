@@ -19,6 +19,14 @@ constexpr std::size_t kPagesPerTask = 64;
 constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
 constexpr std::size_t kKeysPerBatch = 64;
 
+Status BadPage(const PageHandle& page, std::string_view fault) {
+  return Error(Code::kCorrupt, "the page at {} of {} {}", page.address.offset(), page.file->path(),
+               fault)
+      .At({.file = page.file->path(),
+           .offset = page.address.offset(),
+           .length = page.address.length()});
+}
+
 // From the cache's packed copy if the handle has that, or else from `page`.
 Result<std::string> BodyOf(BucketHandle& handle, std::string_view page) {
   const std::string cached = std::move(handle.packed);
@@ -29,8 +37,7 @@ Result<std::string> BodyOf(BucketHandle& handle, std::string_view page) {
   }
   std::optional<std::string> body = UnpackBody(packed, kLargestBodyBytes);
   if (body) return *std::move(body);
-  return Error(Code::kCorrupt, "the page at {} of {} does not unpack", handle.page.address.offset(),
-               handle.page.file->path());
+  return BadPage(handle.page, "does not unpack");
 }
 
 Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {
@@ -44,8 +51,7 @@ Status Decode(std::span<BucketHandle* const> handles, std::span<const std::strin
   TF_ASSIGN(std::vector<BucketRef> buckets, MakeBuckets(bodies));
   for (std::size_t i = 0; i < handles.size(); ++i) {
     if (buckets[i]->root != handles[i]->root) {
-      return Error(Code::kCorrupt, "the page at {} of {} does not match the Merkle tree",
-                   handles[i]->page.address.offset(), handles[i]->page.file->path());
+      return BadPage(handles[i]->page, "does not match the Merkle tree");
     }
     handles[i]->bucket = std::move(buckets[i]);
   }

@@ -63,7 +63,8 @@ class PagedState final : public State {
     for (std::size_t i = 0; i < kShardCount; ++i) {
       if (shards_[i]->tree().summary().root != stored.shard(i)) {
         return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shards_[i]->name(),
-                     Number(version));
+                     Number(version))
+            .At({.store = shards_[i]->name()});
       }
     }
     Start(floor, version, stored);
@@ -86,7 +87,7 @@ class PagedState final : public State {
   Status LoadChunk(const Prefix& prefix, const EntryList& entries) override {
     if (prefix.length < kShardBits) return Error(Code::kInvalid, "a chunk spans several shards");
     Shard& shard = *shards_[ShardOf(prefix.bits)];
-    return shard.LoadChunk(prefix, entries).During(shard.name());
+    return shard.Blame(shard.LoadChunk(prefix, entries));
   }
 
   Result<Hash> FinishLoad() override {
@@ -163,7 +164,7 @@ class PagedState final : public State {
       for (std::size_t i = 0; i < run.size(); ++i) {
         const Result<Subtree> root = shard.Apply(Version{Number(first) + i},
                                                  ShardPart(run[i], starts[i], *index), committed_);
-        if (!root.ok()) return Fail(root.status().During(shard.name()));
+        if (!root.ok()) return Fail(shard.Blame(root.status()));
         shard_roots[i][*index] = *root;
       }
       shard_turns_->Pass(*index, end);
@@ -276,7 +277,7 @@ class PagedState final : public State {
     TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
     TF_TRY(merkle_.log().DropBelow(frame.position));
     for (std::size_t index = 0; index < kShardCount; ++index) {
-      TF_TRY(Prune(index).During(fmt::format("pruning {}", shards_[index]->name())));
+      TF_TRY(shards_[index]->Blame(Prune(index)));
     }
     return {};
   }
@@ -329,7 +330,7 @@ class PagedState final : public State {
     tasks = std::bit_floor(std::clamp<std::size_t>(tasks, 1, kShardCount));
     return options_.workers->TryEach(tasks, [&](std::size_t task) {
       for (std::size_t index = task; index < kShardCount; index += tasks) {
-        TF_TRY(body(index).During(shards_[index]->name()));
+        TF_TRY(shards_[index]->Blame(body(index)));
       }
       return Status();
     });

@@ -1,5 +1,6 @@
 // Pruning a shard: a new base at a later version takes the place of the log before it. No page or
 // chain is touched, because a position before the base simply means "look in the base".
+// The old base and log go only after the new base has been read back and has given its root (H6).
 //
 //   crash during        recovery
 //   the data file       uses the old base; the next try starts the file again
@@ -10,6 +11,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "stores/paged/record.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/shard_view.h"
 
@@ -21,6 +23,56 @@ namespace {
 constexpr std::uint64_t kBaseBytesPerFreedByte = 2;
 constexpr std::uint64_t kFreedBytesPerKey = 40;
 constexpr std::uint64_t kBasesOfRoom = 4;
+constexpr std::size_t kReadBackBytes = 256 << 10;
+
+Status Interrupted() { return Error(Code::kCancelled, "pruning was interrupted"); }
+
+// The root of what the disk holds of a base whose buckets are at `places`.
+Result<Subtree> RootOnDisk(const Base& base, std::span<const Place> places,
+                           const std::atomic<bool>& interrupted) {
+  SubtreeFold fold;
+  std::vector<Hash> key_hashes;
+  std::vector<Hash> leaves;
+  for (std::size_t next_block = 0; !places.empty();) {
+    if (interrupted) return Interrupted();
+    TF_ASSIGN(const EntryList entries, base.Read(next_block, kReadBackBytes));
+    const std::vector<Hash> more_leaves = LeafHashes(entries);
+    key_hashes.insert(key_hashes.end(), entries.key_hashes.begin(), entries.key_hashes.end());
+    leaves.insert(leaves.end(), more_leaves.begin(), more_leaves.end());
+
+    // A bucket is whole once a later key has come, or the last block.
+    std::vector<LeafRun> runs;
+    std::size_t used = 0;
+    for (const Place& place : places) {
+      std::size_t end = used;
+      while (end < key_hashes.size() && key_hashes[end].top() <= place.last()) ++end;
+      if (end == key_hashes.size() && next_block < base.blocks().size()) break;
+      runs.push_back({std::span(key_hashes).subspan(used, end - used),
+                      std::span(leaves).subspan(used, end - used), place.depth});
+      used = end;
+    }
+    std::vector<Subtree> roots(runs.size());
+    RootsOf(runs, roots);
+    for (std::size_t i = 0; i < roots.size(); ++i) fold.Add(places[i], roots[i]);
+    places = places.subspan(roots.size());
+    key_hashes.erase(key_hashes.begin(), key_hashes.begin() + used);
+    leaves.erase(leaves.begin(), leaves.begin() + used);
+  }
+  return fold.result();
+}
+
+// A new base that is wrong is a write that failed, and no damage: nothing depends on it yet.
+Status CheckReadsBack(const Shard& shard, const Base& fresh, std::string_view outline,
+                      const std::atomic<bool>& interrupted) {
+  TF_ASSIGN(const Frame frame, shard.log().ReadFrame(fresh.log_position()));
+  TF_ASSIGN(const Subtree wanted, RootIn(frame));
+  TF_ASSIGN(const std::vector<Place> places, PlacesOf(shard.place(), outline));
+  const Result<Subtree> root = RootOnDisk(fresh, places, interrupted);
+  if (root.status().code() != Code::kCorrupt) TF_TRY(root.status());
+  if (root.ok() && *root == wanted) return {};
+  return Error(Code::kIo, "the new base of version {} does not read back as it was written",
+               Number(fresh.version()));
+}
 
 }  // namespace
 
@@ -56,12 +108,13 @@ Status Shard::Rebase(Version version, const std::atomic<bool>& interrupted) {
   std::string outline;
   ShardView view(*this, version);
   TF_TRY(view.Scan(place_.bits, place_.last(), [&](ShardView::Buckets& buckets) -> Result<bool> {
-    if (interrupted) return Error(Code::kCancelled, "pruning was interrupted");
+    if (interrupted) return Interrupted();
     for (const Place& place : buckets.places) PutByte(outline, place.depth);
     TF_TRY(view.FetchInParts(buckets.entries, append));
     return true;
   }));
   TF_ASSIGN(std::shared_ptr<const Base> fresh, writer->Finish(frame.position));
+  TF_TRY(CheckReadsBack(*this, *fresh, outline, interrupted));
   TF_TRY(fresh->Publish(outline));
   SetBase(std::move(fresh));
   return {};

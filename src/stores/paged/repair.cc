@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "stores/paged/crown.h"
 #include "stores/paged/record.h"
 #include "stores/paged/shard.h"
@@ -111,7 +112,7 @@ class Repairer {
       if (shards_[index] && shards_[index]->log().tip() == repair_.marked[1 + index])
         return Status();
       const Status mended = mend(index);
-      return mended.During(shards_[index]->name());
+      return shards_[index]->Blame(mended);
     }));
     return CatchUp();
   }
@@ -139,13 +140,16 @@ class Repairer {
   }
 
   // Reading all of a large shard takes long, and the scrub will come to it anyway. So it is
-  // searched only if the cause names it, and then only in its pages if the cause is one of those.
+  // searched only if the damage was met in it, and then only in its pages if it was met in those.
   Result<bool> ResumeIfUnsuspected(std::size_t index) {
     Shard& shard = Reopen(index);
     const Progress& marked = repair_.marked[1 + index];
-    const bool named = repair_.cause.find(shard.name()) != std::string::npos;
-    const bool in_pages = repair_.cause.find(shard.name() + "/pages_") != std::string::npos;
-    if (repair_.cause.empty() || (named && !in_pages)) return false;
+    if (!repair_.met_at) return false;
+    const Location& met_at = *repair_.met_at;
+    const bool in_pages = shard.tree().pages().Holds(met_at.file);
+    const bool in_shard =
+        met_at.store == shard.name() || ParentOf(met_at.file) == shard.log().options().directory;
+    if (in_shard && !in_pages) return false;
     TF_ASSIGN(const Store::Found found, shard.Examine(marked));
     if (found.standing != Store::Standing::kAtMarker && found.standing != Store::Standing::kAhead) {
       return false;
@@ -282,8 +286,7 @@ class Repairer {
       TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
         Shard& shard = *shards_[index];
         if (shard.log().tip()->version >= version) return Status();
-        return Reapply(shard, version, ShardPart(std::span(updates), starts, index))
-            .During(shard.name());
+        return shard.Blame(Reapply(shard, version, ShardPart(std::span(updates), starts, index)));
       }));
     }
     return {};

@@ -26,8 +26,8 @@ std::size_t TreeBytesOf(std::uint64_t state_bytes) {
 std::string NameOf(std::size_t index) { return fmt::format("state_{:02}", index); }
 
 FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_view store,
-                    std::string stem) {
-  return {*options.disk, options.directory_of(store), std::move(stem),
+                    std::string_view stem) {
+  return {*options.disk, options.directory_of(store), std::string(stem),
           std::string(options.ledger.view()) + NameOf(index)};
 }
 
@@ -38,10 +38,10 @@ Shard::Shard(const StateOptions& options, std::size_t index)
       options_(options),
       place_(Place::OfShard(index)),
       memory_bytes_(TreeBytesOf(options.memory_bytes)),
-      base_files_{FamilyOf(options, index, name(), "base_"),
-                  FamilyOf(options, index, name(), "base_index_")},
-      checkpoint_files_(FamilyOf(options, index, kMerkleStore, fmt::format("tree_{:02}_", index))),
-      pages_(FamilyOf(options, index, name(), "pages_"), options.tuning),
+      base_files_{FamilyOf(options, index, name(), kBaseStem),
+                  FamilyOf(options, index, name(), kBaseIndexStem)},
+      checkpoint_files_(FamilyOf(options, index, kMerkleStore, CheckpointStem(index))),
+      pages_(FamilyOf(options, index, name(), kPagesStem), options.tuning),
       tree_(place_, pages_, memory_bytes_),
       checkpoints_(checkpoint_files_, tree_, options.tuning),
       load_mutex_(*options.runtime) {}

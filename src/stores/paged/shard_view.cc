@@ -24,7 +24,8 @@ constexpr std::size_t kKeptValueBytes = 1024;
 constexpr std::size_t kMemoEntryBytes = 80;
 
 Status WrongValue(const Shard& shard) {
-  return Error(Code::kCorrupt, "{} holds a value that does not match its hash", shard.name());
+  return Error(Code::kCorrupt, "{} holds a value that does not match its hash", shard.name())
+      .At({.store = shard.name()});
 }
 
 }  // namespace
@@ -67,7 +68,8 @@ Result<std::uint64_t> ShardView::Bound() {
     TF_ASSIGN(const std::string head, shard_.log().Read(frame.payload_position(), kSubtreeBytes));
     if (Reader reader(head); ReadSubtree(reader) != *root_) {
       return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shard_.name(),
-                   Number(version_));
+                   Number(version_))
+          .At({.store = shard_.name()});
     }
   }
   bound_ = frame.progress.end_position;
@@ -101,7 +103,8 @@ Status ShardView::ReadRecords(std::span<const Wanted> wanted, bool whole,
                  record.size_bytes < 2 * kLargestEntryBytes) {
         queue.emplace_back(index, Wanted{record.position, record.size_bytes});
       } else {
-        return Error(Code::kCorrupt, "{} has a short record at {}", shard_.name(), record.position);
+        return Error(Code::kCorrupt, "{} has a short record at {}", shard_.name(), record.position)
+            .At(shard_.log().Locate(record.position));
       }
     }
   }

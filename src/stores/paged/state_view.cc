@@ -193,7 +193,8 @@ Status StateView::DescendOld(Path& path, std::size_t depth_limit) {
   }
   if (node == crown_->shard(shard)) return {};
   return Error(Code::kCorrupt, "the history in {} does not give the root of version {}",
-               shards_[shard]->name(), Number(version_));
+               shards_[shard]->name(), Number(version_))
+      .At({.store = shards_[shard]->name()});
 }
 
 Result<std::vector<StateView::Path>> StateView::PathsTo(std::span<const Hash> targets,

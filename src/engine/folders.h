@@ -1,0 +1,45 @@
+#pragma once
+
+// Where an engine's data is, and which of the files there are its own (H6).
+//
+// The folders belong to the operator, who may have mounted or linked any of them, and may keep
+// other things in them. The engine knows its files by their exact names, and removes only those.
+//
+//   DIR/marker.0, DIR/marker.1, DIR/reserve
+//   DIR/STORE/, or another directory's STORE/    log segments, and the state's files
+//   DIR/archive/                                 all of these again
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/marker.h"
+
+namespace tallyfold {
+
+std::string StoreFolderOf(const EngineOptions& options, std::string_view store_name);
+
+// These write nothing.
+
+// An unmounted volume looks like one that has lost its data, and only the operator knows which it
+// is. So this fails with kNotFound, and names the way back, if a store was put on another volume
+// and its folder is not there. `found` is the directory's marker, if it has one.
+Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
+                         const std::optional<OverallMarker>& found);
+// The first store that has files.
+Result<std::optional<std::string>> FindStoreWithData(const EngineOptions& options, Disk& disk);
+// For a directory with no marker and no data, where the engine has written nothing yet. kInvalid if
+// something is there that the engine would later take for its own.
+Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk);
+// The engine's files, the archive's included, and those of its folders that exist.
+Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, Disk& disk);
+
+// These are durable on return, and may be repeated.
+
+Status RemoveStoreFiles(const EngineOptions& options, Disk& disk);
+// Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
+// marker names another ledger.
+Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledger);
+
+}  // namespace tallyfold
