@@ -62,8 +62,8 @@ Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
   if (!exists) return false;
   TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
   if (!markers.empty()) return true;
-  TF_ASSIGN(const std::optional<std::string> store, FindStoreWithData(archive, disk));
-  return store.has_value();
+  TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
+  return !stores.empty();
 }
 
 }  // namespace
@@ -93,15 +93,16 @@ Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
   return {};
 }
 
-Result<std::optional<std::string>> FindStoreWithData(const EngineOptions& options, Disk& disk) {
+Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk) {
+  std::vector<std::string> stores;
   for (const std::string& name : StoreNames()) {
     const std::string folder = StoreFolderOf(options, name);
     TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
     if (!exists) continue;
     TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, IsStoreFileName));
-    if (!files.empty()) return name;
+    if (!files.empty()) stores.push_back(name);
   }
-  return std::nullopt;
+  return stores;
 }
 
 Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk) {

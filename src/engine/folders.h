@@ -27,8 +27,8 @@ std::string StoreFolderOf(const EngineOptions& options, std::string_view store_n
 // and its folder is not there. `found` is the directory's marker, if it has one.
 Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
                          const std::optional<OverallMarker>& found);
-// The first store that has files.
-Result<std::optional<std::string>> FindStoreWithData(const EngineOptions& options, Disk& disk);
+// The names of the stores that have files.
+Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk);
 // For a directory with no marker and no data, where the engine has written nothing yet. kInvalid if
 // something is there that the engine would later take for its own.
 Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk);

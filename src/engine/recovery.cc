@@ -261,10 +261,10 @@ Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Acces
 
 Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files) {
   if (files.found()) return *files.found();
-  TF_ASSIGN(const std::optional<std::string> store, FindStoreWithData(site.options, site.disk));
-  if (store) {
+  TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(site.options, site.disk));
+  if (!held.empty()) {
     return Error(Code::kCorrupt, "{} has no valid overall marker, but the {} store holds data",
-                 site.options.directory, *store);
+                 site.options.directory, held.front());
   }
   TF_TRY(CheckNothingInTheWay(site.options, site.disk));
   return EmptyMarker(site);
