@@ -22,11 +22,34 @@ groups:
           summary: "{{ $labels.instance }} commits nothing until space is freed"
 
       - alert: TallyfoldCommitsStalled
-        expr: tallyfold_ordered_version > tallyfold_committed_version and changes(tallyfold_committed_version[1m]) == 0
+        expr: >-
+          max without (cause) (tallyfold_stalled) == 1
+          or (tallyfold_ordered_version > tallyfold_committed_version and changes(tallyfold_committed_version[1m]) == 0)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has ordered blocks and commits none"
+          summary: "{{ $labels.instance }} can commit nothing, and its status says why"
+
+      - alert: TallyfoldStranded
+        expr: tallyfold_state{state="stranded"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} needs history that no peer has"
+
+      - alert: TallyfoldHistoryMissing
+        expr: tallyfold_history_missing_versions > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has lacked older history for an hour"
+
+      - alert: TallyfoldHistoryAtRisk
+        expr: tallyfold_history_fewest_holders < 2 and tallyfold_history_members > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} sees versions that at most one member holds"
 
       - alert: TallyfoldNotServing
         expr: tallyfold_state{state="serving"} == 0

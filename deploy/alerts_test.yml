@@ -10,12 +10,33 @@ tests:
       - {series: 'tallyfold_ordered_version{instance="busy"}', values: 9+100x5}
       - {series: 'tallyfold_committed_version{instance="busy"}', values: 7+100x5}
       - {series: 'tallyfold_halt_info{instance="wrong",reason="root_mismatch"}', values: 1+0x5}
+      - {series: 'tallyfold_stalled{instance="idle",cause="no_stub"}', values: 0+0x5}
+      - {series: 'tallyfold_stalled{instance="stubless",cause="no_stub"}', values: 1+0x5}
+      - {series: 'tallyfold_stalled{instance="stubless",cause="no_quorum"}', values: 0+0x5}
+      - {series: 'tallyfold_history_missing_versions{instance="synced"}', values: 500+0x70}
+      - {series: 'tallyfold_history_missing_versions{instance="filled"}', values: 500+0x9 0+0x60}
+      - {series: 'tallyfold_history_fewest_holders{instance="synced"}', values: 1+0x9}
+      - {series: 'tallyfold_history_members{instance="synced"}', values: 4+0x9}
+      - {series: 'tallyfold_history_fewest_holders{instance="alone"}', values: 1+0x9}
+      - {series: 'tallyfold_history_members{instance="alone"}', values: 1+0x9}
     alert_rule_test:
       - eval_time: 4m
         alertname: TallyfoldCommitsStalled
         exp_alerts:
           - exp_labels: {instance: stalled, severity: page}
-            exp_annotations: {summary: stalled has ordered blocks and commits none}
+            exp_annotations: {summary: "stalled can commit nothing, and its status says why"}
+          - exp_labels: {instance: stubless, severity: page}
+            exp_annotations: {summary: "stubless can commit nothing, and its status says why"}
+      - eval_time: 65m
+        alertname: TallyfoldHistoryMissing
+        exp_alerts:
+          - exp_labels: {instance: synced, severity: ticket}
+            exp_annotations: {summary: synced has lacked older history for an hour}
+      - eval_time: 8m
+        alertname: TallyfoldHistoryAtRisk
+        exp_alerts:
+          - exp_labels: {instance: synced, severity: ticket}
+            exp_annotations: {summary: synced sees versions that at most one member holds}
       - eval_time: 1m
         alertname: TallyfoldHalted
         exp_alerts:

@@ -16,6 +16,11 @@ std::vector<NodeId> Context::LikelySources() {
       ranked.emplace_back(true, runtime.Random(), node);
     }
   }
+  for (const NodeId node : keepers) {
+    if (genesis.IsFollower(node) && !peers.contains(node)) {
+      ranked.emplace_back(true, runtime.Random(), node);
+    }
+  }
   std::ranges::sort(ranked);
 
   std::vector<NodeId> sources;

@@ -54,6 +54,7 @@ class Context {
     CommitPoint committed;
   };
   std::map<NodeId, Peer> peers;
+  std::vector<NodeId> keepers;  // Members that are said to keep all their history. See census.h.
   ReplicaCounters counters;
   Origins origins{MemoryShare(128, 256 << 10, 16 << 20)};
   WorkerPool* workers = nullptr;  // The engine's, once it is open.

@@ -12,6 +12,8 @@ namespace {
 
 // After this many Wants in vain, the blocks have probably left peers' memory.
 constexpr std::size_t kAttemptsBeforeHistory = 3;
+// In takeover times.
+constexpr int kStrandedRest = 5;
 
 SyncOptions HistoryOptions(const Context& context) {
   SyncOptions options;
@@ -200,9 +202,13 @@ void Fetcher::DriveHistory(Time now) {
     history_.reset();
     attempts_ = 0;
     if (outcome->ok() || outcome->code() == Code::kCancelled) return;
-    context_.Log(Severity::kWarning, "catching up: {}", outcome->message());
     pruned_ = outcome->code() == Code::kPruned && committer_.missing();
-    history_at_ = now + context_.timing.heartbeat;
+    // A stranded node goes on asking, in case a peer with more history comes back.
+    const bool again = pruned_ && pruned_at_ == chain.base().version;
+    if (!again) context_.Log(Severity::kWarning, "catching up: {}", outcome->message());
+    if (pruned_) pruned_at_ = chain.base().version;
+    history_at_ =
+        now + (again ? kStrandedRest * context_.timing.takeover : context_.timing.heartbeat);
     return;
   }
 

@@ -55,6 +55,7 @@ class Fetcher {
   std::unique_ptr<HistoryFetch> history_;
   Time history_at_ = Time::min();
   bool pruned_ = false;
+  CommitPoint pruned_at_;  // Its commit point when that last happened.
 };
 
 }  // namespace tallyfold::replica

@@ -43,7 +43,7 @@ Status WriteGivenUp(Disk& disk, const std::string& directory, Version version) {
 
 Status ClearGivenUp(Disk& disk, const std::string& directory) {
   TF_ASSIGN(const Version noted, ReadGivenUp(disk, directory));
-  return RemoveAll(disk, JoinPath(directory, NameOf(noted)));
+  return RemoveFile(disk, JoinPath(directory, NameOf(noted)));
 }
 
 }  // namespace tallyfold::replica

@@ -12,11 +12,10 @@ constexpr std::size_t kSpareBytes = 2 * kPageBytes;
 constexpr std::size_t kSpareBytesPerVote = 72;
 
 std::string SparePath(const std::string& directory) { return JoinPath(directory, "halt.spare"); }
-std::string HaltPath(const std::string& directory) { return JoinPath(directory, "halted"); }
-std::string ResyncPath(const std::string& directory) { return JoinPath(directory, "resync"); }
 
 Status SyncHaltRecord(Disk& disk, const std::string& directory) {
-  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(HaltPath(directory), OpenMode::kRead));
+  TF_ASSIGN(const std::unique_ptr<File> file,
+            disk.Open(HaltRecordPath(directory), OpenMode::kRead));
   TF_TRY(file->Sync());
   return disk.SyncDirectory(directory);
 }
@@ -63,8 +62,10 @@ Result<HaltRecord> DecodeHaltRecord(std::string_view bytes) {
   return record;
 }
 
+std::string HaltRecordPath(const std::string& directory) { return JoinPath(directory, "halted"); }
+
 Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& directory) {
-  const Result<std::string> bytes = ReadCheckedFile(disk, HaltPath(directory));
+  const Result<std::string> bytes = ReadCheckedFile(disk, HaltRecordPath(directory));
   if (bytes.status().code() == Code::kNotFound) return std::nullopt;
   const Result<HaltRecord> record = bytes.ok() ? DecodeHaltRecord(*bytes) : bytes.status();
   if (record.ok()) return *record;
@@ -90,7 +91,7 @@ Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t v
 }
 
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record) {
-  const std::string path = HaltPath(directory);
+  const std::string path = HaltRecordPath(directory);
   // If the spare is missing or will not move, opening makes a new file, or says why it cannot.
   static_cast<void>(disk.Rename(SparePath(directory), path));
   TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kCreate));
@@ -99,26 +100,7 @@ Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecor
 }
 
 Status ClearHaltRecord(Disk& disk, const std::string& directory) {
-  return RemoveAll(disk, HaltPath(directory));
-}
-
-Status RequestResync(Disk& disk, const std::string& directory) {
-  // Neither way writes any data, since a resync is one way out of a full disk.
-  const std::string path = ResyncPath(directory);
-  const Status renamed = disk.Rename(HaltPath(directory), path);
-  TF_TRY(renamed.code() == Code::kNotFound ? disk.Open(path, OpenMode::kCreate).status() : renamed);
-  return disk.SyncDirectory(directory);
-}
-
-Result<bool> IsResyncRequested(Disk& disk, const std::string& directory) {
-  const Status opened = disk.Open(ResyncPath(directory), OpenMode::kRead).status();
-  if (opened.code() == Code::kNotFound) return false;
-  TF_TRY(opened);
-  return true;
-}
-
-Status ClearResyncRequest(Disk& disk, const std::string& directory) {
-  return RemoveAll(disk, ResyncPath(directory));
+  return RemoveFile(disk, HaltRecordPath(directory));
 }
 
 }  // namespace tallyfold

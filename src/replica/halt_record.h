@@ -36,8 +36,9 @@ std::string EncodeHaltRecord(const HaltRecord& record);
 Result<HaltRecord> DecodeHaltRecord(std::string_view bytes);
 
 // These take the node's data directory. Reading is safe at any time. The others need a node that is
-// not running, and a running one has Replica::ClearHalt and Replica::Resync.
+// not running, and a running one has Replica::ClearHalt.
 
+std::string HaltRecordPath(const std::string& directory);
 // Nothing if the node is not halted. A record that cannot be read still halts it.
 Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& directory);
 // The same, and makes the record durable: what a killed process wrote may be only in cache.
@@ -50,11 +51,5 @@ Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecor
 // At its next start the node checks itself against the validators' certificates, as always, and
 // halts again if the cause remains.
 Status ClearHaltRecord(Disk& disk, const std::string& directory);
-
-// At its next start the node discards its stores, keeps its vote log, and syncs from its peers. The
-// request lifts the present halt in the same atomic step, and no later one.
-Status RequestResync(Disk& disk, const std::string& directory);
-Result<bool> IsResyncRequested(Disk& disk, const std::string& directory);
-Status ClearResyncRequest(Disk& disk, const std::string& directory);
 
 }  // namespace tallyfold

@@ -5,7 +5,44 @@
 #include <algorithm>
 #include <map>
 
+#include "base/check.h"
+#include "replica/window.h"
+
 namespace tallyfold {
+namespace {
+
+constexpr std::size_t kPeersNamed = 4;
+
+// Why a peer cannot be relied on for `needed`. Empty if it can.
+std::string Shortcoming(const Holding& peer, const VersionRange& needed) {
+  switch (peer.custody) {
+    case Custody::kKeeps:
+      break;
+    case Custody::kPrunes:
+      return "prunes";
+    case Custody::kDiscards:
+      return "is being resynced";
+    case Custody::kDamaged:
+      return "is damaged";
+    default:
+      return "is halted";
+  }
+  if (!peer.versions) return "holds nothing";
+  if (peer.versions->first <= needed.first && peer.versions->last >= needed.last) return {};
+  return "holds only " + RangeText(*peer.versions);
+}
+
+// Stores that cannot be read may hold all that any peer does. Peers answer at different moments, so
+// the newest few versions are not asked of them.
+VersionRange WholeLedger(std::span<const NamedHolding> peers) {
+  std::uint64_t newest = 0;
+  for (const auto& [name, holding] : peers) {
+    if (holding.versions) newest = std::max(newest, Number(holding.versions->last));
+  }
+  return {Version{0}, Version{newest - std::min<std::uint64_t>(newest, kWindowVersions)}};
+}
+
+}  // namespace
 
 std::string RangeText(const VersionRange& range) {
   if (range.size() == 1) return fmt::format("version {}", Number(range.first));
@@ -32,9 +69,29 @@ std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version ne
   return ranges;
 }
 
-Stake StakeOf(const std::optional<VersionRange>& held) {
-  if (!held || held->last == Version{0}) return {Stake::Kind::kNothing};
-  return {Stake::Kind::kVersions, *held};
+Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed) {
+  if (!committed || committed->header.version == Version{0}) return {Stake::Kind::kNothing};
+  return {Stake::Kind::kVersions, {floor.value_or(Version{0}), committed->header.version}};
+}
+
+Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers) {
+  if (stake.kind == Stake::Kind::kNothing) return {};
+  const bool known = stake.kind == Stake::Kind::kVersions;
+  const VersionRange needed = known ? stake.versions : WholeLedger(peers);
+  std::vector<std::string> reasons;
+  for (const auto& [name, holding] : peers) {
+    const std::string shortcoming = Shortcoming(holding, needed);
+    if (shortcoming.empty()) return {};
+    if (reasons.size() < kPeersNamed) reasons.push_back(fmt::format("{} {}", name, shortcoming));
+  }
+  if (peers.empty()) reasons.emplace_back("none answered");
+  if (peers.size() > kPeersNamed)
+    reasons.push_back(fmt::format("{} more", peers.size() - kPeersNamed));
+  return Error(Code::kDenied,
+               "a resync would delete {}, which no peer is sure to keep ({}). Wait until one holds "
+               "it all, or back this node up and give --last-copy",
+               known ? RangeText(needed) : "stores that may hold every version",
+               fmt::join(reasons, ", "));
 }
 
 }  // namespace tallyfold

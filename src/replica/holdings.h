@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "tallyfold/types.h"
+#include "tallyfold/engine.h"
 
 namespace tallyfold {
 
@@ -59,6 +59,14 @@ struct Stake {
   Kind kind = Kind::kUnknown;
   VersionRange versions;
 };
-Stake StakeOf(const std::optional<VersionRange>& held);
+Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed);
+
+struct NamedHolding {
+  std::string name;
+  Holding holding;
+};
+// Rule H1. Succeeds if one of the peers holds all that is at stake, and will keep it. Otherwise it
+// fails as kDenied, and says what the best of them lacks and what the operator can do.
+Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers);
 
 }  // namespace tallyfold

@@ -28,5 +28,34 @@ TEST(Holdings, ARangeDoesNotEndWhereOneHolderTakesOverFromAnother) {
   EXPECT_THAT(CountHolders({}, Version{9}), ElementsAre(HeldRange{Range(0, 9), 0}));
 }
 
+TEST(Holdings, OnlyAPeerThatKeepsAllOfItAllowsADiscard) {
+  const Stake stake{Stake::Kind::kVersions, Range(10, 500)};
+  const std::vector<std::pair<Holding, std::string>> rows = {
+      {{Range(10, 500)}, ""},
+      {{Range(0, 600)}, ""},
+      {{Range(11, 600)}, "north holds only versions 11 to 600"},
+      {{Range(0, 499)}, "north holds only versions 0 to 499"},
+      {{}, "north holds nothing"},
+      {{Range(0, 600), Custody::kPrunes}, "north prunes"},
+      {{Range(0, 600), Custody::kDiscards}, "north is being resynced"},
+      {{Range(0, 600), Custody::kDamaged}, "north is damaged"},
+      {{Range(0, 600), Custody::kHalted}, "north is halted"},
+  };
+  for (const auto& [holding, reason] : rows) {
+    const Status verdict = CheckHeldElsewhere(stake, std::vector<NamedHolding>{{"north", holding}});
+    EXPECT_EQ(verdict.code(), reason.empty() ? Code::kOk : Code::kDenied) << reason;
+    EXPECT_THAT(verdict.message(), testing::HasSubstr(reason));
+  }
+  EXPECT_FALSE(CheckHeldElsewhere(stake, {}).ok());
+  EXPECT_TRUE(CheckHeldElsewhere({Stake::Kind::kNothing}, {}).ok());
+}
+
+TEST(Holdings, StoresThatCannotBeReadNeedAPeerWithTheWholeLedger) {
+  std::vector<NamedHolding> peers = {{"synced", {Range(900, 1000)}}, {"lagging", {Range(0, 5)}}};
+  EXPECT_FALSE(CheckHeldElsewhere({Stake::Kind::kUnknown}, peers).ok());
+  peers.push_back({"whole", {Range(0, 999)}});
+  EXPECT_TRUE(CheckHeldElsewhere({Stake::Kind::kUnknown}, peers).ok());
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -1,79 +1,205 @@
 #include "replica/lifecycle.h"
 
+#include <algorithm>
+#include <memory>
 #include <utility>
-
-#include "replica/window.h"
 
 namespace tallyfold::replica {
 namespace {
 
-// These count takeover times.
-constexpr int kRepairRest = 30;
-constexpr int kFailuresForgotten = 60;
+using Outcome = event::OpenEnded::Outcome;
 
-// Whether the process was started wrongly, so that trying again cannot help.
+// In takeover times.
+constexpr int kSettleRest = 10;
+
+// Whether the process was started wrongly, so that it had better exit than wait for an operator.
 bool IsFatalAtOpen(Code code) {
   return code == Code::kLocked || code == Code::kNotFound || code == Code::kNewerFormat ||
-         code == Code::kInvalid || code == Code::kDenied;
+         code == Code::kInvalid || code == Code::kDenied || code == Code::kNotReady;
 }
 
-// Whether a failure ends by itself, once there is space or peers answer.
-bool IsWorthWaitingOut(Code code) {
-  return code == Code::kDiskFull || code == Code::kUnavailable || code == Code::kCancelled ||
-         code == Code::kPruned || code == Code::kOverloaded;
+// For a directory that is not another ledger's.
+Outcome OutcomeOf(Code failure) {
+  if (failure == Code::kCorrupt || failure == Code::kMismatch || failure == Code::kNotReady) {
+    return Outcome::kUnreadable;
+  }
+  return IsFatalAtOpen(failure) ? Outcome::kStartedWrong : Outcome::kFailed;
 }
 
 }  // namespace
 
 Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
-                     Fetcher& fetcher)
+                     Fetcher& fetcher, Census& census)
     : context_(context),
       storage_(storage),
       committer_(committer),
       voter_(voter),
       fetcher_(fetcher),
+      census_(census),
+      setbacks_(context.timing, context.options.rollback_limit),
       keeper_(context),
+      genesis_check_(context, census),
       jobs_(context.runtime) {
   jobs_.Start("lifecycle");
 }
 
 void Lifecycle::Stop() {
   storage_.Cancel(/*for_good=*/true);
-  Suspend();
+  if (IsRunning(state_)) Do(action::Detach{});
+  if (resync_ && resync_->check) resync_->done(Error(Code::kCancelled, "the node is stopping"));
   keeper_.Stop();
   jobs_.Stop();
 }
 
-void Lifecycle::OnAnswer(NodeId from, const wire::Answer& answer) {
-  if (startup_) startup_->OnAnswer(from, answer);
-}
-
 void Lifecycle::Drive(Time now) {
-  if (startup_ && !halt()) startup_->Drive(now);
+  if (startup_ && !halt()) {
+    genesis_check_.Drive(now, opening_root());
+    if (genesis_check_.same_ledger()) startup_->Drive(now);
+  }
   if (std::optional<HaltRecord> verdict = committer_.TakeVerdict()) Halt(*std::move(verdict));
   if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
     Halt({HaltReason::kRecurringFault, voter_.failure().message()});
   }
-  if (committer_.attached()) Watch(now);
-  keeper_.Drive(now, open_);
-  if (!busy_ && now >= next_job_at_) StartNextJob();
-  storage_.SetSharing(open_ && !halt());
-  TrackLag();
+  if (IsRunning(state_)) Watch(now);
+  DriveResync(now);
+  const bool disk_is_full = !DiskFull().ok();
+  if (!std::exchange(disk_was_full_, disk_is_full) && disk_is_full && !halt()) {
+    jobs_.Post([this] { storage_.YieldSpace(); });
+  }
+  keeper_.Drive(now, IsOpen(state_));
+  // One state may lead straight to another.
+  for (std::size_t before = std::variant_npos; before != state_.index();) {
+    before = state_.index();
+    Apply(event::Tick{});
+  }
+  if (Is<state::Serving>()) Settle(now);
+  storage_.SetSharing(IsOpen(state_) && !halt());
 }
 
-void Lifecycle::Restart(std::function<Status()> record, std::function<void(Status)> done) {
+void Lifecycle::ClearHalt(Done done) {
+  Restart([this] { return ClearHaltRecord(context_.disk, context_.options.engine.directory); },
+          std::move(done));
+}
+
+void Lifecycle::Resync(ResyncRequest request, Done done) {
+  if (resync_) return done(Error(Code::kOverloaded, "another resync is being checked"));
+  if (Status allowed = CheckResyncOfHalt(halt(), request); !allowed.ok()) return done(allowed);
+  resync_.emplace(request, std::move(done));
+  resync_->check.emplace(context_, census_, StakeFor(request), DiscardCheck::Patience::kOfACommand);
+}
+
+// Events.
+
+void Lifecycle::Apply(const Event& event) {
+  Transition transition = Step(state_, event, Gather());
+  state_ = std::move(transition.next);
+  if (!Is<state::Vetting>()) vetting_.reset();
+  for (const Action& action : transition.actions) {
+    std::visit([this](const auto& chosen) { Do(chosen); }, action);
+  }
+  if (setbacks_.exhausted() && !halt()) {
+    Halt({HaltReason::kRecurringFault,
+          fmt::format("{} attempts in a row failed, the last with: {}",
+                      setbacks_.failures_in_a_row(), setbacks_.trouble().message())});
+  }
+}
+
+Facts Lifecycle::Gather() const {
+  const Time now = context_.runtime.Now();
+  const Engine* const engine = storage_.engine();
+  const std::optional<Committed>& committed = committer_.committed();
+  // The keeper sets space aside, which the first block may already need.
+  const bool keeper_is_done = halt() ? keeper_.durable() : !keeper_.busy();
+  return {.may_start_job = jobs_under_way_ == 0 && setbacks_.MayRetry(now) && keeper_is_done,
+          .repair_is_due = setbacks_.RepairIsDue(now),
+          .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
+                       !census_.origins().empty(),
+          .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
+          .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
+          .directly_certified = committer_.directly_certified(),
+          .given_up = storage_.given_up(),
+          .target = startup_ ? startup_->target() : std::nullopt,
+          .certified = committer_.certified(),
+          .retained_versions = context_.options.engine.retained_versions,
+          .replay_limit_versions = context_.options.replay_limit_versions};
+}
+
+void Lifecycle::Watch(Time now) {
+  const Chain& chain = committer_.chain();
+  if (committer_.has_synced() || chain.tip() == chain.base() ||
+      chain.base().version > setbacks_.failed_at()) {
+    if (setbacks_.trouble().code() == Code::kDiskFull) {
+      context_.Log(Severity::kInfo, "the disk has space again");
+    }
+    setbacks_.NoteProgress();
+  }
+
+  Status failure = committer_.failure();
+  Status damage;
+  if (failure.ok() && now >= inspect_at_) {
+    // The scrub, a read or a checkpoint may have met trouble while no block was under way.
+    const EngineStatistics statistics = storage_.engine()->statistics();
+    failure = statistics.error;
+    for (const Damage& found : statistics.damage) {
+      damage = Error(Code::kCorrupt, "{} is damaged: {}", found.store, found.cause);
+    }
+    inspect_at_ = now + context_.timing.takeover / 2;
+  }
+
+  if (!failure.ok()) {
+    Apply(event::CommitFailed{failure});
+  } else if (!damage.ok()) {
+    Apply(event::DamageFound{damage});
+  }
+  if (!IsRunning(state_)) {
+    ++context_.counters.rollbacks;
+    return;
+  }
+  if (fetcher_.TakePruned()) Apply(event::PeersPruned{});
+  if (committer_.outdated()) Apply(event::BlocksReplaced{});
+}
+
+void Lifecycle::DriveResync(Time now) {
+  if (const std::optional<Status> verdict = vetting_ ? vetting_->Drive(now) : std::nullopt) {
+    if (!verdict->ok()) {
+      context_.Log(Severity::kError, "the resync is withdrawn: {}", verdict->message());
+    }
+    Apply(event::Vetted{*verdict});
+  }
+
+  if (!resync_ || !resync_->check) return;
+  const std::optional<Status> verdict = resync_->check->Drive(now);
+  if (!verdict) return;
+  resync_->check.reset();
+  if (!verdict->ok()) return std::exchange(resync_, std::nullopt)->done(*verdict);
+  Restart(
+      [this, request = resync_->request] {
+        return RequestResync(context_.disk, context_.options.engine.directory, request);
+      },
+      resync_->done);
+}
+
+void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
+  if (keeper_.halt()) return;
+  keeper_.Halt(std::move(halt), record);
   storage_.Cancel();
+  Apply(event::HaltDecided{});
+}
+
+void Lifecycle::Restart(std::function<Status()> record, Done done) {
+  storage_.Cancel();
+  ++jobs_under_way_;
   jobs_.Post([this, record = std::move(record), done = std::move(done)] {
     const Status status = keeper_.Lift(record);
     const bool posted = context_.loop.Post([this, status, done] {
+      --jobs_under_way_;
+      if (resync_ && !resync_->check) resync_.reset();
       if (status.ok()) {
-        Suspend();
         keeper_.Forget();
         startup_.reset();
         voter_.ForgetFailures();
-        open_ = false;
-        failures_ = 0;
-        next_job_at_ = Time::min();
+        setbacks_.Forget();
+        Apply(event::Restarted{});
       }
       done(status);
     });
@@ -81,291 +207,169 @@ void Lifecycle::Restart(std::function<Status()> record, std::function<void(Statu
   });
 }
 
-Lifecycle::Standing Lifecycle::standing() const {
-  if (halt()) {
-    if (keeper_.durable()) return {ReplicaState::kHalted, halt()->message};
-    const Status& refusal = keeper_.refusal();
-    return {ReplicaState::kHalting,
-            fmt::format("its halt record is not durable yet ({}): {}",
-                        refusal.ok() ? "writing it" : refusal.message(), halt()->message)};
-  }
-  for (const Status* const failure : {&trouble_, &voter_.failure()}) {
-    if (failure->code() == Code::kDiskFull) return {ReplicaState::kDiskFull, failure->message()};
-  }
-  const bool waits_for_quorum = startup_ && !startup_->target() && !needs_recovery_;
-  if (waits_for_quorum) {
-    return {ReplicaState::kStarting, fmt::format("heard {} validators, and needs {}",
-                                                 startup_->heard(), context_.genesis.quorum())};
-  }
-  if (!committer_.attached()) {
-    if (trouble_.ok()) return doing_;
-    return {doing_.state, fmt::format("{}, after: {}", doing_.reason, trouble_.message())};
-  }
-  if (!HasReachedTarget() || far_behind_) {
-    return {ReplicaState::kCatchingUp,
-            fmt::format("at version {} of {}", Number(committer_.chain().base().version),
-                        Number(std::max(*startup_->target(), committer_.certified())))};
-  }
-  return {ReplicaState::kServing};
-}
+// Actions.
 
-bool Lifecycle::HasReachedTarget() const {
-  return startup_ && startup_->target() && committer_.chain().base().version >= *startup_->target();
-}
-
-std::uint64_t Lifecycle::lag() const {
-  const Version committed = committer_.chain().base().version;
-  return Number(std::max(committer_.certified(), committed)) - Number(committed);
-}
-
-void Lifecycle::Watch(Time now) {
-  const Chain& chain = committer_.chain();
-  if (committer_.has_synced() || chain.tip() == chain.base() || chain.base().version > failed_at_) {
-    if (trouble_.code() == Code::kDiskFull) {
-      context_.Log(Severity::kInfo, "the disk has space again");
-    }
-    trouble_ = {};
-    waits_ = 0;
-  }
-
-  Status failure = committer_.failure();
-  if (failure.ok() && now >= inspect_at_) {
-    // The scrub, a read or a checkpoint may have met trouble while no block was under way.
-    const EngineStatistics statistics = storage_.engine()->statistics();
-    failure = statistics.error;
-    for (const Damage& damage : statistics.damage) {
-      failure = Error(Code::kCorrupt, "{} is damaged: {}", damage.store, damage.cause);
-    }
-    inspect_at_ = now + context_.timing.takeover / 2;
-  }
-
-  const bool outrun =
-      far_behind_ && may_outrun_replay_ && lag() > context_.options.replay_limit_versions;
-  if (!failure.ok()) {
-    ++context_.counters.rollbacks;
-    NoteFailure(failure);
-    Suspend();
-  } else if (fetcher_.TakePruned() || outrun) {
-    needs_snapshot_ = true;
-    Suspend();
-  } else if (committer_.outdated()) {
-    Suspend();
-  }
-}
-
-// A node stops serving at a far greater lag than it starts serving at, so that it does not flap.
-void Lifecycle::TrackLag() {
-  if (!HasReachedTarget() || !committer_.directly_certified() || lag() > 4 * kWindowVersions) {
-    far_behind_ = true;
-  } else if (lag() <= kWindowVersions && committer_.attached()) {
-    far_behind_ = false;
-    if (lag() <= context_.options.replay_limit_versions / 2) may_outrun_replay_ = true;
-  }
-}
-
-void Lifecycle::StartNextJob() {
-  if (halt()) {
-    // A new stub may need this node's grant, which needs its vote log and its marker (A3).
-    if (!open_ && keeper_.durable()) Open();
-    return;
-  }
-  if (committer_.attached()) {
-    if (far_behind_ || !std::exchange(needs_settling_, false)) return;
-    jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
-    return;
-  }
-  if (!open_) return Open();
-
-  if (needs_discard_) {
-    if (voter_.SecureCommitPoint()) Discard();
-    return;
-  }
-  if (needs_recovery_) return Recover();
-
-  const Phase phase = storage_.engine()->phase();
-  if (phase == Phase::kLive && !needs_snapshot_) {
-    // The keeper is setting space aside, which the first block may already need.
-    if (keeper_.busy()) return;
-    needs_settling_ = true;
-    return committer_.Attach(*storage_.engine());
-  }
-  if (!startup_->target()) return;
-  if (phase == Phase::kEmpty && !needs_snapshot_ && storage_.given_up() == Version{0} &&
-      Number(*startup_->target()) <= kWindowVersions) {
-    return BuildGenesis();
-  }
-  if (voter_.SecureCommitPoint()) SyncSnapshot();
-}
-
-void Lifecycle::Open() {
+void Lifecycle::Do(const action::Open& /*action*/) {
   const auto found = std::make_shared<Found>();
   const auto open = [this, found, halted = halt().has_value(),
                      reads_votes = context_.is_validator() && !voter_.open()] {
-    const std::string& directory = context_.options.engine.directory;
-    TF_ASSIGN(found->halt, RecoverHaltRecord(context_.disk, directory));
-    // An operator may be replacing the device, and nothing must be made under its mount point.
-    if (halted && !found->halt) return Error(Code::kCancelled, "its halt record is gone");
-    TF_ASSIGN(found->resync_requested, IsResyncRequested(context_.disk, directory));
-    TF_TRY(storage_.Open(/*may_discard=*/found->resync_requested && !found->halt));
-    if (reads_votes) {
-      const std::optional<Committed> marked = storage_.engine()->committed();
-      TF_ASSIGN(found->votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
+    event::OpenEnded& ended = found->ended;
+    ended.outcome = storage_.engine() != nullptr ? Outcome::kWasOpen : Outcome::kOpened;
+    ended.error = OpenFiles(*found, halted, reads_votes);
+    if (ended.error.ok()) return Status();
+    ended.outcome = OutcomeOf(ended.error.code());
+    if (ended.outcome == Outcome::kUnreadable && storage_.HoldsAnotherLedger()) {
+      ended.outcome = Outcome::kStartedWrong;
     }
-    return Status();
+    return ended.error;
   };
-  RunJob({ReplicaState::kStarting, "recovering its disk"}, open,
-         [this, found](const Status& status) {
-           const Code code = status.code();
-           if (!opening_) opening_ = IsFatalAtOpen(code) ? status : Status();
-           if (found->halt) Halt(*found->halt, HaltKeeper::Record::kSaved);
-           if (status.ok()) {
-             OnOpened(std::move(*found));
-           } else if (IsFatalAtOpen(code) || code == Code::kCorrupt || code == Code::kMismatch) {
-             next_job_at_ = Time::max();  // The operator must be free to move its files.
-             Halt({HaltReason::kDamaged, status.message()}, HaltKeeper::Record::kNeedless);
-           } else {
-             NoteFailure(status);
-           }
-         });
+  RunJob(open, [this, found](const Status& /*status*/) { OnOpenEnded(std::move(*found)); });
 }
 
-void Lifecycle::OnOpened(Found found) {
-  open_ = true;
-  context_.workers = &storage_.engine()->workers();
-  if (!voter_.open()) voter_.Open(std::move(found.votes));
-  for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
-
-  const Phase phase = storage_.engine()->phase();
-  needs_discard_ = found.resync_requested;
-  needs_recovery_ = needs_recovery_ || phase == Phase::kDamaged;
-  if (needs_discard_ || phase == Phase::kEmpty) voter_.MarkLost();
-  if (!needs_discard_) startup_.emplace(context_, committer_, voter_);
+Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
+  const std::string& directory = context_.options.engine.directory;
+  TF_ASSIGN(found.halt, RecoverHaltRecord(context_.disk, directory));
+  // An operator may be replacing the device, and nothing must be made under its mount point.
+  if (halted && !found.halt) return Error(Code::kCancelled, "its halt record is gone");
+  TF_ASSIGN(found.ended.request, ReadResyncRequest(context_.disk, directory));
+  TF_TRY(storage_.Open());
+  if (!reads_votes) return {};
+  const std::optional<Committed> marked = storage_.engine()->committed();
+  TF_ASSIGN(found.votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
+  return {};
 }
 
-void Lifecycle::Discard() {
-  RunJob(
-      {ReplicaState::kSyncing, "discarding the stores"}, [this] { return storage_.Discard(); },
-      [this](const Status& status) {
-        needs_discard_ = needs_recovery_ = !status.ok();
-        if (!status.ok()) return NoteFailure(status);
-        startup_.emplace(context_, committer_, voter_);
-      });
-}
-
-void Lifecycle::BuildGenesis() {
-  RunJob(
-      {ReplicaState::kSyncing, "building version 0"}, [this] { return storage_.BuildGenesis(); },
-      [this](const Status& status) {
-        needs_recovery_ = !status.ok();
-        if (!status.ok()) NoteFailure(status);
-      });
-}
-
-void Lifecycle::Recover() {
-  const bool repairs = !storage_.engine()->statistics().damage.empty();
-  const std::vector<NodeId> peers = context_.LikelySources();
-  RunJob(
-      {ReplicaState::kRecovering, repairs ? "repairing its stores" : "rolling back"},
-      [this, peers] { return storage_.Recover(peers); },
-      [this, repairs, has_peers = !peers.empty()](const Status& status) {
-        needs_recovery_ = false;
-        if (!status.ok()) return OnRecoveryFailed(status, has_peers);
-        if (repairs) ++context_.counters.repairs;
-      });
-}
-
-void Lifecycle::OnRecoveryFailed(const Status& error, bool has_peers) {
-  const Phase phase = storage_.engine()->phase();
-  const bool beyond_repair = error.code() == Code::kCorrupt || error.code() == Code::kPruned;
-  if (error.code() == Code::kUnavailable && phase == Phase::kLive) {
-    // The peers may need this node's votes before they can help, and the engine refuses only the
-    // reads that touch the damage.
-    inspect_at_ = context_.runtime.Now() + kRepairRest * context_.timing.takeover;
-  } else if (beyond_repair && has_peers && phase != Phase::kEmpty) {
-    needs_snapshot_ = true;
-  } else {
-    needs_recovery_ = true;
-    if (beyond_repair || error.code() == Code::kMismatch) {
-      return Halt({HaltReason::kDamaged, error.message()});
-    }
+void Lifecycle::OnOpenEnded(Found found) {
+  const event::OpenEnded& ended = found.ended;
+  if (found.halt) Halt(*found.halt, HaltKeeper::Record::kSaved);
+  if (!opening_) {
+    const bool resync_mends_it = ended.outcome == Outcome::kUnreadable && ended.request && !halt();
+    const bool fatal = ended.outcome == Outcome::kStartedWrong ||
+                       (IsFatalAtOpen(ended.error.code()) && !resync_mends_it);
+    opening_ = fatal ? ended.error : Status();
   }
-  NoteFailure(error);
+  if (ended.error.ok()) {
+    context_.workers = &storage_.engine()->workers();
+    if (!voter_.open()) voter_.Open(std::move(found.votes));
+    for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
+  }
+  Apply(ended);
 }
 
-void Lifecycle::SyncSnapshot() {
-  const Version minimum = voter_.committed() ? voter_.committed()->header.version : Version{0};
-  RunJob(
-      {ReplicaState::kSyncing, "fetching a snapshot"},
-      [this, minimum, peers = context_.LikelySources()] {
-        return storage_.SyncSnapshot(peers, minimum);
+void Lifecycle::Do(const action::WithdrawRequest& /*action*/) {
+  RunPlainJob(
+      [this] { return WithdrawResyncRequest(context_.disk, context_.options.engine.directory); });
+}
+
+void Lifecycle::Do(const action::DiscardHistory& /*action*/) {
+  if (voter_.open() && !voter_.SecureCommitPoint()) return;
+  RunPlainJob([this] { return storage_.Discard(); });
+}
+
+void Lifecycle::Do(const action::BuildGenesis& /*action*/) {
+  RunPlainJob([this] { return storage_.BuildGenesis(); });
+}
+
+void Lifecycle::Do(const action::FetchSnapshot& action) {
+  if (!voter_.SecureCommitPoint()) return;
+  const Version voted = voter_.committed() ? voter_.committed()->header.version : Version{0};
+  RunPlainJob([this, minimum = std::max(action.minimum, voted),
+               peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
+              [this] { ++context_.counters.snapshot_syncs; });
+}
+
+void Lifecycle::Do(const action::Recover& action) {
+  const Engine& engine = *storage_.engine();
+  const bool repairs = action.damaged == Damaged::kPastCommitting ||
+                       engine.phase() == Phase::kDamaged ||
+                       setbacks_.RepairIsDue(context_.runtime.Now());
+  const bool was_damaged = !engine.statistics().damage.empty();
+  RunPlainJob(
+      [this, repairs, peers = context_.LikelySources()] {
+        return repairs ? storage_.Repair(peers) : storage_.RollBack();
       },
-      [this](const Status& status) {
-        if (status.ok()) {
-          ++context_.counters.snapshot_syncs;
-          needs_snapshot_ = may_outrun_replay_ = false;
-          return;
-        }
-        NoteFailure(status);
-        // A ledger that could not be given up is only waiting to be discarded, not to be mended.
-        if (status.code() == Code::kDiskFull && storage_.engine()->committed()) return;
-        needs_recovery_ = status.code() != Code::kUnavailable;
-        // Peers with no snapshot to give may still have the blocks, in their vote logs.
-        if (status.code() == Code::kUnavailable && storage_.engine()->phase() == Phase::kLive) {
-          needs_snapshot_ = may_outrun_replay_ = false;
-          needs_recovery_ = true;
-        }
+      [this, mended = repairs && was_damaged] {
+        if (!mended) return;
+        ++context_.counters.repairs;
+        setbacks_.NoteRepaired();
       });
 }
 
-void Lifecycle::RunJob(Standing doing, std::function<Status()> job,
-                       std::function<void(Status)> then) {
-  doing_ = std::move(doing);
-  busy_ = true;
-  jobs_.Post([this, job = std::move(job), then = std::move(then)] {
-    context_.loop.Post([this, then, status = job()] {
-      busy_ = false;
-      if (const Engine* const engine = storage_.engine()) committer_.Adopt(engine->committed());
-      then(status);
-    });
-  });
+void Lifecycle::Do(const action::BeginVetting& /*action*/) {
+  vetting_.emplace(context_, census_, StakeFor(std::get<state::Vetting>(state_).request),
+                   DiscardCheck::Patience::kOfAStart);
 }
 
-void Lifecycle::Suspend() {
-  if (!committer_.attached()) return;
-  doing_ = {ReplicaState::kRecovering, "rolling back"};
-  needs_recovery_ = true;
+void Lifecycle::Do(const action::BeginStartup& /*action*/) {
+  if (storage_.engine()->phase() == Phase::kEmpty) voter_.MarkLost();
+  startup_.emplace(context_, committer_, voter_);
+}
+
+void Lifecycle::Do(const action::Attach& /*action*/) {
+  settle_at_ = Time::min();
+  committer_.Attach(*storage_.engine());
+}
+
+void Lifecycle::Do(const action::Detach& /*action*/) {
   // Destroying the pipeline waits for its threads.
   jobs_.Post([pipeline = committer_.Detach()]() mutable { pipeline.reset(); });
 }
 
-void Lifecycle::NoteFailure(const Status& error) {
-  const Time now = context_.runtime.Now();
+void Lifecycle::Do(const action::NoteFailure& action) {
+  const Status& error = action.error;
   const Version committed = committer_.chain().base().version;
-  if (committed != failed_at_ || now > forget_failures_at_) failures_ = 0;
-  failed_at_ = committed;
-  forget_failures_at_ = now + kFailuresForgotten * context_.timing.takeover;
   const bool endless = error.code() == Code::kDiskFull || halt();
-  if (!endless || error.code() != trouble_.code()) {
+  if (!endless || error.code() != setbacks_.trouble().code()) {
     context_.Log(Severity::kWarning, "at version {}: {}", Number(committed), error.ToString());
   }
-  trouble_ = error;
-
-  if (IsWorthWaitingOut(error.code())) {
-    next_job_at_ = now + context_.timing.Backoff(waits_++);
-  } else if (++failures_ < context_.options.rollback_limit) {
-    next_job_at_ = now + context_.timing.Backoff(failures_ - 1);
-  } else {
-    next_job_at_ = now + context_.timing.takeover;
-    Halt({HaltReason::kRecurringFault, fmt::format("{} attempts in a row failed, the last with: {}",
-                                                   failures_, error.message())});
-  }
+  setbacks_.NoteFailure(error, committed, context_.runtime.Now());
 }
 
-void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
-  if (keeper_.halt()) return;
-  keeper_.Halt(std::move(halt), record);
-  storage_.Cancel();
-  Suspend();
+void Lifecycle::Do(const action::PostponeRepair& action) {
+  context_.Log(Severity::kWarning, "the damage cannot be mended now, and it keeps all the rest: {}",
+               action.cause.ToString());
+  setbacks_.NoteProgress();
+  setbacks_.PostponeRepair(context_.runtime.Now());
+}
+
+void Lifecycle::Do(const action::HaltAsDamaged& action) {
+  Halt({HaltReason::kDamaged, action.message},
+       action.may_write ? HaltKeeper::Record::kDue : HaltKeeper::Record::kNeedless);
+}
+
+// After it has caught up, and again whenever some member holds history that it lacks.
+void Lifecycle::Settle(Time now) {
+  if (now < settle_at_) return;
+  const bool first = settle_at_ == Time::min();
+  settle_at_ = now + kSettleRest * context_.timing.takeover;
+  const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {
+    return member.versions && member.versions->first < floor;
+  };
+  if (!first && std::ranges::none_of(census_.Holdings(), reaches_lower)) return;
+  jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
+}
+
+void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {
+  ++jobs_under_way_;
+  jobs_.Post([this, job = std::move(job), ended = std::move(ended)] {
+    context_.loop.Post([this, ended, status = job()] {
+      --jobs_under_way_;
+      if (const Engine* const engine = storage_.engine()) committer_.Adopt(engine->committed());
+      ended(status);
+    });
+  });
+}
+
+void Lifecycle::RunPlainJob(std::function<Status()> job, std::function<void()> on_success) {
+  RunJob(std::move(job), [this, before = Gather().committed,
+                          on_success = std::move(on_success)](const Status& status) {
+    if (status.ok() && on_success) on_success();
+    Apply(event::JobEnded{status, /*fell_back=*/Gather().committed < before});
+  });
+}
+
+bool Lifecycle::HasReachedTarget() const {
+  return startup_ && startup_->target() && committer_.chain().base().version >= *startup_->target();
 }
 
 }  // namespace tallyfold::replica

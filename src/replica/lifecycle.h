@@ -1,29 +1,21 @@
 #pragma once
 
-// Decides what the node does with its disk, and which state it is in. It looks at how things stand,
-// starts the one slow job that is needed next, and looks again when that ends.
-//
-//   how things stand                                   job
-//   not open, and not halting                          open, which recovers (R1)
-//   halting or halted                                  none: see halt_keeper.h (A4)
-//   a write failed, or prepared blocks were replaced   roll back, and repair any damage (C4)
-//   a resync was requested                             discard the stores, keeping the vote log
-//   live                                               none: run the pipeline
-//   empty, and the ledger has hardly begun             build version 0, but see given_up.h
-//   empty, restoring, or too far behind to replay      sync a snapshot
-//
-// A full disk is waited out (C6), and so are silent peers. Any other failure that comes back too
-// often with no commit in between halts the node.
+// Runs the state machine of node_state.h: it turns what happens into events, and carries out the
+// actions that they lead to. It decides nothing about the stores itself.
 
 #include <cstddef>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 
+#include "replica/census.h"
 #include "replica/committer.h"
+#include "replica/discard_check.h"
 #include "replica/fetcher.h"
+#include "replica/genesis_check.h"
 #include "replica/halt_keeper.h"
+#include "replica/node_state.h"
+#include "replica/setbacks.h"
 #include "replica/startup.h"
 #include "replica/storage.h"
 #include "replica/voter.h"
@@ -34,82 +26,106 @@ namespace tallyfold::replica {
 class Lifecycle {
  public:
   Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
-            Fetcher& fetcher);
+            Fetcher& fetcher, Census& census);
   // After the loop has stopped.
   void Stop();
 
-  void OnAnswer(NodeId from, const wire::Answer& answer);
+  // Null until the stores are open, and while a resync is to discard them.
+  Startup* startup() { return startup_ ? &*startup_ : nullptr; }
   void Drive(Time now);
 
-  // Runs `record` as a job, and if it succeeds starts over from opening.
-  void Restart(std::function<Status()> record, std::function<void(Status)> done);
+  // An operator's commands. Each is answered once it is durable, and the node then opens again.
+  using Done = std::function<void(Status)>;
+  void ClearHalt(Done done);
+  void Resync(ResyncRequest request, Done done);
 
   struct Standing {
     ReplicaState state = ReplicaState::kStarting;
     std::string reason;
   };
   Standing standing() const;
-  bool may_vote() const { return !halt() && committer_.attached() && HasReachedTarget(); }
+  // What the node tells its peers.
+  Census::Own inventory() const;
+  bool may_vote() const { return IsRunning(state_) && HasReachedTarget() && startup_->finished(); }
   // Set from the decision on, whether or not its record is durable.
   const std::optional<HaltRecord>& halt() const { return keeper_.halt(); }
-  // Empty until the first attempts to open have ended.
+  // Empty until the first attempt to open has ended.
   const std::optional<Status>& opening() const { return opening_; }
 
  private:
   struct Found {
     std::optional<HaltRecord> halt;
-    bool resync_requested = false;
+    event::OpenEnded ended;
     VoteRecord votes;
   };
+  struct ResyncCommand {
+    ResyncRequest request;
+    Done done;
+    std::optional<DiscardCheck> check;  // Until it has passed.
+  };
 
-  bool HasReachedTarget() const;
-  std::uint64_t lag() const;  // In versions.
+  // Events.
+  void Apply(const Event& event);
+  Facts Gather() const;
   void Watch(Time now);
-  void TrackLag();
-  void StartNextJob();
-  void Open();
-  void OnOpened(Found found);
-  void Discard();
-  void BuildGenesis();
-  void Recover();
-  void OnRecoveryFailed(const Status& error, bool has_peers);
-  void SyncSnapshot();
-
-  // Runs `job` off the loop, and then `then` on it.
-  void RunJob(Standing doing, std::function<Status()> job, std::function<void(Status)> then);
-  void Suspend();
-  void NoteFailure(const Status& error);
+  void DriveResync(Time now);
   void Halt(HaltRecord halt, HaltKeeper::Record record = HaltKeeper::Record::kDue);
+  // Runs `record` as a job, and if it succeeds starts over from opening.
+  void Restart(std::function<Status()> record, Done done);
+
+  // Actions.
+  void Do(const action::Open& action);
+  void Do(const action::WithdrawRequest& action);
+  void Do(const action::DiscardHistory& action);
+  void Do(const action::BuildGenesis& action);
+  void Do(const action::FetchSnapshot& action);
+  void Do(const action::Recover& action);
+  void Do(const action::BeginVetting& action);
+  void Do(const action::BeginStartup& action);
+  void Do(const action::Attach& action);
+  void Do(const action::Detach& action);
+  void Do(const action::NoteFailure& action);
+  void Do(const action::PostponeRepair& action);
+  void Do(const action::HaltAsDamaged& action);
+  Status OpenFiles(Found& found, bool halted, bool reads_votes);  // Runs off the loop.
+  void OnOpenEnded(Found found);
+  void Settle(Time now);
+  // Runs `job` off the loop, and then `ended` on it.
+  void RunJob(std::function<Status()> job, std::function<void(const Status&)> ended);
+  // The same for a job that ends with JobEnded, after `on_success` if it did succeed.
+  void RunPlainJob(std::function<Status()> job, std::function<void()> on_success = {});
+
+  template <typename State>
+  bool Is() const {
+    return std::holds_alternative<State>(state_);
+  }
+  bool HasReachedTarget() const;
+  Status DiskFull() const;  // Success unless the stores or the vote log wait for space.
+  std::optional<Hash> opening_root() const;  // While its commit point is version 0.
+  std::optional<VersionRange> HeldVersions() const;
+  Stake StakeFor(const ResyncRequest& request) const;
+  Standing Activity() const;
 
   Context& context_;
   Storage& storage_;
   Committer& committer_;
   Voter& voter_;
   Fetcher& fetcher_;
+  Census& census_;
 
-  std::optional<Startup> startup_;
-  std::optional<Status> opening_;
+  NodeState state_;
+  Setbacks setbacks_;
   HaltKeeper keeper_;
+  GenesisCheck genesis_check_;
+  std::optional<Startup> startup_;
+  std::optional<DiscardCheck> vetting_;  // In that state.
+  std::optional<ResyncCommand> resync_;  // Until it is answered.
+  std::optional<Status> opening_;
 
-  bool open_ = false;
-  bool needs_recovery_ = false;
-  bool needs_discard_ = false;
-  bool needs_snapshot_ = false;
-  bool needs_settling_ = true;
-  bool may_outrun_replay_ = true;  // False from a snapshot until the node has caught up.
-  bool far_behind_ = true;
-
-  Standing doing_;  // The job that is running, or that ran last.
-  bool busy_ = false;
-  Time next_job_at_ = Time::min();
+  std::size_t jobs_under_way_ = 0;
+  bool disk_was_full_ = false;
   Time inspect_at_ = Time::min();
-
-  Status trouble_;  // The last failure, until the stores have written again.
-  std::size_t failures_ = 0;
-  std::size_t waits_ = 0;  // For space or for peers, in a row.
-  Version failed_at_{};    // The commit point at the last failure.
-  Time forget_failures_at_ = Time::min();
-
+  Time settle_at_ = Time::min();
   EventLoop jobs_;
 };
 

@@ -21,7 +21,9 @@ Protocol::Protocol(Context& context, Storage& storage)
       committer_(context),
       voter_(context, committer_),
       fetcher_(std::in_place, context, committer_, relay_),
-      lifecycle_(context, storage, committer_, voter_, *fetcher_),
+      census_(context, [this] { return lifecycle_.inventory(); }),
+      lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
+      stall_watch_(context, census_, committer_, relay_),
       submitter_(context, committer_, relay_),
       reads_(context) {}
 
@@ -49,6 +51,9 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     OnWant(from, *want);
   } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
     fetcher_->OnSupply(*supply);
+    if (Startup* const startup = lifecycle_.startup()) startup->OnSupply(*supply);
+  } else if (const auto* inventory = std::get_if<wire::Inventory>(&message)) {
+    census_.OnInventory(from, *inventory);
   } else if (const auto* placements = std::get_if<wire::Placements>(&message)) {
     submitter_.OnPlacements(from, *placements);
   } else if (const auto* trace = std::get_if<wire::Trace>(&message)) {
@@ -68,6 +73,7 @@ Time Protocol::Drive() {
   lifecycle_.Drive(now);
   voter_.Drive(lifecycle_.may_vote());
   fetcher_->Drive(now);
+  census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
 
   Lifecycle::Standing standing = lifecycle_.standing();
@@ -77,6 +83,7 @@ Time Protocol::Drive() {
                  standing.reason);
   }
   standing_ = std::move(standing);
+  stall_watch_.Drive(now, standing_.state == ReplicaState::kServing);
 
   const Time clients_at = DriveClients(now);
   if (committer_.attached() && !was_attached) return now;
@@ -87,6 +94,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.state = standing_.state;
   status.reason = standing_.reason;
   status.halt = lifecycle_.halt();
+  status.stall = stall_watch_.stall();
   status.sync = {};
   if (standing_.state != ReplicaState::kServing) {
     status.sync = committer_.attached() ? fetcher_->progress() : storage_.sync_progress();
@@ -101,6 +109,20 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.pending_submissions = submitter_.pending();
   status.counters = context_.counters;
   status.ordered_to_committed = committer_.latency();
+}
+
+HistoryStatus Protocol::DescribeHistory() const {
+  const std::vector<Holding> holdings = census_.Holdings();
+  const Version newest = std::max(committer_.certified(), committer_.chain().base().version);
+  HistoryStatus history{.own = holdings.front(),
+                        .ranges = CountHolders(holdings, newest),
+                        .members = holdings.size()};
+  const std::optional<VersionRange>& own = history.own.versions;
+  if (own && own->first > Version{0} && !context_.options.engine.retained_versions) {
+    history.missing = {Version{0}, Previous(own->first)};
+    history.obstacle = storage_.backfill_obstacle();
+  }
+  return history;
 }
 
 void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
@@ -123,7 +145,7 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (!context_.genesis.IsValidator(from)) return;
   context_.peers[from].committed = answer.committed;
   if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
-  lifecycle_.OnAnswer(from, answer);
+  if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
   reads_.OnAnswer(from, answer);
 }
 

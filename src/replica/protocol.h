@@ -10,6 +10,7 @@
 #include "replica/fresh_reads.h"
 #include "replica/lifecycle.h"
 #include "replica/relay.h"
+#include "replica/stall_watch.h"
 #include "replica/storage.h"
 #include "replica/submitter.h"
 #include "replica/voter.h"
@@ -30,8 +31,9 @@ class Protocol {
   // Lets each part act on what has changed. Returns when it next needs to run.
   Time Drive();
 
-  // Brings everything up to date but the traffic counters and the peers.
+  // Brings everything up to date but the traffic counters, the peers and the history.
   void Describe(ReplicaStatus& status) const;
+  HistoryStatus DescribeHistory() const;
 
   Lifecycle& lifecycle() { return lifecycle_; }
   Submitter& submitter() { return submitter_; }
@@ -51,7 +53,9 @@ class Protocol {
   Committer committer_;
   Voter voter_;
   std::optional<Fetcher> fetcher_;  // Until Stop.
+  Census census_;
   Lifecycle lifecycle_;
+  StallWatch stall_watch_;
   Submitter submitter_;
   FreshReads reads_;
   Lifecycle::Standing standing_;

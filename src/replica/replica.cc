@@ -11,6 +11,7 @@
 namespace tallyfold {
 namespace {
 
+using Done = replica::Lifecycle::Done;
 using SnapshotPointer = std::shared_ptr<const Snapshot>;
 
 Status CheckOptions(const ReplicaOptions& options) {
@@ -173,10 +174,12 @@ class ThreadedReplica final : public Replica {
 
   Status ClearHalt() override {
     if (!status().halt) return Error(Code::kInvalid, "the node is not halted");
-    return Restart(&ClearHaltRecord);
+    return Command([this](const Done& done) { protocol_.lifecycle().ClearHalt(done); });
   }
 
-  Status Resync() override { return Restart(&RequestResync); }
+  Status Resync(ResyncRequest request) override {
+    return Command([&](const Done& done) { protocol_.lifecycle().Resync(request, done); });
+  }
 
  private:
   static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
@@ -199,14 +202,10 @@ class ThreadedReplica final : public Replica {
     done(refusal.ok() ? Error(Code::kOverloaded, "the node's queue is full") : refusal);
   }
 
-  Status Restart(Status (*record)(Disk&, const std::string&)) {
-    return Await<Status>(context_.runtime, [&](const std::function<void(Status)>& done) {
-      const bool posted = context_.loop.Post([this, record, done] {
-        protocol_.lifecycle().Restart(
-            [this, record] { return record(context_.disk, context_.options.engine.directory); },
-            done);
-      });
-      if (!posted) done(Stopped());
+  // Gives an operator's command to the loop, and waits for its answer.
+  Status Command(const std::function<void(const Done&)>& give) {
+    return Await<Status>(context_.runtime, [&](const Done& done) {
+      if (!context_.loop.Post([give, done] { give(done); })) done(Stopped());
     });
   }
 
@@ -221,6 +220,7 @@ class ThreadedReplica final : public Replica {
     }
     if (now < list_peers_at_) return;
     list_peers_at_ = now + context_.timing.heartbeat;
+    status_.history = protocol_.DescribeHistory();
     status_.peers.clear();
     for (const auto& [node, peer] : context_.peers) {
       status_.peers.push_back({node, now - peer.heard, peer.committed});

@@ -16,6 +16,7 @@
 #include "replica/certificate.h"
 #include "replica/genesis.h"
 #include "replica/origins.h"
+#include "replica/resync_request.h"
 #include "replica/status.h"
 #include "replica/timing.h"
 #include "settlement/ledger_view.h"
@@ -31,7 +32,8 @@ struct ReplicaOptions {
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;
   Timing timing;
-  // A node that is further behind than this fetches a snapshot instead of replaying.
+  // A node that is further behind than this fetches a snapshot instead of replaying, if all that it
+  // holds has left its retention window.
   std::uint64_t replay_limit_versions = 1'000'000;
   // Submissions that are not yet acknowledged. One of over half this may wait beside them.
   std::size_t pending_submission_bytes = std::size_t{32} << 20;
@@ -128,9 +130,11 @@ class Replica : public Receiver {
   virtual Result<Version> WaitForVersion(Version version, Duration timeout) = 0;
 
   // These start the node afresh, as ClearHaltRecord and RequestResync do for a stopped one. They
-  // return once the request is durable.
+  // return once the request is durable. A resync first asks the peers, and fails with kDenied,
+  // having changed nothing, unless one of them keeps all that it would delete (H1).
   virtual Status ClearHalt() = 0;
-  virtual Status Resync() = 0;
+  virtual Status Resync(ResyncRequest request) = 0;
+  Status Resync() { return Resync({}); }
 };
 
 }  // namespace tallyfold

@@ -25,10 +25,24 @@ std::string_view StateName(ReplicaState state) {
       return "recovering";
     case ReplicaState::kDiskFull:
       return "disk_full";
+    case ReplicaState::kStranded:
+      return "stranded";
     case ReplicaState::kHalting:
       return "halting";
     case ReplicaState::kHalted:
       return "halted";
+  }
+  return "unknown";
+}
+
+std::string_view CauseName(Stall::Cause cause) {
+  switch (cause) {
+    case Stall::Cause::kNoStub:
+      return "no_stub";
+    case Stall::Cause::kNoQuorum:
+      return "no_quorum";
+    case Stall::Cause::kNoCommits:
+      return "no_commits";
   }
   return "unknown";
 }

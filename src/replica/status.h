@@ -12,6 +12,7 @@
 
 #include "replica/certificate.h"
 #include "replica/halt_record.h"
+#include "replica/holdings.h"
 #include "sync/progress.h"
 #include "tallyfold/runtime.h"
 
@@ -24,7 +25,8 @@ enum class ReplicaState : std::uint8_t {
   kServing,     // The only state that answers clients.
   kRecovering,  // Rolling back after a failed write, or repairing a store.
   kDiskFull,
-  kHalting,  // As silent as when halted, but a restart may still forget it.
+  kStranded,  // No peer has what it needs to go on, and it may not give up what it holds (H1).
+  kHalting,   // As silent as when halted, but a restart may still forget it.
   kHalted,
 };
 // A stable lower-case name, such as "catching_up".
@@ -76,12 +78,33 @@ struct PeerStatus {
   CommitPoint committed;  // As it last said, if it has.
 };
 
+// Why nothing can commit, as a node that serves sees it. It still answers what reads it can.
+struct Stall {
+  enum class Cause : std::uint8_t { kNoStub, kNoQuorum, kNoCommits };
+  Cause cause = Cause::kNoStub;
+  std::string message;
+};
+// A stable lower-case name, such as "no_quorum".
+std::string_view CauseName(Stall::Cause cause);
+
+struct HistoryStatus {
+  Holding own;
+  // What a node with no retention window lacks below its floor, and why it is not fetching that.
+  std::optional<VersionRange> missing;
+  std::string obstacle;
+  // From version 0 on, among the members that it has heard of lately, itself included.
+  std::vector<HeldRange> ranges;
+  std::size_t members = 0;
+};
+
 struct ReplicaStatus {
   ReplicaState state = ReplicaState::kStarting;
   std::string reason;              // Why it is not serving.
   std::optional<HaltRecord> halt;  // While halting or halted.
-  SyncProgress sync;               // Of a snapshot, or of the history that it is catching up on.
-  SyncProgress backfill;           // Of the history below its floor.
+  std::optional<Stall> stall;
+  HistoryStatus history;
+  SyncProgress sync;      // Of a snapshot, or of the history that it is catching up on.
+  SyncProgress backfill;  // Of the history below its floor.
 
   std::optional<Header> committed;
   Version ordered{};       // The newest block that it has heard of.

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
 #include "replica/given_up.h"
+#include "replica/resync_request.h"
 #include "sync/backfill.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -15,6 +17,9 @@ namespace {
 
 // In takeover times.
 constexpr int kBackfillRest = 10;
+
+constexpr std::string_view kNoSource =
+    "no peer held them when it filled in its history. If one does now, a resync fetches them";
 
 EngineOptions EngineOptionsOf(const Context& context) {
   EngineOptions options = context.options.engine;
@@ -52,6 +57,11 @@ SyncProgress Storage::backfill_progress() const {
   return backfill_ ? backfill_->progress() : SyncProgress{};
 }
 
+std::string Storage::backfill_obstacle() const {
+  const std::lock_guard lock(mutex_);
+  return backfill_obstacle_;
+}
+
 void Storage::Cancel(bool for_good) {
   const std::lock_guard lock(mutex_);
   cancelled_ = cancelled_ || for_good;
@@ -59,9 +69,9 @@ void Storage::Cancel(bool for_good) {
   CancelBackfill();
 }
 
-Status Storage::Open(bool may_discard) {
+Status Storage::Open() {
   if (engine() == nullptr) {
-    TF_ASSIGN(owned_engine_, OpenEngine(may_discard));
+    TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
     SyncServerOptions server;
     server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
     server.throttle.commits_are_late = [this] { return late_.load(); };
@@ -72,12 +82,19 @@ Status Storage::Open(bool may_discard) {
   return {};
 }
 
+bool Storage::HoldsAnotherLedger() {
+  const Result<std::optional<Identity>> identity = ReadIdentity(options_.directory, context_.disk);
+  return identity.ok() && *identity && **identity != Identity{options_.ledger, options_.validators};
+}
+
 Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.state).status(); }
 
-Status Storage::Recover(const std::vector<NodeId>& peers) {
+Status Storage::RollBack() { return engine()->Abort(); }
+
+Status Storage::Repair(const std::vector<NodeId>& peers) {
   Engine& stores = *engine();
   if (!IsDamaged(stores)) {
-    const Status aborted = stores.Abort();
+    const Status aborted = RollBack();
     if (aborted.code() != Code::kCorrupt && !IsDamaged(stores)) return aborted;
   }
   StopBackfill();
@@ -108,6 +125,7 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
 }
 
 Status Storage::Discard() {
+  if (engine() == nullptr) return DiscardDirectory(options_, context_.disk, context_.runtime);
   StopBackfill();
   TF_TRY(engine()->Discard());
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
@@ -131,6 +149,17 @@ void Storage::Settle(std::vector<NodeId> peers) {
       context_.runtime.Spawn("backfill", [this, peers = std::move(peers)] { RunBackfill(peers); });
 }
 
+void Storage::YieldSpace() {
+  StopBackfill();
+  // An engine that is open holds the lock already.
+  const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
+  if (!lock.ok()) return;
+  const Result<bool> abandoned = AbandonBackfill(context_.disk, options_);
+  if (!abandoned.ok() || !*abandoned) return;
+  context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
+  WaitForMoreSpace();
+}
+
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
                                      std::uint64_t memory_bytes, std::size_t requests) {
   SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
@@ -151,20 +180,6 @@ Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers) {
                     std::clamp<std::size_t>(2 * options_.threads, 2, 32));
 }
 
-Result<std::unique_ptr<Engine>> Storage::OpenEngine(bool may_discard) {
-  Result<std::unique_ptr<Engine>> engine = Engine::Open(options_, context_.disk, context_.runtime);
-  const Code code = engine.status().code();
-  if (code != Code::kCorrupt && code != Code::kMismatch) return engine;
-
-  const Result<std::optional<Identity>> identity = ReadIdentity(options_.directory, context_.disk);
-  if (identity.ok() && *identity && **identity != Identity{options_.ledger, options_.validators}) {
-    return Status(Code::kInvalid, engine.status().message());
-  }
-  if (!may_discard) return engine;
-  TF_TRY(DiscardDirectory(options_, context_.disk, context_.runtime));
-  return Engine::Open(options_, context_.disk, context_.runtime);
-}
-
 Status Storage::GiveUpLedger() {
   const std::optional<Committed> held = engine()->committed();
   if (!held || held->header.version == Version{0}) return {};
@@ -174,17 +189,44 @@ Status Storage::GiveUpLedger() {
 
 void Storage::RunBackfill(const std::vector<NodeId>& peers) {
   while (true) {
-    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
-    const Status status = Backfill(*session, *engine(), context_.disk, options_);
-    if (status.ok() || status.code() == Code::kCancelled) break;
-    context_.Log(Severity::kWarning, "fetching older history: {}", status.message());
-    const Time retry_at = context_.runtime.Now() + kBackfillRest * context_.timing.takeover;
+    const Status status = BackfillIfItMayFit(peers);
+    if (status.code() == Code::kCancelled) break;
+    const bool falls_short = status.ok() && engine()->floor() > Version{0};
+    const std::string obstacle(falls_short ? kNoSource : status.message());
+    if (!status.ok() && obstacle != backfill_obstacle()) {
+      context_.Log(Severity::kWarning, "fetching older history: {}", obstacle);
+    }
     std::unique_lock lock(mutex_);
+    backfill_obstacle_ = obstacle;
+    if (status.ok()) break;
+    const Time retry_at = context_.runtime.Now() + kBackfillRest * context_.timing.takeover;
     if (backfill_ended_->WaitUntil(lock, retry_at, [this] { return backfill_cancelled_; })) break;
   }
   Session finished;
   const std::lock_guard lock(mutex_);
   finished = std::exchange(backfill_, nullptr);
+  backfill_cancelled_ = true;  // So that a later call to Settle may start another.
+}
+
+Status Storage::BackfillIfItMayFit(const std::vector<NodeId>& peers) {
+  TF_ASSIGN(const std::uint64_t free_bytes, context_.disk.FreeBytes(options_.directory));
+  if (free_bytes >= backfill_needs_bytes_) {
+    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
+    Status status = Backfill(*session, *engine(), context_.disk, options_);
+    if (status.code() != Code::kDiskFull) return status;
+    session->ReleaseLease();
+    session->meter().Begin(SyncPhase::kIdle, std::nullopt);
+    WaitForMoreSpace();
+  }
+  return Error(Code::kDiskFull,
+               "it would take the disk space that commits need, and is tried again once {} is free",
+               FormatSize(backfill_needs_bytes_));
+}
+
+// What did not fit once would not fit again.
+void Storage::WaitForMoreSpace() {
+  const Result<std::uint64_t> free_bytes = context_.disk.FreeBytes(options_.directory);
+  if (free_bytes.ok()) backfill_needs_bytes_ = *free_bytes + *free_bytes / 4;
 }
 
 void Storage::CancelBackfill() {

@@ -34,22 +34,28 @@ class Storage {
   void SetLate(bool late) { late_ = late; }
   SyncProgress sync_progress() const;
   SyncProgress backfill_progress() const;
+  // Why it is not fetching the history below its floor. Empty while it is, or is about to.
+  std::string backfill_obstacle() const;
   // Ends any job that is waiting for peers. After Cancel(true), later ones end at once too.
   void Cancel(bool for_good = false);
 
   // These block, and one thread at a time may call them.
 
-  // If the directory is another ledger's the error is kInvalid, and a stray store is kMismatch.
-  // If `may_discard`, stores that cannot be opened are discarded.
-  Status Open(bool may_discard);
+  // A stray store is kMismatch, and so is a whole directory that is another ledger's.
+  Status Open();
+  bool HoldsAnotherLedger();
   Status BuildGenesis();
-  // Rolls back, and repairs what is damaged. kCorrupt and kPruned leave only a snapshot to try.
-  Status Recover(const std::vector<NodeId>& peers);
+  Status RollBack();
+  // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.
+  Status Repair(const std::vector<NodeId>& peers);
+  // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.
   Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
-  // Carries out a resync request.
+  // Carries out a resync request. If the stores are not open, the request stands until they are.
   Status Discard();
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   void Settle(std::vector<NodeId> peers);
+  // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
+  void YieldSpace();
 
  private:
   using Session = std::shared_ptr<SyncSession>;
@@ -58,9 +64,10 @@ class Storage {
   Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
                      std::size_t requests);
   Session NewSyncSession(const std::vector<NodeId>& peers);
-  Result<std::unique_ptr<Engine>> OpenEngine(bool may_discard);
   Status GiveUpLedger();
   void RunBackfill(const std::vector<NodeId>& peers);
+  Status BackfillIfItMayFit(const std::vector<NodeId>& peers);
+  void WaitForMoreSpace();
   void CancelBackfill();  // Needs mutex_.
   void StopBackfill();
 
@@ -73,13 +80,16 @@ class Storage {
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next four.
+  mutable std::mutex mutex_;  // Guards the next five.
   Session sync_;
   Session backfill_;
+  std::string backfill_obstacle_;
   bool cancelled_ = false;
   bool backfill_cancelled_ = false;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;
+  std::uint64_t backfill_needs_bytes_ =
+      0;  // Free, before it tries again. Only that thread, if it runs.
 };
 
 }  // namespace tallyfold::replica

@@ -28,8 +28,9 @@ class AdminService final : public GuardedService {
         "/tallyfold.v1.Admin/ClearHalt",
         [](Replica& replica, auto& /*request*/, auto& /*reply*/) { return replica.ClearHalt(); });
     AddOnReplica<v1::ResyncRequest, v1::ResyncReply>(
-        "/tallyfold.v1.Admin/Resync",
-        [](Replica& replica, auto& /*request*/, auto& /*reply*/) { return replica.Resync(); });
+        "/tallyfold.v1.Admin/Resync", [](Replica& replica, auto& request, auto& /*reply*/) {
+          return replica.Resync({request.last_copy()});
+        });
     AddOnReplica<v1::Payload, v1::Payload>("/tallyfold.v1.Admin/Export", Export);
     AddCall<v1::InjectFaultRequest, v1::InjectFaultReply>(
         ForAdmins("/tallyfold.v1.Admin/InjectFault"),

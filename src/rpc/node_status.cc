@@ -44,6 +44,24 @@ void ToMessage(const SyncProgress& progress, v1::SyncProgress& out) {
   if (progress.time_left) out.set_seconds_left(ToSeconds(*progress.time_left));
 }
 
+void ToMessage(const VersionRange& range, v1::VersionRange& out) {
+  out.set_first(Number(range.first));
+  out.set_last(Number(range.last));
+}
+
+void ToMessage(const HistoryStatus& history, v1::HistoryStatus& out) {
+  if (history.own.versions) ToMessage(*history.own.versions, *out.mutable_held());
+  out.set_custody(static_cast<v1::HistoryStatus::Custody>(history.own.custody));
+  if (history.missing) ToMessage(*history.missing, *out.mutable_missing());
+  out.set_obstacle(history.obstacle);
+  for (const HeldRange& range : history.ranges) {
+    v1::HistoryStatus::Range& added = *out.add_ranges();
+    ToMessage(range.versions, *added.mutable_versions());
+    added.set_holders(static_cast<std::uint32_t>(range.holders));
+  }
+  out.set_members(static_cast<std::uint32_t>(history.members));
+}
+
 void DescribeCounters(const ReplicaCounters& counters, Numbers& out) {
   Add(out, {{"versions_committed", counters.versions_committed},
             {"transactions_committed", counters.transactions_committed},
@@ -132,6 +150,11 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   const ReplicaStatus status = replica.status();
   out.mutable_state()->assign(StateName(status.state));
   out.set_reason(status.reason);
+  if (status.stall) {
+    out.mutable_stall()->assign(CauseName(status.stall->cause));
+    out.set_reason("stalled: " + status.stall->message);
+  }
+  ToMessage(status.history, *out.mutable_history());
   if (status.halt) ToMessage(*status.halt, *out.mutable_halt());
   if (status.committed) {
     out.set_version(Number(status.committed->version));

@@ -40,7 +40,8 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
   return status;
 }
 
-Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target) {
+Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
+                       const std::function<Status()>& may_write) {
   const Header& header = target.committed.header;
   session.pool().Reconsider();
   session.meter().Begin(SyncPhase::kSnapshot, header.version);
@@ -50,6 +51,7 @@ Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::Resto
   TF_TRY(engine.BeginRestore(target));
   TF_ASSIGN(const std::vector<Prefix> done, engine.RestoredChunks());
   TF_TRY(FetchChunks(session, header, done, [&](const Chunk& chunk) {
+    if (may_write) TF_TRY(may_write());
     return engine.WriteChunk(chunk.prefix, chunk.entries);
   }));
 

@@ -41,7 +41,9 @@ struct SnapshotSyncOptions {
 Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options);
 
 // The same for one given target, which the caller trusts. kPruned if the sources have lost it.
-Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target);
+// If `may_write` is set, any thread may call it before a chunk is written, and an error ends this.
+Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
+                       const std::function<Status()>& may_write = {});
 
 // The newest version that some of the sources offer with a good certificate.
 Result<Committed> FindNewest(SyncSession& session, const SnapshotSyncOptions& options);

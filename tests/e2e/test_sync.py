@@ -41,7 +41,7 @@ def open_accounts(cluster):
 
 @pytest.fixture
 def ledger(make_cluster):
-    """A node that is more than 300 versions behind takes a snapshot."""
+    """Its replay limit is 300 versions, which binds only a node that has no history to lose."""
     options = ("--accounts", ACCOUNTS, "--records", 5000, "--replay-limit", 300, "--allow-faults")
     cluster = make_cluster(*options, followers=1)
     open_accounts(cluster)
@@ -70,14 +70,14 @@ def test_an_emptied_node_syncs_under_load_and_later_proves_old_versions(ledger, 
     assert "versions 0 to" in tallyfold("verify", "--data", data_of(ledger, name)).stdout
 
 
-def test_a_node_far_behind_takes_a_snapshot(ledger):
+def test_a_node_far_behind_replays_and_keeps_its_history(ledger):
     ledger.converge()
     ledger.stop("v2")
     first = pay_bob(ledger, 400)
     ledger.start("v2")
     ledger.converge()
-    assert "fetching a snapshot" in ledger.log("v2")
-    wait_for(lambda: floor_of(ledger, "v2") == 0, "the older history")
+    assert "fetching a snapshot" not in ledger.log("v2")
+    assert floor_of(ledger, "v2") == 0
     assert ledger.balance("bob", "--node", "v2", "--version", first) == 1
 
 

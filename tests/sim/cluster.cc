@@ -316,6 +316,7 @@ void Cluster::Replace(NodeId id, Disk* contents) {
   TF_CHECK(!IsRunning(id));
   Member& member = members_.at(Number(id));
   member.runtime->Log(Severity::kInfo, contents != nullptr ? "[old disk]" : "[empty disk]");
+  ++member.replacements;
   // Settles what is unsynced, so that the disk underneath may be changed directly.
   member.disk->CutPower();
   const std::string directory(kDataDirectory);

@@ -69,6 +69,10 @@ class Cluster {
   // These need a stopped replica, and tell the oracle of the loss.
   void Wipe(NodeId member);
   void RestoreImage(NodeId member);
+  // How often they, or a restore, have replaced its disk.
+  std::uint64_t replacements(NodeId member) const {
+    return members_.at(Number(member)).replacements;
+  }
   // Copies a stopped replica's disk for RestoreImage.
   void SaveImage(NodeId member);
 
@@ -77,6 +81,7 @@ class Cluster {
   // Empties a stopped replica's disk and restores a backup there, as far as its faults allow.
   Status RestoreFromBackup(NodeId member);
 
+  ReplicaOptions OptionsOf(NodeId member) const;
   void SetWrongExecution(NodeId member, bool wrong);
   FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
   // Null while it is stopped. Let go of it promptly, since Stop waits for that.
@@ -101,12 +106,12 @@ class Cluster {
     std::unique_ptr<Disk> base_disk;
     std::unique_ptr<FaultDisk> disk;
     std::unique_ptr<Disk> image;
+    std::atomic<std::uint64_t> replacements = 0;
     std::atomic<bool> wrong = false;
     std::shared_ptr<Replica> replica;  // Guarded by mutex_.
     std::shared_ptr<Orderer> orderer;  // Guarded by mutex_.
   };
 
-  ReplicaOptions OptionsOf(NodeId member) const;
   BackupContext BackupContextOf(Disk& disk) const;
   void Replace(NodeId member, Disk* contents);
 

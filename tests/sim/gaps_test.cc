@@ -306,7 +306,7 @@ TEST(Agreement, Gap41_ARestoreDoesNotForgetACommit) {
     s.Stop(kC, Ending::kKill);
     s.Stop(kB, Ending::kPowerCut);
     s.Wipe(kB);
-    ASSERT_OK(s.replica(kA)->Resync());
+    ASSERT_OK(s.replica(kA)->Resync({.last_copy = true}));
     s.Await([&] { return !s.StatusOf(kA).committed; });
     s.Stop(kA, Ending::kPowerCut);
 

@@ -375,7 +375,7 @@ TEST(Halt, AResyncDoesNotLiftALaterHalt) {
     s.disk(kD).Inject({.path = "/state_03", .times = Fault::kForever});
     ASSERT_OK(s.replica(kD)->Resync());
     s.AwaitState(kD, ReplicaState::kHalted);
-    EXPECT_TRUE(*IsResyncRequested(s.disk(kD), std::string(kDataDirectory)));
+    EXPECT_TRUE(*ReadResyncRequest(s.disk(kD), std::string(kDataDirectory)));
     EXPECT_EQ(HaltAfterRestart(s, Ending::kPowerCut).reason, HaltReason::kRecurringFault);
     ASSERT_OK(s.replica(kD)->Resync());
     s.AwaitServing({kD}, s.Pay(kA));
@@ -392,7 +392,7 @@ TEST(Halt, APowerCutLeavesEitherTheHaltOrTheResyncThatLiftsIt) {
           EXPECT_FALSE(RequestResync(s.disk(kD), directory).ok());
           s.disk(kD).Restart();
           EXPECT_NE(ReadHaltRecord(s.disk(kD), directory)->has_value(),
-                    *IsResyncRequested(s.disk(kD), directory));
+                    ReadResyncRequest(s.disk(kD), directory)->has_value());
         },
         seed);
   }

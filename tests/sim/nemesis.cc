@@ -247,7 +247,7 @@ bool Nemesis::Resync() {
   if (!cluster_.IsRunning(id) || !MayLose(id)) return false;
   if (cluster_.genesis().IsValidator(id)) cluster_.oracle().NoteLoss(id);
   cluster_.disk(id).Release();
-  return cluster_.replica(id)->Resync().ok();
+  return history_.Resync(id, {.last_copy = Below(2) == 0}).ok();
 }
 
 void Nemesis::TendReplica(NodeId id) {
@@ -260,6 +260,11 @@ void Nemesis::TendReplica(NodeId id) {
     cluster_.oracle().Report("A5: {} serves version {}, though {} was acknowledged before it began",
                              cluster_.genesis().Describe(id), Number(status.committed->version),
                              Number(must_reach_[id]));
+  }
+  history_.Look(id);
+  if (status.state == ReplicaState::kStranded && Below(64) == 0) {
+    cluster_.disk(id).Release();
+    if (history_.Resync(id, {.last_copy = true}).ok()) ++tallies_["stranded replicas resynced"];
   }
   if (status.halt) AttendHalt(id, *status.halt);
 }
@@ -278,8 +283,9 @@ void Nemesis::AttendHalt(NodeId id, const HaltRecord& halt) {
   }
   if (Below(8) != 0) return;
   cluster_.disk(id).Release();
-  const std::shared_ptr<Replica> replica = cluster_.replica(id);
-  if ((damaged && corrupted_.contains(id) ? replica->Resync() : replica->ClearHalt()).ok()) {
+  const bool resyncs = damaged && corrupted_.contains(id);
+  if ((resyncs ? history_.Resync(id, {.last_copy = true}) : cluster_.replica(id)->ClearHalt())
+          .ok()) {
     stopped_halting_.erase(id);
     ++tallies_[fmt::format("halts: {}", HaltReasonName(halt.reason))];
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sim/cluster.h"
+#include "sim/history_watch.h"
 
 namespace tallyfold::sim {
 
@@ -76,6 +77,7 @@ class Nemesis {
   Duration AnyPause();
 
   Cluster& cluster_;
+  HistoryWatch history_{cluster_};
   std::mt19937_64 random_;
   std::vector<Harm> harms_;
   std::multimap<Time, std::function<void()>> undos_;

@@ -352,6 +352,7 @@ TEST(Replica, AnEmptyDiskSyncsForcesANewTermAndFillsInItsHistory) {
 TEST(Replica, SyncsWhenItIsTooFarBehindOrItsPeersHavePruned) {
   const std::function<void(ReplicaOptions&)> too_far = [](ReplicaOptions& options) {
     options.replay_limit_versions = 100;
+    if (options.self == kD) options.engine.retained_versions = 150;
   };
   const std::function<void(ReplicaOptions&)> pruning = [](ReplicaOptions& options) {
     options.engine.retained_versions = 10;

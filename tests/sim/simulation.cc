@@ -31,10 +31,13 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
   options.adjust_replica = [retained = random() % 4 == 0 ? 5 + random() % 40 : 0,
                             replay_limit = random() % 3 == 0 ? 8 + random() % 30 : 0,
                             scrubs = random() % 2 == 0, cramped = random() % 4 == 0,
-                            wide = simulation.seed % 4 == 0](ReplicaOptions& replica) {
+                            wide = simulation.seed % 4 == 0,
+                            keepers = simulation.seed / 4 % 4](ReplicaOptions& replica) {
     if (wide) replica.engine.threads = 3;  // So each store has a writer, as on most real nodes.
     if (cramped) replica.engine.memory_bytes = 64 << 10;
-    if (retained != 0) replica.engine.retained_versions = retained;
+    // In most runs that prune, some members keep everything.
+    const bool keeps = keepers != 0 && Number(replica.self) % 3 + 1 == keepers;
+    if (retained != 0 && !keeps) replica.engine.retained_versions = retained;
     if (replay_limit != 0) replica.replay_limit_versions = replay_limit;
     if (scrubs) replica.engine.scrub_bytes_per_second = 256 << 10;
   };

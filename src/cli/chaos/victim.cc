@@ -126,8 +126,14 @@ void Victim::ClearHalt() {
 
 void Victim::Resync() {
   Note("resync");
-  Expect(
-      arena_.session.Send(member_, &Admin::Resync, v1::ResyncRequest(), arena_.patience).status());
+  const auto send = [this](bool last_copy) {
+    v1::ResyncRequest request;
+    request.set_last_copy(last_copy);
+    return arena_.session.Send(member_, &Admin::Resync, request, arena_.patience).status();
+  };
+  // It is refused wherever all the peers prune.
+  const Status answer = send(/*last_copy=*/false);
+  Expect(answer.code() == Code::kDenied ? send(/*last_copy=*/true) : answer);
 }
 
 std::string Victim::State() {

@@ -2,14 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <memory>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/client/target.h"
+#include "cli/cluster/outlook.h"
 #include "cli/host/fault_seams.h"
 #include "cli/program.h"
 #include "rpc/node_status.h"
+#include "tallyfold/directory.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
@@ -20,6 +23,7 @@ struct AdminArguments {
   TargetArguments target;
   bool json = false;
   bool yes = false;
+  bool last_copy = false;
   std::vector<std::string> words;
 };
 
@@ -29,13 +33,16 @@ class AdministeredNode {
   static Result<AdministeredNode> Reach(const TargetArguments& arguments) {
     AdministeredNode node;
     TF_ASSIGN(node.target_, ResolveMember(arguments));
-    const Network& network = node.network();
-    if (network.members[Number(*network.Find(node.name()))].role == Role::kStub) {
+    node.surveyor_ = node.target_.client.identity;
+    if (node.member().role == Role::kStub) {
       return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
     }
     if (node.target_.config) {
       TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*node.target_.config));
       node.data_dir_ = config.data_dir;
+      // Every member lets the others read its status.
+      Result<TlsIdentity> own = LoadTlsIdentity(config.tls_certificate, config.tls_key);
+      if (own.ok()) node.surveyor_ = *std::move(own);
     }
     const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
     if (status.ok()) {
@@ -52,6 +59,7 @@ class AdministeredNode {
 
   const Network& network() const { return target_.network; }
   const std::string& name() const { return target_.client.nodes[0].name; }
+  const Member& member() const { return network().members[Number(*network().Find(name()))]; }
   const std::optional<v1::Halt>& halt() const { return halt_; }
   bool halting() const { return halting_; }
   std::string where() const { return data_dir_.empty() ? "its data directory" : data_dir_; }
@@ -62,9 +70,28 @@ class AdministeredNode {
     return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
   }
 
-  Status Resync() {
-    if (stopped_) return ChangeFiles(RequestResync);
-    return Call(&v1::Admin::Stub::Resync, v1::ResyncRequest()).status();
+  std::vector<Sighting> SurveyNetwork() const {
+    std::vector<const Member*> members;
+    members.reserve(network().members.size());
+    for (const Member& each : network().members) members.push_back(&each);
+    return Survey({}, members, &surveyor_);
+  }
+
+  // A running node asks its peers itself. A stopped one does when it starts, but by then nobody is
+  // waiting for the answer.
+  Status Resync(ResyncRequest request) {
+    if (!stopped_) {
+      v1::ResyncRequest message;
+      message.set_last_copy(request.last_copy);
+      return Call(&v1::Admin::Stub::Resync, message).status();
+    }
+    return ChangeFiles([&](Disk& disk, const std::string& directory) {
+      TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
+      TF_TRY(CheckResyncOfHalt(halt, request));
+      if (!request.last_copy)
+        TF_TRY(CheckHeldElsewhere(StakeOnDisk(), HoldingsOf(SurveyNetwork())));
+      return RequestResync(disk, directory, request);
+    });
   }
 
  private:
@@ -74,13 +101,20 @@ class AdministeredNode {
     return Client(target_.client).Call(method, request);
   }
 
+  Stake StakeOnDisk() const {
+    const Result<Inspection> found = InspectDirectory({data_dir_}, *disk_, *NewRealRuntime());
+    if (!found.ok()) return {Stake::Kind::kUnknown};
+    return StakeOf(found->floor, found->committed);
+  }
+
   // The lock refuses a node that runs but does not answer.
-  Status ChangeFiles(Status (*change)(Disk&, const std::string&)) {
+  Status ChangeFiles(const std::function<Status(Disk&, const std::string&)>& change) {
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_->Lock(data_dir_));
     return change(*disk_, data_dir_);
   }
 
   Target target_;
+  TlsIdentity surveyor_;
   std::unique_ptr<Disk> disk_ = NewRealDisk();
   std::string data_dir_;  // Empty if it is on another machine.
   bool stopped_ = false;
@@ -163,13 +197,17 @@ Status Resync(const AdminArguments& arguments) {
   if (node.network().members.size() - node.network().Count(Role::kStub) == 1) {
     return Error(Code::kInvalid, "{} is the only node, so it has nobody to sync from", node.name());
   }
-  TF_TRY(Confirm(fmt::format("This deletes all state and history that {} holds in {}, and any halt "
-                             "record. It keeps its keys and its vote log, and serves nothing until "
-                             "it has synced from its peers.",
-                             node.name(), node.where()),
-                 arguments.yes));
-  TF_TRY(node.Resync());
-  PrintLine(fmt::format("{} syncs afresh {}", node.name(), node.when()));
+  const std::string consequence = fmt::format(
+      "This deletes all state and history that {} holds in {}{}, and any halt record. It keeps its "
+      "keys and its vote log, and serves nothing until it has synced from its peers.",
+      node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
+  std::string pause;
+  if (const std::optional<std::string> why = WhyCommitsStop(node.SurveyNetwork(), node.member())) {
+    pause = fmt::format(" Nothing can commit meanwhile: {}.", *why);
+  }
+  TF_TRY(Confirm(consequence + pause, arguments.yes));
+  TF_TRY(node.Resync({arguments.last_copy}));
+  PrintLine(fmt::format("{} syncs afresh {}.{}", node.name(), node.when(), pause));
   return {};
 }
 
@@ -209,7 +247,10 @@ void AddAdminCommands(Command program) {
   clear.AddFlag("--yes", Declare(clear, ClearHalt)->yes, "Do not ask");
 
   Command resync = program.Subcommand("resync", "Discard a node's data and sync it from its peers");
-  resync.AddFlag("--yes", Declare(resync, Resync)->yes, "Do not ask");
+  const std::shared_ptr<AdminArguments> resync_arguments = Declare(resync, Resync);
+  resync.AddFlag("--yes", resync_arguments->yes, "Do not ask");
+  resync.AddFlag("--last-copy", resync_arguments->last_copy,
+                 "Go ahead even if no peer keeps the history that this deletes");
 
   Command fault = program.Subcommand("fault", "Break a node that runs with --allow-faults");
   fault.Add("command", Declare(fault, InjectFault)->words, "See below").Named("").Required();

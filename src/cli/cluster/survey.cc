@@ -21,14 +21,15 @@ TlsIdentity IdentityIn(const Path& own, const Path& client) {
   return identity.ok() ? *std::move(identity) : TlsIdentity();
 }
 
-Sighting Look(const Path& directory, const Member& member) {
+Sighting Look(const Path& directory, const Member& member, const TlsIdentity* asker) {
   const Path own = directory / member.endpoint.name;
   Sighting sighting{.member = &member, .local = Exists(own / kConfigFile), .state = "down"};
   // A local member with no pid file may have been started by hand, so it is asked all the same.
-  Client client({.nodes = {member.endpoint},
-                 .identity = IdentityIn(own, directory / kClientDirectory),
-                 .attempt_timeout = std::chrono::seconds(3),
-                 .patience = Duration::zero()});
+  Client client(
+      {.nodes = {member.endpoint},
+       .identity = asker != nullptr ? *asker : IdentityIn(own, directory / kClientDirectory),
+       .attempt_timeout = std::chrono::seconds(3),
+       .patience = Duration::zero()});
   Result<v1::NodeStatus> status = client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
   if (status.ok()) {
     sighting.status = *std::move(status);
@@ -43,12 +44,14 @@ Sighting Look(const Path& directory, const Member& member) {
 
 }  // namespace
 
-std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members) {
+std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members,
+                             const TlsIdentity* asker) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   WorkerPool workers(*runtime, "survey", std::clamp<std::size_t>(members.size(), 1, kMostAtOnce));
   std::vector<Sighting> sightings(members.size());
-  workers.ForEach(members.size(),
-                  [&](std::size_t index) { sightings[index] = Look(directory, *members[index]); });
+  workers.ForEach(members.size(), [&](std::size_t index) {
+    sightings[index] = Look(directory, *members[index], asker);
+  });
   return sightings;
 }
 

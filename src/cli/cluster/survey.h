@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/config/network.h"
+#include "rpc/identity.h"
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
@@ -22,7 +23,9 @@ struct Sighting {
   v1::NodeStatus status;
 };
 
-// Asks the members side by side. The results are in their order.
-std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members);
+// Asks the members side by side. The results are in their order. With no `asker`, each is asked
+// under its own identity, or else that of the directory's client.
+std::vector<Sighting> Survey(const Path& directory, std::span<const Member* const> members,
+                             const TlsIdentity* asker = nullptr);
 
 }  // namespace tallyfold

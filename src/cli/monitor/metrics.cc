@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/check.h"
@@ -86,6 +87,13 @@ void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
     metrics.Gauge("state", "1 for the state that the member is in.", state == status.state(),
                   {{"state", state}});
   }
+  if (status.role() != "stub") {
+    for (int cause = 0; cause <= static_cast<int>(Stall::Cause::kNoCommits); ++cause) {
+      const std::string name(CauseName(static_cast<Stall::Cause>(cause)));
+      metrics.Gauge("stalled", "1 for the cause, while the node serves and nothing can commit.",
+                    name == status.stall(), {{"cause", name}});
+    }
+  }
   if (status.has_halt()) {
     metrics.Gauge("halt_info", "Why the node is halting or halted.", 1,
                   {{"reason", status.halt().reason()}});
@@ -123,12 +131,37 @@ void AddStorage(const v1::Storage& storage, Metrics& metrics) {
   }
 }
 
+void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
+  // Each member that prunes adds a range, and the oldest have the fewest holders.
+  constexpr int kMostRanges = 8;
+  const v1::VersionRange& missing = history.missing();
+  metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
+                history.has_missing() ? missing.last() - missing.first() + 1 : 0);
+  metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
+  std::optional<std::uint32_t> fewest;
+  for (int i = 0; i < history.ranges_size(); ++i) {
+    const v1::HistoryStatus::Range& range = history.ranges(i);
+    const bool pruned = history.custody() == v1::HistoryStatus::PRUNES &&
+                        range.versions().last() < history.held().first();
+    if (!pruned) fewest = std::min(fewest.value_or(range.holders()), range.holders());
+    if (i >= kMostRanges) continue;
+    const Labels labels{{"range", std::to_string(i)}};
+    metrics.Gauge("history_range_first_version", "Where the range begins. It ends at the next.",
+                  range.versions().first(), labels);
+    metrics.Gauge("history_range_holders", "Members that hold the range.", range.holders(), labels);
+  }
+  if (!fewest) return;
+  metrics.Gauge("history_fewest_holders", "Holders of the rarest version that it should hold.",
+                *fewest);
+}
+
 }  // namespace
 
 std::string MetricsText(const v1::NodeStatus& status) {
   Metrics metrics;
   AddStanding(status, metrics);
   if (status.has_storage()) AddStorage(status.storage(), metrics);
+  if (status.history().has_held()) AddHistory(status.history(), metrics);
   for (const auto& [name, value] : status.counters()) {
     metrics.Counter(name, InWords(name) + ", since the process started.", value);
   }

@@ -84,6 +84,10 @@ std::string SyncText(const v1::SyncProgress& sync) {
                      sync.has_seconds_left() ? ", " + TimeSpan(sync.seconds_left()) + " left" : "");
 }
 
+std::string RangeText(const v1::VersionRange& range) {
+  return tallyfold::RangeText({Version{range.first()}, Version{range.last()}});
+}
+
 std::string StoreLine(const v1::Storage::Store& store, const v1::NodeStatus& status) {
   std::string line = fmt::format("{:<13}", store.name());
   const auto ahead = static_cast<std::int64_t>(store.synced() - status.version());
@@ -130,6 +134,16 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                   FormatSize(storage.free_bytes()),
                   growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) : ""));
   if (storage.has_floor()) add("history", fmt::format("from version {}", storage.floor()));
+  const v1::HistoryStatus& history = status.history();
+  if (history.has_missing()) {
+    const std::string why =
+        status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();
+    add("missing", RangeText(history.missing()) + (why.empty() ? "" : ": " + why));
+  }
+  for (const v1::HistoryStatus::Range& range : history.ranges()) {
+    add("held by", fmt::format("{} of {} members: {}", range.holders(), history.members(),
+                               RangeText(range.versions())));
+  }
   if (storage.has_recovered_version()) {
     add("recovery", fmt::format("found version {} in {} ms", storage.recovered_version(),
                                 storage.recovery_ms()));
@@ -138,6 +152,12 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                               "AT RECOVERY"));
   for (const auto& store : storage.stores()) lines.push_back(StoreLine(store, status));
   return lines;
+}
+
+std::string Remark(const v1::NodeStatus& status) {
+  if (status.has_sync()) return SyncText(status.sync());
+  if (!status.reason().empty() || !status.history().has_missing()) return status.reason();
+  return "lacks " + RangeText(status.history().missing());
 }
 
 // Keeps each member's last status, to show rates.
@@ -168,14 +188,12 @@ class Watcher {
       status.set_name(sighting.member->endpoint.name);
       status.set_state(sighting.state);
       const Activity activity = Remember(status);
-      lines.push_back(
-          arguments_.json
-              ? StatusJson(status)
-              : row(status.name(), Escape(status.state()),
-                    status.has_version() ? std::to_string(status.version()) : "-",
-                    static_cast<std::uint64_t>(activity.transactions_per_second),
-                    activity.Milliseconds(0.99),
-                    Escape(status.has_sync() ? SyncText(status.sync()) : status.reason())));
+      lines.push_back(arguments_.json
+                          ? StatusJson(status)
+                          : row(status.name(), Escape(status.state()),
+                                status.has_version() ? std::to_string(status.version()) : "-",
+                                static_cast<std::uint64_t>(activity.transactions_per_second),
+                                activity.Milliseconds(0.99), Escape(Remark(status))));
     }
     return lines;
   }

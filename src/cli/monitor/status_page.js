@@ -86,7 +86,7 @@ function plot(id, points, series) {
 
 function showState(state, reason) {
   const good = ["serving", "ordering", "standby"].includes(state);
-  const bad = ["halting", "halted", "disk_full", "unreachable"].includes(state);
+  const bad = ["halting", "halted", "disk_full", "stranded", "stalled", "unreachable"].includes(state);
   setText("state", state.replace("_", " "));
   byId("state").className = good ? "good" : bad ? "bad" : "wait";
   byId("reason-box").hidden = !reason;
@@ -100,7 +100,7 @@ function showTraffic() {
   const recent = points.length ? interval(samples.at(-6) ?? samples[0], samples.at(-1)) : null;
   setText("rate", recent ? whole(recent.rate) : "…");
   setText("blocks", recent ? `in ${whole(recent.blocks)} blocks` : "");
-  setText("p99", recent ? milliseconds(recent.p99) : "…");
+  setText("p99", samples.at(-1).stall ? "stalled" : recent ? milliseconds(recent.p99) : "…");
   setText("p50", recent?.p50 ? `median ${milliseconds(recent.p50)}` : "");
 }
 
@@ -137,6 +137,19 @@ function showStorage(status) {
   setText("disk", `${size(storage.disk_bytes)} used, ${size(storage.free_bytes)} free`);
 }
 
+function showHistory(history) {
+  byId("history-box").hidden = !history?.held;
+  if (!history?.held) return;
+  const versions = ({ first, last }) => `versions ${whole(first)} to ${whole(last)}`;
+  const lines = history.ranges.map((range) =>
+    element("p", `${range.holders} of ${history.members} members hold ${versions(range.versions)}`),
+  );
+  if (history.missing) {
+    lines.unshift(element("p", `This node lacks ${versions(history.missing)}. ${history.obstacle}`, "wait"));
+  }
+  byId("history").replaceChildren(...lines);
+}
+
 function peerRow(peer) {
   const row = document.createElement("tr");
   row.append(
@@ -155,16 +168,18 @@ function show(status) {
   samples.push(status);
   while (uptime(status) - uptime(samples[0]) > PLOT_SECONDS) samples.shift();
 
-  document.title = `${status.name}: ${status.state}`;
+  const state = status.stall ? "stalled" : status.state;
+  document.title = `${status.name}: ${state}`;
   setText("name", status.name);
   setText("identity", `${status.role} of ${status.ledger}`);
-  showState(status.state, status.halt ? `${status.halt.reason}: ${status.reason}` : status.reason);
+  showState(state, status.halt ? `${status.halt.reason}: ${status.reason}` : status.reason);
   const version = status.role === "stub" ? status.acknowledged : status.version;
   setText("version", version === undefined ? "none" : whole(version));
   setText("versions", `ordered ${whole(status.ordered)}, term ${whole(status.term)}`);
   showTraffic();
   showSync(status.sync);
   showStorage(status);
+  showHistory(status.history);
   byId("peers").replaceChildren(...status.peers.map(peerRow));
   const { release, resident_bytes: resident } = status.process;
   setText("footer", `Tallyfold ${release}, up ${span(uptime(status))}, using ${size(resident)} of memory`);

@@ -1,0 +1,21 @@
+#pragma once
+
+// What a look at the members says about doing without one of them.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/cluster/survey.h"
+#include "replica/holdings.h"
+
+namespace tallyfold {
+
+// Why nothing can commit while `absent` is away. Nothing if the others can go on.
+std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, const Member& absent);
+
+// Of the validators and followers that answered.
+std::vector<NamedHolding> HoldingsOf(std::span<const Sighting> members);
+
+}  // namespace tallyfold

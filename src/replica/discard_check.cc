@@ -1,0 +1,49 @@
+#include "replica/discard_check.h"
+
+#include <vector>
+
+namespace tallyfold::replica {
+namespace {
+
+// These count takeover times. A start waits longer than a command, so that it outlasts a peer
+// which is asked to resync at the same moment and is then refused.
+constexpr int kCommandWait = 3;
+constexpr int kStartWait = 10;
+
+}  // namespace
+
+DiscardCheck::DiscardCheck(Context& context, Census& census, const Stake& stake, Patience patience)
+    : context_(context),
+      census_(census),
+      stake_(stake),
+      patience_(patience),
+      began_(context.runtime.Now()),
+      waits_from_(began_),
+      ask_at_(began_) {}
+
+std::optional<Status> DiscardCheck::Drive(Time now) {
+  const Genesis& genesis = context_.genesis;
+  const bool asks = now > ask_at_;
+  if (asks) ask_at_ = now + context_.timing.takeover / 4;
+
+  std::vector<NamedHolding> peers;
+  std::size_t validators = context_.is_validator() ? 1 : 0;
+  for (const NodeId member : census_.Members()) {
+    if (asks) census_.Ask(member);
+    const std::optional<Holding> answer = census_.AnswerSince(member, began_);
+    if (answer) peers.push_back({genesis.Describe(member), *answer});
+    if (answer && genesis.IsValidator(member)) ++validators;
+  }
+  // What unreadable stores may hold is judged by the newest version that a quorum knows of.
+  const bool heard_quorum = validators >= genesis.quorum();
+  const bool at_start = patience_ == Patience::kOfAStart;
+  if (at_start && !heard_quorum) waits_from_ = now;
+  const bool waited =
+      now >= waits_from_ + (at_start ? kStartWait : kCommandWait) * context_.timing.takeover;
+  Status verdict = CheckHeldElsewhere(stake_, peers);
+  const bool settled = verdict.ok() && (stake_.kind != Stake::Kind::kUnknown || heard_quorum);
+  if (!settled && !waited) return std::nullopt;
+  return verdict;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,36 @@
+#pragma once
+
+// Rule H1: before a resync deletes anything, a peer must say that it holds all of it and will keep
+// it. The node has already begun to tell its peers that it is discarding, and counts only answers
+// to questions sent since. So of two nodes that are asked at once, neither relies on the other.
+
+#include <cstdint>
+#include <optional>
+
+#include "replica/census.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop.
+class DiscardCheck {
+ public:
+  enum class Patience : std::uint8_t {
+    kOfACommand,  // An operator waits for the answer.
+    kOfAStart,    // The peers may be starting too, so it refuses only once a quorum has answered.
+  };
+  DiscardCheck(Context& context, Census& census, const Stake& stake, Patience patience);
+
+  // Empty until there is a verdict.
+  std::optional<Status> Drive(Time now);
+
+ private:
+  Context& context_;
+  Census& census_;
+  const Stake stake_;
+  const Patience patience_;
+  const Time began_;
+  Time waits_from_;
+  Time ask_at_;
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,308 @@
+// Only retention or an operator deletes history (H1, H3), and filling it in leaves commits their
+// disk space (H4).
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using Ending = Cluster::Ending;
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr ResyncRequest kLastCopy{.last_copy = true};
+const std::string kDirectory(kDataDirectory);
+
+// Every replica but the keepers retains ten versions.
+void RunWithKeepers(const std::vector<NodeId>& keepers,
+                    const std::function<void(Scenario&)>& body) {
+  const auto adjust = [&](ReplicaOptions& options) {
+    if (std::ranges::count(keepers, options.self) == 0) options.engine.retained_versions = 10;
+  };
+  Scenario::Run({.stubs = 2, .followers = 1, .adjust_replica = adjust}, [&](Scenario& s) {
+    s.BringAll();
+    body(s);
+  });
+}
+
+CommitPoint FloorOf(Scenario& s, NodeId node) {
+  const Engine* const engine = s.replica(node)->engine();
+  return engine != nullptr ? engine->floor() : std::nullopt;
+}
+
+// Leaves d stopped at version 3, far below the floors of the validators. Returns their version.
+Version LeaveBehind(Scenario& s) {
+  s.AwaitServing(s.replicas(), s.Pay(kA, 3));
+  s.Stop(kD, Ending::kKill);
+  s.Sleep(seconds(1));  // For the follower to find another parent.
+  const Version last = s.Pay(kA, 200);
+  for (const NodeId peer : {kA, kB, kC}) s.Await([&] { return FloorOf(s, peer) > Version{100}; });
+  s.AwaitServing({kFollower}, last);
+  return last;
+}
+
+void ExpectOldVersionReadable(Scenario& s, NodeId node, Version version) {
+  const auto snapshot = s.replica(node)->engine()->ReadAt(version);
+  ASSERT_OK(snapshot);
+  EXPECT_OK(s.oracle().CheckSnapshot(node, **snapshot, s.oracle().Keys()));
+}
+
+TEST(History, ANodePastTheReplayLimitReplaysAllTheSame) {
+  const auto adjust = [](ReplicaOptions& options) { options.replay_limit_versions = 100; };
+  Scenario::Run({.adjust_replica = adjust}, [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing({kD}, s.Pay(kA, 3));
+    s.Stop(kD, Ending::kKill);
+    const Version last = s.Pay(kA, 200);
+    s.Start(kD);
+    s.AwaitServing({kD}, last);
+    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
+    ExpectOldVersionReadable(s, kD, Version{2});
+  });
+}
+
+TEST(History, ANodeWhosePeersHavePrunedKeepsWhatItHasAndSaysWhatToDo) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    const Version last = LeaveBehind(s);
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kStranded);
+    const std::size_t logged_bytes = s.Log().size();
+    s.Sleep(seconds(60));
+    EXPECT_EQ(s.Log().size(), logged_bytes);
+    EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kStranded);
+    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("versions 0 to 3"));
+    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("resync --last-copy"));
+    ExpectOldVersionReadable(s, kD, Version{2});
+    EXPECT_EQ(s.StatusOf(kA).history.ranges.front(), (HeldRange{{Version{0}, Version{3}}, 1}));
+
+    EXPECT_TRUE(HasCode(s.replica(kD)->Resync(), Code::kDenied));
+    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
+    s.AwaitServing({kD}, last);
+    s.Sleep(seconds(2));
+    EXPECT_TRUE(s.StatusOf(kD).history.missing);
+  });
+}
+
+TEST(History, AStrandedNodeGoesOnOnceAMemberWithTheHistoryIsBack) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    const Version last = LeaveBehind(s);
+    s.Stop(kFollower, Ending::kClean);
+    s.Sleep(seconds(40));
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kStranded);
+    s.Start(kFollower);
+    s.AwaitServing({kD}, last);
+    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
+    ExpectOldVersionReadable(s, kD, Version{50});
+  });
+}
+
+// Flips a bit in the middle of the oldest file of a stopped node's store.
+void FlipOldBit(Scenario& s, NodeId node, const std::string& store) {
+  const std::string path = ListFiles(s.disk(node), JoinPath(kDirectory, store))->front();
+  std::string bytes = *ReadRawFile(s.disk(node), path);
+  bytes[bytes.find_first_not_of('\0', bytes.size() / 2)] ^= 1;
+  ASSERT_OK(WriteRawFile(s.disk(node), path, bytes));
+}
+
+// Reads every version's records. Returns how many could be read.
+std::uint64_t ReadAll(Scenario& s, NodeId node, Version last) {
+  std::uint64_t readable = 0;
+  for (Version version{1}; version <= last; version = Next(version)) {
+    const auto snapshot = s.replica(node)->engine()->ReadAt(version);
+    if (snapshot.ok() && (*snapshot)->Records().ok()) ++readable;
+  }
+  return readable;
+}
+
+TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    const Version last = s.Pay(kA, 100);
+    s.AwaitServing({kD}, last);
+    s.Sleep(seconds(10));
+    s.Stop(kD, Ending::kClean);
+    FlipOldBit(s, kD, "transactions");
+    s.Bring({kD});
+    ASSERT_EQ(ReadAll(s, kD, last), Number(last) - 1);
+
+    s.Sleep(seconds(600));
+    s.Stop(kC, Ending::kKill);  // So that commits need d.
+    s.AwaitServing({kD}, s.Pay(kA));
+    EXPECT_EQ(ReadAll(s, kD, last), Number(last) - 1);
+    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
+    EXPECT_EQ(s.StatusOf(kD).history.own.custody, Custody::kDamaged);
+  });
+}
+
+TEST(History, ALostStoreThatNobodyCanReplaceLeavesTheOthersAlone) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    const Version last = s.Pay(kA, 100);
+    s.AwaitServing({kD}, last);
+    s.Sleep(seconds(10));
+    s.Stop(kD, Ending::kClean);
+    const auto kept = [&] { return *ListFiles(s.disk(kD), JoinPath(kDirectory, "transactions")); };
+    const std::vector<std::string> before = kept();
+    ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(kDirectory, "events")));
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kStranded);
+    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("resync --last-copy"));
+    s.Sleep(seconds(100));
+    EXPECT_EQ(kept(), before);
+    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
+    s.AwaitServing({kD}, last);
+  });
+}
+
+TEST(History, ResyncsInTurnStopAtTheLastCopy) {
+  Scenario::Run({}, [](Scenario& s) {
+    s.BringAll();
+    const Version last = s.Pay(kA, 80);
+    s.AwaitServing(s.replicas(), last);
+    for (const NodeId node : {kA, kB, kC}) {
+      s.disk(node).Inject(
+          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+      ASSERT_OK(s.replica(node)->Resync());
+      s.Await([&] { return s.Serve({node}) && FloorOf(s, node) == last; });
+    }
+    const Status refusal = s.replica(kD)->Resync();
+    EXPECT_TRUE(HasCode(refusal, Code::kDenied));
+    EXPECT_THAT(refusal.message(), HasSubstr("versions 0 to 80"));
+    s.Sleep(seconds(5));
+    const VersionRange older{Version{0}, Previous(last)};
+    EXPECT_EQ(s.StatusOf(kA).history.missing, older);
+    EXPECT_THAT(s.StatusOf(kA).history.ranges,
+                ElementsAre(HeldRange{older, 1}, HeldRange{{last, last}, 4}));
+
+    for (const NodeId node : {kA, kB, kC}) s.disk(node).Release();
+    s.Await([&] { return FloorOf(s, kA) == Version{0}; });
+    EXPECT_OK(s.replica(kD)->Resync());
+    s.Await([&] { return s.StatusOf(kD).counters.snapshot_syncs == 1; });
+  });
+}
+
+TEST(History, OfTwoKeepersAskedAtOnceOneKeepsIt) {
+  for (const int gap_us : {0, 100, 400, 5000, 100'000}) {
+    RunWithKeepers({kC, kFollower}, [&](Scenario& s) {
+      s.AwaitServing(s.replicas(), s.Pay(kA, 80));
+      s.Sleep(seconds(10));
+      // Whichever discards then stays without the history.
+      for (const NodeId node : {kC, kFollower}) {
+        s.disk(node).Inject(
+            {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+      }
+      Status first;
+      auto operator_one = s.runtime().Spawn("operator", [&] { first = s.replica(kC)->Resync(); });
+      s.Sleep(std::chrono::microseconds(gap_us));
+      const Status second = s.replica(kFollower)->Resync();
+      operator_one.reset();
+      EXPECT_FALSE(first.ok() && second.ok());
+      s.Sleep(seconds(20));
+      EXPECT_TRUE(FloorOf(s, kC) == Version{0} || FloorOf(s, kFollower) == Version{0});
+    });
+  }
+}
+
+TEST(History, RequestsLeftOnStoppedNodesAreCheckedWhenTheyStart) {
+  RunWithKeepers({kC, kD}, [](Scenario& s) {
+    const Version last = s.Pay(kA, 80);
+    s.AwaitServing(s.replicas(), last);
+    for (const NodeId node : {kC, kD}) {
+      s.Stop(node, Ending::kClean);
+      ASSERT_OK(RequestResync(s.disk(node), kDirectory));
+      s.disk(node).Inject(
+          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+    }
+    s.Bring({kC, kD});
+    EXPECT_THAT(s.Log(), HasSubstr("the resync is withdrawn"));
+    EXPECT_TRUE(FloorOf(s, kC) == Version{0} || FloorOf(s, kD) == Version{0});
+    for (const NodeId node : {kC, kD}) EXPECT_FALSE(*ReadResyncRequest(s.disk(node), kDirectory));
+  });
+}
+
+TEST(History, AResyncThatIsRefusedOrWithdrawnLeavesTheHalt) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    s.AwaitServing({kD}, s.Pay(kA, 3));
+    s.SetWrongExecution(kD, true);
+    s.Pay(kA);
+    s.AwaitState(kD, ReplicaState::kHalted);
+    s.SetWrongExecution(kD, false);
+    const std::optional<HaltRecord> halt = s.StatusOf(kD).halt;
+    EXPECT_TRUE(HasCode(s.replica(kD)->Resync(), Code::kDenied));
+    EXPECT_TRUE(s.StatusOf(kD).halt == halt);
+
+    s.Stop(kD, Ending::kClean);
+    ASSERT_OK(RequestResync(s.disk(kD), kDirectory));
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kHalted);
+    EXPECT_TRUE(s.StatusOf(kD).halt == halt);
+    EXPECT_EQ(s.CommittedAt(kD), Version{3});
+  });
+}
+
+// Empties the follower's disk, and starts it with this share of the bytes that a validator uses.
+Version SyncOntoADiskOf(Scenario& s, double share) {
+  s.BringAll();
+  const Version last = s.Pay(kA, 300);
+  s.Stop(kFollower, Ending::kKill);
+  s.Wipe(kFollower);
+  const auto used_bytes = static_cast<double>(*s.disk(kA).Usage()->bytes);
+  EXPECT_OK(s.disk(kFollower).SetQuota({.bytes = static_cast<std::uint64_t>(share * used_bytes)}));
+  s.Bring({kFollower});
+  return last;
+}
+
+TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
+  Scenario::Run([](Scenario& s) {
+    SyncOntoADiskOf(s, 0.9);
+    std::uint64_t least_free_bytes = UINT64_MAX;
+    s.Await([&] {
+      least_free_bytes = std::min(least_free_bytes, *s.disk(kFollower).FreeBytes(kDirectory));
+      return !s.StatusOf(kFollower).history.obstacle.empty();
+    });
+    EXPECT_GT(least_free_bytes, 64 << 10);
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("space that commits need"));
+    const std::uint64_t changes = s.disk(kFollower).tally().changes;
+    s.Sleep(seconds(60));
+    EXPECT_EQ(s.disk(kFollower).tally().changes, changes) << "it tries again with no more space";
+    s.AwaitServing({kFollower}, s.Pay(kA, 100));
+    EXPECT_EQ(s.StatusOf(kFollower).counters.rollbacks, 0);
+
+    ASSERT_OK(s.disk(kFollower).SetQuota({}));
+    s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
+  });
+}
+
+TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
+  for (const bool attached : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      SyncOntoADiskOf(s, 10);
+      const auto archive = [&] { return *ListFiles(s.disk(kFollower), kDirectory + "/archive"); };
+      s.Await([&] {
+        return attached ? FloorOf(s, kFollower) == Version{0}
+                        : s.StatusOf(kFollower).backfill.unit() == "versions" &&
+                              s.StatusOf(kFollower).backfill.done > 0;
+      });
+      s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+        return from != kFollower || message != nullptr;
+      });
+      s.Stop(kFollower, Ending::kKill);
+      ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = *s.disk(kFollower).Usage()->bytes}));
+      s.Start(kFollower);
+      const Version last = s.Pay(kA, 20);
+      if (attached) {
+        s.AwaitState(kFollower, ReplicaState::kDiskFull);
+        s.Sleep(seconds(5));
+      } else {
+        s.AwaitServing({kFollower}, last);
+      }
+      EXPECT_EQ(archive().empty(), !attached);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::sim

@@ -1,0 +1,62 @@
+#include "sim/history_watch.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace tallyfold::sim {
+
+void HistoryWatch::Look(NodeId id) {
+  Seen& seen = replicas_[id];
+  if (seen.disk != cluster_.replacements(id)) seen = {cluster_.replacements(id)};
+  const std::shared_ptr<Replica> replica = cluster_.replica(id);
+  if (replica == nullptr || replica->engine() == nullptr) return;
+  const EngineStatistics now = replica->engine()->statistics();
+  std::optional<VersionRange> held;
+  if (now.committed) held = {now.floor.value_or(Version{0}), *now.committed};
+  if (!seen.held || seen.held->last == Version{0}) {
+    seen.held = held;
+    return;
+  }
+
+  // The floor rises for a while if the older history is closed for a repair.
+  const bool replaced = !held || held->first > seen.held->last;
+  const bool mending = !now.damage.empty() || replica->status().state != ReplicaState::kServing;
+  if (!replaced && mending) held->first = std::min(held->first, seen.held->first);
+
+  if (replaced || held->first > seen.held->first) {
+    const VersionRange lost{seen.held->first, replaced ? seen.held->last : Previous(held->first)};
+    const std::optional<std::uint64_t> window = cluster_.OptionsOf(id).engine.retained_versions;
+    const bool expired =
+        window && Number(lost.last) + *window <= Number(cluster_.oracle().certified());
+    if (!expired && !std::exchange(seen.may_discard, false)) {
+      cluster_.oracle().Report("H1: {} deleted {} by its own decision",
+                               cluster_.genesis().Describe(id), RangeText(lost));
+    }
+  }
+  seen.held = held;
+}
+
+Status HistoryWatch::Resync(NodeId id, ResyncRequest request) {
+  Look(id);
+  const std::optional<VersionRange> held = replicas_[id].held;
+  Status answer = cluster_.replica(id)->Resync(request);
+  // After any other error the request may have reached the disk.
+  if (answer.code() != Code::kDenied) replicas_[id].may_discard = true;
+  if (answer.ok() && !request.last_copy && held && held->last > Version{0}) {
+    CheckKeptElsewhere(id, *held);
+  }
+  return answer;
+}
+
+void HistoryWatch::CheckKeptElsewhere(NodeId id, const VersionRange& deleted) {
+  for (const NodeId peer : cluster_.replicas()) {
+    if (peer == id || cluster_.OptionsOf(peer).engine.retained_versions) continue;
+    Look(peer);
+    const std::optional<VersionRange>& held = replicas_[peer].held;
+    if (held && held->first <= deleted.first && held->last >= deleted.last) return;
+  }
+  cluster_.oracle().Report("H1: {} agreed to delete the last copy of some of {}",
+                           cluster_.genesis().Describe(id), RangeText(deleted));
+}
+
+}  // namespace tallyfold::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+// The oracle's check of rule H1. A replica stops holding a version only once its retention window
+// has passed it, or an operator has said so. And unless the operator gave up the last copy, a
+// resync is accepted only while another replica keeps all that it deletes.
+
+#include <map>
+#include <optional>
+
+#include "sim/cluster.h"
+
+namespace tallyfold::sim {
+
+// One thread at a time may call it. It reports to the cluster's oracle.
+class HistoryWatch {
+ public:
+  explicit HistoryWatch(Cluster& cluster) : cluster_(cluster) {}
+
+  // Compares what a replica holds with what it held at the last look.
+  void Look(NodeId replica);
+  // Asks a running replica to resync, and judges its answer.
+  Status Resync(NodeId replica, ResyncRequest request);
+
+ private:
+  struct Seen {
+    std::uint64_t disk = 0;  // Counts its replacements.
+    std::optional<VersionRange> held;
+    bool may_discard = false;  // It has been asked to, and may not have done so yet.
+  };
+  void CheckKeptElsewhere(NodeId replica, const VersionRange& deleted);
+
+  Cluster& cluster_;
+  std::map<NodeId, Seen> replicas_;
+};
+
+}  // namespace tallyfold::sim
