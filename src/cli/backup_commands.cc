@@ -15,9 +15,12 @@
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
-#include "replica/vote_log.h"
+#include "replica/restored_node.h"
+#include "rpc/messages.h"
+#include "rpc/verifier.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
 namespace {
@@ -30,6 +33,8 @@ struct Arguments {
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
   std::optional<std::uint64_t> version;
   bool full = false;
+  bool quick = false;
+  bool go_back = false;
   bool yes = false;
   bool json = false;
 
@@ -56,34 +61,54 @@ Result<std::string> ConfirmEarlier(const Committed& anchor, std::span<const Hash
   return EncodeConfirmation(confirmation.certificate, path);
 }
 
-// Rule A2: a validator's vote log takes over the commit point that its stores are about to lose,
-// so the node goes on reporting it, and catches up to it before it votes.
-Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed) {
-  replica::VoteLog log(disk, directory, committed.header.ledger);
-  TF_ASSIGN(replica::VoteRecord record, log.Recover());
-  if (log.generation() == 0) return {};
-  record.Commit(committed);
-  record.lost = true;
-  return log.Replace(record);
+// With no genesis, any version 0 will do.
+Status CheckGenesisHeader(std::optional<Verifier>& verifier, const Header& header) {
+  if (!verifier) return {};
+  v1::Confirmation confirmation;
+  ToMessage(header, *confirmation.mutable_header());
+  const Status checked = verifier->Check(confirmation).status();
+  if (checked.code() != Code::kCorrupt) return checked;
+  return Error(Code::kMismatch, "its ledger opened with another state than the genesis file's");
+}
+
+// Rule A7: no commit that was acknowledged before now is later than this.
+Result<Version> FreshVersion(const ClientOptions& nodes) {
+  const Result<v1::GetHeaderReply> reply =
+      Client(nodes).Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest());
+  TF_TRY(
+      reply.status().During("nothing was backed up, since no node could show that it is current"));
+  return Version{reply->version()};
+}
+
+Json NumberOrNull(std::optional<Version> version) {
+  return version ? Json(Number(*version)) : Json();
 }
 
 Json ToJson(const BackupSummary& backup) {
-  return {{"name", backup.name},
-          {"finished", backup.finished},
-          {"version", Number(backup.newest.version)},
-          {"oldest_version", Number(backup.oldest)},
-          {"snapshot_version", backup.snapshot ? Json(Number(*backup.snapshot)) : Json()},
-          {"state_root", ToHex(backup.newest.state_root)},
-          {"bytes", backup.bytes}};
+  Json json = {{"name", backup.name},
+               {"finished", backup.finished},
+               {"version", Number(backup.version)},
+               {"oldest_version", NumberOrNull(backup.oldest)},
+               {"snapshot_version", NumberOrNull(backup.snapshot)},
+               {"state_root", backup.header ? Json(ToHex(backup.header->state_root)) : Json()},
+               {"bytes", backup.bytes}};
+  if (!backup.damage.ok()) json["damage"] = backup.damage.message();
+  if (!backup.gap.ok()) json["gap"] = backup.gap.message();
+  return json;
 }
 
 std::string Describe(const BackupSummary& backup) {
-  const std::string start =
-      fmt::format("{}  {:<11}  {:>10}", backup.name, backup.snapshot ? "snapshot" : "incremental",
-                  FormatSize(backup.bytes));
-  if (!backup.finished) return start + "  unfinished: run `backup create` again";
-  return fmt::format("{}  restores versions {} to {}", start, Number(backup.oldest),
-                     Number(backup.newest.version));
+  const std::string_view kind = backup.snapshot ? "snapshot" : backup.header ? "incremental" : "";
+  std::string line =
+      fmt::format("{:<29}  {:<11}  {:>10}  ", backup.name, kind, FormatSize(backup.bytes));
+  if (!backup.finished) return line + "unfinished: run `backup create` again";
+  line += backup.oldest ? fmt::format("restores versions {} to {}", Number(*backup.oldest),
+                                      Number(backup.version))
+                        : "does not restore";
+  for (const Status& problem : {backup.damage, backup.gap}) {
+    if (!problem.ok()) line += "; " + problem.message();
+  }
+  return line;
 }
 
 // One run of one of the commands.
@@ -99,7 +124,12 @@ class BackupCommand {
                    "give --cluster or --config for a running node, or --data for a stopped one");
     }
     TF_TRY(Prepare());
-    if (target_) return CreateFrom(RunningNodes());
+    CreateOptions options{
+        .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
+    if (target_) {
+      TF_ASSIGN(options.minimum_version, FreshVersion(target_->client));
+      return CreateFrom(RunningNodes(), options);
+    }
 
     // The lock keeps a node from starting, and so from reusing the space that is being read.
     const Result<std::unique_ptr<DirectoryLock>> lock = disk_->Lock(arguments_.data);
@@ -110,7 +140,7 @@ class BackupCommand {
     TF_TRY(lock.status());
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(OptionsForData(), *disk_, *runtime_));
     context_.sync.pool.patience = Duration::zero();
-    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine)));
+    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine)), options);
   }
 
   Status List() {
@@ -125,29 +155,48 @@ class BackupCommand {
     TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
     Print(backups);
     if (arguments_.json) return {};
-    PrintLine(genesis_
-                  ? "Every finished backup is whole and certified."
-                  : "Every finished backup is whole. Give --genesis to check certificates too.");
+    if (!genesis_) {
+      PrintLine("Every finished backup is whole. Give --genesis to check certificates too.");
+    } else if (std::ranges::any_of(backups, &BackupSummary::proves_genesis)) {
+      PrintLine("Every finished backup is whole and certified.");
+    } else {
+      PrintLine(
+          "Every finished backup is whole and certified by the genesis file's validators. None "
+          "holds a proof of version 0, so the opening state was not compared.");
+    }
     return {};
   }
 
   Status Restore() {
     TF_TRY(Prepare());
-    RestoreOptions options{.version = ChosenVersion()};
+    RestoreOptions options{.version = ChosenVersion(), .go_back = arguments_.go_back};
     TF_ASSIGN(options.engine, Destination());
+    const std::string& directory = options.engine.directory;
     options.confirm_overwrite = [this](std::string_view consequence) {
       return Confirm(consequence, arguments_.yes);
     };
-    options.before_discard =
-        std::bind_front(KeepCommitPoint, std::ref(*disk_), options.engine.directory);
-    TF_ASSIGN(const Header header, RestoreBackup(context_, options));
+    options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(*disk_), directory);
+    CommitPoint awaited;
+    options.before_finish = [&](const Restored& restored) -> Status {
+      TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back));
+      return {};
+    };
+    TF_ASSIGN(const Restored restored, RestoreBackup(context_, options));
     EndBar();
+    const Header& header = restored.header;
     if (arguments_.json) {
       PrintJson({{"version", Number(header.version)}, {"state_root", ToHex(header.state_root)}});
     } else {
       PrintLine(fmt::format("Restored version {} into {}, with state root {}",
-                            Number(header.version), options.engine.directory,
-                            ToHex(header.state_root)));
+                            Number(header.version), directory, ToHex(header.state_root)));
+    }
+    if (awaited) {
+      runtime_->Log(Severity::kWarning,
+                    fmt::format("the ledger reached version {}. A validator on this data waits for "
+                                "a peer that holds that version, so the network cannot go on "
+                                "without one. To give up the versions after {} instead, restore "
+                                "every node with --go-back",
+                                Number(*awaited), Number(header.version)));
     }
     return {};
   }
@@ -163,6 +212,7 @@ class BackupCommand {
       TF_ASSIGN(const Network network, LoadNetwork(arguments_.genesis, {}));
       TF_ASSIGN(genesis_, network.ToGenesis());
     }
+    if (genesis_) verifier_.emplace(*genesis_);
     context_ = {
         .disk = disk_.get(),
         .runtime = runtime_.get(),
@@ -171,6 +221,7 @@ class BackupCommand {
                  .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                  .pool = {.patience = arguments_.target.timeout}},
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
+        .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
         .confirm_earlier = ConfirmEarlier,
         .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
     return {};
@@ -206,11 +257,10 @@ class BackupCommand {
     return sources;
   }
 
-  Status CreateFrom(Sources sources) {
-    const CreateOptions options{.full = arguments_.full, .since = ChosenVersion()};
+  Status CreateFrom(Sources sources, const CreateOptions& options) {
     TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
     EndBar();
-    PrintLine(arguments_.json ? ToJson(backup).dump() : Describe(backup));
+    PrintLine(arguments_.json ? FormatJson(ToJson(backup)) : Describe(backup));
     return {};
   }
 
@@ -259,6 +309,7 @@ class BackupCommand {
   std::uint64_t usable_bytes_ = 0;
   std::optional<Target> target_;
   std::optional<Genesis> genesis_;
+  std::optional<Verifier> verifier_;
   BackupContext context_;
   bool bar_shown_ = false;
   Time logged_ = runtime_->Now();
@@ -288,6 +339,7 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   create.Add("--to", creating.backups, "The backups, made if needed").Named("DIR").Required();
   create.Add("--data", creating.data, "Read a stopped node's data").Named("DIR");
   create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
+  create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
   create.Add("--since", creating.version, "Start the first backup here, and not at the newest")
       .Named("VERSION");
   AddProvingOptions(create, creating);
@@ -306,7 +358,8 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   restore.Add("--data", restoring.data, "Where to restore, if no node is named").Named("DIR");
   restore.Add("--version", restoring.version, "By default, the newest that is backed up")
       .Named("VERSION");
-  restore.AddFlag("--yes", restoring.yes, "Discard existing data without asking");
+  restore.AddFlag("--go-back", restoring.go_back, "Give up every later version of the ledger");
+  restore.AddFlag("--yes", restoring.yes, "Discard data, or go back, without asking");
   AddProvingOptions(restore, restoring);
 }
 

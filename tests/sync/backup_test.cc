@@ -79,8 +79,10 @@ TEST(Backup, ASourceThatHasPrunedSinceGetsANewSnapshot) {
     runtime.Sleep(2 * LeaseOptions().term);
     ledger.Grow(60);
     ASSERT_TRUE(Eventually(runtime, [&] { return ledger.node().engine().floor() > Version{7}; }));
-    ASSERT_OK(Create(node, ledger));
-    EXPECT_EQ(VerifyBackups(ContextOf(node))->size(), 2);
+    EXPECT_TRUE(HasCode(Create(node, ledger), Code::kPruned));
+    const auto backups = ListBackups(ContextOf(node));
+    ASSERT_EQ(backups->size(), 2);
+    EXPECT_TRUE(backups->back().finished && backups->back().damage.ok());
     EXPECT_TRUE(Restores(node, ledger.model(), Version{6}));
     EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
     EXPECT_TRUE(HasCode(Restore(node, Version{7}), Code::kNotFound));

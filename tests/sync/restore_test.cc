@@ -162,6 +162,30 @@ TEST(Restore, OneThatStopsAtADamagedBackupShowsNoCommitPoint) {
   });
 }
 
+TEST(Restore, ShortOfTheNewestItNamesThatUnlessToldToGoBack) {
+  Simulate(1, [&](Runtime& runtime) {
+    Chain chain(runtime);
+    TestNode node(runtime, 2);
+    ASSERT_OK(chain.CopyTo(node));
+    const auto restore = [&](std::uint64_t version, bool go_back, bool agree = true) {
+      RestoreOptions options = RestoreOptionsOf(node, Version{version}, agree);
+      options.go_back = go_back;
+      return RestoreBackup(ContextOf(node), options);
+    };
+    EXPECT_THAT(restore(4, true, /*agree=*/false).status().message(), HasSubstr("versions 5 to 6"));
+    EXPECT_THAT(restore(3, true).status().message(), HasSubstr("such as 2 or 4"));
+    EXPECT_TRUE(Contents(node.disk(), "/data").empty());
+
+    for (const std::uint64_t version : {2, 3, 4, 5}) {
+      EXPECT_EQ(restore(version, false)->later->header, chain.model().header(kNewest));
+    }
+    EXPECT_FALSE(restore(6, false)->later);
+    EXPECT_FALSE(restore(4, true)->later);
+    ASSERT_OK(node.Open());
+    EXPECT_OK(CheckTestCertificate(*node.engine().committed()));
+  });
+}
+
 class RestoreSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(RestoreSweep);
 

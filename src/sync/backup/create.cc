@@ -1,10 +1,16 @@
 // Creating a backup.
 //
+// A run ends only when the source's newest version has a route (catalog.h) whose files it has read
+// back. Until then it adds a backup, which takes up from the newest version that does have one.
+//
 //   stopped during          the folder holds       the next run
 //   planning                nothing                plans again
-//   copying                 a plan and some files  copies the rest, if the source still has it
+//   copying or reading back a plan and some files  copies the rest, if the source still has it
 //   renaming the plan       a plan or a manifest   finds nothing left to copy
 
+#include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -19,6 +25,17 @@ namespace tallyfold {
 namespace backup {
 namespace {
 
+// A run that needs more has a disk that loses writes, or a source that prunes as fast as it
+// commits.
+constexpr int kMostAttempts = 5;
+
+// The version that the next backup follows.
+struct Base {
+  Version version{};
+  std::optional<Header> header;  // Empty if it was lost with a manifest.
+  bool restores = false;
+};
+
 class Writer {
  public:
   Writer(const BackupContext& context, Sources sources, const CreateOptions& options)
@@ -28,7 +45,8 @@ class Writer {
         session_(context, std::move(sources), context.sync) {}
 
   Result<BackupSummary> Run() {
-    TF_ASSIGN(newest_, FindNewest(*session_, {.check_certificate = context_.check_certificate}));
+    TF_ASSIGN(newest_, FindNewest(*session_, {.check_certificate = context_.check_certificate,
+                                              .minimum_version = options_.minimum_version}));
     TF_TRY(CreateDirectories(disk_, context_.directory));
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(context_.directory));
     // After a kill, names that are only in cache must become durable before they are relied on.
@@ -36,106 +54,242 @@ class Writer {
     TF_ASSIGN(folders_, ReadFolders(disk_, context_.directory));
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
-    if (!folders_.empty() && folders_.back().manifest.version() == newest_.header.version) {
-      TF_TRY(Continues(folders_.back()));
-    } else {
-      TF_ASSIGN(Manifest plan, Plan());
-      TF_TRY(Begin(std::move(plan)));
-      TF_TRY(Copy(folders_.back()));
-    }
+    TF_ASSIGN(const Route route, BringUpToDate());
     session_->ReleaseLease();
-    TF_ASSIGN(const std::vector<BackupSummary> summaries, Summarize(disk_, folders_));
-    return summaries.back();
+    if (gap_) {
+      return Error(Code::kPruned,
+                   "versions {} to {} are not backed up, because the source has pruned them. "
+                   "Versions {} to {} were saved in {}",
+                   Number(gap_->first), Number(gap_->last), Number(Next(gap_->last)),
+                   Number(version()), context_.directory);
+    }
+    BackupSummary summary = Summarize(folders_)[&route.end() - folders_.data()];
+    summary.oldest = route.snapshot().header.version;
+    summary.bytes = BytesOf(disk_, route.end());
+    return summary;
   }
 
  private:
-  // Checks that the source continues the directory, and finishes or drops an interrupted backup.
-  Status TakeUpLast() {
-    Folder& last = folders_.back();
-    TF_TRY(CheckSameLedger(last.manifest.newest.header, newest_.header, last.path));
-    TF_TRY(disk_.SyncDirectory(last.path));
-    if (last.manifest.version() > newest_.header.version) {
-      return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
-                   Number(newest_.header.version), last.path);
-    }
-    TF_ASSIGN(const std::vector<BackupSummary> summaries, Summarize(disk_, folders_));
-    if (options_.since && *options_.since < summaries.back().oldest) {
-      return Error(Code::kExists, "{} already starts at version {}: use another directory",
-                   context_.directory, Number(summaries.back().oldest));
-    }
-    if (last.finished) return CheckNothingIsMissing(last);
+  Version version() const { return newest_.header.version; }
 
-    Status resumed = Continues(last);
-    if (resumed.ok()) resumed = Copy(last);
-    if (resumed.code() != Code::kPruned) return resumed;
-    TF_TRY(RemoveFolder(disk_, last));
+  // Checks that the source belongs to the directory, and finishes or drops an interrupted backup.
+  Status TakeUpLast() {
+    for (const Folder& folder : folders_) {
+      if (folder.damage.code() == Code::kNewerFormat) return folder.damage;
+      if (!folder.manifest) continue;
+      TF_TRY(CheckSameLedger(folder.manifest->newest.header, newest_.header, folder.path));
+    }
+    const Folder& last = folders_.back();
+    if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
+    if (last.version > version()) {
+      return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
+                   Number(version()), last.path);
+    }
+    if (const std::optional<Manifest>& first = folders_.front().manifest;
+        options_.since && first && *options_.since < first->after) {
+      return Error(Code::kExists, "{} already starts at version {}: use another directory",
+                   context_.directory, Number(first->after));
+    }
+    if (last.finished) return {};
+
+    Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
+    if (resumed.ok()) resumed = Finish();
+    return last.manifest && !IsWorthAnotherPlan(resumed) ? resumed : DropLast();
+  }
+
+  static bool IsWorthAnotherPlan(const Status& error) {
+    return error.code() == Code::kPruned || error.code() == Code::kCorrupt;
+  }
+
+  Status DropLast() {
+    TF_TRY(RemoveFolder(disk_, folders_.back()));
     folders_.pop_back();
     return {};
   }
 
-  // Succeeds if the source has the folder's newest version in its history.
-  Status Continues(const Folder& folder) {
-    session_->pool().Reconsider();
-    TF_ASSIGN(const SnapshotHead head,
-              LeaseSnapshot(*session_, folder.manifest.version(), newest_.header));
-    if (head.header == folder.manifest.newest.header) return {};
-    return Error(Code::kMismatch, "{} has another history than the source", folder.path);
+  Result<Route> BringUpToDate() {
+    Status failure;
+    for (int attempts = 0;; ++attempts) {
+      const std::optional<Route> best = BestRoute();
+      TF_ASSIGN(const std::optional<Base> base, BaseOf(best));
+      if (best && Suffices(*best)) {
+        if (base->header == newest_.header) return *best;
+        return OtherHistory(version());
+      }
+      if (attempts == kMostAttempts) {
+        return failure.ok()
+                   ? Error(Code::kIo, "{} does not keep what is written to it", context_.directory)
+                   : failure;
+      }
+      failure = AddBackup(base);
+      if (failure.ok()) continue;
+      if (!IsWorthAnotherPlan(failure)) return failure;
+      if (!folders_.empty() && !folders_.back().finished) TF_TRY(DropLast());
+    }
   }
 
-  Result<Manifest> Plan() {
-    Manifest plan{
-        .newest = newest_, .after = newest_.header.version, .piece_bytes = session_->piece_bytes()};
-    std::optional<Version> snapshot = newest_.header.version;
-    if (folders_.empty()) {
-      plan.after = options_.since.value_or(plan.version());
-      snapshot = plan.after;
-      if (plan.after > plan.version()) {
+  bool Suffices(const Route& route) const {
+    return route.version() == version() && (!options_.full || route.legs.empty());
+  }
+
+  // The route to the newest version that can be restored. It is read through if the run's result is
+  // to rest on it.
+  std::optional<Route> BestRoute() {
+    while (true) {
+      const std::vector<VersionRange> ranges = RestorableRanges(folders_);
+      if (ranges.empty()) return std::nullopt;
+      Route route = *FindRoute(folders_, ranges.back().last);
+      if (options_.quick || (options_.full && !Suffices(route))) return route;
+      const Status read = ReadBack(route);
+      if (read.ok()) return route;
+      context_.runtime->Log(Severity::kWarning, "backup: doing without: " + read.message());
+    }
+  }
+
+  Status ReadBack(const Route& route) {
+    if (!snapshots_read_.contains(route.start->path)) {
+      TF_TRY(CheckSnapshot(context_, *route.start, Scrutiny::kChecksums));
+      snapshots_read_.insert(route.start->path);
+    }
+    for (const Leg& leg : route.legs) {
+      if (blocks_read_.contains({leg.folder->path, leg.after})) continue;
+      TF_TRY(CheckBlocks(context_, leg, Scrutiny::kChecksums));
+      blocks_read_.insert({leg.folder->path, leg.after});
+    }
+    return {};
+  }
+
+  Result<std::optional<Base>> BaseOf(const std::optional<Route>& route) const {
+    if (!route) return LastFinished();
+    TF_ASSIGN(const Header header, BackedUpHeader(context_, route->end(), route->version()));
+    return Base{.version = header.version, .header = header, .restores = true};
+  }
+
+  std::optional<Base> LastFinished() const {
+    for (const Folder& folder : folders_ | std::views::reverse) {
+      if (!folder.finished) continue;
+      if (!folder.manifest) return Base{.version = folder.version};
+      return Base{.version = folder.version, .header = folder.manifest->newest.header};
+    }
+    return std::nullopt;
+  }
+
+  Status OtherHistory(Version at) const {
+    return Error(Code::kMismatch, "{} has another history than the source, at version {}",
+                 context_.directory, Number(at));
+  }
+
+  // Succeeds if the source has the header in its history.
+  Status Continues(const Header& header) {
+    TF_ASSIGN(const Version floor, LowestFloor(header.version));
+    if (floor > header.version) {
+      return Error(Code::kPruned, "the source has pruned version {}", Number(header.version));
+    }
+    TF_ASSIGN(const SnapshotHead head, Lease(header.version));
+    return head.header == header ? Status() : OtherHistory(header.version);
+  }
+
+  Result<SnapshotHead> Lease(Version leased) {
+    session_->pool().Reconsider();
+    return LeaseSnapshot(*session_, leased, newest_.header);
+  }
+
+  // The oldest version that any source holds. It asks no further once one holds `wanted`.
+  Result<Version> LowestFloor(Version wanted) {
+    const auto lowest = [](const std::vector<Offer>& offers) {
+      return std::ranges::min(offers, {}, &Offer::floor).floor;
+    };
+    const SourcePool::Survey survey = session_->pool().AskForOffers(
+        [](const Offer&) { return Status(); },
+        [&](const auto& offers) { return !offers.empty() && lowest(offers) <= wanted; });
+    if (survey.offers.empty()) return survey.error;
+    return lowest(survey.offers);
+  }
+
+  Result<Manifest> Plan(const std::optional<Base>& base) {
+    Manifest plan{.newest = newest_, .piece_bytes = session_->piece_bytes()};
+    TF_ASSIGN(const Version floor, LowestFloor(Version{0}));
+    std::optional<Version> snapshot;
+    if (!base) {
+      snapshot = plan.after = options_.since.value_or(version());
+      if (plan.after > version()) {
         return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
-                     Number(plan.after), Number(plan.version()));
+                     Number(plan.after), Number(version()));
       }
-    } else if (const Status continues = Continues(folders_.back()); continues.ok()) {
-      plan.after = folders_.back().manifest.version();
-      if (!options_.full) snapshot.reset();
-    } else if (continues.code() != Code::kPruned) {
-      return continues;
+    } else if (floor > base->version) {
+      snapshot = plan.after = std::min(floor, version());
+    } else {
+      if (base->header) TF_TRY(Continues(*base->header));
+      plan.after = base->version;
+      if (!base->restores) snapshot = plan.after;
+      if (options_.full) snapshot = version();
     }
 
     // A restore of any earlier version will need this.
-    if (plan.after < plan.version()) TF_TRY(context_.confirm_earlier(newest_, {}).status());
+    if (plan.after < version()) TF_TRY(context_.confirm_earlier(newest_, {}).status());
     if (snapshot) {
-      session_->pool().Reconsider();
-      TF_ASSIGN(plan.snapshot, LeaseSnapshot(*session_, *snapshot, newest_.header));
+      TF_ASSIGN(plan.snapshot, Lease(*snapshot));
     }
+    if (snapshot && floor == Version{0}) {
+      session_->pool().Reconsider();
+      TF_ASSIGN(AnchoredRecords genesis, FetchRecords(*session_, Version{0}, newest_.header));
+      plan.genesis = {.header = genesis.version.header, .path = std::move(genesis.path)};
+    }
+    TF_TRY(CheckGenesisOf(context_, plan).During("the source"));
     return plan;
   }
 
-  Status Begin(Manifest plan) {
-    const std::string name = FolderName(plan.version());
-    const Folder& folder = folders_.emplace_back(Folder{
-        .name = name, .path = JoinPath(context_.directory, name), .manifest = std::move(plan)});
+  Status AddBackup(const std::optional<Base>& base) {
+    Folder folder{.version = version()};
+    if (!folders_.empty() && folders_.back().version == version()) {
+      folder.number = folders_.back().number + 1;
+    }
+    folder.path = JoinPath(context_.directory, folder.name());
+    TF_ASSIGN(folder.manifest, Plan(base));
     TF_TRY(CreateDirectories(disk_, folder.path));
-    return WriteCheckedFile(disk_, folder.PathOf(kPlanFile), EncodeManifest(folder.manifest));
+    TF_TRY(WriteCheckedFile(disk_, folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
+    folders_.push_back(std::move(folder));
+    return Finish();
   }
 
-  // History goes first, because it is what a source with a retention window loses first.
-  Status Copy(Folder& folder) {
+  // Copies what the last folder lacks. History goes first, because it is what a source with a
+  // retention window loses first.
+  Status Finish() {
+    Folder& folder = folders_.back();
+    const Version after = folder.manifest->after;
     TF_TRY(CopyHistory(folder));
-    if (folder.manifest.snapshot) TF_TRY(CopySnapshot(folder));
-    TF_TRY(RemoveHalfWritten(folder));
+    if (folder.manifest->snapshot) TF_TRY(CopySnapshot(folder));
+    // A run that resumes may cut its files differently from the one that was interrupted.
+    TF_TRY(RemoveHalfWritten(disk_, folder));
+
+    Folder written = folder;
+    if (!ReadFolder(disk_, written)) return Missing(folder.PathOf(kPlanFile));
+    TF_TRY(CheckFolder(context_, written, Scrutiny::kChecksums));
     TF_TRY(disk_.Rename(folder.PathOf(kPlanFile), folder.PathOf(kManifestFile)));
     TF_TRY(disk_.SyncDirectory(folder.path));
+    NoteGapBefore(after);
+    folder = std::move(written);
     folder.finished = true;
+    snapshots_read_.insert(folder.path);
+    blocks_read_.insert({folder.path, after});
     return {};
+  }
+
+  void NoteGapBefore(Version saved) {
+    const std::optional<Base> base = LastFinished();
+    if (!base) return;
+    const std::vector<VersionRange> ranges = RestorableRanges(folders_);
+    const Version reached = ranges.empty() ? base->version : ranges.back().last;
+    if (saved > Next(reached)) gap_ = {gap_ ? gap_->first : Next(reached), Previous(saved)};
   }
 
   Status CopyHistory(const Folder& folder) {
     const HistoryRange range{
-        .after = folder.history.empty() ? folder.manifest.after : folder.history.back().last,
-        .anchor = folder.manifest.newest.header,
+        .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
+        .anchor = folder.manifest->newest.header,
         .prove_each = true};
     if (range.after == range.anchor.version) return {};
-    session_->pool().Reconsider();
-    TF_TRY(LeaseSnapshot(*session_, range.after, range.anchor).status());
+    TF_TRY(Lease(range.after).status());
     return FetchHistory(*session_, range, [&](const HistoryBatch& batch) {
       const HistoryFile file{.after = batch.parent.version, .last = batch.last().header.version};
       return WriteCheckedFile(disk_, folder.PathOf(file.name()), wire::Encode(batch));
@@ -143,7 +297,7 @@ class Writer {
   }
 
   Status CopySnapshot(const Folder& folder) {
-    const Header& header = folder.manifest.snapshot->header;
+    const Header& header = folder.manifest->snapshot->header;
     session_->HoldLease(header.version);
     TF_ASSIGN(const AnchoredRecords records, FetchRecords(*session_, header.version, header));
     TF_TRY(WriteCheckedFile(disk_, folder.PathOf(kRecordsFile), wire::Encode(records)));
@@ -152,21 +306,16 @@ class Writer {
     });
   }
 
-  // A run that resumes may cut its files differently from the one that was interrupted.
-  Status RemoveHalfWritten(const Folder& folder) {
-    TF_ASSIGN(const std::vector<std::string> files, disk_.List(folder.path));
-    for (const std::string& file : files) {
-      if (file.ends_with(".new")) TF_TRY(disk_.Remove(folder.PathOf(file)));
-    }
-    return {};
-  }
-
   const BackupContext& context_;
   Disk& disk_;
   const CreateOptions& options_;
   BackupSession session_;
   Committed newest_;
   std::vector<Folder> folders_;
+  // What this run has read back, by folder. Blocks count from a version to the folder's end.
+  std::set<std::string> snapshots_read_;
+  std::set<std::pair<std::string, Version>> blocks_read_;
+  std::optional<VersionRange> gap_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -13,17 +14,24 @@ namespace tallyfold::backup {
 namespace {
 
 constexpr std::string_view kMagic = "tallyfold-backup";
-constexpr std::uint32_t kFormat = 1;
+// A manifest is written in the lowest format that can hold it.
+constexpr std::uint32_t kFirstFormat = 1;
+constexpr std::uint32_t kGenesisFormat = 2;
+constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
 constexpr std::string_view kHistoryStart = "history-";
 constexpr std::size_t kVersionDigits = 20;
 
-// Gives version 0 for anything but digits. Callers check the name by spelling it again.
-Version VersionIn(std::string_view name, std::size_t offset) {
+// Gives 0 for anything but digits. Callers check the name by spelling it again.
+std::uint64_t NumberIn(std::string_view name, std::size_t offset) {
   const std::string_view digits = name.substr(std::min(offset, name.size()), kVersionDigits);
   std::uint64_t number = 0;
   std::from_chars(digits.data(), digits.data() + digits.size(), number);
-  return Version{number};
+  return number;
+}
+
+Version VersionIn(std::string_view name, std::size_t offset) {
+  return Version{NumberIn(name, offset)};
 }
 
 std::optional<HistoryFile> HistoryFileNamed(std::string_view name) {
@@ -33,44 +41,55 @@ std::optional<HistoryFile> HistoryFileNamed(std::string_view name) {
   return file;
 }
 
-// Gives nothing for a folder that was made, or emptied, just before a crash.
-Result<std::optional<Folder>> ReadFolder(Disk& disk, const std::string& directory,
-                                         const std::string& name) {
-  Folder folder{.name = name, .path = JoinPath(directory, name)};
-  TF_ASSIGN(const std::vector<std::string> files, disk.List(folder.path));
-  for (const std::string& file : files) {
-    if (const auto prefix = PrefixNamed(file)) folder.chunks.push_back(*prefix);
-    if (const auto history = HistoryFileNamed(file)) folder.history.push_back(*history);
-  }
-  std::sort(folder.chunks.begin(), folder.chunks.end());
+bool IsContents(std::string_view name) {
+  return name == kRecordsFile || PrefixNamed(name) || HistoryFileNamed(name);
+}
 
-  const auto has = [&](std::string_view file) { return std::ranges::count(files, file) > 0; };
-  folder.finished = has(kManifestFile);
-  if (!folder.finished && !has(kPlanFile)) {
-    if (folder.chunks.empty() && folder.history.empty() && !has(kRecordsFile)) return std::nullopt;
-    return Error(Code::kCorrupt, "{} is missing", folder.PathOf(kManifestFile));
-  }
+bool IsHalfWritten(std::string_view name) {
+  if (!name.ends_with(kHalfWrittenEnd)) return false;
+  name.remove_suffix(kHalfWrittenEnd.size());
+  return name == kPlanFile || IsContents(name);
+}
 
+Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
   const std::string path = folder.PathOf(folder.finished ? kManifestFile : kPlanFile);
-  TF_ASSIGN(const std::string bytes, ReadCheckedFile(disk, path));
-  const Result<Manifest> manifest = DecodeManifest(bytes);
+  const Result<std::string> bytes = ReadCheckedFile(disk, path);
+  if (bytes.status().code() == Code::kNotFound) return Missing(path);
+  TF_TRY(bytes.status());
+  Result<Manifest> manifest = DecodeManifest(*bytes);
   TF_TRY(manifest.status().During(path));
-  folder.manifest = *manifest;
-  if (FolderName(manifest->version()) != name) {
+  if (manifest->version() != folder.version) {
     return Error(Code::kMismatch, "{} belongs to {}", path, FolderName(manifest->version()));
   }
-  return folder;
+  return manifest;
+}
+
+void NoteMissingFiles(Folder& folder, bool has_records) {
+  const Manifest& manifest = *folder.manifest;
+  if (manifest.snapshot) {
+    const std::vector<Prefix> missing = Uncovered(Prefix{}, folder.chunks);
+    if (!missing.empty()) folder.LoseSnapshot(Missing(folder.PathOf(NameOf(missing.front()))));
+    if (!has_records) folder.LoseSnapshot(Missing(folder.PathOf(kRecordsFile)));
+  }
+  Version reached = manifest.after;
+  for (const HistoryFile& file : folder.history) {
+    if (file.after == reached) reached = file.last;
+  }
+  if (reached >= folder.version) return;
+  folder.LoseHistoryAfter(reached, Missing(fmt::format("{}{:0{}}-*", folder.PathOf(kHistoryStart),
+                                                       Number(Next(reached)), kVersionDigits)));
 }
 
 }  // namespace
 
 std::string EncodeManifest(const Manifest& manifest) {
   std::string out(kMagic);
-  PutFixed32(out, kFormat);
+  PutFixed32(out, manifest.genesis ? kGenesisFormat : kFirstFormat);
   wire::PutCommitted(out, manifest.newest);
   PutVarint(out, Number(manifest.after));
   PutVarint(out, manifest.piece_bytes);
   PutBytes(out, manifest.snapshot ? wire::Encode(*manifest.snapshot) : "");
+  if (manifest.genesis) PutBytes(out, wire::Encode(*manifest.genesis));
   return out;
 }
 
@@ -78,21 +97,31 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
   Reader reader(bytes);
   if (reader.ReadRaw(kMagic.size()) != kMagic) reader.Fail();
   const std::uint32_t format = reader.ReadFixed32();
-  if (format > kFormat) {
+  if (format > kGenesisFormat) {
     return Error(Code::kNewerFormat, "the backup has format {}, and this release reads {}", format,
-                 kFormat);
+                 kGenesisFormat);
   }
   Manifest manifest;
   manifest.newest = wire::ReadCommitted(reader);
   manifest.after = Version{reader.ReadVarint()};
   manifest.piece_bytes = reader.ReadVarint();
   const std::string_view snapshot = reader.ReadBytes();
-  if (format != kFormat || manifest.after > manifest.version()) reader.Fail();
+  const std::string_view genesis = format == kGenesisFormat ? reader.ReadBytes() : "";
+  if (format < kFirstFormat || manifest.after > manifest.version()) reader.Fail();
   TF_TRY(reader.Finish("backup manifest"));
   if (!snapshot.empty()) {
     TF_ASSIGN(manifest.snapshot, wire::DecodeSnapshotHead(snapshot));
   }
+  if (format == kGenesisFormat) {
+    TF_ASSIGN(manifest.genesis, wire::DecodeSnapshotHead(genesis));
+  }
   return manifest;
+}
+
+std::optional<Header> Manifest::first_header() const {
+  if (genesis) return genesis->header;
+  if (snapshot && snapshot->header.version == Version{0}) return snapshot->header;
+  return std::nullopt;
 }
 
 std::string HistoryFile::name() const {
@@ -100,52 +129,117 @@ std::string HistoryFile::name() const {
                      Number(last), kVersionDigits);
 }
 
+std::string Folder::name() const { return FolderName(version, number); }
+
 std::string Folder::PathOf(std::string_view file) const { return JoinPath(path, file); }
 
-std::string FolderName(Version version) {
-  return fmt::format("{}{:0{}}", kFolderStart, Number(version), kVersionDigits);
+std::vector<std::string> Folder::SnapshotFiles() const {
+  if (!manifest || !manifest->snapshot) return {};
+  std::vector<std::string> names = {std::string(kRecordsFile)};
+  for (const Prefix& prefix : chunks) names.push_back(NameOf(prefix));
+  return names;
+}
+
+void Folder::LoseSnapshot(const Status& cause) {
+  if (damage.ok()) damage = cause;
+  snapshot_usable = false;
+}
+
+void Folder::LoseHistoryAfter(Version last_good, const Status& cause) {
+  if (damage.ok()) damage = cause;
+  history_end = std::min(history_end, last_good);
+}
+
+void Folder::LoseAll(const Status& cause) {
+  LoseSnapshot(cause);
+  LoseHistoryAfter(Version{0}, cause);
+  manifest.reset();
+}
+
+std::string FolderName(Version version, std::uint64_t number) {
+  return fmt::format("{}{:0{}}{}", kFolderStart, Number(version), kVersionDigits,
+                     number > 1 ? fmt::format("-{}", number) : "");
+}
+
+Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is missing", path); }
+
+bool ReadFolder(Disk& disk, Folder& folder) {
+  folder = {.version = folder.version, .number = folder.number, .path = folder.path};
+  const Result<std::vector<std::string>> files = disk.List(folder.path);
+  const auto has = [&](std::string_view file) {
+    return files.ok() && std::ranges::count(*files, file) > 0;
+  };
+  // Only a plan shows that a backup never finished, so that nobody has relied on it.
+  folder.finished = has(kManifestFile) || !has(kPlanFile);
+  if (!files.ok()) {
+    folder.LoseAll(files.status());
+    return true;
+  }
+  if (!has(kManifestFile) && !has(kPlanFile) && std::ranges::none_of(*files, IsContents)) {
+    return false;
+  }
+  for (const std::string& file : *files) {
+    if (const auto prefix = PrefixNamed(file)) folder.chunks.push_back(*prefix);
+    if (const auto history = HistoryFileNamed(file)) folder.history.push_back(*history);
+  }
+  std::sort(folder.chunks.begin(), folder.chunks.end());
+
+  Result<Manifest> manifest = ReadManifest(disk, folder);
+  if (!manifest.ok()) {
+    folder.LoseAll(manifest.status());
+    return true;
+  }
+  folder.manifest = *std::move(manifest);
+  folder.snapshot_usable = folder.manifest->snapshot.has_value();
+  folder.history_end = folder.version;
+  NoteMissingFiles(folder, has(kRecordsFile));
+  return true;
 }
 
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory) {
   TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
   std::vector<Folder> folders;
+  std::optional<Header> first;
   for (const std::string& name : names) {
-    if (FolderName(VersionIn(name, kFolderStart.size())) != name) continue;
-    TF_ASSIGN(std::optional<Folder> folder, ReadFolder(disk, directory, name));
-    if (!folder) continue;
-    folders.push_back(*std::move(folder));
-    TF_TRY(CheckSameLedger(folders.back().manifest.newest.header,
-                           folders.front().manifest.newest.header, folders.back().path));
+    const std::uint64_t number = NumberIn(name, kFolderStart.size() + kVersionDigits + 1);
+    Folder folder{.version = VersionIn(name, kFolderStart.size()),
+                  .number = std::max<std::uint64_t>(number, 1),
+                  .path = JoinPath(directory, name)};
+    if (folder.name() != name || !ReadFolder(disk, folder)) continue;
+    if (folder.manifest) {
+      if (!first) first = folder.manifest->newest.header;
+      TF_TRY(CheckSameLedger(folder.manifest->newest.header, *first, folder.path));
+    }
+    folders.push_back(std::move(folder));
   }
+  std::ranges::sort(folders, {},
+                    [](const Folder& folder) { return std::pair(folder.version, folder.number); });
   return folders;
 }
 
-Status CheckNothingIsMissing(const Folder& folder) {
-  if (folder.manifest.snapshot) {
-    const std::vector<Prefix> missing = Uncovered(Prefix{}, folder.chunks);
-    if (!missing.empty()) {
-      return Error(Code::kCorrupt, "{} is missing", folder.PathOf(NameOf(missing.front())));
-    }
+std::uint64_t BytesOf(Disk& disk, const Folder& folder) {
+  const Result<std::vector<std::string>> names = disk.List(folder.path);
+  if (!names.ok()) return 0;
+  std::uint64_t total = 0;
+  for (const std::string& name : *names) {
+    // A backup that is being written renames its files.
+    const Result<std::unique_ptr<File>> file = disk.Open(folder.PathOf(name), OpenMode::kRead);
+    const Result<std::uint64_t> bytes = file.ok() ? (*file)->Size() : file.status();
+    if (bytes.ok()) total += *bytes;
   }
-  Version reached = folder.manifest.after;
-  for (const HistoryFile& file : folder.history) {
-    if (file.after == reached) reached = file.last;
-  }
-  if (reached != folder.manifest.version()) {
-    return Error(Code::kCorrupt, "{}{:0{}}-* is missing", folder.PathOf(kHistoryStart),
-                 Number(Next(reached)), kVersionDigits);
-  }
-  return {};
+  return total;
 }
 
 Status RemoveFolder(Disk& disk, const Folder& folder) {
   TF_CHECK(!folder.finished);
-  TF_ASSIGN(const std::vector<std::string> files, disk.List(folder.path));
-  for (const std::string& file : files) {
-    if (file != kPlanFile) TF_TRY(disk.Remove(folder.PathOf(file)));
-  }
-  TF_TRY(disk.SyncDirectory(folder.path));
-  return RemoveAll(disk, folder.path);
+  TF_TRY(RemoveHalfWritten(disk, folder));
+  TF_TRY(RemoveOwnFiles(disk, folder.path, IsContents));
+  TF_TRY(RemoveFile(disk, folder.PathOf(kPlanFile)));
+  return RemoveIfEmpty(disk, folder.path);
+}
+
+Status RemoveHalfWritten(Disk& disk, const Folder& folder) {
+  return RemoveOwnFiles(disk, folder.path, IsHalfWritten);
 }
 
 Status CheckSameLedger(const Header& header, const Header& expected, std::string_view what) {

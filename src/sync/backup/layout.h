@@ -6,6 +6,8 @@
 //   backup-<version>/records    the snapshot version's own records
 //   backup-<version>/chunk-*    the snapshot, one proved subtree a file
 //   backup-<version>/history-*  the blocks, each with its header and its path in <version>
+//
+// Further backups of the same version are named backup-<version>-2, and so on.
 
 #include <optional>
 #include <string>
@@ -28,8 +30,13 @@ struct Manifest {
   std::optional<SnapshotHead> snapshot;
   // The limit that its chunks were cut to, which tells a restore how many fit in memory.
   std::uint64_t piece_bytes = 0;
+  // Version 0 with its path, and no frontier. A backup has it if it has a snapshot, and its source
+  // still held that version.
+  std::optional<SnapshotHead> genesis;
 
   Version version() const { return newest.header.version; }
+  // The header of version 0, if the manifest has it anywhere.
+  std::optional<Header> first_header() const;
 };
 
 std::string EncodeManifest(const Manifest& manifest);
@@ -43,29 +50,51 @@ struct HistoryFile {
   std::string name() const;
 };
 
-// One backup as it lies on disk.
+// One backup as it lies on disk, and what is known to be wrong with it.
 struct Folder {
-  std::string name;
+  Version version{};
+  std::uint64_t number = 1;  // Among the backups of that version.
   std::string path;
   bool finished = false;
-  Manifest manifest;
+  std::optional<Manifest> manifest;  // Empty if it is missing or damaged.
   std::vector<Prefix> chunks;        // Ascending.
   std::vector<HistoryFile> history;  // Ascending.
 
+  Status damage;  // The first that was found.
+  bool snapshot_usable = false;
+  Version history_end{};  // The blocks are usable from the manifest's `after` up to this version.
+
+  std::string name() const;
   std::string PathOf(std::string_view file) const;
+  // The names of the snapshot's files, if it has one.
+  std::vector<std::string> SnapshotFiles() const;
+
+  // Each gives up a part, for a reason that is an error.
+  void LoseSnapshot(const Status& cause);
+  void LoseHistoryAfter(Version last_good, const Status& cause);
+  void LoseAll(const Status& cause);
 };
 
-std::string FolderName(Version version);
+std::string FolderName(Version version, std::uint64_t number = 1);
 
-// Every backup in the directory, oldest first. It fails, naming the backup, if a manifest is
-// damaged or missing, or if they are not all of one ledger.
+// The damage of a backup that lacks this file.
+Status Missing(std::string_view path);
+
+// Reads the folder's manifest and the names of its files again. A failure is noted as its damage.
+// Returns false if it holds nothing, like one that was made or emptied just before a crash.
+bool ReadFolder(Disk& disk, Folder& folder);
+
+// Every backup in the directory, oldest first. It fails, naming the backup, if they are not all of
+// one ledger.
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory);
 
-// Names the first file that a finished backup should have and does not.
-Status CheckNothingIsMissing(const Folder& folder);
+// The size of the files that can be opened.
+std::uint64_t BytesOf(Disk& disk, const Folder& folder);
 
 // Removes an unfinished backup, in an order that leaves it recognisable after a crash.
 Status RemoveFolder(Disk& disk, const Folder& folder);
+// Removes the files that an interrupted run had not yet given their names.
+Status RemoveHalfWritten(Disk& disk, const Folder& folder);
 
 // kMismatch, naming `what`, unless the two headers have one ledger and one validator set.
 Status CheckSameLedger(const Header& header, const Header& expected, std::string_view what);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/worker_pool.h"
 #include "disk/files.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -18,7 +19,7 @@ constexpr Duration kShowEvery = std::chrono::milliseconds(250);
 template <typename T>
 Result<T> ReadFile(Disk& disk, const std::string& path, Result<T> (*decode)(std::string_view)) {
   const Result<std::string> bytes = ReadCheckedFile(disk, path);
-  if (bytes.status().code() == Code::kNotFound) return Error(Code::kCorrupt, "{} is missing", path);
+  if (bytes.status().code() == Code::kNotFound) return Missing(path);
   TF_TRY(bytes.status());
   Result<T> decoded = decode(*bytes);
   TF_TRY(decoded.status().During(path));
@@ -30,7 +31,7 @@ class FolderSource final : public Source {
  public:
   FolderSource(Disk& disk, const Folder& folder) : disk_(disk), folder_(folder) {}
 
-  std::string name() const override { return folder_.name; }
+  std::string name() const override { return folder_.name(); }
 
   Result<Chunk> ReadChunk(const ChunkRequest& request, Duration) override {
     const auto after =
@@ -62,18 +63,48 @@ SyncOptions WithErrorsPassed(SyncOptions options) {
   return options;
 }
 
-Result<std::uint64_t> BytesOf(Disk& disk, const Folder& folder) {
-  TF_ASSIGN(const std::vector<std::string> files, disk.List(folder.path));
-  std::uint64_t total = 0;
-  for (const std::string& name : files) {
-    const Result<std::unique_ptr<File>> file = disk.Open(folder.PathOf(name), OpenMode::kRead);
-    // A backup that is being written renames its files.
-    if (file.status().code() == Code::kNotFound) continue;
-    TF_TRY(file.status());
-    TF_ASSIGN(const std::uint64_t bytes, (*file)->Size());
-    total += bytes;
+Status CheckChecksum(Disk& disk, const std::string& path) {
+  const Status read = ReadCheckedFile(disk, path).status();
+  return read.code() == Code::kNotFound ? Missing(path) : read;
+}
+
+Status CheckSnapshotChecksums(const BackupContext& context, const Folder& folder) {
+  const std::vector<std::string> files = folder.SnapshotFiles();
+  WorkerPool readers(*context.runtime, "checksums",
+                     RequestsThatFit(context.sync, folder.manifest->piece_bytes));
+  return readers.TryEach(files.size(), [&](std::size_t index) {
+    return CheckChecksum(*context.disk, folder.PathOf(files[index]));
+  });
+}
+
+Status ProveSnapshot(const BackupContext& context, const Folder& folder) {
+  const Header& header = folder.manifest->snapshot->header;
+  BackupSession session = ReadingSession(context, folder);
+  TF_TRY(FetchRecords(*session, header.version, header).status());
+  return FetchChunks(*session, header, {}, [](const Chunk&) { return Status(); });
+}
+
+Result<HistoryBatch> ProveHistoryFile(Disk& disk, const Folder& folder, const HistoryFile& file) {
+  const std::string path = folder.PathOf(file.name());
+  TF_ASSIGN(HistoryBatch batch, ReadFile(disk, path, wire::DecodeHistoryBatch));
+  const HistoryRequest request{.after = file.after, .last = file.last, .prove_each = true};
+  TF_TRY(CheckHistory(batch, request, folder.manifest->newest.header).During(path));
+  if (batch.last().header.version != file.last) return Error(Code::kCorrupt, "{} is short", path);
+  return batch;
+}
+
+// Visits the history files that hold any version after `after`, up to `last`, and shows progress.
+Status ForHistoryFiles(const BackupContext& context, const Folder& folder, Version after,
+                       Version last, const std::function<Status(const HistoryFile&)>& visit) {
+  BackupSession session = ReadingSession(context, folder);
+  session->meter().Begin(SyncPhase::kHistory, last);
+  for (const HistoryFile& file : folder.history) {
+    if (file.last <= after || file.after >= last) continue;
+    TF_TRY(visit(file));
+    session->meter().Update(Number(file.last) - Number(file.after),
+                            Number(file.last) - Number(after), Number(last) - Number(after));
   }
-  return total;
+  return {};
 }
 
 }  // namespace
@@ -100,117 +131,89 @@ BackupSession::~BackupSession() {
 
 BackupSession ReadingSession(const BackupContext& context, const Folder& folder) {
   SyncOptions options = context.sync;
-  options.requests = RequestsThatFit(options, folder.manifest.piece_bytes);
+  options.requests = RequestsThatFit(options, folder.manifest->piece_bytes);
   // A file that cannot be read now will be no better in a moment.
   options.pool.patience = {};
   return {context, OneSource(std::make_unique<FolderSource>(*context.disk, folder)), options};
 }
 
-Status CheckManifest(const BackupContext& context, const Folder& folder) {
-  const Manifest& manifest = folder.manifest;
-  Status status = context.check_certificate(manifest.newest);
-  if (status.ok() && manifest.snapshot) {
-    status = CheckSnapshotHead(*manifest.snapshot, manifest.snapshot->header.version,
-                               manifest.newest.header);
-  }
-  TF_TRY(status.During(folder.PathOf(kManifestFile)));
-  return CheckNothingIsMissing(folder);
+Status CheckManifest(const BackupContext& context, Folder& folder) {
+  if (!folder.manifest) return {};
+  const Manifest& manifest = *folder.manifest;
+  const auto check = [&, &anchor = manifest.newest.header]() -> Status {
+    TF_TRY(context.check_certificate(manifest.newest));
+    if (const auto& head = manifest.snapshot) {
+      TF_TRY(CheckSnapshotHead(*head, head->header.version, anchor));
+    }
+    if (const auto& head = manifest.genesis) {
+      TF_TRY(CheckAnchored(head->header, Version{0}, head->path, anchor));
+    }
+    return CheckGenesisOf(context, manifest);
+  };
+  Status status = check().During(folder.PathOf(kManifestFile));
+  if (status.code() == Code::kMismatch) return status;
+  if (!status.ok()) folder.LoseAll(status);
+  return {};
+}
+
+Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest) {
+  const std::optional<Header> first = manifest.first_header();
+  return first && context.check_genesis ? context.check_genesis(*first) : Status();
 }
 
 Status ReadHistory(const BackupContext& context, const Folder& folder, Version after, Version last,
                    const HistoryConsumer& consume) {
-  BackupSession session = ReadingSession(context, folder);
-  session->meter().Begin(SyncPhase::kHistory, last);
-  for (const HistoryFile& file : folder.history) {
-    if (file.last <= after || file.after >= last) continue;
-    const std::string path = folder.PathOf(file.name());
-    TF_ASSIGN(HistoryBatch batch, ReadFile(*context.disk, path, wire::DecodeHistoryBatch));
-    const HistoryRequest request{.after = file.after, .last = file.last, .prove_each = true};
-    TF_TRY(CheckHistory(batch, request, folder.manifest.newest.header).During(path));
-    if (batch.last().header.version != file.last) return Error(Code::kCorrupt, "{} is short", path);
-    TF_TRY(consume(std::move(batch)));
-    session->meter().Update(Number(file.last) - Number(file.after),
-                            Number(file.last) - Number(after), Number(last) - Number(after));
-  }
-  return {};
+  return ForHistoryFiles(context, folder, after, last, [&](const HistoryFile& file) -> Status {
+    TF_ASSIGN(HistoryBatch batch, ProveHistoryFile(*context.disk, folder, file));
+    return consume(std::move(batch));
+  });
 }
 
 Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version) {
-  const Manifest& manifest = folder.manifest;
+  const Manifest& manifest = *folder.manifest;
   if (version == manifest.version()) return manifest.newest.header;
   if (manifest.snapshot && version == manifest.snapshot->header.version) {
     return manifest.snapshot->header;
   }
-  Header header;
-  TF_TRY(ReadHistory(context, folder, Previous(version), version, [&](const HistoryBatch& batch) {
-    header = batch.versions[Number(version) - Number(Next(batch.parent.version))].header;
-    return Status();
-  }));
-  return header;
+  const auto file = std::ranges::find_if(folder.history, [&](const HistoryFile& candidate) {
+    return candidate.after <= version && version <= candidate.last;
+  });
+  TF_CHECK(file != folder.history.end());
+  TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(*context.disk, folder, *file));
+  if (version == file->after) return batch.parent;
+  return batch.versions[Number(version) - Number(Next(file->after))].header;
 }
 
-Status VerifyFolder(const BackupContext& context, const Folder& folder, const Folder* previous) {
-  const Manifest& manifest = folder.manifest;
-  TF_TRY(CheckManifest(context, folder));
-  if (manifest.snapshot) {
-    const Header& header = manifest.snapshot->header;
-    BackupSession session = ReadingSession(context, folder);
-    TF_TRY(FetchRecords(*session, header.version, header).status());
-    TF_TRY(FetchChunks(*session, header, {}, [](const Chunk&) { return Status(); }));
-  }
-  return ReadHistory(context, folder, manifest.after, manifest.version(), [&](const auto& batch) {
-    if (previous == nullptr || batch.parent.version != previous->manifest.version() ||
-        batch.parent == previous->manifest.newest.header) {
-      return Status();
-    }
-    return Error(Code::kMismatch, "{} has another history than {}", folder.path, previous->name);
+Status CheckSnapshot(const BackupContext& context, Folder& folder, Scrutiny scrutiny) {
+  Status status = scrutiny == Scrutiny::kProofs ? ProveSnapshot(context, folder)
+                                                : CheckSnapshotChecksums(context, folder);
+  if (!status.ok()) folder.LoseSnapshot(status);
+  return status;
+}
+
+Status CheckBlocks(const BackupContext& context, const Leg& leg, Scrutiny scrutiny) {
+  Folder& folder = *leg.folder;
+  return ForHistoryFiles(context, folder, leg.after, leg.last, [&](const HistoryFile& file) {
+    Status status = scrutiny == Scrutiny::kProofs
+                        ? ProveHistoryFile(*context.disk, folder, file).status()
+                        : CheckChecksum(*context.disk, folder.PathOf(file.name()));
+    if (!status.ok()) folder.LoseHistoryAfter(file.after, status);
+    return status;
   });
 }
 
-Result<std::vector<BackupSummary>> Summarize(Disk& disk, const std::vector<Folder>& folders) {
-  std::vector<BackupSummary> summaries;
-  for (const Folder& folder : folders) {
-    const Manifest& manifest = folder.manifest;
-    BackupSummary summary{
-        .name = folder.name, .finished = folder.finished, .newest = manifest.newest.header};
-    if (manifest.snapshot) summary.snapshot = manifest.snapshot->header.version;
-    if (!summaries.empty() && summaries.back().finished &&
-        summaries.back().newest.version == manifest.after) {
-      summary.oldest = summaries.back().oldest;
-    } else if (summary.snapshot) {
-      summary.oldest = *summary.snapshot;
-    } else {
-      return Error(Code::kCorrupt, "{} needs {}, which is missing", folder.path,
-                   FolderName(manifest.after));
-    }
-    TF_ASSIGN(summary.bytes, BytesOf(disk, folder));
-    summaries.push_back(std::move(summary));
-  }
-  return summaries;
+Status CheckRoute(const BackupContext& context, const Route& route, Scrutiny scrutiny) {
+  TF_TRY(CheckSnapshot(context, *route.start, scrutiny));
+  for (const Leg& leg : route.legs) TF_TRY(CheckBlocks(context, leg, scrutiny));
+  return {};
+}
+
+Status CheckFolder(const BackupContext& context, Folder& folder, Scrutiny scrutiny) {
+  if (!folder.manifest) return folder.damage;
+  if (folder.snapshot_usable) std::ignore = CheckSnapshot(context, folder, scrutiny);
+  std::ignore =
+      CheckBlocks(context, {&folder, folder.manifest->after, folder.history_end}, scrutiny);
+  return folder.damage;
 }
 
 }  // namespace tallyfold::backup
-
-namespace tallyfold {
-
-Result<std::vector<BackupSummary>> ListBackups(const BackupContext& context) {
-  TF_ASSIGN(const auto folders, backup::ReadFolders(*context.disk, context.directory));
-  return backup::Summarize(*context.disk, folders);
-}
-
-Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
-  TF_ASSIGN(const auto folders, backup::ReadFolders(*context.disk, context.directory));
-  TF_ASSIGN(auto summaries, backup::Summarize(*context.disk, folders));
-  const backup::Folder* previous = nullptr;
-  for (const backup::Folder& folder : folders) {
-    if (!folder.finished) continue;
-    TF_TRY(backup::VerifyFolder(context, folder, previous));
-    previous = &folder;
-  }
-  if (previous == nullptr) {
-    return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
-  }
-  return summaries;
-}
-
-}  // namespace tallyfold

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "sync/backup/backup.h"
-#include "sync/backup/layout.h"
+#include "sync/backup/catalog.h"
 #include "sync/history_fetch.h"
 
 namespace tallyfold::backup {
@@ -29,8 +29,11 @@ class BackupSession {
 // A session whose one source is the folder's files. The folder must outlive it.
 BackupSession ReadingSession(const BackupContext& context, const Folder& folder);
 
-// Checks the certificate, the snapshot's head, and that no file is missing.
-Status CheckManifest(const BackupContext& context, const Folder& folder);
+// Checks the certificate, and the heads of the snapshot and version 0. A manifest that fails is
+// noted as the folder's damage. The only error is kMismatch, for a backup of another ledger.
+Status CheckManifest(const BackupContext& context, Folder& folder);
+// Asks the context about the version 0 that the manifest shows, if it shows one.
+Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest);
 
 // Proves the folder's history files that hold any version after `after`, up to `last`, and gives
 // them to `consume` in order and whole.
@@ -40,10 +43,18 @@ Status ReadHistory(const BackupContext& context, const Folder& folder, Version a
 // The proved header of a version that the folder holds.
 Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version);
 
-// Proves every file. `previous` is the backup whose newest version its history follows, if any.
-Status VerifyFolder(const BackupContext& context, const Folder& folder, const Folder* previous);
+enum class Scrutiny : std::uint8_t {
+  kChecksums,  // Enough to know that a file is as it was when it was proved and written.
+  kProofs,
+};
 
-// What `backup list` shows of each.
-Result<std::vector<BackupSummary>> Summarize(Disk& disk, const std::vector<Folder>& folders);
+// Each reads one part of a folder, notes what is bad as the folder's damage, and returns that.
+Status CheckSnapshot(const BackupContext& context, Folder& folder, Scrutiny scrutiny);
+Status CheckBlocks(const BackupContext& context, const Leg& leg, Scrutiny scrutiny);
+
+// The same for all that a route needs, up to the first bad file.
+Status CheckRoute(const BackupContext& context, const Route& route, Scrutiny scrutiny);
+// The same for both parts of a folder. Returns its damage, old or new.
+Status CheckFolder(const BackupContext& context, Folder& folder, Scrutiny scrutiny);
 
 }  // namespace tallyfold::backup

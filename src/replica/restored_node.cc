@@ -1,0 +1,60 @@
+#include "replica/restored_node.h"
+
+#include "base/check.h"
+#include "replica/given_up.h"
+#include "replica/halt_record.h"
+#include "replica/permit.h"
+#include "replica/vote_log.h"
+
+namespace tallyfold::replica {
+namespace {
+
+CommitPoint CommitPointOf(const VoteRecord& record) {
+  return record.committed ? CommitPoint(record.committed->header.version) : std::nullopt;
+}
+
+// The older generations go only once the new one has been read back (H6).
+Status Rewrite(Disk& disk, const std::string& directory, const Hash& ledger, VoteLog& log,
+               const VoteRecord& record) {
+  TF_TRY(log.Replace(record));
+  VoteLog reread(disk, directory, ledger);
+  TF_ASSIGN(const VoteRecord found, reread.Recover());
+  if (reread.generation() != log.generation() || CommitPointOf(found) != CommitPointOf(record)) {
+    return Error(Code::kCorrupt, "the vote log in {} does not read back as it was written",
+                 directory);
+  }
+  return log.RemoveBelow(log.generation());
+}
+
+}  // namespace
+
+Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed) {
+  const Header& header = committed.header;
+  VoteLog log(disk, directory, header.ledger);
+  TF_ASSIGN(VoteRecord record, log.Recover(header.version));
+  if (log.generation() == 0) return {};
+  record.Commit(committed);
+  return Rewrite(disk, directory, header.ledger, log, record);
+}
+
+Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
+                                       const Restored& restored, bool go_back) {
+  // Both were an operator's word about the data that has been replaced.
+  TF_TRY(ClearPermit(disk, directory));
+  TF_TRY(ClearResyncRequest(disk, directory));
+
+  const Header& header = restored.header;
+  VoteLog log(disk, directory, header.ledger);
+  TF_ASSIGN(VoteRecord record, log.Recover());
+  if (go_back) {
+    TF_TRY(ClearGivenUp(disk, directory));
+    record = {.term = record.term, .lost = true};
+  }
+  if (restored.later) record.Commit(*restored.later);
+  if (restored.later || (go_back && log.generation() > 0)) {
+    TF_TRY(Rewrite(disk, directory, header.ledger, log, record));
+  }
+  return CommitPointOf(record) > header.version ? CommitPointOf(record) : std::nullopt;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,25 @@
+#pragma once
+
+// What a restore from a backup does to the files that a node keeps beside its stores. Each of these
+// takes the data directory, whose lock the caller holds.
+//
+// A restore never lowers the commit point in a validator's vote log (A2), unless it was told to go
+// back. The node goes on reporting that version, and reaches it before it votes. A vote log that a
+// restore creates or empties is blank (A9).
+
+#include <optional>
+#include <string>
+
+#include "sync/backup/backup.h"
+
+namespace tallyfold::replica {
+
+// Has the vote log, if there is one, take over the commit point that the stores are about to lose.
+Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed);
+
+// Readies the node to start on what was restored. Returns the later version that it will first have
+// to fetch from its peers, if there is one.
+Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
+                                       const Restored& restored, bool go_back);
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,58 @@
+#include "replica/restored_node.h"
+
+#include <gtest/gtest.h>
+
+#include "disk/files.h"
+#include "disk/memory_disk.h"
+#include "replica/permit.h"
+#include "replica/vote_log.h"
+#include "support/expect.h"
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr const char* kData = "/data";
+
+Committed At(std::uint64_t version) { return {.header = {.version = Version{version}}}; }
+
+class RestoredNode : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_OK(CreateDirectories(*disk_, kData)); }
+
+  void WriteLog(const VoteRecord& record) {
+    VoteLog log(*disk_, kData, {});
+    ASSERT_OK(log.Recover());
+    ASSERT_OK(log.Replace(record));
+  }
+  VoteRecord ReadLog() { return *VoteLog(*disk_, kData, {}).Recover(); }
+
+  CommitPoint Settle(const Restored& restored, bool go_back = false) {
+    return *SettleRestoredNode(*disk_, kData, restored, go_back);
+  }
+
+  const std::unique_ptr<Disk> disk_ = NewMemoryDisk();
+};
+
+TEST_F(RestoredNode, ShortOfTheNewestBackupItIsBlankAndAwaitsThat) {
+  ASSERT_OK(WritePermit(*disk_, kData, Version{3}));
+  EXPECT_EQ(Settle({At(3).header, At(8)}), Version{8});
+  EXPECT_TRUE(ReadLog().lost);
+  EXPECT_EQ(ReadLog().committed->header, At(8).header);
+  EXPECT_EQ(*ReadPermit(*disk_, kData), std::nullopt);
+}
+
+TEST_F(RestoredNode, ItsCommitPointFallsOnlyWhenItGoesBack) {
+  WriteLog({.term = Term{5}, .committed = At(4)});
+  ASSERT_OK(KeepCommitPoint(*disk_, kData, At(9)));
+  EXPECT_EQ(Settle({At(3).header, At(8)}), Version{9});
+  EXPECT_EQ(Settle({At(8).header}), Version{9});
+  EXPECT_FALSE(ReadLog().lost);
+
+  EXPECT_EQ(Settle({At(3).header}, /*go_back=*/true), std::nullopt);
+  EXPECT_TRUE(ReadLog().lost);
+  EXPECT_FALSE(ReadLog().committed);
+  EXPECT_EQ(ReadLog().term, Term{5});
+}
+
+}  // namespace
+}  // namespace tallyfold::replica

@@ -1,0 +1,255 @@
+#include "sync/backup/restorer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/restore_record.h"
+#include "sync/backup/reader.h"
+#include "sync/history_replay.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold::backup {
+namespace {
+
+// How often one run starts over with a backup that is whole, before it blames the disk.
+constexpr int kMostFreshStarts = 2;
+
+// Whether the error may come from bad bytes, which a fresh start or another route would be rid of.
+bool MayBeDamage(const Status& error) {
+  return error.code() == Code::kCorrupt || error.code() == Code::kMismatch ||
+         error.code() == Code::kIo;
+}
+
+// What a directory holds that this restore may not discard unasked.
+struct OthersData {
+  std::string description;
+  std::optional<Committed> committed;
+};
+
+OthersData DataIn(const Result<Inspection>& found) {
+  if (!found.ok()) return {"data that is damaged"};
+  if (!found->committed) return {"an unfinished sync or restore"};
+  return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
+          found->committed};
+}
+
+class Restorer {
+ public:
+  Restorer(const BackupContext& context, const RestoreOptions& options, std::span<Folder> folders,
+           Route route)
+      : context_(context),
+        disk_(*context.disk),
+        runtime_(*context.runtime),
+        options_(options),
+        folders_(folders),
+        version_(route.version()),
+        route_(std::move(route)),
+        engine_options_(options.engine),
+        directory_(options.engine.directory) {
+    engine_options_.within_restore = true;
+    // The read-back must find every version that was restored.
+    engine_options_.retained_versions.reset();
+  }
+
+  Result<Restored> Run(const std::optional<Committed>& later) {
+    TF_TRY(SettleIdentity());
+    if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(directory_));
+    TF_TRY(MakeWay());
+    Restored restored{.later = later};
+    TF_ASSIGN(restored.header, BuildUntilWhole());
+    if (options_.before_finish) TF_TRY(options_.before_finish(restored));
+    TF_TRY(RemoveRestoreRecord(disk_, directory_));
+    return restored;
+  }
+
+ private:
+  const Header& first_header() const { return route_.snapshot().header; }
+
+  // A foreign backup is refused whatever the user agrees to.
+  Status SettleIdentity() {
+    const Header& backed_up = first_header();
+    const auto check = [&](const Hash& ledger, const Hash& validators) {
+      return CheckSameLedger(backed_up, {.ledger = ledger, .validators = validators},
+                             route_.start->path);
+    };
+    if (engine_options_.ledger != Hash{}) {
+      TF_TRY(check(engine_options_.ledger, engine_options_.validators));
+    }
+    const auto found = ReadIdentity(directory_, disk_);
+    if (found.ok() && *found) {
+      TF_TRY(check((*found)->ledger, (*found)->validators)
+                 .During(fmt::format("restoring into {}", directory_)));
+    }
+    engine_options_.ledger = backed_up.ledger;
+    engine_options_.validators = backed_up.validators;
+    return {};
+  }
+
+  // Leaves the directory under a record, and holding nothing but what this restore can go on from.
+  Status MakeWay() {
+    const Result<RestoreRecord> record = ReadRestoreRecord(disk_, directory_);
+    if (record.status().code() == Code::kNewerFormat) return record.status();
+    const bool own_work = record.ok() && record->target && *record->target <= version_;
+    const Result<Inspection> found = InspectDirectory(engine_options_, disk_, runtime_);
+    const bool replaceable = found.ok() || found.status().code() == Code::kCorrupt ||
+                             (own_work && MayBeDamage(found.status()));
+    if (!replaceable) return found.status();
+    if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
+
+    if (!own_work) others_ = DataIn(found);
+    const auto can_go_on = [&] {
+      return record.ok() && record->snapshot == first_header() && found.ok() &&
+             (!found->committed || found->committed->header.version <= version_);
+    };
+    // The earlier run may have had to take another route.
+    if (own_work && !can_go_on()) TF_TRY(ProveRoute());
+    if (!can_go_on()) return StartOver();
+    // A killed run may have left the record's name only in a cache.
+    return own_work ? WriteRecord() : disk_.SyncDirectory(directory_);
+  }
+
+  Status WriteRecord() { return WriteRestoreRecord(disk_, directory_, first_header(), version_); }
+
+  // Leaves a route whose files have all been read through and found whole.
+  Status ProveRoute() {
+    while (!route_is_whole_) {
+      const Status proved = CheckRoute(context_, route_, Scrutiny::kProofs);
+      route_is_whole_ = proved.ok();
+      if (route_is_whole_) break;
+      Result<Route> other = FindRoute(folders_, version_);
+      if (!other.ok()) return proved;
+      runtime_.Log(Severity::kWarning, "restore: doing without: " + proved.message());
+      route_ = *std::move(other);
+    }
+    return {};
+  }
+
+  // Data is given up only for a backup that is whole.
+  Status StartOver() {
+    if (others_) TF_TRY(options_.confirm_overwrite(ConsequenceOfDiscarding(*others_)));
+    TF_TRY(ProveRoute());
+    if (others_ && others_->committed && options_.before_discard) {
+      TF_TRY(options_.before_discard(*others_->committed));
+    }
+    TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
+    others_.reset();
+    return WriteRecord();
+  }
+
+  std::string ConsequenceOfDiscarding(const OthersData& data) const {
+    std::string text =
+        fmt::format("{} holds {}, which the restore would discard", directory_, data.description);
+    if (data.committed && data.committed->header.version > version_) {
+      text += fmt::format(
+          ". It does not bring back versions {} to {}, which are lost unless another node or "
+          "backup holds them",
+          Number(Next(version_)), Number(data.committed->header.version));
+    }
+    return text;
+  }
+
+  Result<Header> BuildUntilWhole() {
+    for (int fresh_starts = 0;; ++fresh_starts) {
+      const Status built = Build();
+      Result<Header> header = built.ok() ? ReadBack() : built;
+      if (header.ok() || !MayBeDamage(header.status())) return header;
+      if (fresh_starts == kMostFreshStarts) {
+        return header.status().During(
+            fmt::format("the backup is whole, but {} attempts to restore it into {} failed, so "
+                        "check that disk. The last",
+                        fresh_starts + 1, directory_));
+      }
+      // If the backups are at fault this says so, and keeps the work that was done.
+      TF_TRY(StartOver());
+      runtime_.Log(Severity::kWarning,
+                   "restore: starting over, after: " + header.status().message());
+    }
+  }
+
+  Status Build() {
+    TF_ASSIGN(const std::unique_ptr<Engine> engine, Engine::Open(engine_options_, disk_, runtime_));
+    if (engine->phase() != Phase::kLive) TF_TRY(LoadSnapshot(*engine));
+    for (const Leg& leg : route_.legs) TF_TRY(Replay(*engine, leg));
+    return {};
+  }
+
+  // The engine is closed, so every byte comes from the disk.
+  Result<Header> ReadBack() {
+    BackupSession progress = ReadingSession(context_, route_.end());
+    progress->meter().Begin(SyncPhase::kVerifying, version_);
+    TF_ASSIGN(const Header wanted, BackedUpHeader(context_, route_.end(), version_));
+    TF_ASSIGN(const Verification found, VerifyDirectory(engine_options_, disk_, runtime_));
+    if (found.committed && found.committed->header == wanted && !found.marker_copy_lost) {
+      return wanted;
+    }
+    return Error(Code::kCorrupt, "the overall marker of {} does not read back as version {}",
+                 directory_, Number(version_));
+  }
+
+  // A version's own certificate is taken if any backup has it, since it tells of no later version.
+  Result<std::string> CertificateOf(const Header& header, const AnchorPath& path,
+                                    const Folder& folder) const {
+    for (const Folder& other :
+         std::ranges::equal_range(folders_, header.version, {}, &Folder::version)) {
+      if (other.manifest && other.manifest->newest.header == header) {
+        return other.manifest->newest.certificate;
+      }
+    }
+    if (header.version == Version{0}) return std::string();
+    return context_.confirm_earlier(folder.manifest->newest, path);
+  }
+
+  Status LoadSnapshot(Engine& engine) {
+    const SnapshotHead& head = route_.snapshot();
+    Engine::RestoreTarget target{.committed = {.header = head.header}, .frontier = head.frontier};
+    TF_ASSIGN(target.committed.certificate, CertificateOf(head.header, head.path, *route_.start));
+    BackupSession session = ReadingSession(context_, *route_.start);
+    return RestoreSnapshot(*session, engine, target);
+  }
+
+  Status Replay(Engine& engine, const Leg& leg) {
+    const Folder& folder = *leg.folder;
+    const Version start = engine.committed()->header.version;
+    if (start >= leg.last) return {};
+    const ReplayPolicy policy{engine_options_.memory_bytes, [&](const HistoryVersion& version) {
+                                return CertificateOf(version.header, version.path, folder);
+                              }};
+    return ReadHistory(context_, folder, start, leg.last, [&](const HistoryBatch& batch) -> Status {
+      const Header tip = engine.committed()->header;
+      const std::uint64_t held = Number(tip.version) - Number(batch.parent.version);
+      const std::uint64_t wanted = std::min<std::uint64_t>(
+          batch.versions.size(), Number(leg.last) - Number(batch.parent.version));
+      if (held >= wanted || tip != (held == 0 ? batch.parent : batch.versions[held - 1].header)) {
+        return Error(Code::kMismatch, "{} does not continue the history at version {}", folder.path,
+                     Number(tip.version));
+      }
+      return ReplayHistory(engine, std::span(batch.versions).first(wanted).subspan(held), policy);
+    });
+  }
+
+  const BackupContext& context_;
+  Disk& disk_;
+  Runtime& runtime_;
+  const RestoreOptions& options_;
+  const std::span<Folder> folders_;
+  const Version version_;
+  Route route_;
+  bool route_is_whole_ = false;
+  EngineOptions engine_options_;
+  const std::string directory_;
+  std::optional<OthersData> others_;
+};
+
+}  // namespace
+
+Result<Restored> RestoreVersion(const BackupContext& context, const RestoreOptions& options,
+                                std::span<Folder> folders, Version version,
+                                const std::optional<Committed>& later) {
+  TF_ASSIGN(Route route, FindRoute(folders, version));
+  return Restorer(context, options, folders, std::move(route)).Run(later);
+}
+
+}  // namespace tallyfold::backup

@@ -1,0 +1,29 @@
+#pragma once
+
+// Builds a data directory from backups: a snapshot by the code of a sync, then the blocks by the
+// code of a commit.
+//
+// The record of the restore (engine/restore_record.h) keeps everyone else off the directory until
+// the end. It is also how a later run tells its own unfinished work from somebody's data.
+//
+//   stopped during            others find       the next run
+//   discarding old data       that, or nothing  asks again
+//   loading or replaying      no commit point   goes on, or starts over if its work is damaged
+//   reading back              no commit point   reads back again
+//   removing the record       either            reads back again, or finds a ledger like any other
+
+#include <optional>
+#include <span>
+
+#include "sync/backup/backup.h"
+#include "sync/backup/layout.h"
+
+namespace tallyfold::backup {
+
+// The folders are finished, and their manifests are checked. If a file turns out to be bad, it
+// notes that in its folder and takes another route, for as long as there is one.
+Result<Restored> RestoreVersion(const BackupContext& context, const RestoreOptions& options,
+                                std::span<Folder> folders, Version version,
+                                const std::optional<Committed>& later);
+
+}  // namespace tallyfold::backup

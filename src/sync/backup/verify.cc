@@ -1,0 +1,80 @@
+// Listing and verifying backups. Neither stops at a damaged one.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sync/backup/backup.h"
+#include "sync/backup/reader.h"
+
+namespace tallyfold {
+namespace backup {
+namespace {
+
+std::vector<BackupSummary> SummarizeWithSizes(Disk& disk, const std::vector<Folder>& folders) {
+  std::vector<BackupSummary> summaries = Summarize(folders);
+  for (std::size_t i = 0; i < folders.size(); ++i) summaries[i].bytes = BytesOf(disk, folders[i]);
+  return summaries;
+}
+
+// Each backup is proved against its own newest header, so this is what makes them one history.
+Status CheckFollows(const BackupContext& context, const Folder& folder, const Folder& previous) {
+  const Version seam = previous.version;
+  if (!previous.manifest || seam < folder.manifest->after || seam > folder.history_end) return {};
+  TF_ASSIGN(const Header header, BackedUpHeader(context, folder, seam));
+  if (header == previous.manifest->newest.header) return {};
+  return Error(Code::kMismatch, "{} has another history than {}", folder.path, previous.name());
+}
+
+Status Verdict(const std::vector<BackupSummary>& summaries,
+               const std::vector<VersionRange>& ranges) {
+  std::vector<Status> problems;
+  for (const BackupSummary& summary : summaries) {
+    if (!summary.damage.ok()) problems.push_back(summary.damage);
+  }
+  for (const BackupSummary& summary : summaries) {
+    if (!summary.gap.ok()) problems.push_back(summary.gap);
+  }
+  if (problems.empty()) return {};
+
+  std::string text;
+  for (const Status& problem : problems) text += problem.message() + "; ";
+  std::vector<std::string> restorable;
+  restorable.reserve(ranges.size());
+  for (const VersionRange& range : ranges) {
+    restorable.push_back(fmt::format("{} to {}", Number(range.first), Number(range.last)));
+  }
+  text += ranges.empty() ? "no version can be restored"
+                         : fmt::format("versions {} can be restored", fmt::join(restorable, ", "));
+  return {problems.front().code(), text};
+}
+
+}  // namespace
+}  // namespace backup
+
+Result<std::vector<BackupSummary>> ListBackups(const BackupContext& context) {
+  TF_ASSIGN(const auto folders, backup::ReadFolders(*context.disk, context.directory));
+  return backup::SummarizeWithSizes(*context.disk, folders);
+}
+
+Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
+  TF_ASSIGN(auto folders, backup::ReadFolders(*context.disk, context.directory));
+  const backup::Folder* previous = nullptr;
+  for (backup::Folder& folder : folders) {
+    if (!folder.finished) continue;
+    TF_TRY(backup::CheckManifest(context, folder));
+    if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok() && previous) {
+      TF_TRY(backup::CheckFollows(context, folder, *previous));
+    }
+    previous = &folder;
+  }
+  if (previous == nullptr) {
+    return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
+  }
+  auto summaries = backup::SummarizeWithSizes(*context.disk, folders);
+  TF_TRY(backup::Verdict(summaries, backup::RestorableRanges(folders)));
+  return summaries;
+}
+
+}  // namespace tallyfold

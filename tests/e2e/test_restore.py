@@ -1,0 +1,135 @@
+"""Restores and backups claim only what they have checked, on real processes."""
+
+import json
+import shutil
+
+import pytest
+from harness import (
+    CANCELLED,
+    INVALID,
+    MISMATCH,
+    NOT_FOUND,
+    NOT_READY,
+    UNAVAILABLE,
+    open_account,
+    tallyfold,
+    wait_for,
+)
+
+CORRUPT = 10
+VALIDATORS = ("v0", "v1", "v2", "v3")
+
+
+def back_up(cluster, backups, *options, **checks):
+    return cluster.run("backup", "create", "--to", backups, "--json", *options, **checks)
+
+
+def empty(cluster, name):
+    shutil.rmtree(cluster.directory / name / "data")
+    (cluster.directory / name / "data").mkdir()
+
+
+@pytest.fixture
+def backups(tmp_path):
+    return tmp_path / "backups"
+
+
+@pytest.fixture
+def lost(make_cluster, backups):
+    """A stopped network. Version N opens account N, and versions 1, 2, 4 and 5 end a backup."""
+    cluster = make_cluster()
+    for version in range(1, 6):
+        cluster.submit([[open_account(str(version), version)]])
+        if version != 3:
+            back_up(cluster, backups)
+    cluster.down()
+    return cluster
+
+
+def restore(cluster, backups, name, *options, **checks):
+    return cluster.run("restore", "--from", backups, "--node", name, *options, **checks)
+
+
+def open_another(cluster):
+    return cluster.submit([[open_account("another", 1)]])[0]["version"]
+
+
+def test_nodes_restored_to_earlier_versions_wait_for_the_newest(lost, backups):
+    for name, version in zip(VALIDATORS, (5, 2, 3, 4), strict=True):
+        empty(lost, name)
+        warning = restore(lost, backups, name, "--version", version).stderr
+        assert ("the ledger reached version 5" in warning) == (version < 5)
+        # Not even a permit for the node's own version lets it go on from there.
+        tallyfold("permit", "--config", lost.directory / name / "node.toml", "--version", version)
+    for name in ("v1", "v2", "v3", "stub0"):
+        lost.start(name)
+
+    def waits(name):
+        status = json.loads(lost.run("status", "--node", name, "--json", code=None).stdout or "{}")
+        return status.get("state") in ("starting", "catching_up") and "5" in status["reason"]
+
+    wait_for(lambda: all(map(waits, VALIDATORS[1:])), "the nodes to say what they wait for")
+    lost.up()
+    assert lost.balance("5") == 5
+    assert open_another(lost) == 6
+
+
+def test_going_back_is_asked_for_and_says_what_it_gives_up(lost, backups):
+    go_back = ("--go-back", "--version")
+    assert "such as 2 or 4" in restore(lost, backups, "v0", *go_back, 3, code=INVALID).stderr
+    assert "versions 3 to 5" in restore(lost, backups, "v0", *go_back, 2, code=CANCELLED).stderr
+    for name in VALIDATORS:
+        restore(lost, backups, name, *go_back, 2, "--yes")
+    lost.manage("permit")
+    lost.up()
+    assert (lost.balance("2"), lost.balance("3")) == (2, None)
+    assert open_another(lost) == 3
+    assert back_up(lost, backups, code=None).returncode != 0
+
+
+def test_a_node_that_is_cut_off_is_not_backed_up(cluster, backups):
+    cluster.fault("v3", "partition peers=all")
+    cluster.run("submit", "--node", "v0", "-", input=json.dumps({"txns": [open_account("a", 1)]}))
+    refused = back_up(cluster, backups, "--node", "v3", "--timeout", "1s", code=None)
+    assert refused.returncode in (NOT_READY, UNAVAILABLE)
+    assert not backups.exists()
+    assert json.loads(back_up(cluster, backups).stdout)["version"] == 1
+
+
+@pytest.mark.parametrize("version", [0, 1])
+def test_a_backup_of_another_opening_state_is_refused(tmp_path, make_cluster, backups, version):
+    cluster = make_cluster("--accounts", 10, validators=1)
+    if version:
+        open_another(cluster)
+    back_up(cluster, backups)
+    genesis, other = cluster.directory / "genesis.toml", tmp_path / "other.toml"
+    assert "whole and certified." in cluster.run("backup", "verify", backups).stdout
+    text = genesis.read_text().replace("generated_balance = 1", "generated_balance = 2")
+    other.write_text(text)
+    tallyfold("backup", "verify", backups, "--genesis", other, code=MISMATCH)
+    data = tmp_path / "restored"
+    tallyfold("restore", "--from", backups, "--data", data, "--genesis", other, code=MISMATCH)
+    assert not data.exists()
+
+
+def test_a_full_backup_and_one_after_damage_stand_alone(tmp_path, make_cluster, backups):
+    cluster = make_cluster(validators=1)
+    back_up(cluster, backups)
+    open_another(cluster)
+    back_up(cluster, backups)
+    assert json.loads(back_up(cluster, backups, "--full").stdout)["snapshot_version"] == 1
+    *older, newest = sorted(backups.iterdir())
+    for folder in older:
+        shutil.rmtree(folder)
+
+    (newest / "records").unlink()
+    [listed] = json.loads(tallyfold("backup", "list", backups, "--json").stdout)["backups"]
+    assert listed["oldest_version"] is None and "records is missing" in listed["damage"]
+    cluster.submit([[open_account("last", 1)]])
+    back_up(cluster, backups)
+    restored = tallyfold("restore", "--from", backups, "--data", tmp_path / "new", "--json")
+    assert json.loads(restored.stdout)["version"] == 2
+
+
+def test_an_empty_directory_is_not_whole(tmp_path):
+    assert "holds no ledger" in tallyfold("verify", "--data", tmp_path, code=NOT_FOUND).stderr
