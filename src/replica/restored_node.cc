@@ -2,8 +2,8 @@
 
 #include "base/check.h"
 #include "replica/given_up.h"
-#include "replica/halt_record.h"
 #include "replica/permit.h"
+#include "replica/resync_request.h"
 #include "replica/vote_log.h"
 
 namespace tallyfold::replica {
