@@ -35,6 +35,8 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddClusterCommands(program);
     AddSubmitCommand(program);
     AddReadCommands(program);
+    AddExportCommand(program);
+    AddVerifyProofCommand(program);
     AddLoadCommand(program);
     AddChaosCommands(program);
     AddSetupCommands(program, context);

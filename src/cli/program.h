@@ -18,6 +18,8 @@ int RunProgram(int argc, char** argv, const ProgramContext& context);
 void AddClusterCommands(Command program);
 void AddSubmitCommand(Command program);
 void AddReadCommands(Command program);
+void AddExportCommand(Command program);
+void AddVerifyProofCommand(Command program);
 void AddLoadCommand(Command program);
 void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);

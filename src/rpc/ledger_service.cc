@@ -10,6 +10,7 @@
 #include "rpc/messages.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
+#include "rpc/state_pages.h"
 #include "rpc/statement.h"
 #include "rpc/stream.h"
 #include "rpc/turnstile.h"
@@ -138,6 +139,7 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
     AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);
     AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
+    AddRead("/tallyfold.v1.Ledger/GetStatePage", &LedgerService::GetStatePage);
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
     AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
@@ -222,6 +224,12 @@ class LedgerService final : public StatusService {
   Status GetStatement(const Read& read, const v1::GetStatementRequest& request,
                       v1::GetStatementReply& reply) {
     return AnswerStatement(replica_, read.snapshot, request, read.claim, reply);
+  }
+
+  Status GetStatePage(const Read& read, const v1::GetStatePageRequest& request,
+                      v1::GetStatePageReply& reply) {
+    TF_TRY(AnswerStatePage(read.snapshot, request, read.claim, reply));
+    return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
   }
 
   Status GetTransaction(const Read& read, const v1::GetTransactionRequest& request,

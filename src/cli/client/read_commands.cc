@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/read_output.h"
+#include "cli/client/saved_proof.h"
 #include "cli/client/target.h"
 #include "cli/program.h"
 #include "rpc/answers.h"
@@ -21,10 +23,13 @@ struct ReadArguments {
   std::optional<std::uint64_t> version;
   bool json = false;
   bool prove = false;
+  std::string save;
   std::string kind;
   std::string name;
   std::uint64_t number = 0;  // A statement's limit, a transaction's index or a sequence.
   std::uint64_t since = 0;   // A statement's oldest version.
+
+  bool proves() const { return prove || !save.empty(); }
 };
 
 Result<v1::Key> KeyOf(const ReadArguments& arguments) {
@@ -36,108 +41,23 @@ Result<v1::Key> KeyOf(const ReadArguments& arguments) {
   return key;
 }
 
-Json ToJson(std::uint64_t version, const v1::Entry& entry) {
-  Json json = {{"version", version}, {"found", entry.found()}};
-  if (entry.has_balance()) json["balance"] = entry.balance();
-  if (entry.has_value()) json["value"] = ToBase64(entry.value());
-  if (entry.has_sequence()) json["sequence"] = entry.sequence();
-  return json;
-}
-
-std::string ToText(const v1::Entry& entry) {
-  if (entry.has_balance()) return fmt::format("balance {}", entry.balance());
-  if (entry.has_sequence()) return fmt::format("last sequence {}", entry.sequence());
-  if (entry.has_value()) return fmt::format("value (base64) {}", ToBase64(entry.value()));
-  return "absent";
-}
-
-// The form that a block file has.
-Json ToJson(const v1::Transaction& transaction) {
-  Json json;
-  if (transaction.has_open()) {
-    const v1::Open& open = transaction.open();
-    json["open"] = {{"account", open.account()}, {"balance", open.balance()}};
-  } else if (transaction.has_transfer()) {
-    const v1::Transfer& transfer = transaction.transfer();
-    json["transfer"] = {
-        {"from", transfer.from()}, {"to", transfer.to()}, {"amount", transfer.amount()}};
-  } else {
-    Json& write = json["write"] = {{"puts", Json::array()}, {"deletes", Json::array()}};
-    for (const v1::Write::Put& put : transaction.write().puts()) {
-      write["puts"].push_back({{"key", put.key()}, {"value", ToBase64(put.value())}});
-    }
-    for (const std::string& key : transaction.write().deletes()) write["deletes"].push_back(key);
-  }
-  if (transaction.has_client()) {
-    json["client"] = transaction.client();
-    json["sequence"] = transaction.sequence();
-  }
-  return json;
-}
-
-Result<Json> ToJson(const v1::GetTransactionReply& reply) {
-  const v1::ExecutedTransaction& executed = reply.executed();
-  TF_ASSIGN(const Outcome outcome, FromMessage(executed.outcome()));
-  Json json = {{"version", reply.version()},
-               {"index", reply.index()},
-               {"transaction", ToJson(executed.transaction())},
-               {"outcome", OutcomeName(outcome)},
-               {"events", Json::array()},
-               {"write_set", Json::array()}};
-  for (const v1::Event& message : executed.events()) {
-    if (message.kind() < v1::Event::KIND_OPENED || message.kind() > v1::Event::Kind_MAX) {
-      return Error(Code::kCorrupt, "an event of unknown kind");
-    }
-    const Event event{static_cast<Event::Kind>(message.kind()), message.name(), message.amount()};
-    json["events"].push_back({{"kind", EventName(event.kind)}, {"name", event.name}});
-    if (event.has_amount()) json["events"].back()["amount"] = event.amount;
-  }
-  for (const v1::StateWrite& write : executed.write_set()) {
-    const Json value = write.has_value() ? Json(ToBase64(write.value())) : Json();
-    json["write_set"].push_back({{"key", write.key()}, {"value", value}});
-  }
-  return json;
-}
-
 template <typename Request, typename Reply>
 Status Verify(const Network& network, const Request& request, const Reply& reply) {
   TF_ASSIGN(Genesis genesis, network.ToGenesis());
   return Verifier(std::move(genesis)).Check(request, reply).During("checking the proof");
 }
 
-std::string DescribeProof(const v1::Confirmation& confirmation) {
-  const std::string root = ToHex(confirmation.header().state_root());
-  if (!confirmation.has_certificate()) {
-    return fmt::format("verified: state root {}, from the genesis file", root);
-  }
-  const v1::Certificate& certificate = confirmation.certificate();
-  return fmt::format("verified: state root {}, by {} signatures on version {}", root,
-                     certificate.votes_size(), certificate.header().version());
-}
-
 Status Get(const ReadArguments& arguments) {
   v1::GetBatchRequest request;
   TF_ASSIGN(*request.add_keys(), KeyOf(arguments));
   if (arguments.version) request.set_version(*arguments.version);
-  request.set_prove(arguments.prove);
+  request.set_prove(arguments.proves());
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const auto reply, Client(target.client).Call(&Ledger::GetBatch, request));
   if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the reply has no single entry");
-  if (arguments.prove) TF_TRY(Verify(target.network, request, reply));
-
-  if (!arguments.json) {
-    PrintLine(fmt::format("{} {} at version {}: {}", arguments.kind, Quote(arguments.name),
-                          reply.version(), ToText(reply.entries(0))));
-    if (arguments.prove) PrintLine(DescribeProof(reply.confirmation()));
-    return {};
-  }
-  Json json = ToJson(reply.version(), reply.entries(0));
-  if (arguments.prove) {
-    json["verified"] = true;
-    json["state_root"] = ToHex(reply.confirmation().header().state_root());
-    json["proof"] = ToBase64(reply.entries(0).proof());
-  }
-  PrintJson(json);
+  if (arguments.proves()) TF_TRY(Verify(target.network, request, reply));
+  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, request.keys(0), reply));
+  PrintEntry(request.keys(0), reply, {.json = arguments.json, .verified = arguments.proves()});
   return {};
 }
 
@@ -159,11 +79,7 @@ Status Statement(const ReadArguments& arguments) {
     TF_TRY(page.status());
     for (const auto& change : page->changes()) {
       if (change.version() < arguments.since) return {};
-      if (arguments.json) {
-        PrintJson(ToJson(change.version(), change.entry()));
-      } else {
-        PrintLine(fmt::format("version {}: {}", change.version(), ToText(change.entry())));
-      }
+      PrintChange(change, {.json = arguments.json});
     }
     if (page->first_version() > page->version()) {
       return Error(Code::kCorrupt, "a page of the statement covers no version");
@@ -181,16 +97,12 @@ Status ShowTransaction(const ReadArguments& arguments) {
   v1::GetTransactionRequest request;
   request.set_version(*arguments.version);
   request.set_index(static_cast<std::uint32_t>(arguments.number));
-  request.set_prove(arguments.prove);
+  request.set_prove(arguments.proves());
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const auto reply, Client(target.client).Call(&Ledger::GetTransaction, request));
-  TF_ASSIGN(Json json, ToJson(reply));
-  if (arguments.prove) {
-    TF_TRY(Verify(target.network, request, reply));
-    json["verified"] = true;
-  }
-  PrintLine(json.dump(arguments.json ? -1 : 2, ' ', false, Json::error_handler_t::replace));
-  return {};
+  if (arguments.proves()) TF_TRY(Verify(target.network, request, reply));
+  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, reply));
+  return PrintTransaction(reply, {.json = arguments.json, .verified = arguments.proves()});
 }
 
 Status ShowReceipt(const ReadArguments& arguments) {
@@ -233,15 +145,20 @@ void AddKey(Command& command, ReadArguments& arguments) {
   command.Add("--version", arguments.version, "Read at this version, not the newest");
 }
 
+void AddProofOptions(Command& command, ReadArguments& arguments) {
+  command.AddFlag("--prove", arguments.prove,
+                  "Verify the answer up to the validators' certificate");
+  command.Add("--save", arguments.save, "Prove it, and write the proof to a new file")
+      .Named("FILE");
+}
+
 }  // namespace
 
 void AddReadCommands(Command program) {
-  const std::string prove_help = "Verify the answer up to the validators' certificate";
-
   Command get = program.Subcommand("get", "Read an account, a record or a client's sequence");
   auto arguments = Declare(get, Get);
   AddKey(get, *arguments);
-  get.AddFlag("--prove", arguments->prove, prove_help);
+  AddProofOptions(get, *arguments);
 
   Command statement = program.Subcommand("statement", "List a key's changes, newest first");
   arguments = Declare(statement, Statement);
@@ -256,7 +173,7 @@ void AddReadCommands(Command program) {
   transaction.Add("index", arguments->number, "Its place in that version, from 0")
       .Between(0, UINT32_MAX)
       .Required();
-  transaction.AddFlag("--prove", arguments->prove, prove_help);
+  AddProofOptions(transaction, *arguments);
 
   Command receipt = program.Subcommand("receipt", "Find how a numbered transaction ended");
   arguments = Declare(receipt, ShowReceipt);

@@ -13,6 +13,8 @@ using Payloads = std::array<std::string, kLedgerParts.size()>;
 
 constexpr std::size_t kVerifyReadBytes = 1 << 20;
 constexpr std::size_t kRunBytesPerReadByte = 16;
+// Small versions are padded to whole sectors, so even a short run reads many times its bytes.
+constexpr std::size_t kShortRunReadBytes = 32 << 10;
 // Two batches are in memory at a time, beside the versions that the workers have unpacked.
 constexpr std::size_t kBatchBytesPerWorker = 512 << 10;
 
@@ -204,7 +206,9 @@ Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version 
   std::optional<LedgerScanner> scanner;
   const auto read = [&](Version version) -> Result<VersionRecords> {
     if (!scanner && Recent(version) == nullptr) {
-      scanner.emplace(*this, version, std::max(kPageBytes, limit_bytes / kRunBytesPerReadByte));
+      scanner.emplace(*this, version,
+                      std::max(std::clamp(limit_bytes, kPageBytes, kShortRunReadBytes),
+                               limit_bytes / kRunBytesPerReadByte));
     }
     if (scanner) {
       Result<Payloads> payloads = scanner->Next();

@@ -1,0 +1,141 @@
+// `tallyfold export`: the whole state at one version, in order of the keys' hashes. Each page is
+// proved whole, and to begin where the one before it ended, before any of it is printed.
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/client/target.h"
+#include "cli/console.h"
+#include "cli/program.h"
+#include "merkle/sha256.h"
+#include "merkle/sparse_tree.h"
+#include "rpc/state_pages.h"
+#include "rpc/verifier.h"
+#include "settlement/state_keys.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+struct ExportArguments {
+  TargetArguments target;
+  std::optional<std::uint64_t> version;
+  std::string after;
+};
+
+// Null for the keys that describe the ledger itself.
+Result<Json> LineOf(std::string_view key, std::string_view stored) {
+  const auto name_after = [&](std::string_view prefix) { return key.substr(prefix.size()); };
+  if (key.starts_with(kRecordPrefix)) {
+    TF_ASSIGN(const Value value, DecodeRecord(Value(stored)));
+    return Json{{"record", name_after(kRecordPrefix)}, {"value", ToBase64(*value)}};
+  }
+  const bool is_account = key.starts_with(kAccountPrefix);
+  if (!is_account && !key.starts_with(kClientPrefix)) return Json();
+  TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(Value(stored)));
+  if (is_account) return Json{{"account", name_after(kAccountPrefix)}, {"balance", *number}};
+  return Json{{"client", name_after(kClientPrefix)}, {"sequence", *number}};
+}
+
+class Exporter {
+ public:
+  Exporter(const ExportArguments& arguments, const ClientOptions& nodes, Genesis genesis)
+      : client_(nodes), verifier_(std::move(genesis)) {
+    if (arguments.version) request_.set_version(*arguments.version);
+    if (!arguments.after.empty()) printed_through_ = Sha256(arguments.after);
+  }
+
+  Status Run() {
+    for (std::optional<Hash> from = printed_through_.value_or(Hash{}); from;) {
+      TF_ASSIGN(const StatePage page, Fetch(*from));
+      TF_TRY(Print(page.entries));
+      from = page.next;
+    }
+    fmt::print(stderr, "Exported and verified {} keys.\n", lines_);
+    return {};
+  }
+
+ private:
+  Result<StatePage> Fetch(const Hash& from) {
+    request_.mutable_from()->assign(from.view());
+    TF_ASSIGN(const v1::GetStatePageReply reply,
+              client_.Call(&v1::Ledger::Stub::GetStatePage, request_));
+    TF_ASSIGN(const Header header, verifier_.Check(reply.confirmation()));
+    if (request_.has_version() && request_.version() != Number(header.version)) {
+      return Error(Code::kCorrupt, "a page is of version {}, not {}", Number(header.version),
+                   request_.version());
+    }
+    TF_ASSIGN(StatePage page, CheckStatePage(header.state_root, from, reply));
+    // A mistyped key has another hash, and going on from there would skip or repeat keys.
+    if (!announced_ && printed_through_ &&
+        !std::ranges::binary_search(page.entries.key_hashes, from)) {
+      return Error(Code::kNotFound, "version {} has no such key as --after names",
+                   request_.version());
+    }
+    if (!std::exchange(announced_, true)) {
+      fmt::print(stderr, "Exporting version {}, with the state root {}.\n", Number(header.version),
+                 ToHex(header.state_root.view()));
+    }
+    request_.set_version(Number(header.version));
+    request_.set_prefix_bits(std::min<std::uint32_t>(reply.next().prefix_bits(), kMaxTreeDepth));
+    return page;
+  }
+
+  Status Print(const EntryList& entries) {
+    std::string lines;
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      // A page may begin before the place that was asked for.
+      if (printed_through_ && entries.key_hashes[index] <= *printed_through_) continue;
+      printed_through_ = entries.key_hashes[index];
+      TF_ASSIGN(Json line, LineOf(entries.keys[index], entries.values[index]));
+      if (line.is_null()) continue;
+      if (!lines.empty()) lines += '\n';
+      lines += FormatJson(std::move(line));
+      ++lines_;
+    }
+    if (!lines.empty()) PrintLine(lines);
+    return std::ferror(stdout) == 0 ? Status()
+                                    : Error(Code::kIo, "cannot write to standard output");
+  }
+
+  Client client_;
+  Verifier verifier_;
+  v1::GetStatePageRequest request_;
+  std::optional<Hash> printed_through_;
+  bool announced_ = false;
+  std::uint64_t lines_ = 0;
+};
+
+Status Export(const ExportArguments& arguments) {
+  if (const std::string& key = arguments.after; !key.empty()) {
+    if (!arguments.version) {
+      return Error(Code::kInvalid, "--after needs the --version that the export began at");
+    }
+    if (!key.starts_with(kAccountPrefix) && !key.starts_with(kRecordPrefix) &&
+        !key.starts_with(kClientPrefix)) {
+      return Error(Code::kInvalid, "--after takes a/ACCOUNT, r/RECORD or c/CLIENT");
+    }
+  }
+  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  return Exporter(arguments, target.client, std::move(genesis)).Run();
+}
+
+}  // namespace
+
+void AddExportCommand(Command program) {
+  Command command = program.Subcommand("export", "Print the whole state at one version, verified");
+  auto arguments = std::make_shared<ExportArguments>();
+  AddTargetOptions(command, arguments->target);
+  command.Add("--version", arguments->version, "Export this version, not the newest");
+  command
+      .Add("--after", arguments->after,
+           "Go on after the last whole line of an export: a/ACCOUNT, r/RECORD or c/CLIENT")
+      .Named("KEY");
+  command.Run([arguments] { return Export(*arguments); });
+}
+
+}  // namespace tallyfold
