@@ -1,6 +1,9 @@
 #include "engine/archive.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "disk/files.h"
 
 namespace tallyfold {
 
@@ -22,6 +25,13 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
             archive_site.disk.Lock(archive_site.options.directory));
   TF_ASSIGN(const Recovered recovered, Recover(archive_site, request));
   return recovered.damage;
+}
+
+bool ArchiveHoldsData(const Site& archive_site) {
+  return std::ranges::any_of(StoreNames(), [&](const std::string& name) {
+    const auto files = ListFiles(archive_site.disk, archive_site.DirectoryOf(name));
+    return !files.ok() || !files->empty();
+  });
 }
 
 bool ArchiveIsLost(const Status& status) {

@@ -16,6 +16,9 @@ Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site, const He
 // Recovers the archive, which must not be open, and closes it again.
 Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request);
 
+// False only if none of its stores has a file.
+bool ArchiveHoldsData(const Site& archive_site);
+
 // Whether an error from those says that the archive is unusable, and not that it might be retried.
 bool ArchiveIsLost(const Status& status);
 

@@ -161,7 +161,8 @@ Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
     status = archive.status();
   }
   if (!ArchiveIsLost(status)) return status;
-  if (!repair || request.peers == nullptr) {
+  // Only an archive with nothing left in it is given up, to be fetched again (H1).
+  if (!repair || request.peers == nullptr || ArchiveHoldsData(*archive_site_)) {
     if (archive_site_->damage.known().empty()) archive_site_->damage.AddState(status);
     return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
   }

@@ -18,7 +18,8 @@ class LedgerStoreRepair {
                     StoreRecovery& outcome)
       : part_(part),
         job_(job),
-        store_(stores.ledger().store(part)),
+        ledger_(stores.ledger()),
+        store_(ledger_.store(part)),
         log_(store_.log()),
         floor_(stores.opened_at().floor),
         marked_(stores.opened_at().progress[IndexOf(part)]),
@@ -164,16 +165,27 @@ class LedgerStoreRepair {
     }
   }
 
+  // An empty version's frame is made without peers, so it shows nothing of what they hold.
+  Version FirstThatNeedsPeers() {
+    Version version = std::min(Next(floor_), marked_.version);
+    for (; version < marked_.version; version = Next(version)) {
+      const Result<VersionSummary> summary = ledger_.StoredSummary(version);
+      if (!summary.ok() || summary->transaction_count > 0) break;
+    }
+    return version;
+  }
+
   Result<Progress> Rebuild() {
     // Records are not dropped until the source has shown that it reaches back far enough.
     if (IndexOf(part_) < kRecordParts.size()) {
-      TF_TRY(source_.Frame(part_, std::min(Next(floor_), marked_.version)).status());
+      TF_TRY(source_.Frame(part_, FirstThatNeedsPeers()).status());
     }
     return Append(std::nullopt, floor_);
   }
 
   const LedgerPart part_;
   const RepairJob& job_;
+  Ledger& ledger_;
   LedgerStore& store_;
   Log& log_;
   const Version floor_;

@@ -121,6 +121,8 @@ std::uint64_t ReadAll(Scenario& s, NodeId node, Version last) {
 
 TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
   RunWithKeepers({kD}, [](Scenario& s) {
+    // A version with no transactions can be rebuilt with no peer, and shows nothing about the rest.
+    ASSERT_OK(s.replica(kA)->Submit({.whole_block_after = Version{0}}, kPatience));
     const Version last = s.Pay(kA, 100);
     s.AwaitServing({kD}, last);
     s.Sleep(seconds(10));
@@ -302,6 +304,29 @@ TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
       EXPECT_EQ(archive().empty(), !attached);
     });
   }
+}
+
+TEST(History, AnArchiveThatWillNotOpenIsKeptAndOneThatIsGoneIsFetchedAgain) {
+  Scenario::Run([](Scenario& s) {
+    SyncOntoADiskOf(s, 10);
+    s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
+    s.Stop(kFollower, Ending::kClean);
+    FaultDisk& disk = s.disk(kFollower);
+    const std::string archive = JoinPath(kDirectory, "archive");
+    for (const char* const copy : {"marker.0", "marker.1"}) {
+      ASSERT_OK(RemoveFile(disk, JoinPath(archive, copy)));
+    }
+    const std::vector<std::string> before = *ListFiles(disk, archive);
+    s.Bring({kFollower});
+    s.Sleep(seconds(40));
+    EXPECT_EQ(*ListFiles(disk, archive), before);
+    EXPECT_TRUE(s.StatusOf(kFollower).history.missing);
+
+    s.Stop(kFollower, Ending::kClean);
+    ASSERT_OK(RemoveAll(disk, archive));
+    s.Bring({kFollower});
+    s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
+  });
 }
 
 }  // namespace

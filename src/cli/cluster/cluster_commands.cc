@@ -13,6 +13,7 @@
 #include "cli/client/target.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/layout.h"
+#include "cli/cluster/outlook.h"
 #include "cli/cluster/permits.h"
 #include "cli/cluster/survey.h"
 #include "cli/config/member_setup.h"
@@ -115,10 +116,13 @@ Status ExitOf(const Cluster& cluster, const Member& member) {
 Status AwaitServing(const Cluster& cluster, Members waiting, Duration timeout) {
   const Clock::time_point began = Clock::now();
   Clock::time_point next_report = began + 3s;
+  // A stub on another host may not have been started yet.
+  const bool has_stub = std::ranges::count(waiting, Role::kStub, &Member::role) > 0;
   for (;;) {
     std::map<std::string, int> counts;
     for (const Sighting& sighting : Survey(cluster.directory, std::exchange(waiting, {}))) {
-      const std::string& state = sighting.state;
+      const std::string state =
+          has_stub && !sighting.status.stall().empty() ? "stalled" : sighting.state;
       if (state == "serving" || state == "ordering" || state == "standby") continue;
       if (state == "down") return ExitOf(cluster, *sighting.member);
       if (state == "halted") {
@@ -254,7 +258,14 @@ Status StartOne(const ClusterArguments& arguments) {
 Status StopOne(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
   TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
-  return cluster.Stop({member});
+  TF_TRY(cluster.Stop({member}));
+  if (member->role == Role::kFollower) return {};
+  Members voices = cluster.All();
+  std::erase_if(voices, [member](const Member* other) { return other->role != member->role; });
+  if (const auto why = WhyCommitsStop(Survey(cluster.directory, voices), *member)) {
+    fmt::print(stderr, "Nothing can commit now: {}.\n", *why);
+  }
+  return {};
 }
 
 Status Permit(const ClusterArguments& arguments) {
