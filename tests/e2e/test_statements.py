@@ -98,6 +98,8 @@ def test_the_oldest_kept_version_is_exact_and_a_statement_says_where_it_ends(led
             assert versions_until_pruned(client.statement("quiet")) == []
             assert [change.version for change in client.statement("busy", since=floor)] == kept
             assert list(client.statement("late")) == [Versioned(VERSIONS, 5)]
+            assert list(client.statement("late", since=2)) == [Versioned(VERSIONS, 5)]
+            assert list(client.statement("quiet", since=floor)) == []
             assert client.block(floor).transactions[0] == client.transaction(floor, 0)
             assert client.receipt(floor, client="teller").version == floor
 

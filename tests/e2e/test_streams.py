@@ -124,17 +124,3 @@ def test_every_part_fits_a_stock_client(make_cluster):
         assert max(part.ByteSize() for part in parts) < MIB + 4096
         assert list(transactions_in(parts)) == whole[index:]
         assert [part.last for part in parts] == [False] * (len(parts) - 1) + [True]
-
-
-def test_proved_history_in_small_blocks_takes_few_reads(make_cluster):
-    cluster = make_cluster(validators=1)
-    versions = 600
-    cluster.submit([[{"write": {}}] * (n % 7) for n in range(versions)], "--as-blocks")
-    cluster.stop("v0")
-    cluster.start("v0")
-    cluster.converge()
-    node = Connection(cluster)
-    before = node.call("GetStatus").counters["disk_reads"]
-    with Client(cluster.directory) as client:
-        assert len(list(client.blocks(0, versions))) == versions + 1
-    assert node.call("GetStatus").counters["disk_reads"] - before < 3 * versions

@@ -31,7 +31,7 @@ class Page:
 
 
 def read_page(
-    nodes: Nodes, reads: Reads, key: pb.Key, last: int, node: Node, seconds: float
+    nodes: Nodes, reads: Reads, key: pb.Key, since: int, last: int, node: Node, seconds: float
 ) -> Page:
     limit = _PAGE_CHANGES if reads.verifier is None else _VERIFIED_PAGE_CHANGES
     request = pb.GetStatementRequest(key=key, version=last, limit=limit)
@@ -41,6 +41,7 @@ def read_page(
     versions = [last + 1, *(version for version, _ in changes), page.first - 1]
     if page.first > last or any(a <= b for a, b in itertools.pairwise(versions)):
         raise VerificationError("a statement is out of order")
+    page = Page(max(page.first, since), last, [change for change in changes if change[0] >= since])
     if reads.verifier is not None:
         _Audit(nodes, reads, key, node, seconds).check(page)
     return page
@@ -72,16 +73,13 @@ class _Audit:
             )
             _require(is_change, version)
             top = version - 1
-        if top < page.first:
+        # Only records are deleted, so any other key that is absent has no earlier changes.
+        if top < page.first or (self._value_at(top) is None and not self._key.HasField("record")):
             return
-        if page.first == 0 and not self._key.HasField("record"):
-            # Only records are deleted, so a node needs no older history to say this.
-            _require(self._value_at(top) is None, top)
-        else:
-            _require(self._value_at(top) == self._value_at(page.first), top)
-            differs = self._differs_before(page.first)
-            changed = self._is_written_by(page.first) if differs is None else differs
-            _require(not changed, page.first)
+        _require(self._value_at(top) == self._value_at(page.first), top)
+        differs = self._differs_before(page.first)
+        changed = self._is_written_by(page.first) if differs is None else differs
+        _require(not changed, page.first)
 
     def _read_value(self, version: int) -> bytes | None:
         return self._reads.values(self._node, self._seconds, [self._key], version)[1][0]

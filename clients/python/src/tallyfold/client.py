@@ -283,17 +283,18 @@ class Client:
         check_unsigned(version)
         check_unsigned(since)
         last = newest = self.header().version if version is None else version
+        read = partial(read_page, self._nodes, self._reads, key, since)
         while last >= since:
             # Where one node's history ends, this goes on to any that keeps more.
             try:
-                page = self._ask_at(last, partial(read_page, self._nodes, self._reads, key, last))
+                page = self._ask_at(last, partial(read, last))
             except PrunedError as error:
                 if last == newest:
                     raise
                 raise PrunedError(
                     f"the statement goes back only to version {last + 1}: {error}"
                 ) from None
-            yield from (change for change in page.changes if change[0] >= since)
+            yield from page.changes
             last = page.first - 1
 
     def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:

@@ -1,0 +1,77 @@
+"""How many disk reads old history costs, and that they stop when the caller leaves."""
+
+import random
+import re
+import time
+
+import pytest
+from harness import transfer, wait_for
+from tallyfold import Client
+from test_readers import Connection
+
+ACCOUNTS = 20_000
+VERSIONS = 600
+BLOCK = 10
+
+
+def account(number):
+    return f"n{number:010}"
+
+
+@pytest.fixture
+def node(make_cluster):
+    """Small blocks of one busy client, on a node that has restarted and so caches none of them."""
+    cluster = make_cluster("--accounts", ACCOUNTS, "--allow-faults", validators=1)
+    writer, dice = Connection(cluster), random.Random(1)
+    for first in range(1, VERSIONS * BLOCK, BLOCK):
+        block = [
+            transfer(*map(account, dice.sample(range(ACCOUNTS), 2)), 1)
+            | {"client": "busy", "sequence": sequence}
+            for sequence in range(first, first + BLOCK)
+        ]
+        writer.call("Submit", transactions=block)
+    cluster.stop("v0")
+    config = cluster.directory / "v0/node.toml"
+    config.write_text(re.sub("scrub_per_second = .*", "scrub_per_second = 0", config.read_text()))
+    cluster.start("v0")
+    cluster.converge()
+    return Connection(cluster)
+
+
+def disk_reads(node):
+    return node.call("GetStatus").counters["disk_reads"]
+
+
+def reads_of(node, work):
+    before = disk_reads(node)
+    work()
+    return disk_reads(node) - before
+
+
+def test_old_history_is_cheap_and_its_reads_stop_with_their_caller(node):
+    def find_receipts():
+        for version in range(10, VERSIONS, 20):
+            reply = node.call("GetReceipt", client="busy", sequence=version * BLOCK)
+            assert (reply.receipt.version, reply.receipt.index) == (version, BLOCK - 1)
+
+    def follow():
+        with Client(node.cluster.directory) as client:
+            assert len(list(client.blocks(0, VERSIONS))) == VERSIONS + 1
+
+    assert reads_of(node, find_receipts) < 100 * (VERSIONS // 20)
+    assert reads_of(node, follow) < 2 * VERSIONS
+
+    def old_proofs(count):
+        keys = [{"account": account(number)} for number in range(count)]
+        return node.start("GetBatch", keys=keys, prove=True, version=1)
+
+    tenth = reads_of(node, lambda: old_proofs(1000).result())
+    # The disk is slow until the caller has left, so the read cannot get far before that.
+    node.cluster.fault("v0", "slow delay=20ms op=read")
+    before = disk_reads(node)
+    call = old_proofs(10_000)
+    wait_for(lambda: disk_reads(node) > before, "the read to begin")
+    call.cancel()
+    node.cluster.fault("v0", "clear")
+    wait_for(lambda: reads_of(node, lambda: time.sleep(0.5)) == 0, "the reads to stop")
+    assert disk_reads(node) - before < 3 * tenth
