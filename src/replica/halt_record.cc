@@ -80,6 +80,10 @@ Result<std::optional<HaltRecord>> RecoverHaltRecord(Disk& disk, const std::strin
   return record;
 }
 
+bool HasHaltReserve(Disk& disk, const std::string& directory) {
+  return disk.Stat(SparePath(directory)).ok();
+}
+
 Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators) {
   const std::size_t bytes = RoundUp(kSpareBytes + validators * kSpareBytesPerVote, kPageBytes);
   const std::string path = SparePath(directory);

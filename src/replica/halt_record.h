@@ -45,6 +45,8 @@ Result<std::optional<HaltRecord>> ReadHaltRecord(Disk& disk, const std::string& 
 Result<std::optional<HaltRecord>> RecoverHaltRecord(Disk& disk, const std::string& directory);
 // Sets a file aside, so that the next WriteHaltRecord needs no free block or inode.
 Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t validators);
+// Whether that file is there, which shows that a node has run on the directory.
+bool HasHaltReserve(Disk& disk, const std::string& directory);
 // The name comes first, and halts the node by itself, so a disk that takes no data still keeps the
 // halt. After a crash or an error the record may be there and unreadable.
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record);

@@ -1,7 +1,9 @@
 #include "replica/restored_node.h"
 
 #include "base/check.h"
+#include "engine/restore_record.h"
 #include "replica/given_up.h"
+#include "replica/halt_record.h"
 #include "replica/permit.h"
 #include "replica/resync_request.h"
 #include "replica/vote_log.h"
@@ -55,6 +57,25 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
     TF_TRY(Rewrite(disk, directory, header.ledger, log, record));
   }
   return CommitPointOf(record) > header.version ? CommitPointOf(record) : std::nullopt;
+}
+
+Status ForgetOvertakenRestore(Disk& disk, const EngineOptions& options, bool is_validator) {
+  const std::string& directory = options.directory;
+  const auto is_of_format_1 = [&] {
+    const Result<RestoreRecord> record = ReadRestoreRecord(disk, directory);
+    return record.ok() && !record->target;
+  };
+  if (!is_of_format_1() || !HasHaltReserve(disk, directory)) return {};
+  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Lock(directory));
+  if (!is_of_format_1()) return {};
+  if (is_validator) {
+    // That release's restore marked the log as lost, until the node had heard a quorum.
+    constexpr Version kWithoutVotes{UINT64_MAX};
+    TF_ASSIGN(const VoteRecord votes,
+              VoteLog(disk, directory, options.ledger).Recover(kWithoutVotes));
+    if (votes.lost) return {};
+  }
+  return RemoveRestoreRecord(disk, directory);
 }
 
 }  // namespace tallyfold::replica

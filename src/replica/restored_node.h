@@ -1,7 +1,7 @@
 #pragma once
 
-// What a restore from a backup does to the files that a node keeps beside its stores. Each of these
-// takes the data directory, whose lock the caller holds.
+// What a restore from a backup does to the files that a node keeps beside its stores. A
+// function that takes the data directory needs the caller to hold its lock.
 //
 // A restore never lowers the commit point in a validator's vote log (A2), unless it was told to go
 // back. The node goes on reporting that version, and reaches it before it votes. A vote log that a
@@ -21,5 +21,10 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 // to fetch from its peers, if there is one.
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
                                        const Restored& restored, bool go_back);
+
+// Release 0.2.0 let a node run on an unfinished restore, and left the record there for good. If the
+// directory shows that this happened, its stores are the node's ledger, so this removes the record.
+// It takes the lock itself.
+Status ForgetOvertakenRestore(Disk& disk, const EngineOptions& options, bool is_validator);
 
 }  // namespace tallyfold::replica

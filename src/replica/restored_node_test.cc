@@ -4,6 +4,8 @@
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "engine/restore_record.h"
+#include "replica/halt_record.h"
 #include "replica/permit.h"
 #include "replica/vote_log.h"
 #include "support/expect.h"
@@ -52,6 +54,28 @@ TEST_F(RestoredNode, ItsCommitPointFallsOnlyWhenItGoesBack) {
   EXPECT_TRUE(ReadLog().lost);
   EXPECT_FALSE(ReadLog().committed);
   EXPECT_EQ(ReadLog().term, Term{5});
+}
+
+TEST_F(RestoredNode, OnlyARecordOfFormat1ThatANodeHasRunPastIsForgotten) {
+  const auto forgets = [&](bool is_validator) {
+    EXPECT_OK(ForgetOvertakenRestore(*disk_, {.directory = kData}, is_validator));
+    return !ReadRestoreRecord(*disk_, kData).ok();
+  };
+  const auto write_format_1 = [&] {
+    ASSERT_OK(WriteCheckedFile(*disk_, "/data/restore-in-progress", EncodeHeader({})));
+  };
+  write_format_1();
+  EXPECT_FALSE(forgets(/*is_validator=*/false));
+  ASSERT_OK(ReserveHaltRecord(*disk_, kData, 4));
+  WriteLog({.lost = true});
+  EXPECT_FALSE(forgets(/*is_validator=*/true));
+  EXPECT_TRUE(forgets(/*is_validator=*/false));
+
+  WriteLog({.term = Term{2}});
+  write_format_1();
+  EXPECT_TRUE(forgets(/*is_validator=*/true));
+  ASSERT_OK(WriteRestoreRecord(*disk_, kData, {}, Version{3}));
+  EXPECT_FALSE(forgets(/*is_validator=*/true));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "replica/given_up.h"
+#include "replica/restored_node.h"
 #include "replica/resync_request.h"
 #include "sync/backfill.h"
 #include "sync/peer_repair.h"
@@ -71,6 +72,7 @@ void Storage::Cancel(bool for_good) {
 
 Status Storage::Open() {
   if (engine() == nullptr) {
+    TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
     SyncServerOptions server;
     server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);

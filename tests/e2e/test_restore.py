@@ -54,6 +54,28 @@ def open_another(cluster):
     return cluster.submit([[open_account("another", 1)]])[0]["version"]
 
 
+def test_a_half_restored_node_does_not_start_until_its_restore_is_finished(lost, backups):
+    [last] = backups.glob("*5/history-*")
+    whole = last.read_bytes()
+    last.write_bytes(bytes(len(whole)))
+    for name in VALIDATORS:
+        empty(lost, name)
+        restore(lost, backups, name, code=CORRUPT)
+    data = lost.directory / "v0/data"
+    assert json.loads(tallyfold("inspect", "--data", data, "--json").stdout)["version"] is None
+    tallyfold("verify", "--data", data, code=NOT_READY)
+    refused = tallyfold("node", "--config", lost.directory / "v0/node.toml", code=NOT_READY)
+    assert "unfinished restore of version 5" in refused.stderr
+    assert lost.manage("permit", code=None).returncode != 0
+
+    last.write_bytes(whole)
+    for name in VALIDATORS:
+        restore(lost, backups, name)
+    lost.manage("permit")
+    lost.up()
+    assert lost.balance("5") == 5
+
+
 def test_nodes_restored_to_earlier_versions_wait_for_the_newest(lost, backups):
     for name, version in zip(VALIDATORS, (5, 2, 3, 4), strict=True):
         empty(lost, name)

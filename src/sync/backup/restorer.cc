@@ -1,5 +1,7 @@
 #include "sync/backup/restorer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -26,13 +28,14 @@ bool MayBeDamage(const Status& error) {
 struct OthersData {
   std::string description;
   std::optional<Committed> committed;
+  Version floor{};
 };
 
 OthersData DataIn(const Result<Inspection>& found) {
   if (!found.ok()) return {"data that is damaged"};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
-          found->committed};
+          found->committed, *found->floor};
 }
 
 class Restorer {
@@ -142,12 +145,20 @@ class Restorer {
   std::string ConsequenceOfDiscarding(const OthersData& data) const {
     std::string text =
         fmt::format("{} holds {}, which the restore would discard", directory_, data.description);
-    if (data.committed && data.committed->header.version > version_) {
-      text += fmt::format(
-          ". It does not bring back versions {} to {}, which are lost unless another node or "
-          "backup holds them",
-          Number(Next(version_)), Number(data.committed->header.version));
-    }
+    if (!data.committed) return text;
+    std::vector<std::string> lost;
+    const auto lose = [&](Version first, Version last) {
+      if (first <= last) lost.push_back(fmt::format("{} to {}", Number(first), Number(last)));
+    };
+    const Version held = data.committed->header.version;
+    const Version start = first_header().version;
+    if (start > data.floor) lose(data.floor, std::min(held, Previous(start)));
+    lose(std::max(data.floor, Next(version_)), held);
+    if (lost.empty()) return text;
+    text += fmt::format(
+        ". It does not bring back versions {}, which are lost unless another node or backup holds "
+        "them",
+        fmt::join(lost, " and "));
     return text;
   }
 
