@@ -311,7 +311,7 @@ void AddShapeOptions(Command& command, ClusterShape& shape) {
   command.Add("--retain", shape.retained_versions, "Keep only this many versions").Between(1, 1e18);
   command.AddSize("--segment-size", shape.segment_bytes, "The size of log files");
   command.Add("--replay-limit", shape.replay_limit_versions,
-              "A node that is more versions behind fetches a snapshot");
+              "With --retain, a node that is more versions behind fetches a snapshot");
   command.Add("--block-interval", shape.block_interval, "The least time between blocks");
   command.Add("--block-transactions", shape.block_transactions, "A block is full at this many")
       .Between(1, kMaxBlockTransactions);

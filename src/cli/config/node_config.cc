@@ -163,7 +163,7 @@ data_dir = {}
 {}
 # How fast cold data is read back and checked. Zero turns that off.
 scrub_per_second = {}
-# A node that is further behind than this fetches a snapshot instead of replaying.
+# With retain_versions, a node that is further behind than both fetches a snapshot.
 replay_limit_versions = {}
 
 # Any of the 22 stores may live under another directory, which must exist.

@@ -1,0 +1,147 @@
+"""No node deletes history by its own decision, or serves a ledger that is not the network's."""
+
+import re
+import shutil
+
+import pytest
+from harness import DENIED, MISMATCH, NOT_READY, spawn, tallyfold, wait_for
+from test_monitoring import fetch
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
+
+
+def edit(path, pattern, replacement):
+    text, count = re.subn(pattern, replacement, path.read_text(), flags=re.MULTILINE)
+    assert count == 1
+    path.write_text(text)
+
+
+def with_keepers(make_cluster, *keepers):
+    """A cluster in which all the other validators retain 20 versions."""
+    cluster = make_cluster("--retain", 20, "--segment-size", "64KiB")
+    for name in keepers:
+        cluster.stop(name)
+        edit(cluster.directory / name / "node.toml", r"^retain_versions.*", "")
+        cluster.start(name)
+    cluster.wait_until_serving()
+    open_accounts(cluster)
+    return cluster
+
+
+def await_pruning(cluster, version):
+    for name in ("v1", "v2", "v3"):
+        wait_for(lambda name=name: floor_of(cluster, name) > version, f"{name} to prune")
+
+
+def resync(cluster, name, *options, code=0):
+    return cluster.run("resync", "--node", name, "--yes", *options, code=code)
+
+
+def test_a_flipped_bit_costs_the_only_keeper_one_version(make_cluster):
+    cluster = with_keepers(make_cluster, "v0")
+    first = pay_bob(cluster, 150)
+    cluster.converge()
+    await_pruning(cluster, 100)
+    cluster.stop("v0")
+    path = min((data_of(cluster, "v0") / "transactions").glob("*.log"))
+    content = bytearray(path.read_bytes())
+    content[next(at for at in range(len(content) // 3, len(content)) if content[at])] ^= 1
+    path.write_bytes(content)
+
+    cluster.start("v0")
+    wait_for(lambda: "cannot be mended now" in cluster.log("v0"), "the scrub to find the damage")
+    pay_bob(cluster, 1)
+    cluster.converge()
+    assert cluster.balance("bob", "--node", "v0", "--version", first + 79) == 80
+    cluster.run("transaction", first + 79, 0, "--prove", "--node", "v0")
+
+
+def test_a_keeper_behind_its_peers_floors_waits_for_its_operator(make_cluster, tmp_path):
+    cluster = with_keepers(make_cluster, "v0")
+    cluster.converge()
+    cluster.stop("v0")
+    pay_bob(cluster, 200)
+    await_pruning(cluster, 100)
+    cluster.start("v0")
+    cluster.wait_for_state("v0", "stranded")
+    assert "resync --last-copy" in cluster.nodes()["v0"]["reason"]
+    assert floor_of(cluster, "v0") == 0
+
+    assert "versions 0 to 1" in resync(cluster, "v0", code=DENIED).stderr
+    cluster.stop("v0")
+    assert "v1 prunes" in resync(cluster, "v0", code=DENIED).stderr
+    kept = ("--data", data_of(cluster, "v0"), "--since", 0, "--to", tmp_path / "backup")
+    tallyfold("backup", "create", *kept)
+    resync(cluster, "v0", "--last-copy")
+    cluster.start("v0")
+    cluster.converge()
+    assert cluster.balance("bob", "--node", "v0") == 200
+
+
+def test_resyncs_in_turn_stop_at_the_last_copy_and_status_shows_it(make_cluster):
+    cluster = make_cluster("--allow-faults")
+    open_accounts(cluster)
+    pay_bob(cluster, 80)
+    last = cluster.converge()["version"]
+    for name in ("v0", "v1", "v2"):
+        cluster.fault(name, "hold op=write path=/archive/")
+        resync(cluster, name)
+        wait_for(lambda name=name: floor_of(cluster, name) == last, f"{name} to sync")
+        cluster.wait_for_state(name, "serving")
+    assert f"versions 0 to {last}" in resync(cluster, "v3", code=DENIED).stderr
+
+    def metrics():
+        return fetch(cluster.nodes()["v0"], "/metrics")[1]
+
+    wait_for(lambda: "\ntallyfold_history_fewest_holders 1\n" in metrics(), "the count of holders")
+    assert f"\ntallyfold_history_missing_versions {last}\n" in metrics()
+    shown = cluster.run("status", "--node", "v0").stdout
+    assert re.search(rf"^missing +versions 0 to {last - 1}", shown, re.MULTILINE)
+    assert f"1 of 4 members: versions 0 to {last - 1}" in shown
+
+    for name in ("v0", "v1", "v2"):
+        cluster.fault(name, "release")
+    wait_for(lambda: "\ntallyfold_history_fewest_holders 4\n" in metrics(), "the older history")
+    assert "missing" not in status_of(cluster, "v0")["history"]
+
+
+def test_of_two_keepers_asked_at_once_one_keeps_the_history(make_cluster):
+    cluster = with_keepers(make_cluster, "v0", "v1")
+    first = pay_bob(cluster, 100)
+    cluster.converge()
+    asked = [
+        spawn("resync", "--cluster", cluster.directory, "--node", name, "--yes")
+        for name in ("v0", "v1")
+    ]
+    for command in asked:
+        command.communicate()
+    assert {command.returncode for command in asked} <= {0, DENIED}
+
+    def reads_the_first_payment():
+        return cluster.run("transaction", first, 0, "--prove", code=None).returncode == 0
+
+    wait_for(reads_the_first_payment, "the first payment")
+
+
+def give_another_genesis(cluster, name, pattern, replacement):
+    own = cluster.directory / name / "stale.toml"
+    shutil.copy(cluster.directory / "genesis.toml", own)
+    edit(own, pattern, replacement)
+    edit(cluster.directory / name / "node.toml", r"^genesis = .*", 'genesis = "stale.toml"')
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [("generated_balance = 5", "another opening state"), ('ledger = "other"', "another ledger")],
+    ids=["balances", "ledger"],
+)
+def test_a_node_with_another_genesis_serves_nothing_and_says_why(make_cluster, line, cause):
+    cluster = make_cluster("--accounts", 10)
+    cluster.stop("v3")
+    give_another_genesis(cluster, "v3", f"^{line.split()[0]} = .*", line)
+    if line.startswith("ledger"):
+        tallyfold("node", "--config", cluster.directory / "v3/node.toml", code=MISMATCH)
+    wipe(cluster, "v3")
+    cluster.start("v3")
+    wait_for(lambda: "its genesis is not the network's" in cluster.log("v3"), "the cause")
+    assert cause in cluster.nodes()["v3"]["reason"]
+    cluster.run("get", "account", "n0000000001", "--node", "v3", code=NOT_READY)
