@@ -71,17 +71,18 @@ Status Confirm(std::string_view consequence, bool already_agreed) {
   return answer == "yes" ? Status() : Error(Code::kCancelled, "nothing was changed");
 }
 
-LogSink NewLogSink(Severity least, LogFormat format) {
-  return [least, format](Severity severity, std::string_view message) {
-    if (severity < least) return;
-    const std::string_view level = kLogLevels[static_cast<std::size_t>(severity)];
-    const std::string time =
-        absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
-    const std::string line =
-        format == LogFormat::kJson
-            ? FormatJson({{"time", time}, {"level", level}, {"message", message}})
-            : fmt::format("{} {:7} {}", time, level, message);
-    Write(stderr, line + '\n');
+std::string FormatLogLine(Severity severity, std::string_view message, LogFormat format) {
+  const std::string_view level = kLogLevels[static_cast<std::size_t>(severity)];
+  const std::string time =
+      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
+  return format == LogFormat::kJson
+             ? FormatJson({{"time", time}, {"level", level}, {"message", message}}) + '\n'
+             : fmt::format("{} {:7} {}\n", time, level, message);
+}
+
+LogSink NewLogSink(Severity least) {
+  return [least](Severity severity, std::string_view message) {
+    if (severity >= least) Write(stderr, FormatLogLine(severity, message, LogFormat::kText));
   };
 }
 

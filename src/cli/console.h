@@ -38,7 +38,9 @@ inline constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", 
 
 enum class LogFormat : std::uint8_t { kText, kJson };
 
+// With the time, and a newline.
+std::string FormatLogLine(Severity severity, std::string_view message, LogFormat format);
 // Writes timestamped lines of `least` severity or more to standard error.
-LogSink NewLogSink(Severity least, LogFormat format = LogFormat::kText);
+LogSink NewLogSink(Severity least);
 
 }  // namespace tallyfold

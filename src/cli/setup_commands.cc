@@ -99,7 +99,16 @@ Status Init(const MemberArguments& arguments) {
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
   for (const Member& member : setup.network.members) {
-    TF_TRY(CheckTlsCertificate(member.endpoint.certificate).During(member.endpoint.name));
+    TF_TRY(CheckMemberCertificate(member.endpoint.certificate).During(member.endpoint.name));
+  }
+  // A node starts despite these, since one client's lapse must not stop it.
+  const NodeConfig& config = setup.config;
+  for (const auto* list :
+       {&config.read_certificates, &config.submit_certificates, &config.admin_certificates}) {
+    for (const Path& client : *list) {
+      TF_ASSIGN(const std::string certificate, LoadCertificate(client));
+      TF_TRY(CheckClientCertificate(certificate).During(client.string()));
+    }
   }
   PrintLine(fmt::format("{} is good: {} {}, among {} validators and {} followers", path.string(),
                         RoleName(setup.member().role), setup.config.name,

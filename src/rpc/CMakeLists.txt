@@ -2,7 +2,7 @@ find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++)
-find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
+pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET libnghttp2)
 find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
 
 set(proto_root ${PROJECT_SOURCE_DIR}/proto)
@@ -26,5 +26,5 @@ add_library(tallyfold_proto STATIC ${generated})
 target_include_directories(tallyfold_proto SYSTEM PUBLIC ${generated_root})
 target_link_libraries(tallyfold_proto PUBLIC protobuf::libprotobuf PkgConfig::GRPC)
 
-tallyfold_module(rpc tallyfold_replica tallyfold_orderer tallyfold_proto ${GRPC_REFLECTION}
-                 OpenSSL::Crypto absl::synchronization)
+tallyfold_module(rpc tallyfold_replica tallyfold_orderer tallyfold_proto PkgConfig::NGHTTP2
+                 PkgConfig::zstd OpenSSL::SSL absl::synchronization absl::time)

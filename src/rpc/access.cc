@@ -1,61 +1,62 @@
 #include "rpc/access.h"
 
-#include <grpc/grpc_security_constants.h>
-#include <grpcpp/security/auth_context.h>
-#include <grpcpp/server_context.h>
-
 #include "base/check.h"
 
 namespace tallyfold {
-namespace {
 
-// Empty for an anonymous caller. The text lives as long as the call.
-std::string_view CertificateOf(const grpc::ServerContext& context) {
-  const auto authentication = context.auth_context();
-  if (!authentication) return {};
-  const auto found = authentication->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  return found.empty() ? std::string_view() : std::string_view(found[0].data(), found[0].size());
-}
-
-}  // namespace
-
-AccessList::AccessList(const Membership& membership, NodeId self)
-    : readers_(membership.readers.begin(), membership.readers.end()),
-      submitters_(membership.submitters.begin(), membership.submitters.end()),
-      admins_(membership.admins.begin(), membership.admins.end()),
-      anyone_reads_(membership.anyone_reads),
-      takes_submissions_(membership.members[Number(self)].PassesOnSubmissions()) {
-  for (std::uint32_t index = 0; index < membership.members.size(); ++index) {
-    members_.emplace(membership.members[index].endpoint.certificate, NodeId{index});
-    readers_.insert(membership.members[index].endpoint.certificate);
+Status Caller::Require(Right right) const {
+  if (right == Right::kNone || (right == Right::kRead && anyone_reads_)) return {};
+  if (right == Right::kRead && !listed_) {
+    return Error(Code::kDenied, "reading needs a client certificate listed in access.read");
   }
-  readers_.insert(submitters_.begin(), submitters_.end());
-  readers_.insert(admins_.begin(), admins_.end());
-  TF_CHECK(!readers_.contains(""));
-}
-
-Status AccessList::RequireReader(const grpc::ServerContext& context) const {
-  if (anyone_reads_ || readers_.contains(CertificateOf(context))) return {};
-  return Error(Code::kDenied, "reading needs a client certificate listed in access.read");
-}
-
-Result<NodeId> AccessList::RequireMember(const grpc::ServerContext& context) const {
-  const auto member = members_.find(CertificateOf(context));
-  if (member != members_.end()) return member->second;
-  return Error(Code::kDenied, "this certificate is in neither the genesis nor the followers file");
-}
-
-Status AccessList::RequireSubmitter(const grpc::ServerContext& context) const {
-  if (!takes_submissions_) {
+  if (right == Right::kSubmit && !node_takes_submissions_) {
     return Error(Code::kDenied, "the followers file does not mark this follower as may_submit");
   }
-  if (submitters_.contains(CertificateOf(context))) return {};
-  return Error(Code::kDenied, "submitting needs a client certificate listed in access.submit");
+  if (right == Right::kSubmit && !submits_) {
+    return Error(Code::kDenied, "submitting needs a client certificate listed in access.submit");
+  }
+  if (right == Right::kAdminister && !administers_) {
+    return Error(Code::kDenied, "this call needs a client certificate listed in access.admin");
+  }
+  return CheckDates();
 }
 
-Status AccessList::RequireAdmin(const grpc::ServerContext& context) const {
-  if (admins_.contains(CertificateOf(context))) return {};
-  return Error(Code::kDenied, "this call needs a client certificate listed in access.admin");
+Result<NodeId> Caller::RequireMember() const {
+  if (!member_) {
+    return Error(Code::kDenied,
+                 "this certificate is in neither the genesis nor the followers file");
+  }
+  TF_TRY(CheckDates());
+  return *member_;
+}
+
+Status Caller::CheckDates() const {
+  const Status dates = validity_.Check();
+  return dates.ok() ? dates : Error(Code::kDenied, "{}", dates.message());
+}
+
+AccessList::AccessList(const Membership& membership, NodeId self) {
+  stranger_.anyone_reads_ = membership.anyone_reads;
+  stranger_.node_takes_submissions_ = membership.members[Number(self)].PassesOnSubmissions();
+  const auto list = [this](const std::string& certificate) -> Caller& {
+    TF_CHECK(!certificate.empty());
+    Caller& caller = listed_.try_emplace(certificate, stranger_).first->second;
+    caller.listed_ = true;
+    return caller;
+  };
+  for (std::uint32_t index = 0; index < membership.members.size(); ++index) {
+    list(membership.members[index].endpoint.certificate).member_ = NodeId{index};
+  }
+  for (const std::string& reader : membership.readers) list(reader);
+  for (const std::string& submitter : membership.submitters) list(submitter).submits_ = true;
+  for (const std::string& admin : membership.admins) list(admin).administers_ = true;
+}
+
+Caller AccessList::Identify(const ShownCertificate& certificate) const {
+  const auto found = listed_.find(certificate.pem);
+  Caller caller = found == listed_.end() ? stranger_ : found->second;
+  caller.validity_ = certificate.validity;
+  return caller;
 }
 
 }  // namespace tallyfold

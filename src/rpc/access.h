@@ -1,38 +1,54 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
-#include <string_view>
 
 #include "base/transport.h"
+#include "rpc/identity.h"
 #include "rpc/membership.h"
 #include "tallyfold/status.h"
 
-namespace grpc {
-class ServerContext;
-}
-
 namespace tallyfold {
 
-// Who may do what on one member, by the certificate whose key the caller proved in the TLS
-// handshake. It is immutable, so any thread may call it. A refusal is kDenied.
+enum class Right : std::uint8_t { kNone, kRead, kSubmit, kAdminister };
+
+// What the far end of a connection may do on this member. A refusal is kDenied.
+class Caller {
+ public:
+  // The certificate's dates are checked each time, since a connection may outlast them.
+  Status Require(Right right) const;
+  Result<NodeId> RequireMember() const;
+
+  // Whether any list names its certificate.
+  bool is_listed() const { return listed_; }
+
+ private:
+  friend class AccessList;
+
+  Status CheckDates() const;
+
+  std::optional<NodeId> member_;
+  bool listed_ = false;
+  bool submits_ = false;
+  bool administers_ = false;
+  bool anyone_reads_ = false;
+  bool node_takes_submissions_ = false;
+  Validity validity_;
+};
+
+// Knows a caller by the certificate whose key it proved in the TLS handshake. It is immutable, so
+// any thread may call it.
 class AccessList {
  public:
   AccessList(const Membership& membership, NodeId self);
 
-  Result<NodeId> RequireMember(const grpc::ServerContext& context) const;
-  Status RequireReader(const grpc::ServerContext& context) const;
-  Status RequireSubmitter(const grpc::ServerContext& context) const;
-  Status RequireAdmin(const grpc::ServerContext& context) const;
+  Caller Identify(const ShownCertificate& certificate) const;
 
  private:
-  std::map<std::string, NodeId, std::less<>> members_;
-  std::set<std::string, std::less<>> readers_;
-  std::set<std::string, std::less<>> submitters_;
-  std::set<std::string, std::less<>> admins_;
-  const bool anyone_reads_;
-  const bool takes_submissions_;
+  Caller stranger_;
+  std::map<std::string, Caller> listed_;
 };
 
 }  // namespace tallyfold

@@ -1,7 +1,6 @@
 #include <limits>
 
 #include "base/check.h"
-#include "rpc/guarded_service.h"
 #include "rpc/services.h"
 #include "sync/server.h"
 #include "tallyfold/v1/admin.pb.h"
@@ -20,10 +19,9 @@ Status Export(Replica& replica, const v1::Payload& request, v1::Payload& reply) 
   return {};
 }
 
-class AdminService final : public GuardedService {
+class AdminService final : public Service {
  public:
-  explicit AdminService(const ServiceContext& context)
-      : GuardedService(*context.reception), context_(context) {
+  explicit AdminService(const ServiceContext& context) : context_(context) {
     AddOnReplica<v1::ClearHaltRequest, v1::ClearHaltReply>(
         "/tallyfold.v1.Admin/ClearHalt",
         [](Replica& replica, auto& /*request*/, auto& /*reply*/) { return replica.ClearHalt(); });
@@ -38,9 +36,7 @@ class AdminService final : public GuardedService {
   }
 
  private:
-  Method ForAdmins(const char* path) const {
-    return {.path = path, .admit = std::bind_front(&AccessList::RequireAdmin, context_.access)};
-  }
+  static Method ForAdmins(const char* path) { return {path, Right::kAdminister}; }
 
   template <typename Request, typename Reply, typename Action>
   void AddOnReplica(const char* path, Action action) {
@@ -66,7 +62,7 @@ class AdminService final : public GuardedService {
 
 }  // namespace
 
-std::unique_ptr<GuardedService> NewAdminService(const ServiceContext& context) {
+std::unique_ptr<Service> NewAdminService(const ServiceContext& context) {
   return std::make_unique<AdminService>(context);
 }
 

@@ -95,12 +95,6 @@ Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom
 
 }  // namespace
 
-grpc::Slice Encode(const google::protobuf::MessageLite& message) {
-  grpc_slice bytes = grpc_slice_malloc(message.ByteSizeLong());
-  message.SerializeWithCachedSizesToArray(GRPC_SLICE_START_PTR(bytes));
-  return {bytes, grpc::Slice::STEAL_REF};
-}
-
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
                    ReadRoom::Claim& claim, v1::GetBatchReply& reply) {
   TF_TRY(claim.Add(request.ByteSizeLong() + request.keys_size() * kEntryOverheadBytes));

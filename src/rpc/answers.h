@@ -3,8 +3,6 @@
 // Builds the API's replies from a snapshot. Any thread may call these. Those that take a claim
 // run within its Build, and claim the memory for the reply and for its encoding.
 
-#include <grpcpp/support/slice.h>
-
 #include <cstddef>
 #include <cstdint>
 
@@ -21,8 +19,6 @@ inline constexpr std::uint32_t kMaxStatementLimit = 10'000;
 inline constexpr std::size_t kPartBytes = 1 << 20;
 // What a key or a change takes on its way through the stores and into a reply, beside its value.
 inline constexpr std::size_t kEntryOverheadBytes = 384;
-
-grpc::Slice Encode(const google::protobuf::MessageLite& message);
 
 // Fills in the entries. A reply that would pass kMaxBatchReplyBytes is kInvalid.
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,

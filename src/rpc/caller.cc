@@ -20,17 +20,16 @@ constexpr Duration kCallerStep = 100ms;
 
 }  // namespace
 
-Duration TimeLeft(const grpc::ServerContext& call) {
+Duration TimeLeft(const ServerCall& call) {
   const auto now = std::chrono::system_clock::now();
   return std::max<Duration>(std::min(call.deadline(), now + kLongestWait) - now, 0s) * 9 / 10;
 }
 
-Status CheckCaller(const grpc::ServerContext& call) {
+Status CheckCaller(const ServerCall& call) {
   return call.IsCancelled() ? Error(Code::kCancelled, "the caller has gone") : Status();
 }
 
-Result<SnapshotPointer> ReadFreshFor(const grpc::ServerContext& call, Replica& replica,
-                                     Duration timeout) {
+Result<SnapshotPointer> ReadFreshFor(const ServerCall& call, Replica& replica, Duration timeout) {
   // The callback shares the promise, since it may run after this call has given up.
   const auto promise = std::make_shared<std::promise<Result<Version>>>();
   std::future<Result<Version>> fresh = promise->get_future();
@@ -41,8 +40,7 @@ Result<SnapshotPointer> ReadFreshFor(const grpc::ServerContext& call, Replica& r
   return replica.ReadAt(version);
 }
 
-Result<SnapshotPointer> ReadFor(const grpc::ServerContext& call, Replica& replica,
-                                CommitPoint version) {
+Result<SnapshotPointer> ReadFor(const ServerCall& call, Replica& replica, CommitPoint version) {
   if (!version) return ReadFreshFor(call, replica, TimeLeft(call));
   Result<SnapshotPointer> snapshot = replica.ReadAt(*version);
   if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;

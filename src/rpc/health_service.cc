@@ -1,13 +1,11 @@
-// gRPC's built-in health service would start a pool of polling threads in every node.
+// gRPC's standard health check. It runs on the server's loop, so a watcher costs no thread, and a
+// node whose threads are all taken still answers.
 
 #include <chrono>
-#include <optional>
-#include <thread>
+#include <vector>
 
 #include "grpc/health/v1/health.pb.h"
-#include "rpc/guarded_service.h"
 #include "rpc/services.h"
-#include "rpc/turnstile.h"
 
 namespace tallyfold {
 namespace {
@@ -15,52 +13,70 @@ namespace {
 using Request = grpc::health::v1::HealthCheckRequest;
 using Response = grpc::health::v1::HealthCheckResponse;
 
-class HealthService final : public GuardedService {
+constexpr Duration kWatchInterval = std::chrono::milliseconds(100);
+
+bool IsKnown(const Request& request) {
+  return request.service().empty() || request.service() == "tallyfold.v1.Ledger";
+}
+
+void Tell(ServerCall& call, Response::ServingStatus health) {
+  Response response;
+  response.set_status(health);
+  call.Send(ToOutgoing(response));
+}
+
+class HealthService final : public Service {
  public:
-  explicit HealthService(const ServiceContext& context)
-      : GuardedService(*context.reception), ready_(context.ready) {
+  explicit HealthService(const ServiceContext& context) : ready_(context.ready) {
     AddCall<Request, Response>(
-        {"/grpc.health.v1.Health/Check"},
-        [this](auto& /*call*/, auto& request, auto& response) { return Check(request, response); });
-    AddStream<Request, Response>({"/grpc.health.v1.Health/Watch"},
-                                 std::bind_front(&HealthService::Watch, this));
+        {"/grpc.health.v1.Health/Check", Right::kNone},
+        [this](auto& /*call*/, auto& request, auto& response) { return Check(request, response); },
+        Manner::kPrompt);
+    Add<Request>({"/grpc.health.v1.Health/Watch", Right::kNone}, Manner::kPrompt,
+                 std::bind_front(&HealthService::Watch, this));
   }
 
  private:
-  Status Check(const Request& request, Response& response) const {
-    response.set_status(HealthOf(request));
-    if (response.status() != Response::SERVICE_UNKNOWN) return {};
-    return Error(Code::kNotFound, "no such service");
-  }
+  struct Watcher {
+    std::weak_ptr<ServerCall> call;  // It lasts as long as its stream.
+    Response::ServingStatus told;
+  };
 
-  Status Watch(const grpc::ServerContext& call, const Request& request,
-               grpc::internal::WriterInterface<Response>& writer) {
-    TF_ASSIGN(const Turnstile::Pass pass, watches_.Enter());
-    Response response;
-    while (!call.IsCancelled()) {
-      if (const auto health = HealthOf(request); health != response.status()) {
-        response.set_status(health);
-        if (!writer.Write(response)) break;
-      }
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    }
-    return Error(Code::kCancelled, "the watch has ended");
-  }
-
-  Response::ServingStatus HealthOf(const Request& request) const {
-    if (!request.service().empty() && request.service() != "tallyfold.v1.Ledger") {
-      return Response::SERVICE_UNKNOWN;
-    }
+  Response::ServingStatus Health() const {
     return ready_() ? Response::SERVING : Response::NOT_SERVING;
   }
 
+  Status Check(const Request& request, Response& response) const {
+    if (!IsKnown(request)) return Error(Code::kNotFound, "no such service");
+    response.set_status(Health());
+    return {};
+  }
+
+  void Watch(const std::shared_ptr<ServerCall>& call, const Request& request) {
+    if (!IsKnown(request)) return Tell(*call, Response::SERVICE_UNKNOWN);
+    if (watchers_.empty()) LookLater(call->loop());
+    Tell(*call, watchers_.emplace_back(Watcher{call, Health()}).told);
+  }
+
+  void LookLater(IoLoop& loop) {
+    loop.After(kWatchInterval, [this, &loop] {
+      std::erase_if(watchers_, [](const Watcher& watcher) { return watcher.call.expired(); });
+      if (watchers_.empty()) return;
+      const Response::ServingStatus health = Health();
+      for (Watcher& watcher : watchers_) {
+        if (std::exchange(watcher.told, health) != health) Tell(*watcher.call.lock(), health);
+      }
+      LookLater(loop);
+    });
+  }
+
   const std::function<bool()> ready_;
-  Turnstile watches_{"health watches", 64};
+  std::vector<Watcher> watchers_;
 };
 
 }  // namespace
 
-std::unique_ptr<GuardedService> NewHealthService(const ServiceContext& context) {
+std::unique_ptr<Service> NewHealthService(const ServiceContext& context) {
   return std::make_unique<HealthService>(context);
 }
 

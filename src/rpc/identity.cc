@@ -1,10 +1,14 @@
 #include "rpc/identity.h"
 
+#include <absl/time/time.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509.h>
 #include <openssl/x509v3.h>
 
+#include <array>
+#include <ctime>
 #include <memory>
 
 #include "base/check.h"
@@ -33,9 +37,9 @@ std::string Contents(const Buffer& buffer) {
   return {data, size};
 }
 
-std::string ToPem(const Certificate& certificate) {
+std::string ToPem(const X509& certificate) {
   const Buffer buffer(BIO_new(BIO_s_mem()));
-  TF_CHECK(PEM_write_bio_X509(buffer.get(), certificate.get()) == 1);
+  TF_CHECK(PEM_write_bio_X509(buffer.get(), &certificate) == 1);
   return Contents(buffer);
 }
 
@@ -75,7 +79,46 @@ bool FillAndSign(X509* certificate, EVP_PKEY* key, std::string_view name) {
          X509_sign(certificate, key, EVP_sha256()) > 0;
 }
 
+std::chrono::sys_seconds TimeOf(const ASN1_TIME* time) {
+  std::tm parts{};
+  return std::chrono::sys_seconds(
+      std::chrono::seconds(ASN1_TIME_to_tm(time, &parts) == 1 ? timegm(&parts) : 0));
+}
+
+std::string Text(std::chrono::sys_seconds time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
+                          absl::FromUnixSeconds(time.time_since_epoch().count()),
+                          absl::UTCTimeZone());
+}
+
+// gRPC's own builds use BoringSSL, whose handshake offers no other kind of key.
+Status CheckKeyKind(const X509& certificate) {
+  const EVP_PKEY* key = X509_get0_pubkey(&certificate);
+  const int kind = key == nullptr ? EVP_PKEY_NONE : EVP_PKEY_get_base_id(key);
+  std::array<char, 64> curve{};
+  if (kind == EVP_PKEY_EC) EVP_PKEY_get_group_name(key, curve.data(), curve.size(), nullptr);
+  const std::string_view name = curve.data();
+  if (name == SN_X9_62_prime256v1 || name == SN_secp384r1 ||
+      (kind == EVP_PKEY_RSA && EVP_PKEY_get_bits(key) >= 2048)) {
+    return {};
+  }
+  return Error(Code::kInvalid,
+               "gRPC needs a key that is P-256, P-384, or RSA of 2048 bits or more");
+}
+
 }  // namespace
+
+Status Validity::Check() const {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (now > until) return Error(Code::kInvalid, "the certificate expired at {}", Text(until));
+  if (now < from) return Error(Code::kInvalid, "the certificate is not valid until {}", Text(from));
+  return {};
+}
+
+ShownCertificate Describe(const X509& certificate) {
+  return {ToPem(certificate),
+          {TimeOf(X509_get0_notBefore(&certificate)), TimeOf(X509_get0_notAfter(&certificate))}};
+}
 
 Result<TlsIdentity> GenerateTlsIdentity(std::string_view name) {
   const Key key(EVP_EC_gen("P-256"));
@@ -83,7 +126,7 @@ Result<TlsIdentity> GenerateTlsIdentity(std::string_view name) {
   if (!key || !certificate || !FillAndSign(certificate.get(), key.get(), name)) {
     return Error(Code::kInternal, "cannot make a TLS certificate");
   }
-  return TlsIdentity{.certificate = ToPem(certificate), .private_key = ToPem(key)};
+  return TlsIdentity{.certificate = ToPem(*certificate), .private_key = ToPem(key)};
 }
 
 Result<std::string> CanonicalCertificate(std::string_view pem) {
@@ -99,17 +142,57 @@ Result<std::string> CanonicalCertificate(std::string_view pem) {
   return Contents(buffer);
 }
 
-Status CheckTlsCertificate(std::string_view pem) { return ParseCertificate(pem).status(); }
+Result<Validity> ValidityOf(std::string_view pem) {
+  TF_ASSIGN(const Certificate certificate, ParseCertificate(pem));
+  return Describe(*certificate).validity;
+}
+
+Status CheckClientCertificate(std::string_view pem) {
+  TF_ASSIGN(const Certificate certificate, ParseCertificate(pem));
+  TF_TRY(Describe(*certificate).validity.Check());
+  return CheckKeyKind(*certificate);
+}
+
+Status CheckMemberCertificate(std::string_view pem) {
+  TF_TRY(CheckClientCertificate(pem));
+  TF_ASSIGN(const Certificate certificate, ParseCertificate(pem));
+  const Owned<X509_STORE, X509_STORE_free> roots(X509_STORE_new());
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  TF_CHECK(X509_STORE_add_cert(roots.get(), certificate.get()) == 1 &&
+           X509_STORE_CTX_init(check.get(), roots.get(), certificate.get(), nullptr) == 1 &&
+           X509_STORE_CTX_set_purpose(check.get(), X509_PURPOSE_SSL_SERVER) == 1 &&
+           X509_VERIFY_PARAM_set1_host(X509_STORE_CTX_get0_param(check.get()),
+                                       kTlsServerName.data(), kTlsServerName.size()) == 1);
+  if (X509_verify_cert(check.get()) == 1) return {};
+  return Error(
+      Code::kInvalid, "gRPC needs a self-signed server's certificate with the DNS name {}: {}",
+      kTlsServerName, X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
 
 Status CheckTlsIdentity(const TlsIdentity& identity) {
-  TF_ASSIGN(const Certificate certificate, ParseCertificate(identity.certificate));
+  const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
+  return UseTlsIdentity(identity, context.get());
+}
+
+Status UseTlsIdentity(const TlsIdentity& identity, SSL_CTX* context) {
+  const Buffer chain = BufferOver(identity.certificate);
+  const auto next = [&] {
+    return Certificate(PEM_read_bio_X509(chain.get(), nullptr, NoPassword, nullptr));
+  };
+  const Certificate certificate = next();
+  if (!certificate) return Error(Code::kInvalid, "this is not a PEM certificate");
   const Buffer text = BufferOver(identity.private_key);
   const Key key(PEM_read_bio_PrivateKey(text.get(), nullptr, NoPassword, nullptr));
   if (!key) return Error(Code::kInvalid, "the TLS key is not an unencrypted PEM private key");
   if (X509_check_private_key(certificate.get(), key.get()) != 1) {
     return Error(Code::kMismatch, "the TLS key does not belong to the certificate");
   }
-  return {};
+  bool used = SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) == 1;
+  while (const Certificate issuer = next()) {
+    used = used && SSL_CTX_add1_chain_cert(context, issuer.get()) == 1;
+  }
+  return used ? Status()
+              : Error(Code::kInvalid, "OpenSSL finds the key or its certificate too weak");
 }
 
 }  // namespace tallyfold

@@ -3,6 +3,9 @@
 // Operators are independent, so there is no certificate authority. Everyone makes a self-signed
 // certificate, and is known by exactly that certificate.
 
+#include <openssl/types.h>
+
+#include <chrono>
 #include <string>
 #include <string_view>
 
@@ -19,6 +22,22 @@ struct TlsIdentity {
   std::string private_key;
 };
 
+// When a certificate may be used.
+struct Validity {
+  // Fails with kInvalid, and names the date, if that is not now.
+  Status Check() const;
+
+  std::chrono::sys_seconds from;
+  std::chrono::sys_seconds until;
+};
+
+// A certificate that a handshake has shown. The text is canonical, or empty if there was none.
+struct ShownCertificate {
+  std::string pem;
+  Validity validity;
+};
+ShownCertificate Describe(const X509& certificate);
+
 // The key is ECDSA P-256, which every gRPC library accepts. The certificate does not expire: it is
 // withdrawn by taking it off the list that names it.
 Result<TlsIdentity> GenerateTlsIdentity(std::string_view name);
@@ -26,9 +45,16 @@ Result<TlsIdentity> GenerateTlsIdentity(std::string_view name);
 // The certificate in the one form that a TLS handshake reports, whatever its line endings. It does
 // not look inside, which is slow for a list of hundreds.
 Result<std::string> CanonicalCertificate(std::string_view pem);
-Status CheckTlsCertificate(std::string_view pem);
+Result<Validity> ValidityOf(std::string_view pem);
+
+// Fails unless gRPC's libraries can use the certificate today: a client's to show, and a member's
+// as the only root of a connection to the name kTlsServerName.
+Status CheckClientCertificate(std::string_view pem);
+Status CheckMemberCertificate(std::string_view pem);
 
 // Checks that both parts parse, and that the key is the certificate's.
 Status CheckTlsIdentity(const TlsIdentity& identity);
+// The same, and has the context show it, with any certificates that follow the first.
+Status UseTlsIdentity(const TlsIdentity& identity, SSL_CTX* context);
 
 }  // namespace tallyfold

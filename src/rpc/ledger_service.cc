@@ -6,7 +6,6 @@
 #include "rpc/answers.h"
 #include "rpc/caller.h"
 #include "rpc/confirmations.h"
-#include "rpc/guarded_service.h"
 #include "rpc/messages.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
@@ -19,29 +18,7 @@
 namespace tallyfold {
 namespace {
 
-// An encoded reply. gRPC destroys it only once it has been sent, and that ends the claim.
-struct ClaimedReply {
-  std::optional<ReadRoom::Claim> claim;
-  grpc::Slice bytes;
-};
-
-}  // namespace
-}  // namespace tallyfold
-
-template <>
-struct grpc::SerializationTraits<tallyfold::ClaimedReply> {
-  static Status Serialize(const tallyfold::ClaimedReply& reply, ByteBuffer* buffer, bool* owned) {
-    ByteBuffer(&reply.bytes, 1).Swap(buffer);
-    *owned = true;
-    return Status::OK;
-  }
-};
-
-namespace tallyfold {
-namespace {
-
 using namespace std::chrono_literals;
-using grpc::ServerContext;
 using Claim = ReadRoom::Claim;
 
 // How long a read, or a stream that has not begun, waits for room.
@@ -93,30 +70,22 @@ ReadRoom::Options RoomForStreams(std::uint64_t memory_bytes) {
           .exempt_bytes = memory_bytes / 2048};
 }
 
-Duration QueueingTime(const ServerContext& context) {
+Duration QueueingTime(const ServerCall& context) {
   return std::min(kLongestQueueing, TimeLeft(context));
 }
 
 // A stub answers only this.
-class StatusService : public GuardedService {
+class StatusService : public Service {
  public:
-  explicit StatusService(const ServiceContext& context)
-      : GuardedService(*context.reception), access_(*context.access), status_(context.status) {
+  explicit StatusService(const ServiceContext& context) : status_(context.status) {
     AddCall<v1::GetStatusRequest, v1::NodeStatus>(
-        ForReaders("/tallyfold.v1.Ledger/GetStatus"),
+        {"/tallyfold.v1.Ledger/GetStatus", Right::kRead},
         [this](auto& /*call*/, auto& /*request*/, auto& reply) {
           const Result<Turnstile::Pass> pass = questions_.Enter();
           if (pass.ok()) reply = status_();
           return pass.status();
         });
   }
-
- protected:
-  Method ForReaders(const char* path) const {
-    return {.path = path, .admit = std::bind_front(&AccessList::RequireReader, &access_)};
-  }
-
-  const AccessList& access_;
 
  private:
   const std::function<v1::NodeStatus()> status_;
@@ -130,11 +99,10 @@ class LedgerService final : public StatusService {
         replica_(*context.replica),
         reads_(RoomForReads(context.memory_bytes)),
         streams_(RoomForStreams(context.memory_bytes)) {
-    AddCall<v1::SubmitRequest, v1::SubmitReply>(
-        {.path = "/tallyfold.v1.Ledger/Submit",
-         .kind = RequestKind::kSubmission,
-         .admit = std::bind_front(&AccessList::RequireSubmitter, context.access)},
-        std::bind_front(&LedgerService::Submit, this));
+    AddCall<v1::SubmitRequest, v1::SubmitReply>({.path = "/tallyfold.v1.Ledger/Submit",
+                                                 .right = Right::kSubmit,
+                                                 .kind = RequestKind::kSubmission},
+                                                std::bind_front(&LedgerService::Submit, this));
     AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
     AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);
@@ -144,16 +112,25 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
     AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
     AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
-    AddStream<v1::SubscribeRequest, grpc::ByteBuffer>(
-        ForReaders("/tallyfold.v1.Ledger/Subscribe"),
-        std::bind_front(&LedgerService::Subscribe, this));
+    AddStream<v1::SubscribeRequest>("/tallyfold.v1.Ledger/Subscribe",
+                                    std::bind_front(&LedgerService::Subscribe, this));
   }
 
  private:
   struct Read {
-    const ServerContext& context;
+    const ServerCall& context;
     const Snapshot& snapshot;
     Claim& claim;
+  };
+
+  // What a read keeps until its reply has left.
+  struct HeldReply {
+    HeldReply(ServerCall& answered, ReadRoom& room, Turnstile& strangers)
+        : call(answered.shared_from_this()), claim(room, answered), as_stranger(strangers) {}
+
+    std::shared_ptr<ServerCall> call;
+    Claim claim;
+    Turnstile::Pass as_stranger;
   };
 
   // Each read pins one version for the whole of `answer`, and names it in the reply.
@@ -163,10 +140,14 @@ class LedgerService final : public StatusService {
     // A client checks its genesis file against version 0's header, at validators that do not know
     // it.
     constexpr bool kIsHeader = std::is_same_v<Request, v1::GetHeaderRequest>;
-    const auto read = [this, answer](ServerContext& context, const Request& request,
-                                     ClaimedReply& out) -> Status {
-      if (kIsHeader && VersionOf(request) != Version{0}) TF_TRY(access_.RequireReader(context));
-      Claim& claim = out.claim.emplace(reads_, context);
+    const auto read = [this, answer](ServerCall& context, const Request& request,
+                                     OutgoingMessage& out) -> Status {
+      const auto held = std::make_shared<HeldReply>(context, reads_, strangers_);
+      if (const Status allowed = context.caller().Require(Right::kRead); !allowed.ok()) {
+        if (!kIsHeader || VersionOf(request) != Version{0}) return allowed;
+        TF_TRY(held->as_stranger.Take(1));
+      }
+      Claim& claim = held->claim;
       TF_TRY(claim.Enter());
       TF_ASSIGN(const SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
       claim.SetPatience(QueueingTime(context));
@@ -174,19 +155,15 @@ class LedgerService final : public StatusService {
         Reply reply;
         reply.set_version(Number(snapshot->header().version));
         TF_TRY((this->*answer)({context, *snapshot, claim}, request, reply));
-        out.bytes = Encode(reply);
+        out.bytes = reply.SerializeAsString();
         return {};
       }));
       claim.Keep(out.bytes.size());
       claim.Sending(out.bytes.size());
+      out.hold = held;
       return {};
     };
-    AddCall<Request, ClaimedReply>(kIsHeader ? Method{path} : ForReaders(path),
-                                   [read](auto& context, auto& request, auto& out) {
-                                     Status status = read(context, request, out);
-                                     if (!status.ok()) out.claim.reset();
-                                     return status;
-                                   });
+    AddCall<Request, OutgoingMessage>({path, kIsHeader ? Right::kNone : Right::kRead}, read);
   }
 
   Status GetAccount(const Read& read, const v1::GetAccountRequest& request,
@@ -267,16 +244,14 @@ class LedgerService final : public StatusService {
     return Confirm(replica_, newer.header(), *reply.mutable_newer());
   }
 
-  Status Subscribe(ServerContext& context, const v1::SubscribeRequest& request,
-                   grpc::internal::WriterInterface<grpc::ByteBuffer>& writer) {
+  Status Subscribe(ServerCall& context, const v1::SubscribeRequest& request) {
     Claim claim(streams_, context);
     TF_TRY(claim.Enter());
     claim.SetPatience(QueueingTime(context));
-    const auto write = [&](const grpc::ByteBuffer& part) { return writer.Write(part); };
-    return StreamVersions(replica_, request, {claim, write});
+    return StreamVersions(replica_, request, claim);
   }
 
-  Status Submit(const ServerContext& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
+  Status Submit(const ServerCall& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
     TF_ASSIGN(Submission submission, ToSubmission(context, request));
     // The message is larger than the submission, and need not wait for the commit with it.
@@ -289,7 +264,7 @@ class LedgerService final : public StatusService {
     return {};
   }
 
-  Result<Submission> ToSubmission(const ServerContext& context, const v1::SubmitRequest& request) {
+  Result<Submission> ToSubmission(const ServerCall& context, const v1::SubmitRequest& request) {
     Submission submission;
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
@@ -306,13 +281,14 @@ class LedgerService final : public StatusService {
 
   Replica& replica_;
   Turnstile submissions_{"submissions", 512};
+  Turnstile strangers_{"reads of version 0 by strangers", 32};
   ReadRoom reads_;
   ReadRoom streams_;
 };
 
 }  // namespace
 
-std::unique_ptr<GuardedService> NewLedgerService(const ServiceContext& context) {
+std::unique_ptr<Service> NewLedgerService(const ServiceContext& context) {
   if (context.replica == nullptr) return std::make_unique<StatusService>(context);
   return std::make_unique<LedgerService>(context);
 }

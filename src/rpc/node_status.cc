@@ -125,7 +125,7 @@ void ToMessage(const HaltRecord& halt, v1::Halt& out) {
   if (halt.others) ToMessage(*halt.others, *out.mutable_others());
 }
 
-void DescribePeers(const PeerTransport& transport, std::span<const Endpoint> members,
+void DescribePeers(PeerTransport& transport, std::span<const Endpoint> members,
                    v1::NodeStatus& out) {
   const std::vector<PeerTraffic> traffic = transport.Traffic();
   PeerTraffic total;
@@ -134,7 +134,15 @@ void DescribePeers(const PeerTransport& transport, std::span<const Endpoint> mem
     if (peer.sent_bytes + peer.received_bytes + peer.dropped_messages == 0) continue;
     v1::PeerStatus& added = *out.add_peers();
     added.set_name(members[index].name);
-    added.set_linked(peer.linked);
+    added.set_linked(peer.link.has_value());
+    added.set_problem(peer.problem);
+    if (peer.link) {
+      added.set_round_trip_seconds(ToSeconds(peer.link->round_trip));
+      added.set_sent_bytes_per_second(peer.wire_bytes_per_second);
+      added.set_backlog_bytes(peer.link->backlog_bytes);
+      added.set_connections(static_cast<std::uint32_t>(peer.link->connections));
+      added.set_bbr(peer.link->has_bbr);
+    }
     added.set_sent_bytes(peer.sent_bytes);
     added.set_received_bytes(peer.received_bytes);
     added.set_dropped_messages(peer.dropped_messages);

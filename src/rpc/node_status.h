@@ -15,7 +15,7 @@ namespace tallyfold {
 void ToMessage(const HaltRecord& halt, v1::Halt& out);
 
 // Call it first. A replica adds what it knows of each peer.
-void DescribePeers(const PeerTransport& transport, std::span<const Endpoint> members,
+void DescribePeers(PeerTransport& transport, std::span<const Endpoint> members,
                    v1::NodeStatus& out);
 void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
                      v1::NodeStatus& out);

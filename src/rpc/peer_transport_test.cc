@@ -158,8 +158,10 @@ TEST_F(PeerTransportTest, AMemberWithAnUnlistedCertificateIsNeitherHeardNorToldA
   TestMember unlisted(OptionsOf(kSecond), *runtime_);
   unlisted.Send(kFirst, "vote");
   first.Send(kSecond, "block");
-  EXPECT_TRUE(HasCode(unlisted.transport().Call(kFirst, "", kPatience), Code::kDenied));
-  EXPECT_TRUE(HasCode(first.transport().Call(kSecond, "", kPatience), Code::kUnavailable));
+  EXPECT_THAT(unlisted.transport().Call(kFirst, "", kPatience).status().message(),
+              testing::HasSubstr("it refuses this node: this certificate is in neither"));
+  EXPECT_THAT(first.transport().Call(kSecond, "", kPatience).status().message(),
+              testing::HasSubstr("another certificate answers there"));
   EXPECT_THAT(first.Await(1, 500ms), testing::IsEmpty());
   EXPECT_THAT(unlisted.Await(1, 0s), testing::IsEmpty());
 }

@@ -9,8 +9,6 @@
 //
 // A client that does not take what is sent to it is cancelled, once others need its room.
 
-#include <grpcpp/server_context.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -18,6 +16,7 @@
 #include <string_view>
 
 #include "rpc/budget.h"
+#include "rpc/calls/server_call.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
@@ -36,10 +35,10 @@ class ReadRoom {
   // What one call holds. One thread at a time may use it.
   class Claim {
    public:
-    Claim(ReadRoom& room, grpc::ServerContext& call)
+    Claim(ReadRoom& room, ServerCall& call)
         : room_(room), call_(call), seat_(room.calls_), memory_(room.bytes_) {}
 
-    const grpc::ServerContext& call() const { return call_; }
+    ServerCall& call() const { return call_; }
 
     // Comes first, and never waits.
     Status Enter();
@@ -65,7 +64,7 @@ class ReadRoom {
     Status Await(Budget::Share& share, std::uint64_t amount);
 
     ReadRoom& room_;
-    grpc::ServerContext& call_;
+    ServerCall& call_;
     Budget::Share seat_;
     Budget::Share memory_;
     std::optional<Duration> patience_;

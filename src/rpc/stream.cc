@@ -29,12 +29,8 @@ constexpr Duration kQuorumPatience = 3s;
 
 class Stream {
  public:
-  Stream(Replica& replica, const v1::SubscribeRequest& request, const Subscriber& subscriber)
-      : replica_(replica),
-        request_(request),
-        subscriber_(subscriber),
-        call_(subscriber.claim.call()),
-        claim_(subscriber.claim) {}
+  Stream(Replica& replica, const v1::SubscribeRequest& request, ReadRoom::Claim& claim)
+      : replica_(replica), request_(request), call_(claim.call()), claim_(claim) {}
 
   Status Run() {
     TF_TRY(Begin());
@@ -147,11 +143,12 @@ class Stream {
                        .first_index = is_first_ ? request_.from_index() : 0,
                        .whole_transactions = request_.whole_transactions()});
     while (!parts.done()) {
-      TF_ASSIGN(const grpc::ByteBuffer part, parts.Next());
+      TF_ASSIGN(std::string part, parts.Next());
       if (parts.done()) unsent_.pop_back();
-      if (unsent_.empty()) claim_.Keep(part.Length());
-      claim_.Sending(part.Length());
-      if (!subscriber_.write(part)) return Error(Code::kCancelled, "the reader has gone");
+      if (unsent_.empty()) claim_.Keep(part.size());
+      claim_.Sending(part.size());
+      if (!claim_.call().Write(std::move(part)))
+        return Error(Code::kCancelled, "the reader has gone");
       claim_.Sent();
     }
     if (unsent_.empty()) claim_.Keep(0);
@@ -162,8 +159,7 @@ class Stream {
 
   Replica& replica_;
   const v1::SubscribeRequest& request_;
-  const Subscriber& subscriber_;
-  const grpc::ServerContext& call_;
+  const ServerCall& call_;
   ReadRoom::Claim& claim_;
   const Version last_{request_.has_to_version() ? request_.to_version() : UINT64_MAX};
 
@@ -177,8 +173,8 @@ class Stream {
 }  // namespace
 
 Status StreamVersions(Replica& replica, const v1::SubscribeRequest& request,
-                      const Subscriber& subscriber) {
-  return Stream(replica, request, subscriber).Run();
+                      ReadRoom::Claim& claim) {
+  return Stream(replica, request, claim).Run();
 }
 
 }  // namespace tallyfold

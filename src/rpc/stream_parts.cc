@@ -1,5 +1,5 @@
 // Encoded messages that are joined parse as one, with their repeated fields in order. So a part is
-// built as slices: its head, some runs of transactions or one piece, and its ending.
+// built as slices: some runs of transactions or one piece, its head, and its ending.
 
 #include "rpc/stream_parts.h"
 
@@ -54,25 +54,26 @@ std::size_t PartEncoder::MemoryToSend(std::span<const VersionRecords> run) {
   return all + largest_part;
 }
 
-Result<grpc::ByteBuffer> PartEncoder::Next() {
+Result<std::string> PartEncoder::Next() {
   v1::VersionPart head;
   head.set_version(Number(version_.header.version));
   ToMessage(version_.header, *head.mutable_header());
   head.set_transaction_count(static_cast<std::uint32_t>(options_.transaction_count));
   head.set_first_index(static_cast<std::uint32_t>(next_));
 
-  std::vector<grpc::Slice> slices(1);
-  if (unsent_.size() == 0) TF_TRY(AddTransactions(slices));
-  if (unsent_.size() > 0) AddPiece(slices);
+  std::string part;
+  if (in_pieces_.empty()) TF_TRY(AddTransactions(part));
+  if (!in_pieces_.empty()) AddPiece(part);
   done_ = next_ == version_.records.transactions.size();
   head.set_last(done_);
-  slices.front() = Encode(head);
-  if (done_) slices.push_back(Encode(ending_));
-  return grpc::ByteBuffer(slices.data(), slices.size());
+  head.AppendToString(&part);
+  if (done_) ending_.AppendToString(&part);
+  part.shrink_to_fit();
+  return part;
 }
 
-// Adds those that fit. If not even the first does, it becomes `unsent_`.
-Status PartEncoder::AddTransactions(std::vector<grpc::Slice>& slices) {
+// Adds those that fit. If not even the first does, it becomes `in_pieces_`.
+Status PartEncoder::AddTransactions(std::string& part) {
   google::protobuf::Arena arena;
   auto* slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
   const BlockRecords& records = version_.records;
@@ -81,7 +82,7 @@ Status PartEncoder::AddTransactions(std::vector<grpc::Slice>& slices) {
     // A message is hardly ever smaller than its records, so this spares decoding one twice.
     if (bytes > 0 && bytes + BytesOf(one) > kPartBytes) break;
     if (bytes - encoded >= kSliceBytes) {
-      slices.push_back(Encode(*slice));
+      slice->AppendToString(&part);
       arena.Reset();
       slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
       encoded = bytes;
@@ -90,25 +91,28 @@ Status PartEncoder::AddTransactions(std::vector<grpc::Slice>& slices) {
     TF_TRY(ToMessage(one, added));
     const std::size_t more = added.ByteSizeLong() + kFieldOverheadBytes;
     if (bytes + more > kPartBytes && (bytes > 0 || !options_.whole_transactions)) {
-      if (bytes == 0) unsent_ = Encode(added);
+      if (bytes == 0) in_pieces_ = added.SerializeAsString();
       slice->mutable_transactions()->RemoveLast();
       break;
     }
     bytes += more;
   }
-  slices.push_back(Encode(*slice));
+  slice->AppendToString(&part);
   return {};
 }
 
-void PartEncoder::AddPiece(std::vector<grpc::Slice>& slices) {
-  const std::size_t bytes = std::min(unsent_.size(), kPartBytes);
+void PartEncoder::AddPiece(std::string& part) {
+  const std::size_t bytes = std::min(in_pieces_.size() - sent_bytes_, kPartBytes);
   v1::VersionPart slice;
   v1::ExecutedTransaction::Piece& piece = *slice.add_transactions()->mutable_piece();
-  piece.set_bytes(unsent_.begin(), bytes);
-  piece.set_last(bytes == unsent_.size());
-  slices.push_back(Encode(slice));
-  unsent_ = piece.last() ? grpc::Slice() : unsent_.sub(bytes, unsent_.size());
-  if (piece.last()) ++next_;
+  piece.set_bytes(in_pieces_.data() + sent_bytes_, bytes);
+  sent_bytes_ += bytes;
+  piece.set_last(sent_bytes_ == in_pieces_.size());
+  slice.AppendToString(&part);
+  if (!piece.last()) return;
+  std::string().swap(in_pieces_);
+  sent_bytes_ = 0;
+  ++next_;
 }
 
 }  // namespace tallyfold

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <grpcpp/support/byte_buffer.h>
-#include <grpcpp/support/slice.h>
-
 #include <cstddef>
 #include <span>
-#include <vector>
+#include <string>
 
 #include "tallyfold/block.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -30,18 +27,19 @@ class PartEncoder {
   static std::size_t MemoryToSend(std::span<const VersionRecords> run);
 
   // There is always one part at least.
-  Result<grpc::ByteBuffer> Next();
+  Result<std::string> Next();
   bool done() const { return done_; }
 
  private:
-  Status AddTransactions(std::vector<grpc::Slice>& slices);
-  void AddPiece(std::vector<grpc::Slice>& slices);
+  Status AddTransactions(std::string& part);
+  void AddPiece(std::string& part);
 
   const VersionRecords& version_;
   const v1::VersionPart& ending_;
   const Options options_;
   std::size_t next_;
-  grpc::Slice unsent_;  // What is left of the transaction that is going in pieces.
+  std::string in_pieces_;       // The transaction that is going in pieces, encoded.
+  std::size_t sent_bytes_ = 0;  // Of that.
   bool done_ = false;
 };
 

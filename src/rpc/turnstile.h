@@ -39,6 +39,12 @@ class Turnstile {
   // `work` is a plural, such as "reads", and must outlive the turnstile.
   Turnstile(std::string_view work, std::uint64_t limit) : work_(work), limit_(limit) {}
 
+  std::uint64_t limit() const { return limit_; }
+  bool HasRoomFor(std::uint64_t amount) const {
+    const std::uint64_t inside = inside_;
+    return inside == 0 || inside + amount <= limit_;
+  }
+
   Result<Pass> Enter() {
     Pass pass(*this);
     TF_TRY(pass.Take(1));

@@ -90,7 +90,7 @@ def test_an_oversized_read_is_ended_though_it_shares_its_connection(node):
     send = node.channel.unary_unary(SERVICE + "GetBatch")
     oversized = send.future(request * 500, timeout=PATIENCE_SECONDS)
     company = [send.future(request, timeout=PATIENCE_SECONDS) for _ in range(30)]
-    assert is_overloaded(oversized.exception())
+    assert oversized.exception().details().startswith("invalid: the request is larger")
     assert all(is_overloaded(error) for one in company if (error := one.exception()))
     node.check_peak()
 
@@ -215,9 +215,8 @@ def test_calls_that_never_send_their_request_keep_nobody_out(node, cleanup, meth
 
     send = Connection(node.cluster).channel.stream_unary(SERVICE + method)
     silent = [send.future(nothing()) for _ in range(600)]
-    wait_for(lambda: sum(call.done() for call in silent) == 600 - 512, "the oldest to be refused")
-    assert all(is_overloaded(call.exception()) for call in silent if call.done())
     node.put("other", value_at(2))
     assert node.call("GetRecord", key="other").entry.found
+    assert not any(call.done() for call in silent)
     node.cluster.stop("v0")
     assert "stopped cleanly" in node.cluster.log("v0")

@@ -55,7 +55,7 @@ Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key) {
 
 Result<std::string> LoadCertificate(const Path& path) {
   TF_ASSIGN(const std::string pem, ReadLocalFile(path));
-  TF_TRY(CheckTlsCertificate(pem).During(path.string()));
+  TF_TRY(ValidityOf(pem).status().During(path.string()));
   return CanonicalCertificate(pem);
 }
 

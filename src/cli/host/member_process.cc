@@ -8,9 +8,9 @@
 
 #include "base/check.h"
 #include "base/seconds.h"
-#include "cli/allocator.h"
 #include "cli/config/member_setup.h"
 #include "cli/host/fault_seams.h"
+#include "cli/host/log_writer.h"
 #include "cli/process.h"
 #include "rpc/grpc_library.h"
 #include "rpc/node_status.h"
@@ -20,14 +20,33 @@ namespace tallyfold {
 namespace {
 
 // Call it before any thread starts, so that all of them leave these signals to sigwait.
-sigset_t BlockStopSignals() {
+sigset_t BlockSignals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   return signals;
+}
+
+// Log rotation and a closing terminal both send SIGHUP, and neither means that the node should end.
+void AwaitStopSignal(const sigset_t& signals, Runtime& runtime) {
+  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+    runtime.Log(Severity::kInfo, "ignoring SIGHUP: the configuration is read only at the start");
+  }
+}
+
+LogSink NewMemberLog(Severity least, LogFormat format) {
+  const auto writer = std::make_shared<LogWriter>(STDERR_FILENO, [format](std::uint64_t lines) {
+    return FormatLogLine(Severity::kWarning,
+                         fmt::format("dropped {} lines, since the log was not being read", lines),
+                         format);
+  });
+  return [least, format, writer](Severity severity, std::string_view message) {
+    if (severity >= least) writer->Write(FormatLogLine(severity, message, format));
+  };
 }
 
 // Owns the parts of one member, and starts and stops them in order.
@@ -38,8 +57,8 @@ class MemberProcess {
         options_(options),
         runtime_(runtime),
         started_(runtime.Now()),
+        validity_(*ValidityOf(setup_.member().endpoint.certificate)),
         real_disk_(NewRealDisk()),
-        reception_(setup_.config.memory_bytes, PurgeAllocator, runtime),
         server_(setup_.server, runtime) {
     if (options.allow_faults) {
       faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
@@ -52,9 +71,7 @@ class MemberProcess {
   Status Start() {
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer() : StartReplica());
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
-    ServiceContext context{.access = &server_.access(),
-                           .reception = &reception_,
-                           .replica = replica_.get(),
+    ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); }};
@@ -63,10 +80,12 @@ class MemberProcess {
       receiver = &faults_->partition();
       context.inject_fault = [this](std::string_view command) { return faults_->Run(command); };
     }
-    std::vector<std::unique_ptr<GuardedService>> services;
+    std::vector<std::unique_ptr<Service>> services;
     services.push_back(NewLedgerService(context));
     services.push_back(NewAdminService(context));
     services.push_back(NewHealthService(context));
+    services.push_back(NewReflectionService());
+    services.push_back(NewOlderPeerService(setup_.server.peers.members, runtime_));
     Status listening = server_.Start(*receiver, std::move(services));
     if (!listening.ok()) {
       // If this node is already running, its lock says so more clearly than its port does.
@@ -154,6 +173,8 @@ class MemberProcess {
     } else {
       DescribeOrderer(*orderer_, status);
     }
+    (*status.mutable_gauges())["certificate_expiry_timestamp_seconds"] =
+        validity_.until.time_since_epoch().count();
     v1::Process& process = *status.mutable_process();
     DescribeProcess(process);
     process.set_release(TALLYFOLD_VERSION);
@@ -167,8 +188,8 @@ class MemberProcess {
   const MemberProcessOptions& options_;
   Runtime& runtime_;
   const Time started_;
+  const Validity validity_;  // Of its own certificate.
   const std::unique_ptr<Disk> real_disk_;
-  Reception reception_;
   Server server_;
   std::optional<FaultSeams> faults_;
   // One of these two is set.
@@ -180,12 +201,13 @@ class MemberProcess {
 }  // namespace
 
 Status RunMemberProcess(const MemberProcessOptions& options) {
-  const sigset_t stop_signals = BlockStopSignals();
+  const sigset_t signals = BlockSignals();
   TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
-  const LogSink log = NewLogSink(setup.config.log_level,
-                                 options.json_logs ? LogFormat::kJson : setup.config.log_format);
-  ConfigureGrpc(log);
+  setup.server.memory_bytes = setup.config.memory_bytes;
+  const LogSink log = NewMemberLog(setup.config.log_level,
+                                   options.json_logs ? LogFormat::kJson : setup.config.log_format);
+  ConfigureGrpc();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
 
   Status opened;
@@ -196,8 +218,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
       opened = process.WaitUntilOpen();
       if (!opened.ok()) kill(getpid(), SIGTERM);
     });
-    int signal = 0;
-    sigwait(&stop_signals, &signal);
+    AwaitStopSignal(signals, *runtime);
     process.Stop();
   }
   if (!opened.ok() && opened.code() != Code::kCancelled) return opened;

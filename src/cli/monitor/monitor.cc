@@ -1,21 +1,25 @@
 #include "cli/monitor/monitor.h"
 
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
-#include <httplib.h>
 
-#include <atomic>
-#include <thread>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/config/network.h"
 #include "cli/monitor/metrics.h"
+#include "rpc/net/connection.h"
+#include "rpc/net/listener.h"
 
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kThreads = 2;
-constexpr const char* kPlainText = "text/plain; charset=utf-8";
+constexpr std::size_t kMostConnections = 256;
+constexpr std::size_t kMaxRequestBytes = 16 << 10;
+constexpr std::string_view kPlainText = "text/plain; charset=utf-8";
 
 constexpr std::string_view kPage =
 #include "status_page.html.inc"
@@ -30,72 +34,126 @@ bool IsLoopback(const std::string& host) {
          (inet_pton(AF_INET, host.c_str(), &number) == 1 && ntohl(number.s_addr) >> 24 == 127);
 }
 
+struct Page {
+  std::string_view status = "200 OK";
+  std::string_view type = kPlainText;
+  std::string body;
+};
+
+// Those that need nothing of the node, and so are answered even when it is stuck.
+std::optional<Page> FixedPage(std::string_view method, std::string_view path) {
+  if (method != "GET" && method != "HEAD") return Page{.status = "405 Method Not Allowed"};
+  if (path == "/") return Page{.type = "text/html; charset=utf-8", .body = std::string(kPage)};
+  if (path == "/status.js") {
+    return Page{.type = "text/javascript; charset=utf-8", .body = std::string(kScript)};
+  }
+  if (path == "/livez") return Page{.body = "live\n"};
+  if (path == "/status.json" || path == "/metrics" || path == "/readyz") return std::nullopt;
+  return Page{.status = "404 Not Found"};
+}
+
+Page StatusPage(std::string_view path, const v1::NodeStatus& status) {
+  if (path == "/status.json") return {.type = "application/json", .body = StatusJson(status)};
+  if (path == "/metrics") return {.type = "text/plain; version=0.0.4", .body = MetricsText(status)};
+  const bool ready = status.state() == "serving" || status.role() == "stub";
+  const char* separator = status.reason().empty() ? "" : ": ";
+  return {.status = ready ? "200 OK" : "503 Service Unavailable",
+          .body = status.state() + separator + status.reason() + "\n"};
+}
+
+// One request and its response. Nothing but the request's first line is used.
+class Exchange final : public Connection {
+ public:
+  Exchange(IoLoop& loop, Socket socket, IoLoop& describer,
+           const std::function<v1::NodeStatus()>& describe)
+      : Connection(loop, std::move(socket)), describer_(describer), describe_(describe) {}
+
+  bool is_busy() const override { return asked_; }
+
+ private:
+  void OnBytes(std::string_view bytes) override {
+    if (asked_) return;
+    request_.append(bytes);
+    if (request_.find("\r\n\r\n") != std::string::npos) {
+      Answer();
+    } else if (request_.size() > kMaxRequestBytes) {
+      Close(Error(Code::kInvalid, "the request is too long"));
+    }
+  }
+
+  void Answer() {
+    asked_ = true;
+    SetReading(false);
+    const std::vector<std::string> words = absl::StrSplit(request_, absl::MaxSplits(' ', 2));
+    const std::string path = words.size() < 2 ? "" : words[1].substr(0, words[1].find('?'));
+    wants_body_ = words[0] != "HEAD";
+    if (const std::optional<Page> page = FixedPage(words[0], path)) return Respond(*page);
+    describer_.Post([weak = weak_from_this(), &loop = loop(), &describe = describe_, path] {
+      if (weak.expired()) return;
+      loop.Post([weak, page = StatusPage(path, describe())] {
+        if (const auto self = weak.lock()) static_cast<Exchange&>(*self).Respond(page);
+      });
+    });
+  }
+
+  void Respond(const Page& page) {
+    response_ = fmt::format(
+        "HTTP/1.1 {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: close\r\n"
+        "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+        "Content-Security-Policy: default-src 'self'; style-src 'unsafe-inline'; img-src data:\r\n"
+        "\r\n{}",
+        page.status, page.type, page.body.size(), wants_body_ ? page.body : "");
+    Flush();
+  }
+
+  bool Produce(std::string& output) override {
+    if (!response_) return false;
+    output = std::exchange(*response_, {});
+    if (output.empty()) Close({});
+    return !output.empty();
+  }
+
+  IoLoop& describer_;
+  const std::function<v1::NodeStatus()>& describe_;
+  std::string request_;
+  bool asked_ = false;
+  bool wants_body_ = true;
+  std::optional<std::string> response_;  // Empty text once it has been produced.
+};
+
+// A connection costs no thread, so idle ones keep nobody out.
 class HttpMonitor final : public Monitor {
  public:
-  HttpMonitor(std::unique_ptr<httplib::Server> server, std::function<v1::NodeStatus()> describe)
-      : server_(std::move(server)), describe_(std::move(describe)) {
-    server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-    // With so few threads, no connection may hold one for long.
-    server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1);
-    server_->set_payload_max_length(0);
-    // The library's default would share the port silently with another process.
-    server_->set_socket_options([](int socket) {
-      const int yes = 1;
-      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof(yes));
-    });
-    server_->set_default_headers(
-        {{"Cache-Control", "no-store"},
-         {"X-Content-Type-Options", "nosniff"},
-         {"Content-Security-Policy",
-          "default-src 'self'; style-src 'unsafe-inline'; img-src data:"}});
-
-    Route("/", "text/html; charset=utf-8", [] { return std::string(kPage); });
-    Route("/status.js", "text/javascript; charset=utf-8", [] { return std::string(kScript); });
-    Route("/status.json", "application/json", [this] { return StatusJson(describe_()); });
-    Route("/metrics", "text/plain; version=0.0.4", [this] { return MetricsText(describe_()); });
-    Route("/livez", kPlainText, [] { return "live\n"; });
-    server_->Get("/readyz", [this](const httplib::Request&, httplib::Response& response) {
-      const v1::NodeStatus status = describe_();
-      if (status.state() != "serving" && status.role() != "stub") response.status = 503;
-      const char* separator = status.reason().empty() ? "" : ": ";
-      response.set_content(status.state() + separator + status.reason() + "\n", kPlainText);
-    });
+  HttpMonitor(const std::optional<TlsIdentity>& identity, std::function<v1::NodeStatus()> describe)
+      : describe_(std::move(describe)),
+        loop_("monitor", *runtime_),
+        describer_("describe", *runtime_),
+        exchanges_(WithinFileLimit(kMostConnections, 16)),
+        listener_(loop_, [this](Descriptor accepted) {
+          Socket socket(std::move(accepted), tls_ ? &*tls_ : nullptr);
+          exchanges_.Admit(
+              std::make_shared<Exchange>(loop_, std::move(socket), describer_, describe_));
+        }) {
+    if (identity) {
+      tls_.emplace(TlsContext::Side::kAccepting, *identity, std::span<const std::string_view>());
+    }
   }
 
   ~HttpMonitor() override {
-    if (!thread_.joinable()) return;
-    // Stopping does nothing until the server's loop has begun.
-    while (!server_->is_running() && !ended_) std::this_thread::yield();
-    server_->stop();
+    describer_.Stop();
+    loop_.Stop();
   }
 
-  Status Listen(const HostAndPort& address) {
-    const bool is_bracketed = address.host.starts_with('[');
-    const std::string host =
-        is_bracketed ? address.host.substr(1, address.host.size() - 2) : address.host;
-    if (!server_->bind_to_port(host, address.port)) {
-      return Error(Code::kUnavailable, "the monitor cannot listen on port {} of {}: is it in use?",
-                   address.port, Quote(address.host));
-    }
-    thread_ = std::jthread([this] {
-      server_->listen_after_bind();
-      ended_ = true;
-    });
-    return {};
-  }
+  Status Listen(std::string_view address) { return listener_.Listen(address); }
 
  private:
-  void Route(const std::string& path, const char* type, std::function<std::string()> body) {
-    server_->Get(
-        path, [type, body = std::move(body)](const httplib::Request&, httplib::Response& response) {
-          response.set_content(body(), type);
-        });
-  }
-
-  const std::unique_ptr<httplib::Server> server_;
   const std::function<v1::NodeStatus()> describe_;
-  std::atomic<bool> ended_ = false;
-  std::jthread thread_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
+  std::optional<TlsContext> tls_;
+  IoLoop loop_;
+  IoLoop describer_;  // It has no sockets, so its tasks may wait for the disk.
+  Crowd exchanges_;
+  Listener listener_;
 };
 
 }  // namespace
@@ -114,16 +172,15 @@ Status CheckMonitorOptions(const MonitorOptions& options) {
 Result<std::unique_ptr<Monitor>> StartMonitor(const MonitorOptions& options,
                                               std::function<v1::NodeStatus()> describe) {
   TF_TRY(CheckMonitorOptions(options));
-  std::unique_ptr<httplib::Server> server =
-      options.key.empty()
-          ? std::make_unique<httplib::Server>()
-          : std::make_unique<httplib::SSLServer>(options.certificate.c_str(), options.key.c_str());
-  if (!server->is_valid()) {
-    return Error(Code::kInvalid, "{} and {} are not a PEM certificate and its key",
-                 Quote(options.certificate), Quote(options.key));
+  std::optional<TlsIdentity> identity;
+  if (!options.key.empty()) {
+    identity.emplace();
+    TF_ASSIGN(identity->certificate, ReadLocalFile(options.certificate));
+    TF_ASSIGN(identity->private_key, ReadLocalFile(options.key, Secrecy::kPrivate));
+    TF_TRY(CheckTlsIdentity(*identity).During(options.key));
   }
-  auto monitor = std::make_unique<HttpMonitor>(std::move(server), std::move(describe));
-  TF_TRY(monitor->Listen(*ParseAddress(options.listen)));
+  auto monitor = std::make_unique<HttpMonitor>(identity, std::move(describe));
+  TF_TRY(monitor->Listen(options.listen).During("the monitor"));
   return monitor;
 }
 

@@ -26,13 +26,13 @@ struct MonitorOptions {
 
 Status CheckMonitorOptions(const MonitorOptions& options);
 
-// Destroying it closes the port and waits for the requests under way.
+// Destroying it closes the port and every connection.
 class Monitor {
  public:
   virtual ~Monitor() = default;
 };
 
-// `describe` is called from several threads.
+// `describe` is called from a thread of the monitor's own.
 Result<std::unique_ptr<Monitor>> StartMonitor(const MonitorOptions& options,
                                               std::function<v1::NodeStatus()> describe);
 

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <grpcpp/support/status.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "rpc/calls/call_server.h"
+
+struct nghttp2_session;
+
+namespace tallyfold {
+
+// One client's HTTP/2 connection, with a call on each of its streams. Only the loop's thread may
+// call it. A stream that has ended is ignored.
+class CallConnection final : public Connection {
+ public:
+  CallConnection(CallContext& context, Gallery& gallery, const Caller& caller, Socket socket);
+  ~CallConnection() override;
+
+  void Send(std::int32_t id, OutgoingMessage message);
+  void Finish(std::int32_t id, const grpc::Status& ending);
+  void Cancel(std::int32_t id);
+
+  bool is_busy() const override { return !streams_.empty(); }
+
+ private:
+  struct Callbacks;
+
+  struct Stream {
+    std::int32_t id = 0;
+    const Service::Route* route = nullptr;
+    ServerCall::Deadline deadline = ServerCall::Deadline::max();
+    std::shared_ptr<ServerCall> call;
+    std::optional<std::list<std::function<void()>>::iterator> seat;
+    std::shared_ptr<void> running;
+
+    bool reading = true;  // Otherwise whatever comes is thrown away.
+    std::string prefix;   // Of the message that is arriving.
+    std::unique_ptr<Admission::Arrival> arrival;
+    std::size_t missing_bytes = 0;
+    std::string request;
+
+    bool responding = false;
+    std::list<OutgoingMessage> outgoing;  // Each message follows its prefix.
+    std::size_t sent_bytes = 0;           // Of the first of those.
+    std::optional<grpc::Status> ending;
+  };
+
+  void OnSecured() override;
+  void OnBytes(std::string_view bytes) override;
+  bool Produce(std::string& output) override;
+  void OnClosed(const Status& reason) override;
+
+  Stream* Find(std::int32_t id);
+  void Open(std::int32_t id);
+  static void OnHeader(Stream& stream, const CallContext& context, std::string_view name,
+                       std::string_view value);
+  void OnHeaders(Stream& stream);
+  void OnData(Stream& stream, std::string_view bytes);
+  void OnPrefix(Stream& stream);
+  void OnRequest(Stream& stream);
+  void OnHalfClose(Stream& stream);
+  void Evict(std::int32_t id);
+  void Refuse(Stream& stream, const Status& reason);
+  static void StopReading(Stream& stream);
+  void Respond(Stream& stream);
+  // Gives the bytes that it filled in, and sets nghttp2's flags.
+  std::size_t Fill(Stream& stream, std::span<std::uint8_t> buffer, std::uint32_t& flags);
+  void LeaveSeat(Stream& stream);
+  void Forget(std::int32_t id);
+
+  CallContext& context_;
+  Gallery& gallery_;
+  const Caller caller_;
+  nghttp2_session* session_ = nullptr;
+  std::map<std::int32_t, Stream> streams_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,68 @@
+#include "rpc/door.h"
+
+#include <array>
+#include <utility>
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<std::string_view, 2> kProtocols = {links::kProtocol, "h2"};
+
+// Tells a dialler why it gets no link, and leaves it to close, so that the reason is sure to
+// arrive.
+class Refuser final : public links::Strand::Owner {
+ public:
+  explicit Refuser(Status reason) : reason_(std::move(reason)) {}
+
+  Status OnSecured(links::Strand& strand) override {
+    strand.Send(links::FrameKind::kRefusal, reason_.message());
+    return {};
+  }
+  Status OnFrame(links::Strand& /*strand*/, links::FrameKind /*kind*/,
+                 std::string_view /*body*/) override {
+    return std::exchange(greeted_, true) ? reason_ : Status();
+  }
+
+ private:
+  const Status reason_;
+  bool greeted_ = false;
+};
+
+}  // namespace
+
+class Door::Handshake final : public Connection {
+ public:
+  Handshake(Door& door, Socket accepted)
+      : Connection(door.loop_, std::move(accepted)), door_(door) {
+    socket().DetectLoss(30s, 60s);
+  }
+
+ private:
+  void OnSecured() override { door_.Pass(Release()); }
+  void OnBytes(std::string_view /*bytes*/) override {}
+  bool Produce(std::string& /*output*/) override { return false; }
+
+  Door& door_;
+};
+
+Door::Door(const Options& options, Runtime& runtime)
+    : options_(options),
+      tls_(TlsContext::Side::kAccepting, options.identity, kProtocols),
+      loop_("door", runtime),
+      handshakes_(WithinFileLimit(options.most_handshakes, 8)),
+      listener_(loop_, [this](Descriptor accepted) {
+        handshakes_.Admit(std::make_shared<Handshake>(*this, Socket(std::move(accepted), &tls_)));
+      }) {}
+
+void Door::Pass(Socket socket) {
+  const Caller caller = options_.access.Identify(socket.certificate());
+  if (socket.protocol() != links::kProtocol) return options_.calls.Adopt(caller, std::move(socket));
+  const Result<NodeId> member = caller.RequireMember();
+  if (member.ok()) return options_.transport.Adopt(*member, std::move(socket));
+  handshakes_.Admit(std::make_shared<links::Strand>(loop_, std::move(socket),
+                                                    std::make_shared<Refuser>(member.status())));
+}
+
+}  // namespace tallyfold

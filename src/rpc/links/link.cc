@@ -1,0 +1,262 @@
+#include "rpc/links/link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "base/text.h"
+
+namespace tallyfold::links {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostStrands = 16;
+// On a shorter path one connection keeps up, and compressing would be the slower part.
+constexpr Duration kFarRoundTrip = 4ms;
+constexpr Duration kReviewInterval = 50ms;
+constexpr Duration kLongestHandshake = 30s;
+// A strand that can send no more must leave the next piece to the others.
+constexpr int kMostUnsentBytes = 8 << 10;
+// Beyond this, strands that are ahead wait in their sockets for the one that is behind.
+constexpr std::size_t kMostHeldBytes = 2 << 20;
+
+bool Holds(const std::vector<std::shared_ptr<Strand>>& strands, const Strand& strand) {
+  return std::ranges::any_of(strands, [&](const auto& one) { return one.get() == &strand; });
+}
+
+bool Remove(std::vector<std::shared_ptr<Strand>>& strands, const Strand& strand) {
+  return std::erase_if(strands, [&](const auto& one) { return one.get() == &strand; }) > 0;
+}
+
+Lane ReadLane(Reader& reader) {
+  const auto lane = static_cast<Lane>(reader.ReadByte());
+  if (lane > Lane::kCalls) reader.Fail();
+  return lane;
+}
+
+}  // namespace
+
+Result<Hello> Hello::Decode(std::string_view body) {
+  Reader reader(body);
+  const Hello hello{reader.ReadFixed64(), ReadLane(reader)};
+  TF_TRY(reader.Finish("a link's greeting"));
+  return hello;
+}
+
+Link::Link(Shared& shared, Peer& peer, std::uint64_t id)
+    : shared_(shared),
+      peer_(peer),
+      id_(id),
+      lanes_{{{LaneReader(shared.max_record_bytes)},
+              {LaneReader(shared.max_record_bytes)},
+              {LaneReader(shared.max_record_bytes)}}} {
+  lanes_[Index(Lane::kVotes)].wanted_strands = 1;
+}
+
+void Link::Dial(const SocketAddress& address) {
+  address_ = address;
+  if (const Status status = DialStrands(Lane::kVotes); !status.ok()) Close(status);
+}
+
+Status Link::DialStrands(Lane lane) {
+  LaneState& state = lanes_[Index(lane)];
+  while (state.strands.size() + state.joining.size() < state.wanted_strands) {
+    TF_ASSIGN(Socket socket, Socket::Dial(*address_, shared_.tls));
+    const auto strand =
+        std::make_shared<Strand>(shared_.loop, std::move(socket), shared_from_this());
+    state.joining.push_back(strand);
+    strand->Start();
+    shared_.loop.After(kLongestHandshake,
+                       [link = weak_from_this(), lane, late = std::weak_ptr(strand)] {
+                         const std::shared_ptr<Link> self = link.lock();
+                         const std::shared_ptr<Strand> strand = late.lock();
+                         if (self && strand && Holds(self->lanes_[Index(lane)].joining, *strand)) {
+                           strand->Close(Error(Code::kUnavailable, "the handshake took too long"));
+                         }
+                       });
+  }
+  return {};
+}
+
+Status Link::OnSecured(Strand& strand) {
+  TF_TRY(peer_.Recognize(strand.socket()));
+  std::string hello;
+  PutFixed64(hello, id_);
+  PutByte(hello, static_cast<std::uint8_t>(LaneOf(strand)));
+  strand.Send(FrameKind::kHello, hello);
+  return {};
+}
+
+Status Link::Join(Strand& strand, Lane lane) {
+  if (address_ || lanes_[Index(lane)].strands.size() >= (lane == Lane::kVotes ? 1 : kMostStrands)) {
+    return Error(Code::kCorrupt, "the lane has all its strands");
+  }
+  strand.PassTo(shared_from_this());
+  strand.Send(FrameKind::kWelcome, {});
+  Enlist(strand, lane);
+  return {};
+}
+
+void Link::Enlist(Strand& strand, Lane lane) {
+  // Asked any earlier, the choice would give way to one that the route makes.
+  has_bbr_ = strand.socket().AskForBbr();
+  if (!has_bbr_ && lane != Lane::kVotes) strand.socket().LimitUnsent(kMostUnsentBytes);
+  LaneState& state = lanes_[Index(lane)];
+  state.strands.push_back(std::static_pointer_cast<Strand>(strand.shared_from_this()));
+  state.wanted_strands = std::max(state.wanted_strands, state.strands.size());
+  strand.Flush();
+  if (lane == Lane::kVotes) peer_.OnOpen(shared_from_this());
+}
+
+Lane Link::LaneOf(const Strand& strand) const {
+  const auto* const state = std::ranges::find_if(lanes_, [&](const LaneState& one) {
+    return Holds(one.strands, strand) || Holds(one.joining, strand);
+  });
+  TF_CHECK(state != lanes_.end());
+  return static_cast<Lane>(state - lanes_.begin());
+}
+
+Status Link::OnFrame(Strand& strand, FrameKind kind, std::string_view body) {
+  const Lane lane = LaneOf(strand);
+  LaneState& state = lanes_[Index(lane)];
+  if (Holds(state.joining, strand)) {
+    if (kind != FrameKind::kWelcome) {
+      return Error(Code::kDenied, "it refuses this node: {}", Escape(body.substr(0, 200)));
+    }
+    Remove(state.joining, strand);
+    Enlist(strand, lane);
+    return {};
+  }
+  if (kind == FrameKind::kPiece) return OnPiece(strand, state, body);
+  if (kind == FrameKind::kWiden && address_) return OnWiden(body);
+  return Error(Code::kCorrupt, "a frame is of an unexpected kind");
+}
+
+// Each strand brings its own pieces in order. So one that has brought an early piece does not hold
+// the piece that is missing, and can safely be left unread.
+Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
+  const auto deliver = [this](const RecordHeader& header, std::string body) {
+    peer_.OnRecord(*this, header, std::move(body));
+  };
+  TF_ASSIGN(const bool in_order, state.reader.Add(piece, shared_.codec, deliver));
+  if (in_order) {
+    for (const auto& other : state.strands) other->SetReading(true);
+  } else if (state.reader.held_bytes() > 8 * kMostHeldBytes) {
+    return Error(Code::kUnavailable, "one connection has fallen too far behind the others");
+  } else if (state.reader.held_bytes() > kMostHeldBytes) {
+    strand.SetReading(false);
+  }
+  return {};
+}
+
+Status Link::OnWiden(std::string_view body) {
+  Reader reader(body);
+  const Lane lane = ReadLane(reader);
+  const std::size_t strands = reader.ReadByte();
+  TF_TRY(reader.Finish("a request for strands"));
+  Widen(lane, strands);
+  return {};
+}
+
+void Link::Send(Lane lane, OutgoingRecord record) {
+  if (closed_) return;
+  LaneState& state = lanes_[Index(lane)];
+  state.writer.Add(std::move(record));
+  Widen(lane, 1);
+  ++state.turn;
+  for (std::size_t index = 0; index < state.strands.size(); ++index) {
+    state.strands[(state.turn + index) % state.strands.size()]->Flush();
+  }
+}
+
+bool Link::Produce(Strand& strand, std::string& output) {
+  const Lane lane = LaneOf(strand);
+  LaneState& state = lanes_[Index(lane)];
+  if (state.writer.empty() || Holds(state.joining, strand)) return false;
+  const bool compress = lane != Lane::kVotes && IsFar(state);
+  const std::string piece =
+      state.writer.NextPiece(shared_.loop.Now(), compress ? &shared_.codec : nullptr);
+  if (!piece.empty()) PutFrame(output, FrameKind::kPiece, piece);
+  peer_.OnSent(piece.size());
+  if (compress) ReviewSoon();
+  return !state.writer.empty();
+}
+
+bool Link::IsFar(LaneState& state) {
+  if (const Time now = shared_.loop.Now(); now > state.measured + kReviewInterval) {
+    state.round_trip = state.strands.front()->socket().Measure().round_trip;
+    state.measured = now;
+  }
+  return state.round_trip >= kFarRoundTrip;
+}
+
+void Link::Widen(Lane lane, std::size_t strands) {
+  LaneState& state = lanes_[Index(lane)];
+  strands = std::min(strands, kMostStrands);
+  if (lane == Lane::kVotes || strands <= state.wanted_strands) return;
+  state.wanted_strands = strands;
+  if (address_) {
+    if (!DialStrands(lane).ok()) ReviewSoon();
+    return;
+  }
+  std::string request;
+  PutByte(request, static_cast<std::uint8_t>(lane));
+  PutByte(request, static_cast<std::uint8_t>(strands));
+  lanes_[Index(Lane::kVotes)].strands.front()->Send(FrameKind::kWiden, request);
+}
+
+void Link::ReviewSoon() {
+  if (std::exchange(review_due_, true)) return;
+  shared_.loop.After(kReviewInterval, [self = shared_from_this()] { self->Review(); });
+}
+
+void Link::Review() {
+  review_due_ = false;
+  if (closed_) return;
+  for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
+    LaneState& state = lanes_[Index(lane)];
+    if (state.strands.size() < state.wanted_strands) {
+      if (address_ && !DialStrands(lane).ok()) ReviewSoon();
+    } else if (!state.writer.empty() && IsFar(state) &&
+               shared_.loop.Now() - state.writer.oldest() > state.round_trip / 2) {
+      Widen(lane, 2 * state.strands.size());
+    }
+    if (!state.writer.empty()) ReviewSoon();
+  }
+}
+
+void Link::OnClosed(Strand& strand, const Status& reason) {
+  if (closed_) return;
+  const Lane lane = LaneOf(strand);
+  if (lane != Lane::kVotes && Remove(lanes_[Index(lane)].joining, strand)) return ReviewSoon();
+  Close(reason);
+}
+
+void Link::Close(const Status& reason) {
+  if (std::exchange(closed_, true)) return;
+  const std::shared_ptr<Link> self = shared_from_this();
+  for (LaneState& state : lanes_) {
+    for (const auto& strand : std::exchange(state.strands, {})) strand->Close(reason);
+    for (const auto& strand : std::exchange(state.joining, {})) strand->Close(reason);
+  }
+  peer_.OnClosed(*this, reason);
+}
+
+LinkFacts Link::Measure() const {
+  LinkFacts facts{.round_trip = Duration::max(), .has_bbr = has_bbr_};
+  for (const LaneState& state : lanes_) {
+    facts.backlog_bytes += state.writer.queued_bytes();
+    for (const auto& strand : state.strands) {
+      const SocketFacts path = strand->socket().Measure();
+      ++facts.connections;
+      facts.backlog_bytes += path.unacknowledged_bytes;
+      // A quiet connection's estimate includes the other end's delay in acknowledging.
+      facts.round_trip = std::min(facts.round_trip, path.round_trip);
+    }
+  }
+  return facts;
+}
+
+}  // namespace tallyfold::links

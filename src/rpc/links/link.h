@@ -1,0 +1,119 @@
+#pragma once
+
+// What joins two members, in both directions: three lanes, each on TCP connections of its own,
+// which are called strands. So a vote never waits behind a block, nor a block behind a snapshot.
+//
+//   - The first strand is the votes' lane, which has no other. The other lanes get theirs when
+//     either end first has something for them.
+//   - One connection's rate falls with its round trip, and unless it has BBR, with loss too. So a
+//     lane that backs up on a long path doubles its strands, and its pieces are compressed.
+//   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
+//   - A strand that breaks takes pieces with it, so it ends the whole link.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/links/lane.h"
+#include "rpc/links/strand.h"
+
+namespace tallyfold::links {
+
+enum class Lane : std::uint8_t { kVotes, kBlocks, kCalls };
+
+struct Hello {
+  static Result<Hello> Decode(std::string_view body);
+
+  std::uint64_t link_id = 0;
+  Lane lane = Lane::kVotes;
+};
+
+struct LinkFacts {
+  std::size_t connections = 0;
+  Duration round_trip{};
+  std::uint64_t backlog_bytes = 0;  // Queued, or sent and not yet acknowledged.
+  bool has_bbr = false;
+};
+
+// Only the loop's thread may call it.
+class Link final : public Strand::Owner, public std::enable_shared_from_this<Link> {
+ public:
+  // The member at the far end, as this one sees it.
+  class Peer {
+   public:
+    virtual ~Peer() = default;
+
+    // Whether a socket that was dialled has reached this very member.
+    virtual Status Recognize(const Socket& socket) const = 0;
+    virtual void OnOpen(const std::shared_ptr<Link>& link) = 0;
+    virtual void OnRecord(Link& link, const RecordHeader& header, std::string body) = 0;
+    virtual void OnSent(std::size_t wire_bytes) = 0;
+    // Comes once, whether or not the link had opened.
+    virtual void OnClosed(Link& link, const Status& reason) = 0;
+  };
+
+  // What all the links of one member share.
+  struct Shared {
+    IoLoop& loop;
+    TlsContext tls;
+    std::size_t max_record_bytes = 0;
+    PieceCodec codec;
+  };
+
+  Link(Shared& shared, Peer& peer, std::uint64_t id);
+
+  // A link begins with one of these two, and Join also takes its later strands.
+  void Dial(const SocketAddress& address);
+  Status Join(Strand& strand, Lane lane);
+
+  void Send(Lane lane, OutgoingRecord record);
+  void Close(const Status& reason);
+
+  std::uint64_t id() const { return id_; }
+  std::size_t queued_bytes(Lane lane) const { return lanes_[Index(lane)].writer.queued_bytes(); }
+  LinkFacts Measure() const;
+
+ private:
+  struct LaneState {
+    LaneReader reader;
+    LaneWriter writer;
+    std::vector<std::shared_ptr<Strand>> strands;
+    std::vector<std::shared_ptr<Strand>> joining;  // Dialled, and not yet welcome.
+    std::size_t wanted_strands = 0;
+    std::size_t turn = 0;  // Spreads pieces over the strands.
+    Duration round_trip{};
+    Time measured;
+  };
+
+  static std::size_t Index(Lane lane) { return static_cast<std::size_t>(lane); }
+
+  Status OnSecured(Strand& strand) override;
+  Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override;
+  bool Produce(Strand& strand, std::string& output) override;
+  void OnClosed(Strand& strand, const Status& reason) override;
+
+  Lane LaneOf(const Strand& strand) const;
+  void Enlist(Strand& strand, Lane lane);
+  Status OnPiece(Strand& strand, LaneState& state, std::string_view piece);
+  Status OnWiden(std::string_view body);
+  bool IsFar(LaneState& state);
+  void Widen(Lane lane, std::size_t strands);
+  Status DialStrands(Lane lane);
+  void ReviewSoon();
+  void Review();
+
+  Shared& shared_;
+  Peer& peer_;
+  const std::uint64_t id_;
+  std::optional<SocketAddress> address_;  // Set at the end that dialled.
+  std::array<LaneState, 3> lanes_;        // Indexed by Lane.
+  bool has_bbr_ = false;
+  bool review_due_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace tallyfold::links

@@ -1,0 +1,272 @@
+#include "rpc/links/peer.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+#include "base/coding.h"
+
+namespace tallyfold::links {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = RecordHeader::Kind;
+
+// A peer that refuses connections, or accepts and then closes them, must not make this node spin.
+constexpr Duration kLeastDialGap = 250ms;
+constexpr std::size_t kMostLinks = 4;
+// Above what that many links can have.
+constexpr std::size_t kMostAcceptedStrands = 160;
+constexpr std::uint32_t kMostIncomingCalls = 64;
+
+Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
+
+// A failure travels as its code (1 byte) and its message.
+std::string EncodeFailure(const Status& failure) {
+  return static_cast<char>(failure.code()) + failure.message();
+}
+
+Status DecodeFailure(std::string_view bytes) {
+  Reader reader(bytes);
+  const auto code = static_cast<Code>(reader.ReadByte());
+  // That the peer is stopping is no reason for this node to.
+  const bool means_absence = code == Code::kOk || code == Code::kCancelled;
+  return {means_absence ? Code::kUnavailable : code, std::string(reader.rest())};
+}
+
+}  // namespace
+
+// Owns an accepted strand until it has said which link it belongs to.
+class Peer::Greeter final : public Strand::Owner {
+ public:
+  explicit Greeter(Peer& peer) : peer_(peer) {}
+
+  Status OnSecured(Strand& /*strand*/) override { return {}; }
+  Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override {
+    if (kind != FrameKind::kHello) return Error(Code::kCorrupt, "a greeting must come first");
+    TF_ASSIGN(const Hello hello, Hello::Decode(body));
+    return peer_.Greet(strand, hello);
+  }
+
+ private:
+  Peer& peer_;
+};
+
+Peer::Peer(PeerContext& context, NodeId id, const Endpoint& endpoint)
+    : context_(context),
+      loop_(context.links.loop),
+      id_(id),
+      endpoint_(endpoint),
+      accepted_(kMostAcceptedStrands),
+      incoming_calls_("calls from this member", kMostIncomingCalls) {}
+
+void Peer::Adopt(Socket socket) {
+  if (disconnected_) return;
+  accepted_.Admit(
+      std::make_shared<Strand>(loop_, std::move(socket), std::make_shared<Greeter>(*this)));
+}
+
+Status Peer::Greet(Strand& strand, const Hello& hello) {
+  if (hello.lane == Lane::kVotes) {
+    return std::make_shared<Link>(context_.links, *this, hello.link_id)->Join(strand, hello.lane);
+  }
+  const auto link = std::ranges::find(links_, hello.link_id, &Link::id);
+  if (link == links_.end()) return Error(Code::kUnavailable, "the strand's link has ended");
+  return (*link)->Join(strand, hello.lane);
+}
+
+Status Peer::Recognize(const Socket& socket) const {
+  const ShownCertificate certificate = socket.certificate();
+  if (certificate.pem != endpoint_.certificate) {
+    return Error(Code::kDenied, "another certificate answers there");
+  }
+  TF_TRY(certificate.validity.Check());
+  if (socket.protocol() == kProtocol) return {};
+  return Error(Code::kDenied, "{}", kOtherRelease);
+}
+
+void Peer::Send(Lane lane, std::shared_ptr<const std::string> message) {
+  const std::size_t queued = links_.empty() ? waiting_bytes_ : links_.back()->queued_bytes(lane);
+  if (queued >= context_.queue_bytes || disconnected_) {
+    ++traffic_.dropped_messages;
+    return;
+  }
+  Route(lane, {.body = std::move(message), .queued = loop_.Now()});
+}
+
+std::future<Result<std::string>> Peer::Call(std::uint64_t id,
+                                            std::shared_ptr<const std::string> request,
+                                            Duration timeout) {
+  std::future<Result<std::string>> answer = calls_[id].answer.get_future();
+  if (disconnected_) {
+    EndCall(id, Stopping());
+    return answer;
+  }
+  const auto timeout_ms = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(timeout / 1ms, 1, std::numeric_limits<std::uint32_t>::max()));
+  const Time now = loop_.Now();
+  Route(Lane::kCalls, {{Kind::kRequest, id, timeout_ms}, std::move(request), now, now + timeout});
+  return answer;
+}
+
+void Peer::EndCall(std::uint64_t id, Result<std::string> result) {
+  if (auto call = calls_.extract(id)) call.mapped().answer.set_value(std::move(result));
+}
+
+void Peer::EndCallsOn(const Link* link, const Status& reason) {
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    const auto& [id, call] = *next++;
+    if (call.link == link) EndCall(id, Status(Code::kUnavailable, reason.message()));
+  }
+}
+
+void Peer::Route(Lane lane, OutgoingRecord record) {
+  if (links_.empty()) {
+    waiting_bytes_ += record.cost();
+    waiting_.emplace_back(lane, std::move(record));
+    return DialSoon();
+  }
+  if (record.header.kind == Kind::kRequest) {
+    const auto call = calls_.find(record.header.call_id);
+    if (call == calls_.end()) return;
+    call->second.link = links_.back().get();
+  }
+  traffic_.sent_bytes += record.body->size();
+  links_.back()->Send(lane, std::move(record));
+}
+
+void Peer::OnRecord(Link& link, const RecordHeader& header, std::string body) {
+  traffic_.received_bytes += body.size();
+  switch (header.kind) {
+    case Kind::kMessage:
+      if (context_.receiver == nullptr) return;
+      return context_.receiver->OnMessage(id_,
+                                          std::make_shared<const std::string>(std::move(body)));
+    case Kind::kRequest:
+      return Answer(link, header, std::move(body));
+    case Kind::kReply:
+      return EndCall(header.call_id, std::move(body));
+    case Kind::kFailure:
+      return EndCall(header.call_id, DecodeFailure(body));
+  }
+}
+
+void Peer::Answer(Link& link, const RecordHeader& header, std::string request) {
+  // A call counts until its reply has left, so a peer that takes no replies cannot pile them up.
+  struct Served {
+    Turnstile::Pass pass;
+    std::string bytes;
+  };
+  const auto served = std::make_shared<Served>(Served{Turnstile::Pass(incoming_calls_), {}});
+  const auto reply = [this, served, id = header.call_id, link = link.weak_from_this(),
+                      expiry = loop_.Now() + header.timeout_ms * 1ms](Result<std::string> result) {
+    const Kind kind = result.ok() ? Kind::kReply : Kind::kFailure;
+    served->bytes = result.ok() ? *std::move(result) : EncodeFailure(result.status());
+    loop_.Post([this, served, id, link, expiry, kind] {
+      const std::shared_ptr<Link> open = link.lock();
+      if (!open) return;
+      traffic_.sent_bytes += served->bytes.size();
+      open->Send(Lane::kCalls, {{kind, id}, {served, &served->bytes}, loop_.Now(), expiry});
+    });
+  };
+  Receiver* const receiver = context_.receiver;
+  Status started = served->pass.Take(1);
+  if (!started.ok() && link.queued_bytes(Lane::kCalls) >= context_.queue_bytes) return;
+  if (receiver == nullptr) started = Error(Code::kNotReady, "this node is starting");
+  if (started.ok()) {
+    started = context_.threads->Run([this, receiver, reply, request = std::move(request)] {
+      reply(receiver->OnCall(id_, request));
+    });
+  }
+  if (!started.ok()) reply(started);
+}
+
+void Peer::DialSoon() {
+  if (std::exchange(dialling_, true)) return;
+  loop_.After(next_dial_ - std::min(next_dial_, loop_.Now()), [this] {
+    next_dial_ = loop_.Now() + kLeastDialGap;
+    if (disconnected_ || !links_.empty()) return DialNext({});
+    const Status started = context_.threads->Run([this] {
+      loop_.Post([this, addresses = Resolve(endpoint_.address)] {
+        if (addresses.ok()) untried_.assign(addresses->rbegin(), addresses->rend());
+        DialNext(addresses.status());
+      });
+    });
+    if (!started.ok()) DialNext(started);
+  });
+}
+
+void Peer::DialNext(const Status& last_failure) {
+  if (disconnected_ || !links_.empty() || untried_.empty()) {
+    dialling_ = false;
+    untried_.clear();
+    if (disconnected_ || !links_.empty()) return;
+    const Status failure = last_failure.During(
+        fmt::format("cannot reach {} at {}", endpoint_.name, endpoint_.address));
+    if (std::exchange(traffic_.problem, last_failure.message()) != last_failure.message()) {
+      context_.runtime.Log(Severity::kWarning, failure.message());
+    }
+    return GiveUpWaiting(failure);
+  }
+  const auto link = std::make_shared<Link>(context_.links, *this, context_.runtime.Random());
+  const SocketAddress address = untried_.back();
+  untried_.pop_back();
+  attempt_ = link;
+  link->Dial(address);
+}
+
+// Old messages would only delay a peer that comes back.
+void Peer::GiveUpWaiting(const Status& reason) {
+  traffic_.dropped_messages += std::exchange(waiting_, {}).size();
+  waiting_bytes_ = 0;
+  EndCallsOn(nullptr, reason);
+}
+
+void Peer::OnOpen(const std::shared_ptr<Link>& link) {
+  links_.push_back(link);
+  traffic_.problem.clear();
+  if (link == attempt_) {
+    attempt_.reset();
+    DialNext({});
+  }
+  if (links_.size() > kMostLinks) {
+    links_.front()->Close(Error(Code::kUnavailable, "newer links have taken this one's place"));
+  }
+  waiting_bytes_ = 0;
+  for (auto& [lane, record] : std::exchange(waiting_, {})) Route(lane, std::move(record));
+}
+
+void Peer::OnClosed(Link& link, const Status& reason) {
+  if (&link == attempt_.get()) {
+    attempt_.reset();
+    return DialNext(reason);
+  }
+  std::erase_if(links_, [&](const auto& one) { return one.get() == &link; });
+  EndCallsOn(&link, reason.During("the link ended"));
+}
+
+void Peer::Disconnect() {
+  disconnected_ = true;
+  if (attempt_) attempt_->Close(Stopping());
+  while (!links_.empty()) links_.back()->Close(Stopping());
+  accepted_.CloseAll();
+  GiveUpWaiting(Stopping());
+}
+
+void Peer::OnSent(std::size_t wire_bytes) {
+  if (const std::int64_t now = loop_.Now().time_since_epoch() / 1s; now != second_) {
+    traffic_.wire_bytes_per_second = now == second_ + 1 ? wire_bytes_in_second_ : 0;
+    wire_bytes_in_second_ = 0;
+    second_ = now;
+  }
+  wire_bytes_in_second_ += wire_bytes;
+}
+
+PeerTraffic Peer::Traffic() {
+  OnSent(0);
+  PeerTraffic traffic = traffic_;
+  if (!links_.empty()) traffic.link = links_.back()->Measure();
+  return traffic;
+}
+
+}  // namespace tallyfold::links

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <future>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/transport.h"
+#include "rpc/call_threads.h"
+#include "rpc/endpoint.h"
+#include "rpc/links/link.h"
+#include "rpc/turnstile.h"
+
+namespace tallyfold {
+
+struct PeerTraffic {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t dropped_messages = 0;
+  std::uint64_t wire_bytes_per_second = 0;  // Sent in the last whole second, after compression.
+  std::optional<links::LinkFacts> link;
+  std::string problem;  // Why the last dial failed, until a link opens.
+};
+
+namespace links {
+
+// What all the peers of one member share.
+struct PeerContext {
+  Link::Shared links;
+  Runtime& runtime;
+  std::size_t queue_bytes = 0;
+  std::optional<CallThreads> threads;  // For name servers and for the receiver's calls.
+  Receiver* receiver = nullptr;
+};
+
+// One other member: its links, what waits for one, and the calls to it. Only the loop's thread may
+// call it.
+class Peer final : public Link::Peer {
+ public:
+  Peer(PeerContext& context, NodeId id, const Endpoint& endpoint);
+
+  void Adopt(Socket socket);
+  void Send(Lane lane, std::shared_ptr<const std::string> message);
+  // The call lasts until it is answered, its link ends, or EndCall.
+  std::future<Result<std::string>> Call(std::uint64_t id,
+                                        std::shared_ptr<const std::string> request,
+                                        Duration timeout);
+  void EndCall(std::uint64_t id, Result<std::string> result);
+  // For good.
+  void Disconnect();
+
+  PeerTraffic Traffic();
+
+ private:
+  class Greeter;
+
+  struct PendingCall {
+    std::promise<Result<std::string>> answer;
+    const Link* link = nullptr;  // Null while it waits for one.
+  };
+
+  Status Recognize(const Socket& socket) const override;
+  void OnOpen(const std::shared_ptr<Link>& link) override;
+  void OnRecord(Link& link, const RecordHeader& header, std::string body) override;
+  void OnSent(std::size_t wire_bytes) override;
+  void OnClosed(Link& link, const Status& reason) override;
+
+  Status Greet(Strand& strand, const Hello& hello);
+  void Route(Lane lane, OutgoingRecord record);
+  void Answer(Link& link, const RecordHeader& header, std::string request);
+  void DialSoon();
+  void DialNext(const Status& last_failure);
+  void GiveUpWaiting(const Status& reason);
+  void EndCallsOn(const Link* link, const Status& reason);
+
+  PeerContext& context_;
+  IoLoop& loop_;
+  const NodeId id_;
+  const Endpoint& endpoint_;
+
+  std::vector<std::shared_ptr<Link>> links_;  // Those that are open, oldest first.
+  Crowd accepted_;
+  std::vector<std::pair<Lane, OutgoingRecord>> waiting_;  // For a link.
+  std::size_t waiting_bytes_ = 0;
+  std::map<std::uint64_t, PendingCall> calls_;
+  Turnstile incoming_calls_;
+
+  // A dial pauses, resolves the name, and tries each of its addresses in turn.
+  bool dialling_ = false;
+  Time next_dial_;
+  std::vector<SocketAddress> untried_;
+  std::shared_ptr<Link> attempt_;
+  bool disconnected_ = false;
+
+  PeerTraffic traffic_;
+  std::int64_t second_ = 0;  // On the loop's clock. The next counts what was sent in it.
+  std::uint64_t wire_bytes_in_second_ = 0;
+};
+
+}  // namespace links
+}  // namespace tallyfold
