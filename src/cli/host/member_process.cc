@@ -158,7 +158,11 @@ class MemberProcess {
   }
 
   // A stub that stands by is doing its job.
-  bool IsReady() const { return !replica_ || replica_->status().state == ReplicaState::kServing; }
+  bool IsReady() const {
+    if (!replica_) return true;
+    const ReplicaStatus status = replica_->status();
+    return status.state == ReplicaState::kServing && !status.stall;
+  }
 
   v1::NodeStatus Describe() {
     const std::vector<Endpoint>& members = setup_.server.peers.members;

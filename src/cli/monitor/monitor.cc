@@ -55,7 +55,8 @@ std::optional<Page> FixedPage(std::string_view method, std::string_view path) {
 Page StatusPage(std::string_view path, const v1::NodeStatus& status) {
   if (path == "/status.json") return {.type = "application/json", .body = StatusJson(status)};
   if (path == "/metrics") return {.type = "text/plain; version=0.0.4", .body = MetricsText(status)};
-  const bool ready = status.state() == "serving" || status.role() == "stub";
+  const bool ready =
+      (status.state() == "serving" && status.stall().empty()) || status.role() == "stub";
   const char* separator = status.reason().empty() ? "" : ": ";
   return {.status = ready ? "200 OK" : "503 Service Unavailable",
           .body = status.state() + separator + status.reason() + "\n"};
