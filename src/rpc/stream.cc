@@ -57,7 +57,7 @@ class Stream {
       next_ = Next(newest->header().version);
       return {};
     }
-    const Status held = replica_.ReadAt(next_).status();
+    Status held = replica_.ReadAt(next_).status();
     if (held.code() != Code::kNotYetCommitted) return held;
 
     // A reader that is ahead of the whole ledger has followed a history that a restore gave up. If
@@ -69,7 +69,7 @@ class Stream {
   }
 
   Result<Header> SavedHeader() const {
-    const Result<Header> after = FromMessage(request_.after());
+    Result<Header> after = FromMessage(request_.after());
     if (after.ok() && after->version != Version{UINT64_MAX} && !request_.has_from_version()) {
       return after;
     }

@@ -138,9 +138,13 @@ def repeat_later(reply):
     reply.changes.insert(1, again)
 
 
-def end_early(reply):
-    del reply.changes[1:]
-    reply.first_version = 2
+def end_first_page_at(version):
+    def change(reply):
+        if len(reply.changes) == 3:
+            del reply.changes[1:]
+            reply.first_version = version
+
+    return change
 
 
 @pytest.fixture
@@ -160,7 +164,8 @@ def test_a_statement_cannot_move_add_or_drop_a_payment(relayed):
             client.submit(block)
         truth = [Versioned(6, 2), Versioned(3, 1), Versioned(1, 0)]
         assert list(client.statement("b")) == truth
-        lies = [move(0, 1), move(1, 2), move(2, 1), move(1, -1), repeat_later, end_early]
+        lies = [move(0, 1), move(1, 2), move(2, 1), move(1, -1), repeat_later]
+        lies += [end_first_page_at(2), end_first_page_at(3)]
         for lie in (*lies, drop(0), drop(1), drop(2), lambda r: r.ClearField("changes")):
             relay.tamper = lambda method, reply, lie=lie: method == "GetStatement" and lie(reply)
             with pytest.raises(VerificationError):

@@ -2,11 +2,13 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import asdict, replace
 
 import grpc
 import pytest
 from harness import PATIENCE_SECONDS
+from relay import Relay
 from tallyfold import (
     Client,
     DivergedError,
@@ -66,6 +68,18 @@ def test_a_stream_resumes_only_on_the_history_that_it_left(make_cluster, tmp_pat
                 with pytest.raises(DivergedError):
                     next(reader.blocks(after=saved))
         assert next(client.blocks(after=kept)).transactions[0].operation == Open("new")
+
+    def ignore_the_header(method, request):
+        request.ClearField("after")
+        request.from_version = saved.version + 1
+
+    network = Network.load(cluster.directory)
+    with closing(Relay(network.endpoints[0], network.identity)) as relay:
+        relay.rewrite = ignore_the_header
+        careless = replace(network, endpoints=[relay.endpoint])
+        with Client(careless) as client, pytest.raises(DivergedError):
+            next(client.blocks(after=saved))
+
     assert refusal(node.subscribe(after=asdict(kept), from_version=2)) == "invalid"
     assert refusal(node.subscribe(after={"version": 1})) == "invalid"
 
