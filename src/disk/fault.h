@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
@@ -56,9 +57,18 @@ struct Fault {
   Code error = Code::kIo;
   Duration delay{};
   // Makes it a bad sector: it strikes only the reads that cover this byte of a file, and ends once
-  // a write has covered it.
+  // a write has covered it or the file has been removed or replaced.
   std::optional<std::uint64_t> bad_byte;
 };
+
+// The sector that holds this byte of a file fails every read, until it is written again. As on a
+// real device, a later file of the same name does not inherit it.
+inline Fault BadSector(std::string path, std::uint64_t byte) {
+  return {.operations = Operations::kRead,
+          .path = std::move(path),
+          .times = Fault::kForever,
+          .bad_byte = byte};
+}
 
 // What a power cut leaves of the sectors, sizes and names that were not synced.
 enum class Survival : std::uint8_t {

@@ -15,7 +15,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::string_view kHelp = R"(Faults that strike later operations:
-  fail        return an error         [error=io|full] [effect=none|partial|full]
+  fail        return an error         [error=io|full|shortage] [effect=none|partial|full]
   power-cut   lose unsynced writes and exit; at once if no setting is given
   kill        exit and keep them; at once if no setting is given
   slow        delay=DURATION          every operation, unless times= is given
@@ -30,6 +30,7 @@ Each takes:
   after=N  times=N|forever  chance=P  default: the next matching operation, once
 Other commands:
   corrupt [store=NAME|path=TEXT]      flip one stored bit now
+  bad-sector [store=NAME|path=TEXT]   make one stored sector unreadable until it is written
   full                                allow no more bytes or files than are in use
   quota [bytes=SIZE] [inodes=N]       with neither, lift the quota
   release                             let held operations go on
@@ -37,7 +38,16 @@ Other commands:
   status                              count the operations and faults so far
 )";
 
-enum class Verb : std::uint8_t { kInject, kCorrupt, kFull, kQuota, kRelease, kClear, kStatus };
+enum class Verb : std::uint8_t {
+  kInject,
+  kCorrupt,
+  kBadSector,
+  kFull,
+  kQuota,
+  kRelease,
+  kClear,
+  kStatus
+};
 
 struct Command {
   Verb verb = Verb::kInject;
@@ -95,7 +105,8 @@ Status ParseSetting(const std::string& key, const std::string& value, Command& c
     if (key == "bytes") return Store(command.quota.bytes, ParseSize(value));
     if (key == "inodes") return Store(command.quota.inodes, ParseCount(value));
   }
-  if ((command.verb == Verb::kInject || command.verb == Verb::kCorrupt) &&
+  if ((command.verb == Verb::kInject || command.verb == Verb::kCorrupt ||
+       command.verb == Verb::kBadSector) &&
       (key == "store" || key == "path")) {
     fault.path = key == "store" ? "/" + value + "/" : value;
     return {};
@@ -110,8 +121,9 @@ Status ParseSetting(const std::string& key, const std::string& value, Command& c
       return Store(fault.delay, ParseDuration(value));
     }
     if (key == "error" && fault.kind == Fault::Kind::kFail) {
-      return Store(fault.error,
-                   Choose<Code>(value, {{"io", Code::kIo}, {"full", Code::kDiskFull}}));
+      return Store(fault.error, Choose<Code>(value, {{"io", Code::kIo},
+                                                     {"full", Code::kDiskFull},
+                                                     {"shortage", Code::kOverloaded}}));
     }
     if (key == "effect") {
       return Store(fault.effect, Choose<Effect>(value, {{"none", Effect::kNone},
@@ -142,6 +154,7 @@ Result<Command> Parse(std::string_view text) {
                              {"lose", {.fault = {.kind = Kind::kLoseWrite}}},
                              {"misdirect", {.fault = {.kind = Kind::kMisdirectWrite}}},
                              {"corrupt", {.verb = Verb::kCorrupt}},
+                             {"bad-sector", {.verb = Verb::kBadSector}},
                              {"full", {.verb = Verb::kFull}},
                              {"quota", {.verb = Verb::kQuota}},
                              {"release", {.verb = Verb::kRelease}},
@@ -188,6 +201,8 @@ Result<std::string> RunFaultCommand(FaultDisk& disk, std::string_view text) {
       return Inject(disk, command);
     case Verb::kCorrupt:
       return disk.FlipStoredBit(command.fault.path);
+    case Verb::kBadSector:
+      return disk.SpoilStoredSector(command.fault.path);
     case Verb::kFull: {
       TF_ASSIGN(command.quota, disk.Usage());
       TF_TRY(disk.SetQuota(command.quota));

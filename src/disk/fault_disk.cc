@@ -140,16 +140,11 @@ class FaultyDisk final : public FaultDisk {
 
   Result<std::string> FlipStoredBit(std::string_view path) override {
     const std::unique_lock alone = StopOperations();
-    TF_ASSIGN(std::vector<std::string> files, ListFiles(base_, options_.root));
-    std::erase_if(files, [&](const std::string& file) {
-      return file.find(path) == std::string::npos || SizeOf(file).value_or(0) == 0;
-    });
-    if (files.empty()) return Error(Code::kNotFound, "no stored bytes match \"{}\"", path);
-
-    const std::string& chosen = files[schedule_.Random() % files.size()];
+    TF_ASSIGN(const Location place, ChooseStoredByte(path));
+    const std::string& chosen = place.file;
+    const std::uint64_t offset = place.offset;
     TF_ASSIGN(const std::unique_ptr<File> file, base_.Open(chosen, OpenMode::kWrite));
     TF_ASSIGN(const std::uint64_t size, file->Size());
-    const std::uint64_t offset = schedule_.Random() % size;
     const AlignedBuffer sector(file->sector_bytes());
     const std::uint64_t start = RoundDown(offset, sector.size());
     TF_TRY(ReadPadded(*file, start, sector.span()));
@@ -158,6 +153,13 @@ class FaultyDisk final : public FaultDisk {
     TF_TRY(file->Truncate(size));
     schedule_.CountStruck();
     return fmt::format("flipped a bit in byte {} of {}", offset, chosen);
+  }
+
+  Result<std::string> SpoilStoredSector(std::string_view path) override {
+    const std::unique_lock alone = StopOperations();
+    TF_ASSIGN(const Location place, ChooseStoredByte(path));
+    schedule_.Inject(BadSector(place.file, place.offset));
+    return fmt::format("the sector of byte {} of {} is unreadable", place.offset, place.file);
   }
 
   void CutPower() override { GoDown(true); }
@@ -331,6 +333,16 @@ class FaultyDisk final : public FaultDisk {
       if (!created.ok()) quota_.GiveBack(0, 1);
       return created;
     });
+  }
+
+  Result<Location> ChooseStoredByte(std::string_view path) {
+    TF_ASSIGN(std::vector<std::string> files, ListFiles(base_, options_.root));
+    std::erase_if(files, [&](const std::string& file) {
+      return file.find(path) == std::string::npos || SizeOf(file).value_or(0) == 0;
+    });
+    if (files.empty()) return Error(Code::kNotFound, "no stored bytes match \"{}\"", path);
+    const std::string& chosen = files[schedule_.Random() % files.size()];
+    return Location{.file = chosen, .offset = schedule_.Random() % SizeOf(chosen).value_or(1)};
   }
 
   // Gives nothing for a directory or a missing file.

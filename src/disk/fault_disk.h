@@ -53,6 +53,8 @@ class FaultDisk : public Disk {
   virtual Result<Quota> Usage() = 0;
   // Durably flips one seeded bit in a file whose path contains `path`. Says where.
   virtual Result<std::string> FlipStoredBit(std::string_view path) = 0;
+  // Injects a BadSector at a byte that is chosen in the same way. Says where.
+  virtual Result<std::string> SpoilStoredSector(std::string_view path) = 0;
 
   // After either, every operation fails with kIo until Restart, held ones included.
   virtual void CutPower() = 0;

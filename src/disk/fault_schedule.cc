@@ -46,8 +46,11 @@ std::optional<Strike> FaultSchedule::Admit(Operations operation, const std::stri
     delay = Duration(1 + random_() % options_.max_latency.count());
   for (Fault& fault : faults_) {
     if (fault.bad_byte) {
-      if (!range.Covers(*fault.bad_byte)) continue;
-      if (operation == Operations::kWrite && Matches(path, fault.path)) fault.times = 0;
+      const bool covered = range.Covers(*fault.bad_byte);
+      const bool ended = Overlap(operation, Operations::kRemove | Operations::kRename) ||
+                         (covered && operation == Operations::kWrite);
+      if (ended && Matches(path, fault.path)) fault.times = 0;
+      if (!covered) continue;
     }
     if (!Overlap(fault.operations, operation) || !Overlap(TargetsOf(fault.kind), operation) ||
         !Matches(path, fault.path)) {

@@ -1,9 +1,7 @@
 #include "engine/archive.h"
 
-#include <algorithm>
-
 #include "base/check.h"
-#include "disk/files.h"
+#include "engine/folders.h"
 
 namespace tallyfold {
 
@@ -28,10 +26,8 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
 }
 
 bool ArchiveHoldsData(const Site& archive_site) {
-  return std::ranges::any_of(StoreNames(), [&](const std::string& name) {
-    const auto files = ListFiles(archive_site.disk, archive_site.DirectoryOf(name));
-    return !files.ok() || !files->empty();
-  });
+  const auto stores = ListStoresWithData(archive_site.options, archive_site.disk);
+  return !stores.ok() || !stores->empty();
 }
 
 bool ArchiveIsLost(const Status& status) {

@@ -74,6 +74,10 @@ std::string StoreFolderOf(const EngineOptions& options, std::string_view store_n
                   store_name);
 }
 
+bool IsDataFileName(std::string_view name) {
+  return IsStoreFileName(name) || IsMarkerFileName(name);
+}
+
 Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
                          const std::optional<OverallMarker>& found) {
   for (const std::string& name : StoreNames()) {

@@ -19,6 +19,8 @@
 namespace tallyfold {
 
 std::string StoreFolderOf(const EngineOptions& options, std::string_view store_name);
+// Whether it names a file of the marker or of a store.
+bool IsDataFileName(std::string_view name);
 
 // These write nothing.
 

@@ -31,6 +31,8 @@ Status Lifecycle::Open() {
   }
   TF_TRY(CreateDirectories(site_->disk, options.directory));
   TF_ASSIGN(directory_lock_, LockUnlessWithinRestore(options, site_->disk));
+  TF_ASSIGN(const PathFacts directory, site_->disk.Stat(options.directory));
+  directory_id_ = directory.id;
   TF_TRY(CheckNoUnfinishedRestore(options, site_->disk));
   const std::lock_guard restart_lock(restart_mutex_);
   const Status status = Restart({});
@@ -82,7 +84,8 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
   EndSession();
   if (request.repair || request.discard) gate_->SetArchive(nullptr);
 
-  Status status = was_full ? reserve_.ReleaseIfNeeded() : Status();
+  Status status = CheckSameDirectory();
+  if (status.ok() && was_full) status = reserve_.ReleaseIfNeeded();
   if (status.ok()) status = BeginSession(request);
   if (status.code() == Code::kDiskFull) {
     EndSession();
@@ -97,6 +100,18 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
   const std::lock_guard lock(mutex_);
   failure_ = status;
   return status;
+}
+
+// Another directory at the same path is not locked, and may be the bare mount point of the volume.
+Status Lifecycle::CheckSameDirectory() const {
+  const std::string& directory = site_->options.directory;
+  const Result<PathFacts> facts = site_->disk.Stat(directory);
+  if (facts.status().code() != Code::kNotFound) TF_TRY(facts.status());
+  if (facts.ok() && facts->id == directory_id_) return {};
+  return Error(Code::kNotFound,
+               "{} is no longer the directory that was opened: see that its volume is mounted, and "
+               "restart",
+               directory);
 }
 
 void Lifecycle::EndSession() {
@@ -115,13 +130,16 @@ void Lifecycle::EndSession() {
 }
 
 Status Lifecycle::BeginSession(const RecoveryRequest& request) {
-  TF_ASSIGN(Recovered recovered, Recover(*site_, request));
+  RecoveryRequest informed = request;
+  informed.last_durable = gate_->marker();
+  TF_ASSIGN(Recovered recovered, Recover(*site_, informed));
   site_->runtime.Log(Severity::kInfo, recovered.report.ToString());
   gate_->Publish(recovered.marker);
   {
     const std::lock_guard lock(mutex_);
     report_ = recovered.report;
     ++recoveries_;
+    if (recovered.repaired) ++repairs_;
   }
   TF_TRY(recovered.damage);
 
@@ -155,6 +173,10 @@ Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
 
   const bool repair = request.repair && !archive_site_->damage.known().empty();
   Status status = repair ? RecoverArchive(*archive_site_, request) : Status();
+  if (repair && status.ok()) {
+    const std::lock_guard lock(mutex_);
+    ++repairs_;
+  }
   if (status.ok()) {
     const Result<std::shared_ptr<StoreSet>> archive = OpenArchiveAtFloor();
     if (archive.ok()) gate_->SetArchive(*archive);
@@ -207,16 +229,22 @@ Status Lifecycle::TakeReserve() {
   return full ? Status() : taken;
 }
 
+Status Lifecycle::KeepReserve() {
+  TF_ASSIGN(const bool dropped, reserve_.DropIfHollow());
+  return dropped ? TakeReserve() : Status();
+}
+
 Status Lifecycle::AdmitBlock() {
   if (reserve_.held()) return {};
   TF_TRY(session_->committer->Latch(TakeReserve()));
+  const std::lock_guard lock(mutex_);
   return disk_full_;
 }
 
 void Lifecycle::StartUpkeep() {
-  session_->upkeep = std::make_unique<Upkeep>(*site_, *session_->stores, *gate_,
-                                              *session_->committer, scrub_counters_,
-                                              /*disk_full=*/!reserve_.held());
+  session_->upkeep = std::make_unique<Upkeep>(
+      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_,
+      /*disk_full=*/!reserve_.held(), [this] { return KeepReserve(); });
 }
 
 Status Lifecycle::CheckWritable() const {
@@ -263,6 +291,7 @@ EngineStatistics Lifecycle::statistics() const {
 
   const std::lock_guard lock(mutex_);
   statistics.recoveries = recoveries_;
+  statistics.repairs = repairs_;
   statistics.error = failure_;
   if (session_ == nullptr) {
     for (const StoreRecovery& store : report_.stores) {

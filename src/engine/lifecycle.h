@@ -59,13 +59,18 @@ class Lifecycle {
   Status BeginSession(const RecoveryRequest& request);
   Status ResumeArchive(const RecoveryRequest& request);
   Result<std::shared_ptr<StoreSet>> OpenArchiveAtFloor();
+  Status CheckSameDirectory() const;
+
+  // Any thread may call these.
   Status TakeReserve();
+  Status KeepReserve();
 
   const std::unique_ptr<Site> site_;
   const std::unique_ptr<Site> archive_site_;
   const Access access_;
   const std::shared_ptr<Gate> gate_;
   std::unique_ptr<DirectoryLock> directory_lock_;
+  FileId directory_id_;
   Reserve reserve_;
   CommitCounters commit_counters_;
   ScrubCounters scrub_counters_;
@@ -79,6 +84,7 @@ class Lifecycle {
   Status disk_full_;  // Why there is no reserve.
   RecoveryReport report_;
   std::uint64_t recoveries_ = 0;
+  std::uint64_t repairs_ = 0;
 };
 
 }  // namespace tallyfold

@@ -34,7 +34,7 @@ class Recovery {
       if (adopted.code() != Code::kCorrupt) TF_TRY(adopted);
       TF_TRY(DiscardEverything());
     } else {
-      TF_ASSIGN(marker(), AdoptMarker(site_, result_.marker_files));
+      TF_ASSIGN(marker(), ChooseMarker());
     }
     if (marker().phase != Phase::kEmpty) TF_TRY(CheckIdentity());
     TF_TRY(marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted());
@@ -47,6 +47,18 @@ class Recovery {
 
  private:
   OverallMarker& marker() { return result_.marker; }
+
+  // A running engine knows its commit point, even if the marker's files have been lost or put back
+  // to older ones (R3). Only a directory that has been emptied is taken for a new one.
+  Result<OverallMarker> ChooseMarker() const {
+    Result<OverallMarker> adopted = AdoptMarker(site_, result_.marker_files);
+    const OverallMarker* const known = request_.last_durable.get();
+    if (known == nullptr || known->phase != Phase::kLive) return adopted;
+    const bool went_back = adopted.ok() && adopted->identity == known->identity &&
+                           adopted->phase == Phase::kLive && adopted->version() < known->version();
+    if (went_back || adopted.status().code() == Code::kCorrupt) return *known;
+    return adopted;
+  }
 
   Status CheckIdentity() {
     const Identity& found = marker().identity;
@@ -172,6 +184,7 @@ class Recovery {
     marker().repairs.clear();
     TF_TRY(WriteMarker());
     site_.damage.Clear();
+    result_.repaired = true;
     return {};
   }
 
@@ -197,7 +210,7 @@ class Recovery {
     marker() = EmptyMarker(site_);
     if (found) marker().identity = found->identity;
     TF_TRY(WriteMarker());
-    TF_TRY(RemoveStoreFiles(site_.options, site_.disk));
+    TF_TRY(RemoveStoreFiles(site_.options, site_.watched_disk));
     TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));
     marker() = EmptyMarker(site_);
     site_.damage.Clear();
@@ -271,11 +284,13 @@ Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files) {
 }
 
 Result<Recovered> Recover(const Site& site, const RecoveryRequest& request) {
-  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.disk, site.options.directory));
+  site.watched_disk.ForgetAll();
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.watched_disk, site.options.directory));
   return Recovery(site, request, std::move(files)).Run();
 }
 
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker) {
+  site.watched_disk.ForgetAll();
   TF_ASSIGN(Survey survey, SurveyStores(site, marker, Access::kReadOnly));
   TF_TRY(survey.plan.damage);
   TF_TRY(survey.stores->Resume().status());

@@ -62,12 +62,15 @@ struct RecoveryRequest {
   bool discard = false;  // Drop everything first, even with no valid marker.
   bool repair = false;   // Also mend the damage that the site has noted.
   RepairSource* peers = nullptr;
+  // The newest marker that this engine has made durable, if it is running.
+  std::shared_ptr<const OverallMarker> last_durable;
 };
 
 struct Recovered {
   MarkerFiles marker_files;
   OverallMarker marker;  // Durable.
   RecoveryReport report;
+  bool repaired = false;
   // Why there are no stores, when the commit point is known but could not be reached.
   Status damage;
   std::unique_ptr<StoreSet> stores;

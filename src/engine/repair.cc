@@ -1,6 +1,7 @@
 #include "engine/repair.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "engine/frame_source.h"
@@ -106,6 +107,13 @@ class LedgerStoreRepair {
       TF_ASSIGN(const Log::Scrubbed scrubbed, log_.Scrub(position, kBatchBytes));
       position = scrubbed.damaged_position.value_or(scrubbed.next_position);
       if (!scrubbed.damaged_position) continue;
+      if (scrubbed.broken_seam) {
+        TF_ASSIGN(const std::uint64_t emptied, EmptyStraySegment());
+        position = std::min(position, emptied);
+        end = std::max(end, emptied + 1);
+        mended_at.reset();
+        continue;
+      }
       if (mended_at >= position) return Error(Code::kMismatch, "its damage remains");
       mended_at = position;
       TF_ASSIGN(const Log::Damage around, log_.Surround(position));
@@ -113,6 +121,21 @@ class LedgerStoreRepair {
       TF_TRY(Rewrite(around.before, first, first));
     }
     return {};
+  }
+
+  // Turns a segment of another log into one that is lost, and returns where it starts.
+  Result<std::uint64_t> EmptyStraySegment() {
+    if (!job_.request.repair) return Error(Code::kMismatch, "its segments do not join");
+    TF_ASSIGN(const std::optional<std::uint64_t> start, log_.FindStraySegment());
+    if (!start || !emptied_.insert(*start).second) {
+      return Error(Code::kMismatch, "its damage remains");
+    }
+    TF_ASSIGN(const Log::Damage around, log_.Surround(*start));
+    TF_ASSIGN(const Version first, VersionAfter(around.before));
+    TF_TRY(CheckSourceReaches(first));
+    TF_TRY(Note(around.before, first));
+    TF_TRY(log_.EmptySegment(*start));
+    return *start;
   }
 
   // The first version to put back after a whole frame, or at the start of the log.
@@ -166,8 +189,8 @@ class LedgerStoreRepair {
   }
 
   // An empty version's frame is made without peers, so it shows nothing of what they hold.
-  Version FirstThatNeedsPeers() {
-    Version version = std::min(Next(floor_), marked_.version);
+  Version FirstThatNeedsPeers(Version from) {
+    Version version = std::min(std::max(from, Next(floor_)), marked_.version);
     for (; version < marked_.version; version = Next(version)) {
       const Result<VersionSummary> summary = ledger_.StoredSummary(version);
       if (!summary.ok() || summary->transaction_count > 0) break;
@@ -175,11 +198,14 @@ class LedgerStoreRepair {
     return version;
   }
 
+  // Records are not dropped until the source has shown that it reaches back far enough.
+  Status CheckSourceReaches(Version first) {
+    if (IndexOf(part_) >= kRecordParts.size()) return {};
+    return source_.Frame(part_, FirstThatNeedsPeers(first)).status();
+  }
+
   Result<Progress> Rebuild() {
-    // Records are not dropped until the source has shown that it reaches back far enough.
-    if (IndexOf(part_) < kRecordParts.size()) {
-      TF_TRY(source_.Frame(part_, FirstThatNeedsPeers()).status());
-    }
+    TF_TRY(CheckSourceReaches(floor_));
     return Append(std::nullopt, floor_);
   }
 
@@ -193,6 +219,7 @@ class LedgerStoreRepair {
   FrameSource& source_;
   StoreRecovery& outcome_;
   std::optional<RepairNote> note_;
+  std::set<std::uint64_t> emptied_;
 };
 
 Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,

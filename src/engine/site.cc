@@ -39,6 +39,8 @@ Site::Site(EngineOptions engine_options, Disk& site_disk, Runtime& site_runtime)
     : options(std::move(engine_options)),
       disk(site_disk),
       runtime(site_runtime),
+      watched_disk(disk, IsDataFileName),
+      store_disk(watched_disk, runtime),
       workers(std::make_shared<WorkerPool>(runtime, "worker", options.threads)),
       writers(std::make_shared<WorkerPool>(runtime, "writer", WriterCount(options))),
       damage(runtime) {}
@@ -47,6 +49,8 @@ Site::Site(EngineOptions engine_options, const Site& parent)
     : options(std::move(engine_options)),
       disk(parent.disk),
       runtime(parent.runtime),
+      watched_disk(disk, IsDataFileName),
+      store_disk(watched_disk, runtime),
       workers(parent.workers),
       writers(parent.writers),
       damage(runtime) {}

@@ -5,6 +5,8 @@
 #include <string_view>
 
 #include "base/worker_pool.h"
+#include "disk/salvaging_disk.h"
+#include "disk/watched_disk.h"
 #include "engine/damage_log.h"
 #include "tallyfold/directory.h"
 
@@ -23,6 +25,9 @@ struct Site {
   EngineOptions options;
   Disk& disk;
   Runtime& runtime;
+  // The marker's files go through the first of these, and the stores' files through both.
+  mutable WatchedDisk watched_disk;
+  mutable SalvagingDisk store_disk;
   const std::shared_ptr<WorkerPool> workers;  // For computing.
   const std::shared_ptr<WorkerPool> writers;  // For waiting on the 22 stores' writes and syncs.
   mutable DamageLog damage;

@@ -8,6 +8,8 @@
 namespace tallyfold {
 namespace {
 
+constexpr std::size_t kFilesPerCheck = 1024;
+
 std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
 }
@@ -29,7 +31,7 @@ std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& mark
 StoreSet::StoreSet(const Site& site, const OverallMarker& marker)
     : site_(site),
       opened_at_(marker),
-      ledger_({.disk = &site.disk,
+      ledger_({.disk = &site.store_disk,
                .workers = site.workers.get(),
                .directory_of = std::bind_front(&Site::DirectoryOf, &site),
                .ledger = marker.identity.ledger,
@@ -47,7 +49,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
   std::unique_ptr<StoreSet> set(new StoreSet(site, marker));
   const StateOpener open_state = options.open_state ? options.open_state : OpenBuiltInState;
   TF_ASSIGN(set->state_,
-            open_state({.disk = &site.disk,
+            open_state({.disk = &site.store_disk,
                         .runtime = &site.runtime,
                         .workers = site.workers.get(),
                         .directory_of = std::bind_front(&Site::DirectoryOf, &site),
@@ -135,6 +137,16 @@ std::vector<StoreStatistics> StoreSet::Statistics() const {
                           .disk_bytes = stores_[index]->disk_bytes()});
   }
   return statistics;
+}
+
+Status StoreSet::CheckFiles() {
+  if (!watching_all_) {
+    for (const std::string& name : StoreNames()) {
+      TF_TRY(site_.watched_disk.WatchAllIn(site_.DirectoryOf(name)));
+    }
+    watching_all_ = true;
+  }
+  return site_.watched_disk.Check(kFilesPerCheck);
 }
 
 void StoreSet::NoteDamage(const Status& state_status) const {

@@ -59,6 +59,10 @@ class StoreSet {
   // The overall marker for `version` is durable.
   void OnCommitted(Version version);
 
+  // For the background thread. Looks at the next thousand or so of the stores' and the marker's
+  // files, and fails with kIo if one is no longer the file that was at its path.
+  Status CheckFiles();
+
   // Any thread may call these.
 
   std::vector<StoreStatistics> Statistics() const;
@@ -79,6 +83,7 @@ class StoreSet {
   Ledger ledger_;
   std::unique_ptr<State> state_;
   std::vector<Store*> stores_;
+  bool watching_all_ = false;
   // For each store, one more than the version that it has synced, or zero.
   std::array<std::atomic<std::uint64_t>, kStoreCount> synced_{};
 };

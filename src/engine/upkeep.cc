@@ -11,6 +11,7 @@ namespace {
 
 constexpr Time kNever = Time::max();
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+constexpr Duration kWatchInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRest = std::chrono::seconds(5);
 // A scrub waits before its first pass as if it had read this much, and takes at least as long over
 // each pass as the second would, so that it leaves a restart and a small ledger in peace.
@@ -27,12 +28,13 @@ Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
 }  // namespace
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-               ScrubCounters& counters, bool disk_full)
+               ScrubCounters& counters, bool disk_full, std::function<Status()> keep_reserve)
     : site_(site),
       stores_(stores),
       gate_(gate),
       committer_(committer),
       counters_(counters),
+      keep_reserve_(std::move(keep_reserve)),
       in_a_hurry_(disk_full),
       files_to_drop_(stores.opened_at().floor > Version{0}),
       woken_(site.runtime.NewCondition()),
@@ -64,13 +66,15 @@ void Upkeep::Run() {
     ChooseScrubStart();
     scrub_at = runtime.Now() + TimeToRead(kBytesBeforeFirstPass, site_.options);
   }
+  Time watch_at = runtime.Now();
   while (true) {
+    if (runtime.Now() >= watch_at) watch_at = Watch();
     const Time prune_at = Prune();
     if (runtime.Now() >= scrub_at) scrub_at = Scrub();
 
     std::unique_lock lock(mutex_);
     const auto woken = [this] { return stopping_ || committed_; };
-    if (const Time due = std::min(prune_at, scrub_at); due == kNever) {
+    if (const Time due = std::min({watch_at, prune_at, scrub_at}); due == kNever) {
       woken_->Wait(lock, woken);
     } else {
       woken_->WaitUntil(lock, due, woken);
@@ -78,6 +82,26 @@ void Upkeep::Run() {
     if (stopping_) return;
     committed_ = false;
   }
+}
+
+// A recovery opens every file by its name again, and repairs whatever it then finds to be missing.
+Time Upkeep::Watch() {
+  if (!committer_.error().ok()) return kNever;
+  Status status = stores_.CheckFiles();
+  if (status.ok()) status = keep_reserve_();
+  if (status.code() == Code::kIo) {
+    static_cast<void>(committer_.Latch(status));
+  } else {
+    Report("checking its files", status);
+  }
+  // The archive takes no commits, so trouble there need not stop any.
+  if (const std::shared_ptr<StoreSet> archive = gate_.archive()) {
+    const Status checked = archive->CheckFiles();
+    if (checked.code() == Code::kIo) {
+      archive->NoteDamage(Status(Code::kCorrupt, checked.message()).At(checked.location()));
+    }
+  }
+  return site_.runtime.Now() + kWatchInterval;
 }
 
 Time Upkeep::Prune() {

@@ -1,7 +1,7 @@
 #pragma once
 
-// The background thread of a live engine, which prunes and scrubs. Commits never wait for it,
-// except behind its one write of the overall marker.
+// The background thread of a live engine, which prunes, scrubs, and watches that its files stay
+// where they are. Commits never wait for it, except behind its one write of the overall marker.
 //
 // Pruning takes three steps, so that a version is always either whole or refused:
 //
@@ -11,6 +11,7 @@
 //   once earlier readers have left, files go      the next start drops them
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -27,8 +28,9 @@ struct ScrubCounters {
 // Any thread may call it.
 class Upkeep {
  public:
+  // It calls `keep_reserve` with each look at the files.
   Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-         ScrubCounters& counters, bool disk_full);
+         ScrubCounters& counters, bool disk_full, std::function<Status()> keep_reserve);
   // Cuts short the step that is under way, and waits for it.
   ~Upkeep();
 
@@ -39,6 +41,7 @@ class Upkeep {
   // Each of these takes a step, and says when the next is due. Time::max() is never.
   Time Prune();
   Time Scrub();
+  Time Watch();
 
   void ChooseScrubStart();
   Status RaiseFloor(Version wanted);
@@ -50,6 +53,7 @@ class Upkeep {
   Gate& gate_;
   Committer& committer_;
   ScrubCounters& counters_;
+  const std::function<Status()> keep_reserve_;
 
   // For the thread.
   bool in_a_hurry_;  // The disk was full, so even one version is worth pruning at once.

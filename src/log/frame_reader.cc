@@ -20,32 +20,10 @@ Status FrameReader::Fill(std::uint64_t first, std::uint64_t end) {
   const std::size_t length = (RoundUp(end, unit) - first_) * kSectorBytes;
   if (window_.size() < length) window_ = AlignedBuffer(length);
 
-  const std::span<char> buffer = window_.span().first(length);
-  Status read = segments_.Read(first_, buffer);
-  if (read.code() != Code::kIo || on_read_error_ == OnReadError::kFail) {
-    TF_TRY(read);
-  } else if (on_read_error_ == OnReadError::kCountAsDamage) {
-    ReadEachSector(buffer);
-  } else if (!(FileAnswers() && ReadEachSector(buffer) && FileAnswers())) {
-    return read;
-  }
+  TF_TRY(segments_.Read(first_, window_.span().first(length)));
   end_ = end;
   return {};
 }
-
-bool FrameReader::ReadEachSector(std::span<char> buffer) {
-  const std::size_t unit_bytes = segments_.unit_sectors() * kSectorBytes;
-  bool any_failed = false;
-  for (std::size_t offset = 0; offset < buffer.size(); offset += unit_bytes) {
-    const std::span<char> piece = buffer.subspan(offset, unit_bytes);
-    if (segments_.Read(first_ + offset / kSectorBytes, piece).ok()) continue;
-    std::ranges::fill(piece, 0);
-    any_failed = true;
-  }
-  return any_failed;
-}
-
-bool FrameReader::FileAnswers() { return segments_.ReadLabel(segments_.IndexOf(first_)).ok(); }
 
 Result<const char*> FrameReader::Raw(std::uint64_t number, std::uint64_t wanted) {
   TF_CHECK(number < limit_);

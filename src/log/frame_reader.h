@@ -13,21 +13,8 @@ namespace tallyfold::logs {
 // one thread. Damage is kCorrupt or kPruned, which IsDamage tells from a failure to read.
 class FrameReader {
  public:
-  enum class OnReadError : std::uint8_t {
-    // Only a sector that fails again, while its file's label can be read, is damage. A passing
-    // error or a lost device is kIo, since no repair would help.
-    kProbe,
-    kCountAsDamage,
-    // For finding a log's end, where damage would pass for a torn tail.
-    kFail,
-  };
-
-  FrameReader(Segments& segments, std::uint64_t limit_sector, std::uint64_t read_ahead_sectors = 8,
-              OnReadError on_read_error = OnReadError::kProbe)
-      : segments_(segments),
-        limit_(limit_sector),
-        read_ahead_(read_ahead_sectors),
-        on_read_error_(on_read_error) {}
+  FrameReader(Segments& segments, std::uint64_t limit_sector, std::uint64_t read_ahead_sectors = 8)
+      : segments_(segments), limit_(limit_sector), read_ahead_(read_ahead_sectors) {}
 
   void set_limit(std::uint64_t sector) { limit_ = sector; }
 
@@ -51,14 +38,10 @@ class FrameReader {
  private:
   bool Holds(std::uint64_t number) const { return number >= first_ && number < end_; }
   Status Fill(std::uint64_t first, std::uint64_t end);
-  // One bad sector fails a whole read. This zeroes only those that fail, and says if any did.
-  bool ReadEachSector(std::span<char> buffer);
-  bool FileAnswers();
 
   Segments& segments_;
   std::uint64_t limit_;
   const std::uint64_t read_ahead_;
-  const OnReadError on_read_error_;
   AlignedBuffer window_;
   std::uint64_t first_ = 0;
   std::uint64_t end_ = 0;

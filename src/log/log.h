@@ -165,6 +165,8 @@ class Log {
   struct Scrubbed {
     std::uint64_t next_position = 0;  // Reaches flushed_position() when a pass is complete.
     std::optional<std::uint64_t> damaged_position;  // The first, if any.
+    // The sectors there are whole, but one segment does not continue the one before it.
+    bool broken_seam = false;
   };
   // Checks about `length` bytes on the disk, from `position` or from begin_position().
   Result<Scrubbed> Scrub(std::uint64_t position, std::uint64_t length) const;
@@ -189,6 +191,11 @@ class Log {
   // survives of the frame or of the one after it names another payload.
   Result<Progress> Rewrite(const std::optional<Progress>& before, Version version,
                            std::string_view payload);
+  // Where a segment starts whose checksums all hold, and whose frames are not this log's, such as a
+  // file copied from a node with another history floor. Gives nothing if no seam is broken.
+  Result<std::optional<std::uint64_t>> FindStraySegment() const;
+  // Durably drops the frames of the segment that holds `position`, which leaves ordinary damage.
+  Status EmptySegment(std::uint64_t position);
   // Durably rewrites every damaged segment label, which a scrub reports at the segment's first
   // position. Rewrite does the same for the segments that it touches.
   Status MendLabels();

@@ -5,6 +5,7 @@
 #include "disk/fault_disk.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "disk/salvaging_disk.h"
 #include "log/log.h"
 #include "support/expect.h"
 
@@ -135,22 +136,24 @@ TEST_F(LogFaultsTest, AReadErrorIsNeverTakenForTheEnd) {
 TEST_F(LogFaultsTest, ABadSectorIsDamageToRecoveryButNeverTheEnd) {
   const std::optional<Progress> tip = log_.tip();
   const std::string last = ListFiles(*files_, "/node")->back();
-  const Fault every_read{.operations = Operations::kRead, .path = last, .times = Fault::kForever};
-  Fault bad_sector = every_read;
-  bad_sector.bad_byte = ReadRawFile(*files_, last)->size() - 1;
-  disk_->Inject(bad_sector);
+  disk_->Inject(BadSector(last, ReadRawFile(*files_, last)->size() - 1));
   EXPECT_TRUE(HasCode(log_.FindEnd(std::nullopt), Code::kIo));
-  EXPECT_EQ(log_.Examine(tip)->standing, Log::Standing::kDamaged);
+  SalvagingDisk salvaging(*disk_, *runtime_);
+  Log store(salvaging, log_.options());
+  EXPECT_EQ(store.Examine(tip)->standing, Log::Standing::kDamaged);
   // A device that answers nothing has no damage to repair.
-  disk_->Inject(every_read);
-  EXPECT_TRUE(HasCode(log_.Examine(tip), Code::kIo));
+  disk_->Inject({.operations = Operations::kRead, .times = Fault::kForever});
+  EXPECT_TRUE(HasCode(store.Examine(tip), Code::kIo));
 }
 
 TEST_F(LogFaultsTest, AScrubCountsAnUnreadableSectorAsDamage) {
   disk_->Inject({.operations = Operations::kRead,
                  .path = (*ListFiles(*files_, "/node"))[3],
                  .times = Fault::kForever});
-  EXPECT_EQ(log_.Scrub(0, 1 << 20)->damaged_position, 3 * 8 * 500);
+  SalvagingDisk salvaging(*disk_, *runtime_);
+  Log store(salvaging, log_.options());
+  ASSERT_OK(store.Examine(log_.tip()));
+  EXPECT_EQ(store.Scrub(0, 1 << 20)->damaged_position, 3 * 8 * 500);
 }
 
 }  // namespace

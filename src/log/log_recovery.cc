@@ -123,7 +123,7 @@ Result<std::optional<Progress>> Log::FindEnd(const std::optional<Progress>& afte
 
   constexpr std::uint64_t kReadAheadSectors = 256;
   FrameReader reader(segments, indexes.empty() ? 0 : segments.StartOf(indexes.back() + 1),
-                     kReadAheadSectors, FrameReader::OnReadError::kFail);
+                     kReadAheadSectors);
   std::optional<Progress> end = after;
   while (true) {
     const Result<Frame> frame = reader.FrameAround(EndSector(end));
@@ -141,7 +141,7 @@ Result<std::optional<FrameInfo>> Log::FramePastEnd() {
   if (indexes.empty()) return std::nullopt;
   const std::uint64_t limit = segments.StartOf(indexes.back() + 1);
   TF_ASSIGN(const Extent extent, Measure(segments, indexes, limit));
-  FrameReader reader(segments, limit, 1, FrameReader::OnReadError::kFail);
+  FrameReader reader(segments, limit, 1);
   return reader.NextHeader(parts_->FlushedSector() + 1, extent.stored_end);
 }
 

@@ -1,4 +1,4 @@
-// Scrubbing, and repair in place. Here a sector that the device cannot read counts as damage.
+// Scrubbing, and repair in place.
 
 #include <algorithm>
 
@@ -24,12 +24,49 @@ constexpr std::uint64_t kRewriteSectors = 2048;
 // Reopens the files, because an open one goes on reading well after its name has gone.
 FrameReader FreshReader(Segments& segments, std::uint64_t limit) {
   segments.CloseAll();
-  return {segments, limit, 1, FrameReader::OnReadError::kCountAsDamage};
+  return {segments, limit, 1};
 }
 
-bool HasWholeLabel(Segments& segments, std::uint64_t index) {
-  const Result<std::string> label = segments.ReadLabel(index);
-  return label.ok() && *label == segments.format().EncodeLabel(segments.StartOf(index));
+Result<bool> HasWholeLabel(Segments& segments, std::uint64_t index) {
+  TF_ASSIGN(const std::string label, segments.ReadLabel(index));
+  return label == segments.format().EncodeLabel(segments.StartOf(index));
+}
+
+// Whether the sectors on both sides of a segment's start are whole, and yet of different logs.
+Result<bool> IsBrokenSeam(FrameReader& reader, std::uint64_t start, const Progress& flushed) {
+  TF_ASSIGN(const std::optional<Sector> last, reader.Checked(start - 1));
+  if (!last) return false;
+  const std::uint64_t frame_start = last->frame_start;
+  TF_ASSIGN(const std::optional<Sector> first, reader.Checked(frame_start));
+  if (!first) return false;
+  const std::optional<FrameInfo> frame = Format::DecodeHeader(frame_start, *first);
+  if (!frame) return true;
+  if (frame->progress.end_position >= flushed.end_position) return frame->progress != flushed;
+  TF_ASSIGN(const std::optional<Sector> following, reader.Checked(EndSector(*frame)));
+  if (!following) return false;
+  const std::optional<FrameInfo> next = Format::DecodeHeader(EndSector(*frame), *following);
+  return !next || next->previous() != frame->progress;
+}
+
+// A frame was padded for the sectors of the device that first held it, which may not be this one.
+// When its header is lost, what follows its payload still shows where it ended.
+Result<std::uint64_t> FindPaddedEnd(const FrameInfo& frame, FrameReader& reader,
+                                    const Progress& flushed) {
+  const std::uint64_t least = SectorOf(frame.payload_position() + frame.payload_bytes - 1) + 1;
+  const std::uint64_t most = RoundUp(least, kPageBytes / kSectorBytes);
+  if (frame.version() == flushed.version) return std::clamp(EndSector(flushed), least, most);
+  std::uint64_t end = EndSector(frame);
+  for (std::uint64_t number = least; number <= most; ++number) {
+    TF_ASSIGN(const std::optional<Sector> sector, reader.Checked(number));
+    if (!sector) continue;
+    if (sector->frame_start == FirstSector(frame)) {
+      end = most;
+      continue;
+    }
+    const std::optional<FrameInfo> next = Format::DecodeHeader(number, *sector);
+    return next && next->previous_checksum == frame.progress.checksum ? number : end;
+  }
+  return end;
 }
 
 // Takes the frame's padding from its header if that survives. Returns false if what survives of
@@ -40,6 +77,9 @@ Result<bool> Reconcile(FrameInfo& frame, FrameReader& reader, const Progress& fl
     const std::optional<FrameInfo> stored = Format::DecodeHeader(FirstSector(frame), *first);
     if (!stored || stored->progress.checksum != frame.progress.checksum) return false;
     frame.progress.end_position = stored->progress.end_position;
+  } else {
+    TF_ASSIGN(const std::uint64_t end, FindPaddedEnd(frame, reader, flushed));
+    frame.progress.end_position = PositionOf(end);
   }
   if (frame.progress.end_position >= flushed.end_position) return frame.progress == flushed;
   TF_ASSIGN(const std::optional<Sector> following, reader.Checked(EndSector(frame)));
@@ -52,18 +92,26 @@ Result<bool> Reconcile(FrameInfo& frame, FrameReader& reader, const Progress& fl
 
 Result<Log::Scrubbed> Log::Scrub(std::uint64_t position, std::uint64_t length) const {
   Segments& segments = parts_->segments;
-  const std::uint64_t limit = parts_->FlushedSector();
+  const std::optional<Progress> flushed = parts_->Flushed();
+  const std::uint64_t limit = EndSector(flushed);
   const std::uint64_t first = std::min(limit, std::max(SectorOf(position), segments.begin()));
   const std::uint64_t end = std::min(limit, first + std::max<std::uint64_t>(1, SectorOf(length)));
   FrameReader reader = FreshReader(segments, end);
   for (std::uint64_t number = first; number < end; ++number) {
     const std::uint64_t index = segments.IndexOf(number);
     TF_ASSIGN(const std::optional<Sector> sector, reader.Checked(number, end - number));
-    const bool whole =
-        sector && (number != segments.StartOf(index) || HasWholeLabel(segments, index));
+    bool whole = sector.has_value();
+    if (whole && number == segments.StartOf(index)) {
+      TF_ASSIGN(whole, HasWholeLabel(segments, index));
+    }
     // Pruning may have passed this sector meanwhile.
     if (!whole && number >= segments.begin()) {
       return Scrubbed{PositionOf(number + 1), PositionOf(number)};
+    }
+    if (number == segments.StartOf(index) && number > segments.begin()) {
+      FrameReader headers(segments, limit, 1);
+      TF_ASSIGN(const bool broken, IsBrokenSeam(headers, number, *flushed));
+      if (broken) return Scrubbed{PositionOf(number + 1), PositionOf(number), /*broken_seam=*/true};
     }
   }
   return Scrubbed{.next_position = PositionOf(end)};
@@ -78,8 +126,10 @@ Status Log::CheckLabels(std::uint64_t position) const {
   const std::uint64_t limit = parts_->FlushedSector();
   for (std::uint64_t index = segments.IndexOf(std::max(SectorOf(position), segments.begin()));
        segments.StartOf(index) < limit; ++index) {
-    if (!HasWholeLabel(segments, index)) {
-      return Error(Code::kCorrupt, "the label of {} is damaged", segments.PathOf(index));
+    TF_ASSIGN(const bool whole, HasWholeLabel(segments, index));
+    if (!whole) {
+      return Error(Code::kCorrupt, "the label of {} is damaged", segments.PathOf(index))
+          .At({options().store, segments.PathOf(index), 0, logs::kLabelBytes});
     }
   }
   return {};
@@ -93,6 +143,32 @@ Result<Log::Damage> Log::Surround(std::uint64_t damaged_position) const {
   return damage;
 }
 
+// The marker vouches for the log's end, so what follows the last broken seam is this log's own.
+Result<std::optional<std::uint64_t>> Log::FindStraySegment() const {
+  Segments& segments = parts_->segments;
+  const std::optional<Progress> flushed = parts_->Flushed();
+  if (!flushed) return std::nullopt;
+  FrameReader reader = FreshReader(segments, EndSector(flushed));
+  for (std::uint64_t index = segments.IndexOf(EndSector(flushed) - 1);
+       segments.StartOf(index) > segments.begin(); --index) {
+    TF_ASSIGN(const bool broken, IsBrokenSeam(reader, segments.StartOf(index), *flushed));
+    if (broken) return PositionOf(segments.StartOf(index - 1));
+  }
+  return std::nullopt;
+}
+
+Status Log::EmptySegment(std::uint64_t position) {
+  Segments& segments = parts_->segments;
+  const std::string path = segments.PathOf(segments.IndexOf(SectorOf(position)));
+  TF_ASSIGN(const std::unique_ptr<File> file, segments.disk().Open(path, OpenMode::kWrite));
+  TF_TRY(file->Truncate(logs::kLabelBytes));
+  TF_TRY(file->Sync());
+  const std::lock_guard lock(parts_->mutex);
+  parts_->landmarks.clear();
+  parts_->landmarks_added = 0;
+  return {};
+}
+
 Status Log::MendLabels() {
   Segments& segments = parts_->segments;
   segments.CloseAll();
@@ -100,9 +176,11 @@ Status Log::MendLabels() {
   const std::uint64_t end = parts_->FlushedSector();
   for (auto index = segments.IndexOf(segments.begin()); segments.StartOf(index) < end; ++index) {
     // A segment that is missing altogether must go on looking so.
-    if (segments.OpenForReading(index).ok() && !HasWholeLabel(segments, index)) {
-      TF_TRY(writer.WriteLabel(index));
-    }
+    const Status opened = segments.OpenForReading(index).status();
+    if (opened.code() == Code::kNotFound) continue;
+    TF_TRY(opened);
+    TF_ASSIGN(const bool whole, HasWholeLabel(segments, index));
+    if (!whole) TF_TRY(writer.WriteLabel(index));
   }
   return writer.Sync();
 }

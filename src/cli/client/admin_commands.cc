@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cli/client/target.h"
 #include "cli/cluster/outlook.h"
+#include "cli/config/storage_checks.h"
 #include "cli/host/fault_seams.h"
 #include "cli/program.h"
 #include "rpc/node_status.h"
@@ -37,8 +38,9 @@ class AdministeredNode {
     if (node.member().role == Role::kStub) {
       return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
     }
+    NodeConfig config;
     if (node.target_.config) {
-      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*node.target_.config));
+      TF_ASSIGN(config, LoadNodeConfig(*node.target_.config));
       node.data_dir_ = config.data_dir;
       // Every member lets the others read its status.
       Result<TlsIdentity> own = LoadTlsIdentity(config.tls_certificate, config.tls_key);
@@ -52,6 +54,7 @@ class AdministeredNode {
     }
     if (node.data_dir_.empty()) return status.status();
     node.stopped_ = true;
+    TF_TRY(CheckStorage(config));
     TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
     if (record) ToMessage(*record, node.halt_.emplace());
     return node;

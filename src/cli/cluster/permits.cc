@@ -30,9 +30,9 @@ Result<CommitPoint> HeldBy(const Path& directory, const Sighting& node) {
                  node.member->endpoint.name);
   }
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(directory, *node.member)));
+  if (!Exists(config.data_dir)) return CommitPoint();
   TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
   const Result<Inspection> found = InspectDirectory(options, *NewRealDisk(), *NewRealRuntime());
-  if (found.status().code() == Code::kNotFound) return CommitPoint();
   if (found.status().code() == Code::kCorrupt) {
     fmt::print(stderr, "{} is left out: {}\n", node.member->endpoint.name,
                found.status().message());

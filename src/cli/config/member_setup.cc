@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <set>
 
 #include "base/check.h"
+#include "cli/config/storage_checks.h"
 #include "cli/process.h"
 
 namespace tallyfold {
@@ -14,10 +14,6 @@ namespace {
 constexpr std::uint64_t kServerBytes = 48 << 20;
 constexpr std::uint64_t kBytesPerPeer = 160 << 10;
 constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
-
-bool IsWithin(const Path& path, const Path& directory) {
-  return std::ranges::mismatch(directory, path).in1 == directory.end();
-}
 
 Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths) {
   std::vector<std::string> certificates;
@@ -70,30 +66,6 @@ Status LoadOwnKeys(MemberSetup& setup) {
   return {};
 }
 
-Status CheckStorage(const NodeConfig& config) {
-  if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
-  if (!config.volume.empty() && MountPointOf(config.data_dir) != config.volume) {
-    return Error(Code::kNotFound, "{} is not on a volume at {}: is that volume mounted?",
-                 config.data_dir.string(), config.volume.string());
-  }
-  std::set<Path> directories = {config.data_dir};
-  for (const auto& [store, path] : config.store_paths) directories.insert(path);
-  for (const Path& directory : directories) {
-    if (std::error_code ignored; !std::filesystem::is_directory(directory, ignored)) {
-      return Error(Code::kNotFound,
-                   "there is no directory {}: mount its volume, or create it for a new node",
-                   directory.string());
-    }
-  }
-  for (const Path& key : {config.signing_key, config.tls_key}) {
-    if (!key.empty() && IsWithin(key, config.data_dir)) {
-      return Error(Code::kInvalid, "the key {} must be outside data_dir, which may be emptied",
-                   key.string());
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
@@ -122,10 +94,8 @@ Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
 }
 
 Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
-  EngineOptions options;
-  options.directory = config.data_dir.string();
-  options.create_directory = false;
-  for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
+  TF_TRY(CheckStorage(config));
+  EngineOptions options = StorePlacesOf(config);
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
   options.retained_versions = config.retained_versions;

@@ -22,6 +22,7 @@ struct MemberSetup {
 Result<MemberSetup> LoadMemberSetup(const Path& config_path);
 
 // Where the engine's stores are, and what it may use. The ledger's identity is left unset.
+// It fails unless the stores are where they should be.
 Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
 // What is left for the engine of a process that also serves its peers and clients.
 Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup);

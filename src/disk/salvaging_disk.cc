@@ -1,0 +1,124 @@
+#include "disk/salvaging_disk.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/aligned_buffer.h"
+#include "base/check.h"
+#include "disk/files.h"
+
+namespace tallyfold {
+namespace {
+
+// Not zero, which padding is meant to be.
+constexpr char kNoise = '\x5a';
+
+bool SectorReads(File& file, std::uint64_t byte) {
+  const AlignedBuffer sector(file.sector_bytes());
+  return file.Read(RoundDown(byte, sector.size()), sector.span()).ok();
+}
+
+}  // namespace
+
+class SalvagingDisk::SalvagedFile final : public File {
+ public:
+  SalvagedFile(const SalvagingDisk& disk, std::unique_ptr<File> below)
+      : disk_(disk), below_(std::move(below)) {}
+
+  File& below() const { return *below_; }
+
+  Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
+    Result<std::size_t> read = below_->Read(offset, buffer);
+    if (read.status().code() != Code::kIo) return read;
+    return disk_.Salvage(*below_, offset, buffer, read.status());
+  }
+
+  const std::string& path() const override { return below_->path(); }
+  FileId id() const override { return below_->id(); }
+  std::size_t sector_bytes() const override { return below_->sector_bytes(); }
+  Status Write(std::uint64_t offset, std::span<const char> bytes) override {
+    return below_->Write(offset, bytes);
+  }
+  Status Sync() override { return below_->Sync(); }
+  Status Truncate(std::uint64_t size_bytes) override { return below_->Truncate(size_bytes); }
+  Result<std::uint64_t> Size() override { return below_->Size(); }
+  Status Allocate(std::uint64_t size_bytes) override { return below_->Allocate(size_bytes); }
+  Result<std::uint64_t> OwnedBytes() override { return below_->OwnedBytes(); }
+
+ private:
+  const SalvagingDisk& disk_;
+  const std::unique_ptr<File> below_;
+};
+
+Result<std::unique_ptr<File>> SalvagingDisk::Open(const std::string& path, OpenMode mode) {
+  TF_ASSIGN(std::unique_ptr<File> file, below().Open(path, mode));
+  return std::make_unique<SalvagedFile>(*this, std::move(file));
+}
+
+Status SalvagingDisk::ReadMany(std::span<ReadRequest> requests) {
+  std::vector<ReadRequest> inner;
+  inner.reserve(requests.size());
+  for (const ReadRequest& request : requests) {
+    inner.push_back(
+        {&static_cast<SalvagedFile*>(request.file)->below(), request.offset, request.buffer});
+  }
+  // Each request carries its own outcome.
+  static_cast<void>(below().ReadMany(inner));
+
+  Status first;
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    ReadRequest& read = inner[i];
+    // After one error that is no bad sector, a second look at the rest would only take time.
+    if (read.status.code() == Code::kIo && first.code() != Code::kIo) {
+      const Result<std::size_t> length = Salvage(*read.file, read.offset, read.buffer, read.status);
+      read.status = length.status();
+      if (length.ok()) std::ranges::fill(read.buffer.subspan(*length), kNoise);
+    }
+    if (first.ok() && !read.status.ok()) first = read.status;
+    requests[i].status = std::move(read.status);
+  }
+  return first;
+}
+
+Result<std::size_t> SalvagingDisk::Salvage(File& file, std::uint64_t offset, std::span<char> buffer,
+                                           const Status& error) const {
+  TF_ASSIGN(const std::uint64_t size, file.Size());
+  if (!DeviceAnswers(file, size)) return error;
+  const std::size_t length = std::min<std::uint64_t>(buffer.size(), size - std::min(size, offset));
+  std::vector<std::uint64_t> bad_offsets;
+  for (std::size_t done = 0; done < length; done += file.sector_bytes()) {
+    const std::span<char> sector = buffer.subspan(done, file.sector_bytes());
+    if (file.Read(offset + done, sector).ok()) continue;
+    const Status again = file.Read(offset + done, sector).status();
+    if (again.ok()) continue;
+    if (again.code() != Code::kIo) return again;
+    std::ranges::fill(sector, kNoise);
+    bad_offsets.push_back(offset + done);
+  }
+  // The device may have gone away meanwhile.
+  if (bad_offsets.empty() || !DeviceAnswers(file, size)) return error;
+  runtime_.Log(
+      Severity::kWarning,
+      fmt::format("{} bytes of {} cannot be read, the first at byte {}",
+                  bad_offsets.size() * file.sector_bytes(), file.path(), bad_offsets.front()));
+  return length;
+}
+
+// A failing device may take seconds over each read, so this makes three at most.
+bool SalvagingDisk::DeviceAnswers(File& file, std::uint64_t size) const {
+  if (size > 0 && (SectorReads(file, 0) || SectorReads(file, size - 1))) return true;
+  const std::string folder = ParentOf(file.path());
+  const Result<std::vector<std::string>> names = below().List(folder);
+  if (!names.ok()) return false;
+  for (const std::string& name : *names) {
+    const Result<std::unique_ptr<File>> neighbour =
+        below().Open(JoinPath(folder, name), OpenMode::kRead);
+    if (!neighbour.ok() || (*neighbour)->id() == file.id()) continue;
+    const Result<std::uint64_t> held = (*neighbour)->Size();
+    if (held.ok() && *held > 0) return SectorReads(**neighbour, 0);
+  }
+  return false;
+}
+
+}  // namespace tallyfold

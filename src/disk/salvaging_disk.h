@@ -1,0 +1,39 @@
+#pragma once
+
+// Makes a bad sector look like a flipped bit, so that one set of repairs mends both (H2).
+//
+// A device reports a bad sector as an error, until the sector is written again, and so does a file
+// system with checksums of its own. Through this layer such a sector reads as noise, and the rest
+// of the read is kept. It is for files whose every byte is under a checksum, which the noise fails.
+//
+//   a read fails, and then                            result
+//   each of its sectors reads alone                   the error: it has passed, and nothing is lost
+//   some do not, while the device answers elsewhere   noise in those sectors
+//   nothing in the file or beside it reads            the error: no repair would help
+
+#include <memory>
+
+#include "disk/forwarding_disk.h"
+
+namespace tallyfold {
+
+// Any thread may call it. It must outlive its files, and `below` and `runtime` must outlive it.
+class SalvagingDisk final : public ForwardingDisk {
+ public:
+  SalvagingDisk(Disk& below, Runtime& runtime) : ForwardingDisk(below), runtime_(runtime) {}
+
+  Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override;
+  Status ReadMany(std::span<ReadRequest> requests) override;
+
+ private:
+  class SalvagedFile;
+
+  // Follows a read that failed with `error`. Returns the bytes read, as File::Read does.
+  Result<std::size_t> Salvage(File& file, std::uint64_t offset, std::span<char> buffer,
+                              const Status& error) const;
+  bool DeviceAnswers(File& file, std::uint64_t size) const;
+
+  Runtime& runtime_;
+};
+
+}  // namespace tallyfold
