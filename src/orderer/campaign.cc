@@ -1,6 +1,7 @@
 #include "orderer/campaign.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallyfold::orderer {
 namespace {
@@ -22,21 +23,14 @@ auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
 
 Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
   Inheritance inheritance{term, HighestOf(grants)->second.certificate};
-  std::map<Version, wire::Grant::Voted> latest;
-  std::map<wire::BlockId, std::vector<NodeId>> holders;
-  for (const auto& [validator, grant] : grants) {
-    inheritance.granters.push_back(validator);
-    for (const wire::Grant::Voted& vote : grant.voted) {
-      wire::Grant::Voted& known = latest[vote.block.version];
-      if (vote.term > known.term) known = vote;
-      holders[vote.block].push_back(validator);
-    }
-  }
+  for (const auto& [validator, grant] : grants) inheritance.granters.push_back(validator);
+  const std::map<Version, LatestVote> latest = LatestVotes(grants);
   for (wire::BlockId parent = inheritance.base();;) {
     const auto next = latest.find(Next(parent.version));
-    if (next == latest.end() || next->second.parent != parent.hash) return inheritance;
-    parent = next->second.block;
-    inheritance.blocks.push_back({parent, holders[parent], next->second.term});
+    if (next == latest.end() || next->second.vote.parent != parent.hash) return inheritance;
+    const auto& [vote, holders] = next->second;
+    inheritance.blocks.push_back({vote.block, holders, vote.term});
+    parent = vote.block;
   }
 }
 
@@ -44,6 +38,7 @@ void Campaign::StandBy(Time now) {
   claiming_.reset();
   hearing_.reset();
   failures_ = 0;
+  NoteObstacle({});
   Postpone(now);
 }
 
@@ -86,7 +81,8 @@ void Campaign::Postpone(Time now) {
 }
 
 Canvass<wire::Answer> Campaign::NewQuestion() {
-  return {context_.genesis, context_.options.self, wire::Ask{context_.runtime.Random()},
+  return {context_.genesis, context_.options.self,
+          wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true},
           context_.timing.retry, context_.timing.heartbeat};
 }
 
@@ -96,10 +92,17 @@ void Campaign::DriveAsking(Time now) {
     asking_ = NewQuestion();
     give_up_at_ = now + context_.timing.takeover;
   }
-  if (asking_->replies().size() < context_.genesis.quorum()) {
-    return asking_->Drive(context_.messenger, now);
+  const Headcount count(context_.genesis, asking_->replies());
+  if (count.suffices()) return Claim(now);
+  if (count.too_blank()) NoteObstacle(count.Describe());
+  asking_->Drive(context_.messenger, now);
+}
+
+void Campaign::NoteObstacle(std::string obstacle) {
+  if (context_.status.obstacle.empty() && !obstacle.empty()) {
+    context_.Log(Severity::kWarning, "it cannot take a term: {}", obstacle);
   }
-  Claim(now);
+  context_.status.obstacle = std::move(obstacle);
 }
 
 void Campaign::Claim(Time now) {
@@ -110,22 +113,30 @@ void Campaign::Claim(Time now) {
     claimed_ = Next(claimed_);
   }
   highest_ = claimed_;
+  NoteObstacle({});
   asking_.reset();
   hearing_.reset();
-  claiming_.emplace(context_.genesis, context_.options.self,
-                    wire::Claim{claimed_, context_.runtime.Random()}, timing.retry,
-                    timing.heartbeat);
-  give_up_at_ = now + 2 * timing.takeover;
+  claiming_.emplace(
+      context_.genesis, timing, NewClaim(/*again=*/false),
+      [this](const auto& /*first*/) { return NewClaim(/*again=*/true); }, now);
+  give_up_at_ = now + 3 * timing.takeover;
+}
+
+Canvass<wire::Grant> Campaign::NewClaim(bool again) {
+  return {context_.genesis, context_.options.self,
+          wire::Claim{claimed_, context_.runtime.Random(), again}, context_.timing.retry,
+          context_.timing.heartbeat};
 }
 
 std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
-  while (claiming_->replies().size() >= context_.genesis.quorum()) {
-    const auto& [validator, grant] = *HighestOf(claiming_->replies());
+  while (claiming_->done()) {
+    const std::map<NodeId, wire::Grant>& grants = *claiming_->second();
+    const auto& [validator, grant] = *HighestOf(grants);
     if (!grant.certificate ||
         CheckCertificate(context_.genesis, *grant.certificate, &context_.workers).ok()) {
-      return Inherit(claimed_, claiming_->replies());
+      return Inherit(claimed_, grants);
     }
-    claiming_->Reject(validator);
+    claiming_->RejectSecond(validator);
   }
   if (now >= give_up_at_) {
     BackOff(now);

@@ -6,16 +6,20 @@
 // merely cut off from the first disturbs nobody, and terms do not climb while there is no quorum.
 // Neither step is needed for safety, which rests on the grants alone.
 //
+// Once a quorum has granted, it asks them again, and inherits from those second grants. See
+// two_rounds.h for why.
+//
 // A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
 // standby claims if it hears one promptly while the appeals go on. On a network that is merely
 // slow, it hears no better than the stub does.
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "orderer/stub_context.h"
-#include "replica/canvass.h"
+#include "replica/two_rounds.h"
 
 namespace tallyfold::orderer {
 
@@ -45,7 +49,8 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants);
 class Campaign {
  public:
   // It stays quiet until `not_before`.
-  Campaign(StubContext& context, Time not_before) : context_(context), ask_at_(not_before) {}
+  Campaign(StubContext& context, Time not_before)
+      : context_(context), ask_at_(not_before), highest_(context.status.term) {}
 
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
@@ -65,7 +70,9 @@ class Campaign {
   void Postpone(Time now);
   Canvass<wire::Answer> NewQuestion();
   void DriveAsking(Time now);
+  void NoteObstacle(std::string obstacle);
   void Claim(Time now);
+  Canvass<wire::Grant> NewClaim(bool again);
   std::optional<Inheritance> DriveClaiming(Time now);
   void BackOff(Time now);
 
@@ -73,10 +80,10 @@ class Campaign {
   Time ask_at_;
   Time give_up_at_;
   std::size_t failures_ = 0;
-  Term highest_{};
+  Term highest_;
   Term claimed_{};
   std::optional<Canvass<wire::Answer>> asking_;
-  std::optional<Canvass<wire::Grant>> claiming_;
+  std::optional<TwoRounds<wire::Grant>> claiming_;
   std::optional<Hearing> hearing_;
 };
 

@@ -42,7 +42,8 @@ class ThreadedOrderer final : public Orderer {
   }
 
   void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
-    Result<wire::Message> message = context_.messenger.Receive(context_.genesis, *bytes);
+    Result<wire::Message> message =
+        context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
     if (!message.ok()) return;
     // One malformed transaction in a block would stop every replica.
     if (const auto* offer = std::get_if<wire::Offer>(&*message);

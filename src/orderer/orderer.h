@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "base/transport.h"
 #include "replica/certificate.h"
@@ -41,6 +42,7 @@ struct OrdererOptions {
 
 struct OrdererStatus {
   bool ordering = false;  // Otherwise it stands by, or is taking a term.
+  std::string obstacle;   // Set while too many blank disks keep it from taking one (A9).
   Term term{};
   Version ordered{};
   Version certified{};

@@ -24,7 +24,7 @@ Roster::Roster(const StubContext& context, std::span<const NodeId> granters, Tim
 void Roster::NoteBallot(NodeId validator, CommitPoint committed, Time now) {
   Member& member = members_[Number(validator)];
   member.heard = now;
-  member.committed = committed.value_or(Version{0});
+  if (committed) member.committed = *committed;
 }
 
 void Roster::NoteVote(NodeId validator, Version version, Duration delay) {

@@ -54,7 +54,7 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
     return;
   }
   const Time now = context_.runtime.Now();
-  roster_.NoteBallot(from, ballot.committed, now);
+  roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, now);
   has_ballots_ = true;
 
   for (const auto& [header, signature] : ballot.votes) {

@@ -72,7 +72,6 @@ void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
   if (bulletin.certificate) {
     AddProof({bulletin.certificate->header, std::make_shared<Certificate>(*bulletin.certificate)});
   }
-  for (const Certificate& votes : bulletin.dissent) CompareWithVotes(votes);
 
   if (bulletin.term < std::max(lowest_term, order_.term)) return;
   if (bulletin.term > order_.term) order_ = {bulletin.term, bulletin.head};

@@ -36,6 +36,8 @@ class Committer {
   bool attached() const { return pipeline_ != nullptr; }
 
   void OnBulletin(const wire::Bulletin& bulletin, Term lowest_term);
+  // For a header that more than a third are said to have signed.
+  void CompareWithVotes(const Certificate& votes);
   void AddBlock(BlockPointer block);
   // For a certificate from anyone but a stub. Returns false if it is forged.
   bool AddCertificate(Certificate certificate);
@@ -87,7 +89,6 @@ class Committer {
   void DropSpareProof();
   bool Check(Proof& proof);
   void CompareWithCommitted(Proof proof);
-  void CompareWithVotes(const Certificate& votes);
   void Convict(HaltReason reason, const Header& own, const Header& signed_header,
                const Certificate& others);
 

@@ -301,7 +301,6 @@ void Lifecycle::Do(const action::BeginVetting& /*action*/) {
 }
 
 void Lifecycle::Do(const action::BeginStartup& /*action*/) {
-  if (storage_.engine()->phase() == Phase::kEmpty) voter_.MarkLost();
   startup_.emplace(context_, committer_, voter_);
 }
 

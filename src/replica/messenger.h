@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
+#include <set>
 #include <utility>
 
 #include "base/transport.h"
@@ -21,10 +23,17 @@ class Messenger {
     transport_.Send(to, std::move(bytes));
   }
 
-  Result<wire::Message> Receive(const Genesis& genesis, std::string_view bytes) {
+  // Logs the first message from each member that speaks another protocol.
+  Result<wire::Message> Receive(const Genesis& genesis, Runtime& runtime, NodeId from,
+                                std::string_view bytes) {
     ++messages_received;
     bytes_received += bytes.size();
-    return wire::Decode(genesis, bytes);
+    Result<wire::Message> message = wire::Decode(genesis, bytes);
+    if (message.status().code() == Code::kMismatch && IsNewStranger(from)) {
+      runtime.Log(Severity::kWarning,
+                  message.status().During("ignoring " + genesis.Describe(from)).message());
+    }
+    return message;
   }
 
   Transport& transport() const { return transport_; }
@@ -35,7 +44,14 @@ class Messenger {
   std::atomic<std::uint64_t> bytes_received = 0;
 
  private:
+  bool IsNewStranger(NodeId member) {
+    const std::lock_guard lock(mutex_);
+    return strangers_.insert(member).second;
+  }
+
   Transport& transport_;
+  std::mutex mutex_;
+  std::set<NodeId> strangers_;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

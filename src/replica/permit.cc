@@ -34,7 +34,7 @@ Result<std::optional<Version>> ReadPermit(Disk& disk, const std::string& directo
 }
 
 Status ClearPermit(Disk& disk, const std::string& directory) {
-  return RemoveAll(disk, PathOf(directory));
+  return RemoveFile(disk, PathOf(directory));
 }
 
 }  // namespace tallyfold::replica

@@ -105,6 +105,8 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.ordered = std::max(committer_.order().head.version, status.certified);
   status.acknowledged = submitter_.acknowledged();
   status.term = voter_.term();
+  status.healed = voter_.healed();
+  status.blank = voter_.blank();
   status.stub = relay_.LiveStub(context_.runtime.Now());
   status.pending_submissions = submitter_.pending();
   status.counters = context_.counters;
@@ -130,22 +132,27 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
   // A stub signs only once a quorum has granted its term.
   voter_.RaiseTerm(bulletin.term);
   committer_.OnBulletin(bulletin, voter_.term());
+  // A stub repeats split votes for as long as its term lasts. Healing ends that term, so they
+  // cannot halt a validator again once its halt is cleared.
+  if (bulletin.term == voter_.term() && (voter_.healed() || !context_.is_validator())) {
+    for (const Certificate& votes : bulletin.dissent) committer_.CompareWithVotes(votes);
+  }
   voter_.OnBulletin(bulletin);
   submitter_.OnBulletin(bulletin);
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
-  if (!context_.is_validator() || !voter_.open()) return;
-  wire::Answer answer = AnswerOf(ask, voter_);
-  answer.live_stub = relay_.LiveStub(context_.runtime.Now());
-  context_.messenger.Send(from, std::move(answer));
+  std::optional<wire::Answer> answer = voter_.OnAsk(ask);
+  if (!answer) return;
+  answer->live_stub = relay_.LiveStub(context_.runtime.Now());
+  context_.messenger.Send(from, *std::move(answer));
 }
 
 void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
   if (!context_.genesis.IsValidator(from)) return;
   context_.peers[from].committed = answer.committed;
   if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
-  if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
   reads_.OnAnswer(from, answer);
 }
 

@@ -57,7 +57,8 @@ class ThreadedReplica final : public Replica {
   ~ThreadedReplica() override { Stop(); }
 
   void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
-    Result<wire::Message> message = context_.messenger.Receive(context_.genesis, *bytes);
+    Result<wire::Message> message =
+        context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
     const bool taken =
         message.ok() &&
         context_.loop.Offer(bytes->size(), [this, from, bytes, message = *std::move(message)] {

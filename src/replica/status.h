@@ -111,6 +111,8 @@ struct ReplicaStatus {
   Version certified{};     // The newest certificate that it has.
   Version acknowledged{};  // The newest marker that it knows a quorum to hold.
   Term term{};
+  bool healed = false;         // A validator has, since it started (A8).
+  bool blank = false;          // A validator's disk is (A9).
   std::optional<NodeId> stub;  // The one that it has heard from lately.
 
   std::size_t pending_submissions = 0;

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "log/log_files.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -180,6 +181,14 @@ Status VoteLog::Append(const VoteRecord& addition) {
   return {};
 }
 
+bool VoteLog::TakeLoss() {
+  if (current_ == 0) return false;
+  const Result<std::vector<std::string>> files = ListFiles(disk_, OptionsOf(current_).directory);
+  if (!files.ok() || !files->empty()) return false;
+  current_ = 0;
+  return true;
+}
+
 Status VoteLog::RemoveBelow(std::uint64_t generation) const {
   return RemoveAllBut(generation, std::numeric_limits<std::uint64_t>::max());
 }
@@ -209,7 +218,7 @@ Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_ke
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   for (const std::uint64_t generation : generations) {
     if (generation < lowest_kept || generation > highest_kept) {
-      TF_TRY(RemoveAll(disk_, OptionsOf(generation).directory));
+      TF_TRY(RemoveLog(disk_, OptionsOf(generation).directory));
     }
   }
   return {};

@@ -65,6 +65,8 @@ class VoteLog {
   // Starts a new generation. It must come after Recover, and after any error, before Append does.
   Status Replace(const VoteRecord& everything);
   Status Append(const VoteRecord& addition);
+  // After an error: whether the files that it last wrote have been removed. It says so only once.
+  bool TakeLoss();
   // Takes a value that generation() has had. It may run on another thread, beside the rest.
   Status RemoveBelow(std::uint64_t generation) const;
 

@@ -10,17 +10,32 @@ CommitPoint VersionOf(const std::optional<Committed>& committed) {
   return committed ? CommitPoint(committed->header.version) : std::nullopt;
 }
 
+// Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
+// healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
+// its time. The rest is this many times as long as the stub took from the grant to its bulletin.
+constexpr int kRestPerCampaign = 8;
+Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
+Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
+
 }  // namespace
 
 Voter::Voter(Context& context, const Committer& committer)
     : context_(context),
       committer_(committer),
       log_(context.disk, context.options.engine.directory, context.genesis.LedgerHash()),
+      boot_(wire::BootId{context.runtime.Random()}),
+      permit_(context),
       writer_(context.runtime) {
   if (context.is_validator()) writer_.Start("vote-log");
 }
 
+Result<VoteRecord> Voter::Recover(CommitPoint marked) {
+  TF_TRY(permit_.Load());
+  return log_.Recover(marked);
+}
+
 void Voter::Stop() {
+  permit_.Stop();
   writer_.Stop();
   remover_.reset();
 }
@@ -29,9 +44,15 @@ void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
+  if (blank() && !permit()) {
+    context_.Log(Severity::kWarning,
+                 "its vote log is missing or damaged, so its disk is blank until it has healed");
+  }
   open_ = true;
   must_write_ = context_.is_validator();
+  rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
   TrackCommitPoint();
+  UsePermit();
 }
 
 BlockPointer Voter::Find(const BlockId& id) const {
@@ -47,16 +68,35 @@ std::vector<BlockPointer> Voter::LoggedBlocks() const {
   return blocks;
 }
 
-void Voter::MarkLost() { record_.lost = must_write_ = context_.is_validator(); }
+void Voter::RaiseTerm(Term term) {
+  if (term <= record_.term) return;
+  record_.term = term;
+  rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
+}
 
-void Voter::OnLogLost() { must_write_ = must_replace_ = context_.is_validator(); }
-
-void Voter::Rejoin(Term reported) {
-  if (!record_.lost) return;
-  RaiseTerm(reported);
-  if (record_.term != Term{0}) record_.term = Next(record_.term);
+void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
+  TrackCommitPoint();
+  for (const auto& [version, vote] : adopted) {
+    const auto own = record_.voted.find(version);
+    if (version <= VersionOf(record_.committed)) continue;
+    if (own != record_.voted.end() && own->second.term >= vote.term) continue;
+    record_.voted[version] = vote;
+    // Only a generation's first record may hold blocks of older terms.
+    must_replace_ = true;
+  }
   record_.lost = false;
   must_write_ = true;
+  health_ = Health::kSyncing;
+  healing_write_ = writes_started_ + 1;
+}
+
+void Voter::OnLogLost() {
+  context_.Log(Severity::kWarning, "its vote log has gone, so its disk is blank until it heals");
+  BeginHealing();
+  boot_ = wire::BootId{context_.runtime.Random()};
+  promise_.reset();
+  secured_.reset();
+  record_.lost = blank_on_disk_ = must_write_ = must_replace_ = true;
 }
 
 bool Voter::SecureCommitPoint() {
@@ -68,22 +108,59 @@ bool Voter::SecureCommitPoint() {
 
 void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
-  if (claim.term > record_.term) {
-    record_.term = claim.term;
-    promise_ = {stub, claim, writes_started_ + 1};
+  const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
+  if (!claim.again && claim.term > record_.term) {
+    RaiseTerm(claim.term);
+    promise_ = {stub, claim, writes_started_ + 1, false, context_.runtime.Now()};
     must_write_ = true;
     ++context_.counters.terms_granted;
-  } else if (promise_ && promise_->stub == stub && promise_->claim.nonce == claim.nonce) {
-    // The same claim again, so the grant was lost on its way.
-    if (promise_->durable) SendGrant();
+  } else if (promised &&
+             (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
+    // The stub's second question, or else its first once more, because the grant went astray.
+    if (promise_->durable) SendGrant(claim.nonce);
   } else {
-    context_.messenger.Send(stub, wire::Grant{.nonce = claim.nonce, .term = record_.term});
+    context_.messenger.Send(stub,
+                            wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
   }
+}
+
+std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
+  if (!open_) return std::nullopt;
+  // A follower's answer counts towards nothing, but a healer may need its evidence.
+  if (!context_.is_validator())
+    return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
+  if (!healed() && !ask.of_unhealed_too) return std::nullopt;
+  if (ask.raise_to > record_.term) {
+    if (context_.runtime.Now() < rest_until_) return std::nullopt;
+    // This need not be synced. A restart changes the boot id, and then heals past the term.
+    RaiseTerm(*ask.raise_to);
+  }
+  return AnswerOf(ask);
+}
+
+wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
+  TrackCommitPoint();
+  wire::Answer answer{.nonce = ask.nonce, .term = record_.term, .boot = boot_, .blank = blank()};
+  if (ask.raise_to) answer.voted = ListVotes();
+  if (!record_.committed) return answer;
+  const Header& header = record_.committed->header;
+  answer.committed = header.version;
+  if (ask.wants_evidence && header.version != Version{0} &&
+      (!ask.own || (header.version >= ask.own->version && header != *ask.own))) {
+    answer.evidence = record_.committed;
+  }
+  return answer;
 }
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   if (!open_ || !context_.is_validator()) return;
   if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
+  if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
+      promise_ && promise_->claim.term == bulletin.term) {
+    const Time now = context_.runtime.Now();
+    rest_until_ = now + std::clamp(kRestPerCampaign * (now - promise_->made_at),
+                                   LeastRest(context_.timing), LongestRest(context_.timing));
+  }
 
   const bool reminded = bulletin.route.empty();
   const bool refused = bulletin.term < record_.term;
@@ -93,7 +170,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   // No ballot may report more than a later answer will.
   TrackCommitPoint();
   wire::Ballot ballot;
-  if (reminded && !refused && voting_term_ == record_.term) ballot.votes = votes_;
+  if (reminded && !refused && healed() && voting_term_ == record_.term) ballot.votes = votes_;
   if (committer_.certified() > bulletin.certified) ballot.certificate = *committer_.newest();
   SendBallot(bulletin.stub, std::move(ballot));
 }
@@ -103,13 +180,16 @@ void Voter::Drive(bool may_vote) {
   TrackCommitPoint();
   if (!context_.is_validator()) return;
 
+  UsePermit();
+  permit_.Drive(context_.runtime.Now(), /*needless=*/!blank_on_disk_ && !blank());
+
   wire::Ballot ballot;
-  if (may_vote && !record_.lost && committer_.order().term == record_.term) {
+  if (may_vote && healed() && committer_.order().term == record_.term) {
     QueueBlocks();
     ballot.votes = SignVotes();
   }
   if (must_write_ && !writing_ && context_.runtime.Now() >= write_at_) StartWrite();
-  if (stub_ && (!ballot.votes.empty() || told_committed_ != VersionOf(committer_.committed()))) {
+  if (stub_ && (!ballot.votes.empty() || told_committed_ != Report())) {
     SendBallot(*stub_, std::move(ballot));
   }
 }
@@ -156,24 +236,28 @@ void Voter::StartWrite() {
   writing_ = true;
 
   const auto finish = [this, write = ++writes_started_, term = voting_term_, through = queued_,
-                       holds = VersionOf(frame.committed)](const Status& status, bool is_long) {
+                       holds = VersionOf(frame.committed),
+                       blank = frame.lost](const Status& status, bool is_long) {
     writing_ = false;
     failure_ = status;
     must_replace_ = must_replace_ || is_long || !status.ok();
     if (!status.ok()) {
       must_write_ = true;
       const Timing& timing = context_.timing;
-      write_at_ = context_.runtime.Now() + (status.code() == Code::kDiskFull
-                                                ? 2 * timing.heartbeat
-                                                : timing.Backoff(++failures_in_a_row_));
+      write_at_ = context_.runtime.Now() +
+                  (status.code() == Code::kDiskFull || status.code() == Code::kOverloaded
+                       ? 2 * timing.heartbeat
+                       : timing.Backoff(++failures_in_a_row_));
       return;
     }
     failures_in_a_row_ = 0;
     secured_ = std::max(secured_, holds);
+    blank_on_disk_ = blank;
+    if (health_ == Health::kSyncing && healing_write_ <= write) health_ = Health::kHealed;
     if (term == voting_term_) logged_ = std::max(logged_, through);
     if (promise_ && !promise_->durable && promise_->write <= write) {
       promise_->durable = true;
-      SendGrant();
+      SendGrant(promise_->claim.nonce);
     }
   };
   // Validators trim at different times, so that a quorum never pauses for it together.
@@ -184,7 +268,11 @@ void Voter::StartWrite() {
     const Status status =
         (replace ? log_.Replace(frame) : log_.Append(frame)).During("writing the vote log");
     const bool is_long = log_.appended_bytes() > limit_bytes;
-    context_.loop.Post([finish, status, is_long] { finish(status, is_long); });
+    const bool is_gone = !status.ok() && log_.TakeLoss();
+    context_.loop.Post([this, finish, status, is_long, is_gone] {
+      if (is_gone) OnLogLost();
+      finish(status, is_long);
+    });
     if (replace && status.ok()) RemoveOldGenerations();
   });
 }
@@ -199,18 +287,45 @@ void Voter::RemoveOldGenerations() {
   });
 }
 
-void Voter::SendGrant() {
-  wire::Grant grant{.nonce = promise_->claim.nonce, .granted = true, .term = record_.term};
+// The genesis file stands for version 0, so every validator holds that.
+void Voter::UsePermit() {
+  if (!blank() || !permit()) return;
+  if (*permit() > VersionOf(committer_.committed()).value_or(Version{0})) return;
+  if (*permit() != Version{0}) {
+    context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(*permit()));
+  }
+  record_.lost = false;
+  must_write_ = true;
+}
+
+void Voter::SendGrant(std::uint64_t nonce) {
+  wire::Grant grant{.nonce = nonce,
+                    .granted = true,
+                    .term = record_.term,
+                    .voted = ListVotes(),
+                    .boot = boot_,
+                    .blank = blank()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
     if (!confirmation.ok()) return;
     grant.certificate = std::move(confirmation->certificate);
   }
-  for (const auto& [version, vote] : record_.voted) {
-    grant.voted.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
-  }
   context_.messenger.Send(promise_->stub, grant);
+}
+
+std::vector<wire::Voted> Voter::ListVotes() const {
+  std::vector<wire::Voted> votes;
+  votes.reserve(record_.voted.size());
+  for (const auto& [version, vote] : record_.voted) {
+    votes.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
+  }
+  return votes;
+}
+
+CommitPoint Voter::Report() const {
+  if (!healed() || heard_term_ != record_.term) return std::nullopt;
+  return VersionOf(committer_.committed());
 }
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {
@@ -228,7 +343,7 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
 
 void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
   ballot.term = record_.term;
-  ballot.committed = VersionOf(committer_.committed());
+  ballot.committed = Report();
   if (stub == stub_) {
     told_committed_ = ballot.committed;
     told_at_ = context_.runtime.Now();

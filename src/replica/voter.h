@@ -6,17 +6,22 @@
 //   synced it. The two syncs overlap. Versions are logged in order from the commit point, so every
 //   parent is committed or was voted for in the same term (A2).
 // - It grants only a strictly higher term, and from then on logs no block of an older one (A3).
-// - What it reports as committed never falls, whatever happens to the stores.
+// - What it reports as committed never falls, whatever happens to the stores. It reports to a stub
+//   only in its own term, and only once it has heard that term's bulletin (A6).
+// - Until it has healed it neither votes, nor reports, nor answers a fresh read. It still grants
+//   terms, and answers stubs and other healers (A8).
 //
 // On a follower it keeps the term in memory, and does nothing else.
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "replica/committer.h"
 #include "replica/context.h"
+#include "replica/permit_watch.h"
 #include "replica/vote_log.h"
 
 namespace tallyfold::replica {
@@ -27,7 +32,7 @@ class Voter {
   Voter(Context& context, const Committer& committer);
 
   // Blocks, and may run on any thread. Open then takes what it gives.
-  Result<VoteRecord> Recover(CommitPoint marked) { return log_.Recover(marked); }
+  Result<VoteRecord> Recover(CommitPoint marked);
   void Open(VoteRecord recovered);
   bool open() const { return open_; }
   void Stop();
@@ -38,17 +43,23 @@ class Voter {
   BlockPointer Find(const BlockId& id) const;
   std::vector<BlockPointer> LoggedBlocks() const;
 
-  void RaiseTerm(Term term) { record_.term = std::max(record_.term, term); }
-  void MarkLost();
-  // The log's files are no longer the ones at their paths. It writes them afresh.
-  void OnLogLost();
-  // Called with the highest term that a quorum has reported. A lost validator refuses that term,
-  // which makes the stub take a new one.
-  void Rejoin(Term reported);
+  wire::BootId boot() const { return boot_; }
+  bool healed() const { return health_ == Health::kHealed; }
+  bool blank() const { return record_.lost; }
+  // The version that an unused permit names.
+  const std::optional<Version>& permit() const { return permit_.version(); }
+
+  void RaiseTerm(Term term);
+  void BeginHealing() { health_ = Health::kUnhealed; }
+  // Logs each block that is of a higher term than its own vote. It has healed once that is durable.
+  void FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted);
   // Returns true once the log holds the commit point, after which the marker may be discarded.
   bool SecureCommitPoint();
 
   void OnClaim(NodeId stub, const wire::Claim& claim);
+  // Nothing if the question is not one that this node may answer yet. The asker will repeat it.
+  std::optional<wire::Answer> OnAsk(const wire::Ask& ask);
+  wire::Answer AnswerOf(const wire::Ask& ask);
   // Tells the stub where this node stands, and repeats its votes if it is being reminded.
   void OnBulletin(const wire::Bulletin& bulletin);
   void Drive(bool may_vote);
@@ -64,13 +75,20 @@ class Voter {
     wire::Claim claim;
     std::uint64_t write = 0;  // The first write that holds it.
     bool durable = false;
+    Time made_at;
   };
+  enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
+  // It writes the log afresh, as a blank disk, and heals again under a new boot id.
+  void OnLogLost();
   void TrackCommitPoint();
   void QueueBlocks();
   void StartWrite();
   void RemoveOldGenerations();  // Runs on the writer.
-  void SendGrant();
+  void UsePermit();
+  void SendGrant(std::uint64_t nonce);
+  std::vector<wire::Voted> ListVotes() const;
+  CommitPoint Report() const;
   std::vector<wire::Ballot::Signed> SignVotes();
   void SendBallot(NodeId stub, wire::Ballot ballot);
 
@@ -92,6 +110,13 @@ class Voter {
 
   std::optional<Promise> promise_;
 
+  wire::BootId boot_;
+  Health health_ = Health::kUnhealed;
+  std::uint64_t healing_write_ = 0;  // The first write that holds what it adopted.
+  bool blank_on_disk_ = true;        // As far as this process has made sure.
+  PermitWatch permit_;
+  Time rest_until_ = Time::min();  // No healer raises the term before this.
+
   // How far this term's blocks have got: signed <= logged <= queued.
   Term voting_term_{};
   Version queued_{};
@@ -100,6 +125,7 @@ class Voter {
   std::vector<wire::Ballot::Signed> votes_;  // Of this term, above the commit point.
 
   std::optional<NodeId> stub_;  // Of the newest term that has sent a bulletin.
+  Term heard_term_{};           // The last of its own terms whose bulletin it heard.
   CommitPoint told_committed_;
   Time told_at_ = Time::min();
 

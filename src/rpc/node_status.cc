@@ -185,7 +185,9 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   if (status.backfill.phase != SyncPhase::kIdle)
     ToMessage(status.backfill, *out.mutable_backfill());
   DescribeCounters(status.counters, *out.mutable_counters());
-  Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions}});
+  Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
+                              {"healed", status.healed ? 1 : 0},
+                              {"blank", status.blank ? 1 : 0}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());
   if (const Engine* engine = replica.engine()) DescribeEngine(*engine, out);
 }
@@ -193,6 +195,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
 void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
   const OrdererStatus status = orderer.status();
   out.set_state(status.ordering ? "ordering" : "standby");
+  out.set_reason(status.obstacle);
   out.set_ordered(Number(status.ordered));
   out.set_certified(Number(status.certified));
   out.set_acknowledged(Number(status.acknowledged));

@@ -5,6 +5,7 @@
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "replica/permit.h"
 #include "replica/wrong_state.h"
 #include "sync/engine_source.h"
 #include "tallyfold/directory.h"
@@ -35,6 +36,12 @@ Genesis GenesisOf(const ClusterOptions& options) {
     return ModelEntries(state, prefix);
   };
   return genesis;
+}
+
+void DeclareNewLedger(Disk& disk) {
+  const std::string directory(kDataDirectory);
+  TF_CHECK(CreateDirectories(disk, directory).ok());
+  TF_CHECK(replica::WritePermit(disk, directory, Version{0}).ok());
 }
 
 void Add(ReplicaCounters& total, const ReplicaCounters& more) {
@@ -95,6 +102,7 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
     (genesis_.IsStub(id) ? stubs_ : replicas_).push_back(id);
     if (genesis_.IsStub(id)) continue;
     member.base_disk = NewMemoryDisk();
+    if (genesis_.IsValidator(id)) DeclareNewLedger(*member.base_disk);
     member.disk = NewFaultDisk(*member.base_disk, runtime,
                                {.seed = options_.seed * members_.size() + i,
                                 .max_latency = options_.disk_latency,
@@ -124,6 +132,7 @@ void Cluster::Start(NodeId id) {
     member.orderer = std::move(orderer);
     return;
   }
+  if (genesis_.IsValidator(id)) oracle_.NoteStart(id);
   std::shared_ptr<Replica> replica =
       *Replica::Start(OptionsOf(id), *member.disk, *member.runtime, network_.TransportOf(id));
   network_.SetReceiver(id, *replica);

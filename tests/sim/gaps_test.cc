@@ -266,7 +266,8 @@ TEST(Agreement, Gap39_AReplacedBlockOnlyAbortsUncommittedWork) {
 TEST(Agreement, Gap40_ATermIsNotGrantedTwiceAcrossAPowerCut) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kD});
-    for (Term term{1}; term <= Term{12}; term = Next(term)) {
+    for (int cut = 0; cut < 12; ++cut) {
+      const Term term = Next(s.StatusOf(kA).term);
       std::vector<bool> granted;
       s.on_message = [&](NodeId, NodeId, const wire::Message& message) {
         const auto* grant = std::get_if<wire::Grant>(&message);
@@ -276,9 +277,14 @@ TEST(Agreement, Gap40_ATermIsNotGrantedTwiceAcrossAPowerCut) {
       };
       s.Claim(kStub, term, {kA});
       s.Stop(kA, Ending::kPowerCut);
-      s.Bring({kA});
+      // Healing would raise its term, and hide a grant that its disk had lost.
+      s.Isolate({kB, kC, kD});
+      s.Start(kA);
+      ASSERT_OK(s.replica(kA)->WaitUntilOpen());
       s.Claim(kStandby, term, {kA});
       s.on_message = nullptr;
+      s.Heal();
+      s.AwaitServing({kA});
       ASSERT_EQ(granted, (std::vector<bool>{true, false}));
     }
   });

@@ -211,27 +211,19 @@ TEST(Halt, ClearingWhileItIsHaltingLeavesNoRecordAndSetsSpaceAsideAgain) {
   });
 }
 
-TEST(Halt, SplitVotesHaltClearedNodesAgainUntilTheStubsRestart) {
+TEST(Halt, SplitVotesDoNotHaltClearedNodesAgain) {
   Scenario::Run([](Scenario& s) {
     const std::vector<NodeId> validators = {kA, kB, kC, kD};
-    const auto await_halts_and = [&](const std::function<void()>& before_clearing) {
-      for (const NodeId node : validators) s.AwaitState(node, ReplicaState::kHalted);
-      before_clearing();
-      for (const NodeId node : validators) {
-        EXPECT_EQ(s.StatusOf(node).halt->reason, HaltReason::kOutvoted);
-        s.SetWrongExecution(node, false);
-        EXPECT_OK(s.replica(node)->ClearHalt());
-      }
-    };
     s.Bring({kA, kB, kC, kD, kStub, kStandby});
     s.AwaitServing(validators, s.Pay(kA));
     for (const NodeId node : {kC, kD}) s.SetWrongExecution(node, true);
     s.PayLater(kA);
-    await_halts_and([] {});
-    await_halts_and([&] {
-      for (const NodeId stub : s.stubs()) s.Stop(stub, Cluster::Ending::kClean);
-      for (const NodeId stub : s.stubs()) s.Start(stub);
-    });
+    for (const NodeId node : validators) s.AwaitState(node, ReplicaState::kHalted);
+    for (const NodeId node : validators) {
+      EXPECT_EQ(s.StatusOf(node).halt->reason, HaltReason::kOutvoted);
+      s.SetWrongExecution(node, false);
+      EXPECT_OK(s.replica(node)->ClearHalt());
+    }
     s.AwaitServing(validators, Version{2});
   });
 }

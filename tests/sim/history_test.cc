@@ -68,8 +68,10 @@ TEST(History, ANodePastTheReplayLimitReplaysAllTheSame) {
 TEST(History, ANodeWhosePeersHavePrunedKeepsWhatItHasAndSaysWhatToDo) {
   RunWithKeepers({kD}, [](Scenario& s) {
     const Version last = LeaveBehind(s);
+    const std::uint64_t terms = s.StubStatusOf(kStub).terms_taken;
     s.Start(kD);
     s.AwaitState(kD, ReplicaState::kStranded);
+    s.Await([&] { return s.StubStatusOf(kStub).terms_taken > terms; });
     const std::size_t logged_bytes = s.Log().size();
     s.Sleep(seconds(60));
     EXPECT_EQ(s.Log().size(), logged_bytes);

@@ -28,7 +28,9 @@ void HistoryWatch::Look(NodeId id) {
     const std::optional<std::uint64_t> window = cluster_.OptionsOf(id).engine.retained_versions;
     const bool expired =
         window && Number(lost.last) + *window <= Number(cluster_.oracle().certified());
-    if (!expired && !std::exchange(seen.may_discard, false)) {
+    if (!expired && seen.discards_due > 0) {
+      --seen.discards_due;
+    } else if (!expired) {
       cluster_.oracle().Report("H1: {} deleted {} by its own decision",
                                cluster_.genesis().Describe(id), RangeText(lost));
     }
@@ -41,7 +43,7 @@ Status HistoryWatch::Resync(NodeId id, ResyncRequest request) {
   const std::optional<VersionRange> held = replicas_[id].held;
   Status answer = cluster_.replica(id)->Resync(request);
   // After any other error the request may have reached the disk.
-  if (answer.code() != Code::kDenied) replicas_[id].may_discard = true;
+  if (answer.code() != Code::kDenied) ++replicas_[id].discards_due;
   if (answer.ok() && !request.last_copy && held && held->last > Version{0}) {
     CheckKeptElsewhere(id, *held);
   }

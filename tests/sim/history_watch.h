@@ -25,7 +25,7 @@ class HistoryWatch {
   struct Seen {
     std::uint64_t disk = 0;  // Counts its replacements.
     std::optional<VersionRange> held;
-    bool may_discard = false;  // It has been asked to, and may not have done so yet.
+    std::size_t discards_due = 0;  // It has been asked for these, and not been seen to do them.
   };
   void CheckKeptElsewhere(NodeId replica, const VersionRange& deleted);
 

@@ -1,5 +1,6 @@
 #include "sim/nemesis.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -9,6 +10,9 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using Ending = Cluster::Ending;
+
+// Other faults may keep a validator from healing, and the stubs do not wait for ever.
+constexpr Duration kLongestForgetting = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -27,6 +31,7 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
       {"changes of weather", 3, &Nemesis::ChangeWeather, Counted::kWhenItStrikes},
       {"empty disks", 2, &Nemesis::EmptyDisk},
       {"old disks", 2, &Nemesis::OldDisk},
+      {"rounds of forgetting", 2, &Nemesis::ForgetInTurn},
       {"restores", 3, &Nemesis::BackUpOrRestore},
       {"flipped bits", 2, &Nemesis::Corrupt},
       {"wrong executions", 1, &Nemesis::ExecuteWrongly},
@@ -50,8 +55,9 @@ void Nemesis::Tend() {
   const Time now = cluster_.runtime().Now();
   while (!undos_.empty() && undos_.begin()->first <= now) undos_.extract(undos_.begin()).mapped()();
   for (const NodeId id : cluster_.replicas()) TendReplica(id);
+  TendForgetting(now);
   for (auto due = restart_at_.begin(); due != restart_at_.end();) {
-    if (due->second > now) {
+    if (due->second > now || (!to_forget_.empty() && cluster_.genesis().IsStub(due->first))) {
       ++due;
       continue;
     }
@@ -64,6 +70,7 @@ void Nemesis::Tend() {
 void Nemesis::Relent() {
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (const NodeId id : cluster_.replicas()) cluster_.disk(id).ClearFaults();
+  to_forget_.clear();
   for (auto& [id, time] : restart_at_) time = Time::min();
   cluster_.network().SetWeather({});
 }
@@ -191,16 +198,49 @@ bool Nemesis::ChangeWeather() {
   return true;
 }
 
-bool Nemesis::EmptyDisk() {
-  const NodeId id = AnyOf(cluster_.replicas());
+bool Nemesis::EmptyDisk() { return Empty(AnyOf(cluster_.replicas())); }
+bool Nemesis::OldDisk() { return Rewind(AnyOf(cluster_.replicas())); }
+
+// Votes go on for a moment, but no validator hears of their certificates. Then the stubs stop, and
+// stay stopped while each validator in turn loses its disk.
+bool Nemesis::ForgetInTurn() {
+  const Genesis& genesis = cluster_.genesis();
+  if (!to_forget_.empty() || genesis.validators.size() < 4) return false;
+  cluster_.network().SetFilter([&genesis](NodeId, NodeId to, const wire::Message* message) {
+    if (!genesis.IsValidator(to) || message == nullptr) return true;
+    const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+    return bulletin != nullptr ? !bulletin->certificate
+                               : !std::holds_alternative<wire::Supply>(*message);
+  });
+  UndoLater([this, &genesis] {
+    for (const NodeId stub : cluster_.stubs()) Stop(stub, Ending::kKill);
+    cluster_.network().SetFilter({});
+    to_forget_.assign(cluster_.replicas().begin(), cluster_.replicas().end());
+    to_forget_.resize(genesis.validators.size());
+    std::ranges::shuffle(to_forget_, random_);
+    forget_until_ = cluster_.runtime().Now() + kLongestForgetting;
+  });
+  return true;
+}
+
+void Nemesis::TendForgetting(Time now) {
+  if (now > forget_until_) to_forget_.clear();
+  if (to_forget_.empty()) return;
+  const NodeId id = to_forget_.back();
+  if (!(Below(2) == 0 ? Empty(id) : Rewind(id))) return;
+  restart_at_[id] = now;
+  to_forget_.pop_back();
+  if (to_forget_.empty()) ++tallies_["rounds of forgetting that finished"];
+}
+
+bool Nemesis::Empty(NodeId id) {
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
   cluster_.Wipe(id);
   return true;
 }
 
-bool Nemesis::OldDisk() {
-  const NodeId id = AnyOf(cluster_.replicas());
+bool Nemesis::Rewind(NodeId id) {
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
   cluster_.RestoreImage(id);
@@ -261,6 +301,7 @@ void Nemesis::TendReplica(NodeId id) {
                              cluster_.genesis().Describe(id), Number(status.committed->version),
                              Number(must_reach_[id]));
   }
+  if (status.healed && status.state == ReplicaState::kServing) cluster_.oracle().NoteHealed(id);
   history_.Look(id);
   if (status.state == ReplicaState::kStranded && Below(64) == 0) {
     cluster_.disk(id).Release();

@@ -59,11 +59,15 @@ class Nemesis {
   bool ChangeWeather();
   bool EmptyDisk();
   bool OldDisk();
+  bool ForgetInTurn();
   bool BackUpOrRestore();
   bool Corrupt();
   bool ExecuteWrongly();
   bool Resync();
 
+  bool Empty(NodeId id);
+  bool Rewind(NodeId id);
+  void TendForgetting(Time now);
   void TendReplica(NodeId id);
   void AttendHalt(NodeId id, const HaltRecord& halt);
   void Stop(NodeId id, Cluster::Ending ending);
@@ -87,6 +91,8 @@ class Nemesis {
   std::set<NodeId> wrong_;
   std::set<NodeId> stopped_halting_;       // Their halt records may lack the evidence.
   std::map<NodeId, bool> imaged_halting_;  // Whether its saved image is of such a disk.
+  std::vector<NodeId> to_forget_;          // While any are left, the stubs stay stopped.
+  Time forget_until_;
   bool has_backup_ = false;
   std::uint64_t faults_ = 0;
   Tallies tallies_;

@@ -16,27 +16,37 @@ void Oracle::Observe(NodeId from, const wire::Message& message) {
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     ObserveBulletin(*bulletin);
   } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
-    claims_[claim->nonce] = claim->term;
+    claims_[claim->nonce] = *claim;
     highest_term_ = std::max(highest_term_, claim->term);
   } else if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
     ObserveBallot(from, *ballot);
   } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
     ObserveGrant(from, *grant);
+  } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
+    ObserveAsk(from, *ask);
   } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
-    const Validator& known = validators_.at(Number(from));
-    if (answer->committed.value_or(Version{0}) < known.reported && !known.excused) {
-      Violate(fmt::format("A2: the commit point of {} fell from {} to {}", genesis_.Describe(from),
-                          Number(known.reported), Number(answer->committed.value_or(Version{0}))));
-    }
-    NoteReport(from, answer->committed);
+    if (genesis_.IsValidator(from)) ObserveAnswer(from, *answer);
   }
+}
+
+void Oracle::NoteStart(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  validators_.at(Number(validator)).may_speak = genesis_.quorum() == 1;
+  std::erase_if(second_rounds_,
+                [&](const auto& round) { return round.second.healer == validator; });
+}
+
+void Oracle::NoteHealed(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  validators_.at(Number(validator)).lost = false;
 }
 
 void Oracle::NoteLoss(NodeId validator) {
   const std::lock_guard lock(mutex_);
   Validator& known = validators_.at(Number(validator));
   known = {.ever_reported = known.ever_reported,
-           .lost_in = highest_term_,
+           .lost = true,
+           .may_speak = known.may_speak,
            .wrong = known.wrong,
            .excused = known.excused};
 }
@@ -179,7 +189,7 @@ std::set<NodeId> Oracle::lost() const {
   const std::lock_guard lock(mutex_);
   std::set<NodeId> lost;
   for (std::size_t i = 0; i < validators_.size(); ++i) {
-    if (validators_[i].lost_in) lost.insert(Genesis::Validator(i));
+    if (validators_[i].lost) lost.insert(Genesis::Validator(i));
   }
   return lost;
 }
@@ -189,10 +199,7 @@ void Oracle::Violate(std::string what) {
 }
 
 void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
-  if (bulletin.block != nullptr) {
-    blocks_.emplace(bulletin.head.hash, bulletin.block);
-    first_ordered_in_.emplace(bulletin.head.hash, bulletin.term);
-  }
+  if (bulletin.block != nullptr) blocks_.emplace(bulletin.head.hash, bulletin.block);
   const auto order =
       orders_.emplace(std::pair{bulletin.term, bulletin.head.version}, bulletin.head.hash);
   if (order.first->second != bulletin.head.hash) {
@@ -226,6 +233,7 @@ void Oracle::ObserveCertificate(const Certificate& certificate) {
 void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
   Validator& known = validators_.at(Number(from));
   highest_term_ = std::max(highest_term_, ballot.term);
+  if (ballot.committed || !ballot.votes.empty()) ExpectHealed(from, "voted or reported");
   NoteReport(from, ballot.committed);
   for (const auto& [header, signature] : ballot.votes) {
     const Header& first =
@@ -244,13 +252,50 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
 void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
   Validator& known = validators_.at(Number(from));
   if (!grant.granted || grant.nonce == known.granted_nonce) return;
-  const Term term = claims_.at(grant.nonce);
+  const auto [term, nonce, again] = claims_.at(grant.nonce);
+  if (again) {
+    if (grant.term == term) return;
+    return Violate(fmt::format("A3: {} granted term {} again while at term {}",
+                               genesis_.Describe(from), Number(term), Number(grant.term)));
+  }
   if (term <= known.granted && !known.excused) {
     Violate(fmt::format("A3: {} granted term {} after term {}", genesis_.Describe(from),
                         Number(term), Number(known.granted)));
   }
   known.granted = term;
   known.granted_nonce = grant.nonce;
+}
+
+void Oracle::ObserveAsk(NodeId from, const wire::Ask& ask) {
+  if (!ask.of_unhealed_too) asked_of_the_healed_.insert(ask.nonce);
+  if (ask.raise_to) second_rounds_.try_emplace(ask.nonce, SecondRound{from, *ask.raise_to});
+}
+
+void Oracle::ObserveAnswer(NodeId from, const wire::Answer& answer) {
+  const Validator& known = validators_.at(Number(from));
+  if (answer.committed.value_or(Version{0}) < known.reported && !known.excused) {
+    Violate(fmt::format("A2: the commit point of {} fell from {} to {}", genesis_.Describe(from),
+                        Number(known.reported), Number(answer.committed.value_or(Version{0}))));
+  }
+  NoteReport(from, answer.committed);
+  if (asked_of_the_healed_.contains(answer.nonce)) ExpectHealed(from, "answered a reader");
+
+  const auto found = second_rounds_.find(answer.nonce);
+  if (found == second_rounds_.end()) return;
+  SecondRound& round = found->second;
+  if (answer.term < round.raise_to) {
+    Violate(fmt::format("A8: {} answered a second round at term {}, below {}",
+                        genesis_.Describe(from), Number(answer.term), Number(round.raise_to)));
+  }
+  round.answered.insert(from);
+  if (round.answered.size() + 1 >= genesis_.quorum()) {
+    validators_.at(Number(round.healer)).may_speak = true;
+  }
+}
+
+void Oracle::ExpectHealed(NodeId validator, std::string_view deed) {
+  if (validators_.at(Number(validator)).may_speak) return;
+  Violate(fmt::format("A8: {} {} before it had healed", genesis_.Describe(validator), deed));
 }
 
 void Oracle::NoteReport(NodeId from, CommitPoint committed) {
@@ -262,10 +307,6 @@ void Oracle::NoteReport(NodeId from, CommitPoint committed) {
   Validator& known = validators_.at(Number(from));
   known.reported = std::max(known.reported, *committed);
   known.ever_reported = std::max(known.ever_reported, *committed);
-  if (known.lost_in &&
-      first_ordered_in_.at(model_.history().header(*committed).block) > *known.lost_in) {
-    known.lost_in.reset();
-  }
 }
 
 bool Oracle::IsOnChain(const Header& header) const {

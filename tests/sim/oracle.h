@@ -9,6 +9,8 @@
 //   A4  A node commits only what is certified.
 //   A6  An acknowledged transaction is where its receipt says, and a quorum had committed it.
 //   A7  A fresh read is no older than any acknowledgement before it, and equals the model.
+//   A8  A validator votes, reports and answers reads only after a quorum has answered its second
+//       round, and each of those had moved past the term that it named.
 
 #include <cstdint>
 #include <map>
@@ -31,8 +33,11 @@ class Oracle {
   Oracle(const Genesis& genesis, const KeyValues& opening_state);
 
   void Observe(NodeId from, const wire::Message& message);
+  void NoteStart(NodeId validator);
   // The validator has lost durable data, so its earlier promises no longer bind it.
   void NoteLoss(NodeId validator);
+  // It has been seen serving, so any loss is over.
+  void NoteHealed(NodeId validator);
   // Its disk may lose data at any time from now on.
   void Excuse(NodeId validator);
   // It executes wrongly from now on, so it may vote again for another header once it is mended.
@@ -58,7 +63,7 @@ class Oracle {
   Header HeaderAt(Version version) const;
   std::vector<std::string> Keys() const;
   Term highest_term() const;
-  // Those that have lost data, and have not since committed a block first ordered in a later term.
+  // Those that have lost data, and have not healed since.
   std::set<NodeId> lost() const;
 
  private:
@@ -68,9 +73,16 @@ class Oracle {
     std::uint64_t granted_nonce = 0;
     Version reported{};       // The highest commit point since its last loss.
     Version ever_reported{};  // Before it too.
-    std::optional<Term> lost_in;
+    bool lost = false;
+    bool may_speak = true;  // A quorum has answered a second round of this process.
     bool wrong = false;
     bool excused = false;
+  };
+
+  struct SecondRound {
+    NodeId healer{};
+    Term raise_to{};
+    std::set<NodeId> answered;
   };
 
   // These need mutex_.
@@ -79,6 +91,9 @@ class Oracle {
   void ObserveCertificate(const Certificate& certificate);
   void ObserveBallot(NodeId from, const wire::Ballot& ballot);
   void ObserveGrant(NodeId from, const wire::Grant& grant);
+  void ObserveAsk(NodeId from, const wire::Ask& ask);
+  void ObserveAnswer(NodeId from, const wire::Answer& answer);
+  void ExpectHealed(NodeId validator, std::string_view deed);
   void NoteReport(NodeId from, CommitPoint committed);
   bool IsOnChain(const Header& header) const;
 
@@ -86,9 +101,11 @@ class Oracle {
   mutable std::mutex mutex_;  // Guards everything below.
   LedgerModel model_;
   std::map<Hash, BlockPointer> blocks_;
-  std::map<Hash, Term> first_ordered_in_;
   std::map<std::pair<Term, Version>, Hash> orders_;
-  std::map<std::uint64_t, Term> claims_;  // By nonce.
+  // These three are by nonce.
+  std::map<std::uint64_t, wire::Claim> claims_;
+  std::map<std::uint64_t, SecondRound> second_rounds_;
+  std::set<std::uint64_t> asked_of_the_healed_;
   std::map<std::string, std::size_t, std::less<>> times_ordered_;
   std::vector<Validator> validators_;
   Term highest_term_{};

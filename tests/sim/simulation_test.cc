@@ -31,6 +31,7 @@ TEST(Simulation, ReachesTheRarePaths) {
                                      "restores that finished",
                                      "retries given their first receipt",
                                      "rollbacks",
+                                     "rounds of forgetting that finished",
                                      "snapshot syncs",
                                      "versions fetched"};
   for (std::uint64_t seed = 1; seed <= 100 && !unreached.empty(); ++seed) {
@@ -70,6 +71,11 @@ TEST(Simulation, TheOracleCatchesPlantedViolations) {
        }},
       {"A4", [](Oracle& oracle) { oracle.CheckCommitted(kA, {.version = Version{1}}); }},
       {"A6", [](Oracle& oracle) { oracle.CheckAcknowledged({}, {Version{1}}); }},
+      {"A8",
+       [&](Oracle& oracle) {
+         oracle.NoteStart(kA);
+         oracle.Observe(kA, vote(1));
+       }},
       {"P2",
        [](Oracle& oracle) { oracle.Observe(kStub, wire::Bulletin{.certificate = Certificate{}}); }},
   };

@@ -22,10 +22,9 @@ struct Strike {
 
 enum class Aim : std::uint8_t {
   kNodes,
-  // A validator that this strikes counts as lost until it has rejoined, so a third or more are
-  // never struck. Where the stubs cannot tell that it happened, they are restarted.
+  // A validator that this strikes counts as lost until it has healed, so a third or more are
+  // never struck.
   kNodesThatLoseData,
-  kNodesThatLoseDataUnseen,
   kOverAThird,
   kStub,
   kEverything,

@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace tallyfold::chaos {
-namespace {
-
-bool LosesData(Aim aim) {
-  return aim == Aim::kNodesThatLoseData || aim == Aim::kNodesThatLoseDataUnseen;
-}
-
-}  // namespace
 
 std::size_t UnderAThird(std::size_t count) { return count == 0 ? 0 : (count - 1) / 3; }
 
@@ -94,6 +87,7 @@ std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
   std::vector<MemberIndex> candidates = arena_.Local(session_.nodes());
   std::ranges::shuffle(candidates, dice.generator());
   const bool over_a_third = aim == Aim::kOverAThird;
+  const bool loses_data = aim == Aim::kNodesThatLoseData;
   const std::size_t wanted =
       over_a_third ? tolerated + 1 : 1 + dice.Below(candidates.size() / 25 + 1);
   // Most faults leave a quorum alone, since a ledger that stands still shows little.
@@ -109,16 +103,16 @@ std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
     if (node < validators) {
       const bool may_lose =
           arena_.writers != nullptr ? lost < tolerated : node < UnderAThird(validators);
-      if ((!may_stall && busy >= tolerated) || (LosesData(aim) && !may_lose)) continue;
+      if ((!may_stall && busy >= tolerated) || (loses_data && !may_lose)) continue;
       ++busy;
-      if (LosesData(aim)) ++lost;
+      if (loses_data) ++lost;
     } else if (over_a_third) {
       continue;
     }
     chosen.push_back(node);
   }
   if (over_a_third && chosen.size() < wanted) return {};
-  for (const MemberIndex node : chosen) uses_[node] = {.busy = true, .lost = LosesData(aim)};
+  for (const MemberIndex node : chosen) uses_[node] = {.busy = true, .lost = loses_data};
   return chosen;
 }
 
@@ -145,8 +139,8 @@ void Nemesis::Play(const FaultKind& kind, const std::vector<MemberIndex>& victim
   std::vector<MemberIndex> validators = victims;
   std::erase_if(validators,
                 [this](MemberIndex node) { return node >= session_.validator_count(); });
-  if (LosesData(kind.aim) && !validators.empty() && arena_.writers != nullptr) {
-    AwaitRejoin(validators, kind.aim == Aim::kNodesThatLoseDataUnseen);
+  if (kind.aim == Aim::kNodesThatLoseData && !validators.empty() && arena_.writers != nullptr) {
+    AwaitHealed(validators);
   } else if (kind.aim != Aim::kStub && (kind.aim == Aim::kEverything || !dice.OneIn(3))) {
     // Otherwise the next fault may meet the node while it recovers.
     session_.ForEach(victims, victims.size(), [&](MemberIndex member) {
@@ -156,41 +150,13 @@ void Nemesis::Play(const FaultKind& kind, const std::vector<MemberIndex>& victim
   }
 }
 
-void Nemesis::AwaitRejoin(const std::vector<MemberIndex>& validators, bool restart_stubs) {
-  std::uint64_t term = 0;
-  const auto await_serving = [&](std::uint64_t version) {
-    for (const MemberIndex validator : validators) {
-      Until([&] {
-        Victim(arena_, validator).ReviveIfCrashed();
-        const Result<v1::NodeStatus> status = session_.AskStatus(validator);
-        if (!status.ok() || status->state() != "serving") return false;
-        term = std::max(term, status->term());
-        return status->version() >= version;
-      });
-    }
-  };
-  await_serving(0);
-  if (restart_stubs) RestartStubs();
-  Until([&] {
-    const auto ordering = arena_.FindOrderingStub();
-    return ordering && ordering->second >= term;
-  });
-  const Time replaced = session_.runtime().Now();
-  Until([&] { return arena_.writers->progress().latest_first_sent > replaced; });
-  await_serving(arena_.writers->progress().version);
-}
-
-void Nemesis::RestartStubs() {
-  for (const MemberIndex stub : session_.stubs()) {
-    bool claimed = false;
-    Until([&] { return claimed = TryClaim({stub}); });
-    if (!claimed) return;
-    Victim victim(arena_, stub);
-    victim.Note("fault", {{"kind", "stub-restart"}});
-    victim.Kill();
-    victim.Start();
-    victim.Note("fault-end", {{"kind", "stub-restart"}});
-    Release({stub});
+void Nemesis::AwaitHealed(const std::vector<MemberIndex>& validators) {
+  for (const MemberIndex validator : validators) {
+    Until([&] {
+      Victim victim(arena_, validator);
+      victim.ReviveIfCrashed();
+      return victim.State() == "serving";
+    });
   }
 }
 

@@ -3,8 +3,7 @@
 // Draws faults from a seed and runs them side by side, each on members of its own.
 //
 // Fewer than a third of the validators are ever lost. One counts as lost from when a fault that can
-// cost it data begins until a stub has taken a term that is at least its own, both stubs have been
-// restarted if it could not tell them, and it has committed a transaction first sent after that.
+// cost it data begins until it serves again, which it does only once it has healed (A8).
 // Where each host has a nemesis, none knows what the others have done. Then only the first
 // validators, fewer than a third, ever lose data.
 
@@ -50,8 +49,7 @@ class Nemesis {
   bool TryClaim(const std::vector<MemberIndex>& members);
   void Release(const std::vector<MemberIndex>& members);
   void Play(const FaultKind& kind, const std::vector<MemberIndex>& victims, Dice dice);
-  void AwaitRejoin(const std::vector<MemberIndex>& validators, bool restart_stubs);
-  void RestartStubs();
+  void AwaitHealed(const std::vector<MemberIndex>& validators);
   // Returns when the condition holds, or healing begins.
   void Until(const std::function<bool()>& condition);
   void ReviveIdleMembers();

@@ -73,7 +73,6 @@ void Writers::Write(std::uint64_t client, Dice dice) {
 }
 
 bool Writers::Deliver(const v1::SubmitRequest& request, Time due, MemberIndex& node, Dice& dice) {
-  const Time first_sent = session_.runtime().Now();
   int pruned = 0;
   Duration timeout = kCallTimeout;
   for (Duration pause = 2ms; !abandoned_; pause = std::min<Duration>(2 * pause, 200ms)) {
@@ -83,7 +82,6 @@ bool Writers::Deliver(const v1::SubmitRequest& request, Time due, MemberIndex& n
       const std::lock_guard lock(mutex_);
       progress_.transactions += request.transactions_size();
       progress_.version = std::max(progress_.version, reply->version());
-      progress_.latest_first_sent = std::max(progress_.latest_first_sent, first_sent);
       return true;
     }
     // Retries are ordered too, so impatient ones would keep a slow network overloaded.

@@ -25,8 +25,6 @@ class Writers {
   struct Progress {
     std::uint64_t transactions = 0;
     std::uint64_t version = 0;  // The highest that was acknowledged.
-    // No transaction that was first sent later than this has been acknowledged.
-    Time latest_first_sent;
   };
   Progress progress() const;
 

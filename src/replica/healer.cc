@@ -1,0 +1,163 @@
+#include "replica/healer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+using Answers = std::map<NodeId, wire::Answer>;
+
+template <typename T>
+T Highest(const Answers& answers, T wire::Answer::* field) {
+  T highest{};
+  for (const auto& [validator, answer] : answers) highest = std::max(highest, answer.*field);
+  return highest;
+}
+
+}  // namespace
+
+Healer::Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target)
+    : context_(context), committer_(committer), voter_(voter), target_(target) {
+  Begin();
+}
+
+void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (step_ != Step::kRounds) return;
+  if (context_.genesis.IsValidator(from)) {
+    rounds_->Add(from, answer);
+  } else if (answer.nonce == first_ask_.nonce && answer.committed > target_.version()) {
+    target_.Raise(first_ask_, {{from, answer}});
+  }
+}
+
+void Healer::OnSupply(const wire::Supply& supply) {
+  if (adoption_) adoption_->OnSupply(supply);
+}
+
+void Healer::Drive(Time now) {
+  if (voter_.boot() != boot_) Begin();
+  if (step_ == Step::kRounds) DriveRounds(now);
+  if (step_ == Step::kCatchingUp && target_.reached()) {
+    adoption_.emplace(context_, committer_, voter_, LatestVotes(*rounds_->second()));
+    step_ = Step::kAdopting;
+  }
+  if (step_ == Step::kAdopting) DriveAdoption(now);
+}
+
+std::string Healer::obstacle() const {
+  switch (step_) {
+    case Step::kRounds:
+      break;
+    case Step::kCatchingUp:
+      return fmt::format("healing: it must reach version {}", Number(*target_.version()));
+    case Step::kAdopting:
+      return fmt::format("healing: fetching {} blocks that others voted for", adoption_->missing());
+    case Step::kSyncing:
+      return "healing: syncing its vote log";
+  }
+  const Headcount first(context_.genesis, rounds_->first());
+  if (first.suffices() && rounds_->second() != nullptr) {
+    return "healing, in round two: " + Headcount(context_.genesis, *rounds_->second()).Describe();
+  }
+  if (!voter_.blank() || !voter_.permit()) return first.Describe();
+  return fmt::format("its permit needs version {}, which it does not hold; {}",
+                     Number(*voter_.permit()), first.Describe());
+}
+
+void Healer::Begin() {
+  voter_.BeginHealing();
+  step_ = Step::kRounds;
+  boot_ = voter_.boot();
+  adoption_.reset();
+  first_ask_ = target_.NewAsk();
+  first_ask_.of_unhealed_too = true;
+  const Timing& timing = context_.timing;
+  const NodeId self = context_.options.self;
+  rounds_.emplace(
+      context_.genesis, timing,
+      Canvass<wire::Answer>(context_.genesis, self, first_ask_, 2 * timing.retry,
+                            timing.takeover / 2),
+      [this](const Answers& first) { return AskAgain(first); }, context_.runtime.Now());
+  rounds_->Add(self, voter_.AnswerOf(first_ask_));
+}
+
+Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
+  const Term highest = Highest(first, &wire::Answer::term);
+  second_ask_ = target_.NewAsk();
+  second_ask_.of_unhealed_too = true;
+  // Nobody votes in term 0, so it needs no closing.
+  second_ask_.raise_to = highest == Term{0} ? highest : Next(highest);
+  answered_itself_ = false;
+  return {context_.genesis, context_.options.self, second_ask_, context_.timing.retry,
+          context_.timing.heartbeat};
+}
+
+void Healer::DriveRounds(Time now) {
+  FollowFirstRound();
+  if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
+  AnswerItself();
+  AskFollowers(now);
+  if (!rounds_->done()) return;
+
+  const Answers& second = *rounds_->second();
+  if (const std::optional<NodeId> liar = target_.Raise(second_ask_, second)) {
+    return rounds_->RejectSecond(*liar);
+  }
+  voter_.RaiseTerm(Highest(second, &wire::Answer::term));
+  step_ = Step::kCatchingUp;
+}
+
+// The node need not wait for round two to begin catching up. While too many disks are blank it
+// follows every report, since a permit takes effect only once it holds the version.
+void Healer::FollowFirstRound() {
+  const Answers& first = rounds_->first();
+  const Headcount count(context_.genesis, first);
+  if (count.too_blank() && !std::exchange(said_too_blank_, true)) {
+    context_.Log(Severity::kWarning, "it cannot heal: {}", count.Describe());
+  }
+  const bool hears_more = Highest(first, &wire::Answer::committed) >
+                          std::max(target_.version(), CommitPoint(Version{0}));
+  if (count.suffices() ? target_.version().has_value() : !(count.too_blank() && hears_more)) return;
+  if (const std::optional<NodeId> liar = target_.Raise(first_ask_, first)) {
+    rounds_->RejectFirst(*liar);
+  }
+}
+
+// It moves past H last, since its own refusal would end the stub's term before the others choose
+// to.
+void Healer::AnswerItself() {
+  const NodeId self = context_.options.self;
+  const auto is_outdated = [&](const Answers& answers) {
+    const auto own = answers.find(self);
+    return own != answers.end() && own->second.blank != voter_.blank();
+  };
+  if (is_outdated(rounds_->first())) rounds_->Add(self, voter_.AnswerOf(first_ask_));
+
+  const Answers* const second = rounds_->second();
+  if (second == nullptr || second->size() + 1 < context_.genesis.quorum()) return;
+  if (std::exchange(answered_itself_, true) && !is_outdated(*second)) return;
+  voter_.RaiseTerm(*second_ask_.raise_to);
+  rounds_->Add(self, voter_.AnswerOf(second_ask_));
+}
+
+// A follower may be the only node that still holds the version that a permit names.
+void Healer::AskFollowers(Time now) {
+  if (!voter_.blank() || voter_.permit() <= target_.version() || now < ask_followers_at_) return;
+  ask_followers_at_ = now + context_.timing.takeover;
+  for (const auto& [member, peer] : context_.peers) {
+    if (context_.genesis.IsFollower(member)) context_.messenger.Send(member, first_ask_);
+  }
+}
+
+void Healer::DriveAdoption(Time now) {
+  adoption_->Drive(now);
+  if (adoption_->IsStuck(now)) return Begin();
+  if (adoption_->missing() > 0 || !target_.reached()) return;
+  voter_.FinishHealing(adoption_->blocks());
+  adoption_.reset();
+  rounds_.reset();
+  step_ = Step::kSyncing;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,102 @@
+// Every validator's start ends the stub's term (A8). These bound what that costs the ledger.
+
+#include <fmt/core.h>
+
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using Ending = Cluster::Ending;
+
+constexpr Duration kLongestPause = milliseconds(500);
+
+// Keeps payments coming at the last validator, and times the gaps between acknowledged versions.
+class Meter {
+ public:
+  explicit Meter(Scenario& scenario)
+      : s_(scenario),
+        stub_(scenario.stubs().front()),
+        first_term_count_(scenario.StubStatusOf(stub_).terms_taken),
+        acknowledged_at_(scenario.runtime().Now()) {}
+
+  void RunFor(Duration duration) {
+    for (const Time end = s_.runtime().Now() + duration; s_.runtime().Now() < end;) {
+      const NodeId payee = Genesis::Validator(s_.genesis().validators.size() - 1);
+      if (s_.StatusOf(payee).pending_submissions == 0) s_.PayLater(payee);
+      s_.Sleep(milliseconds(5));
+      const Time now = s_.runtime().Now();
+      longest_pause_ = std::max(longest_pause_, now - acknowledged_at_);
+      const Version version = s_.oracle().acknowledged();
+      if (std::exchange(acknowledged_, version) != version) acknowledged_at_ = now;
+    }
+  }
+
+  Duration longest_pause() const { return longest_pause_; }
+  std::uint64_t terms() const { return s_.StubStatusOf(stub_).terms_taken - first_term_count_; }
+  void Print() const {
+    fmt::print("longest pause {} ms, {} changes of term, {} versions\n",
+               longest_pause_ / milliseconds(1), terms(), Number(acknowledged_));
+  }
+
+ private:
+  Scenario& s_;
+  const NodeId stub_;
+  const std::uint64_t first_term_count_;
+  Version acknowledged_{};
+  Time acknowledged_at_;
+  Duration longest_pause_{};
+};
+
+// The parameter is the number of validators. The largest takes minutes, so it runs only by hand.
+class Restarts : public testing::TestWithParam<std::size_t> {
+ protected:
+  static void Run(const std::function<void(Scenario&, Meter&)>& body) {
+    Scenario::Run({.validators = GetParam(), .stubs = 2}, [&](Scenario& s) {
+      s.BringAll();
+      s.Pay(kA);
+      Meter meter(s);
+      body(s, meter);
+      meter.Print();
+      EXPECT_LT(meter.longest_pause(), kLongestPause);
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Few, Restarts, testing::Values(7));
+INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Restarts, testing::Values(120));
+
+TEST_P(Restarts, AllThatMayBeSparedShareTheirChangesOfTerm) {
+  Run([](Scenario& s, Meter& meter) {
+    std::vector<NodeId> spared(s.replicas().begin(), s.replicas().end() - s.genesis().quorum());
+    for (const NodeId validator : spared) s.CutPower(validator);
+    for (const NodeId validator : spared) s.Stop(validator, Ending::kPowerCut);
+    meter.RunFor(milliseconds(500));
+    // They come back over half a second.
+    const Time began = s.runtime().Now();
+    for (std::size_t i = 0; i < spared.size(); ++i) {
+      meter.RunFor(began + milliseconds(500 * i / spared.size()) - s.runtime().Now());
+      s.Start(spared[i]);
+    }
+    meter.RunFor(milliseconds(1500));
+    EXPECT_TRUE(s.Serve(spared));
+    EXPECT_LE(meter.terms(), 3);
+  });
+}
+
+TEST_P(Restarts, ACrashLoopDoesNotStopTheLedger) {
+  Run([](Scenario& s, Meter& meter) {
+    const Time began = s.runtime().Now();
+    for (int life = 0; life < 24; ++life) {
+      s.Stop(kA, Ending::kKill);
+      s.Start(kA);
+      meter.RunFor(milliseconds(life % 8 == 7 ? 400 : 20 + 10 * (life % 8)));
+    }
+    EXPECT_GT(meter.terms(), 0);
+    EXPECT_LE(meter.terms(), 1 + (s.runtime().Now() - began) / milliseconds(250));
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
