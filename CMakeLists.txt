@@ -51,9 +51,9 @@ target_include_directories(tallyfold_options INTERFACE
 include(cmake/Modules.cmake)
 
 # Each module may use only those before it.
-set(modules base disk merkle log stores engine)
+set(modules base disk merkle log stores engine sync)
 if(TALLYFOLD_NODE OR TALLYFOLD_TESTS)
-  list(APPEND modules settlement sync replica orderer)
+  list(APPEND modules settlement replica orderer)
 endif()
 if(TALLYFOLD_NODE)
   list(APPEND modules rpc cli)

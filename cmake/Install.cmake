@@ -1,10 +1,12 @@
-# The engine as a CMake package. Both find_package(Tallyfold) and FetchContent give the one target
-# Tallyfold::engine. `cmake --install BUILD --component engine` installs it.
+# The engine as a CMake package. Both find_package(Tallyfold) and FetchContent give the targets
+# Tallyfold::engine and Tallyfold::backup. `cmake --install BUILD --component NAME` installs each,
+# and the engine needs no backup.
 
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 add_library(Tallyfold::engine ALIAS tallyfold_engine)
+add_library(Tallyfold::backup ALIAS tallyfold_sync)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Tallyfold)
 foreach(module IN ITEMS options base disk merkle log stores engine)
@@ -16,6 +18,11 @@ endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tallyfold TYPE INCLUDE COMPONENT engine)
 install(EXPORT Tallyfold NAMESPACE Tallyfold:: FILE TallyfoldTargets.cmake
         DESTINATION ${package_directory} COMPONENT engine)
+
+set_target_properties(tallyfold_sync PROPERTIES EXPORT_NAME backup)
+install(TARGETS tallyfold_sync EXPORT TallyfoldBackup ARCHIVE COMPONENT backup)
+install(EXPORT TallyfoldBackup NAMESPACE Tallyfold:: FILE TallyfoldBackupTargets.cmake
+        DESTINATION ${package_directory} COMPONENT backup)
 
 # A program that asks for an earlier release still builds against this one.
 write_basic_package_version_file(${PROJECT_BINARY_DIR}/TallyfoldConfigVersion.cmake

@@ -11,3 +11,4 @@ pkg_check_modules(xxhash REQUIRED QUIET IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED QUIET IMPORTED_TARGET libzstd)
 
 include(${CMAKE_CURRENT_LIST_DIR}/TallyfoldTargets.cmake)
+include(${CMAKE_CURRENT_LIST_DIR}/TallyfoldBackupTargets.cmake OPTIONAL)

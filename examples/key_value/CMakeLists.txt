@@ -14,3 +14,8 @@ endif()
 
 add_executable(key_value key_value.cc)
 target_link_libraries(key_value PRIVATE Tallyfold::engine)
+
+if(TARGET Tallyfold::backup)
+  add_executable(key_value_copy key_value_copy.cc)
+  target_link_libraries(key_value_copy PRIVATE Tallyfold::backup)
+endif()

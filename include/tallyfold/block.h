@@ -106,7 +106,7 @@ Result<std::vector<Update>> UpdatesOf(const ByteList& write_sets);
 // Builds the engine's input one transaction at a time. One thread at a time may call it.
 class BlockBuilder {
  public:
-  // These join the write set of the next transaction that is added.
+  // These join the next transaction that is added. With none, the engine refuses the block.
   void Put(std::string_view key, std::string_view value);
   void Delete(std::string_view key);
 

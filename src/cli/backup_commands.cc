@@ -18,6 +18,7 @@
 #include "replica/restored_node.h"
 #include "rpc/messages.h"
 #include "rpc/verifier.h"
+#include "settlement/block_run.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -220,6 +221,7 @@ class BackupCommand {
         .sync = {.memory_bytes = usable_bytes_ / 4,
                  .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                  .pool = {.patience = arguments_.target.timeout}},
+        .execute = ExecuteRun,
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
         .confirm_earlier = ConfirmEarlier,

@@ -13,6 +13,11 @@ namespace {
 constexpr std::size_t kLeavesPerThread = 500;
 
 Status CheckBlock(const ExecutedBlock& block) {
+  if (block.write_sets == nullptr) {
+    return Error(Code::kInvalid,
+                 "a block has no list of write sets, as after a put or a delete that follows its "
+                 "last transaction");
+  }
   std::size_t total_bytes = 0;
   for (const ByteList* list :
        {block.transactions, block.outcomes, block.events, block.write_sets}) {

@@ -34,6 +34,10 @@ Result<Value> VerifyValue(const Header& trusted, std::string_view key, const Sta
   return VerifyStateProof(trusted.state_root, key, proof);
 }
 
+Status VerifyChunk(const Header& trusted, const Chunk& chunk) {
+  return VerifyChunk(trusted.state_root, chunk).status();
+}
+
 Status VerifyTransaction(const Header& trusted, std::uint64_t leaf_index,
                          const StoredTransaction& transaction, std::span<const Hash> proof) {
   const Hash leaf = TransactionLeafHash(

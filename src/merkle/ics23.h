@@ -7,11 +7,9 @@
 
 #include "tallyfold/proof.h"
 #include "tallyfold/status.h"
+#include "tallyfold/verify.h"  // Declares EncodeIcs23.
 
 namespace tallyfold {
-
-// `key` is the state key that was asked for, which a proof of absence must name.
-std::string EncodeIcs23(std::string_view key, const StateProof& proof);
 
 // Takes only what EncodeIcs23 makes for `key`, and anything else is kCorrupt. The result still
 // needs VerifyStateProof.

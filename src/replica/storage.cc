@@ -7,6 +7,7 @@
 #include "replica/given_up.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
+#include "settlement/block_run.h"
 #include "sync/backfill.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -214,7 +215,7 @@ Status Storage::BackfillIfItMayFit(const std::vector<NodeId>& peers) {
   TF_ASSIGN(const std::uint64_t free_bytes, context_.disk.FreeBytes(options_.directory));
   if (free_bytes >= backfill_needs_bytes_) {
     const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
-    Status status = Backfill(*session, *engine(), context_.disk, options_);
+    Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun);
     if (status.code() != Code::kDiskFull) return status;
     session->ReleaseLease();
     session->meter().Begin(SyncPhase::kIdle, std::nullopt);

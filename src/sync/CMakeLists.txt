@@ -1,1 +1,1 @@
-tallyfold_module(sync tallyfold_engine tallyfold_settlement)
+tallyfold_module(sync tallyfold_engine)

@@ -9,10 +9,10 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/folders.h"
 #include "engine/marker.h"
 #include "engine/store_set.h"
 #include "sync/history_fetch.h"
-#include "sync/history_replay.h"
 #include "sync/snapshot_sync.h"
 #include "tallyfold/directory.h"
 
@@ -127,7 +127,8 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
 
 }  // namespace
 
-Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options) {
+Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options,
+                const RunExecutor& execute) {
   const CommitPoint floor = engine.floor();
   if (!floor) return Error(Code::kNotReady, "the engine has no version to fill in behind");
   if (options.retained_versions || *floor == Version{0}) return {};
@@ -150,9 +151,9 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
-  const Status built =
-      BuildAndVerify(session, archive_options, disk, floors,
-                     {anchor, {archive_options.memory_bytes}, check_room, versions_per_check});
+  const Status built = BuildAndVerify(
+      session, archive_options, disk, floors,
+      {anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
   if (built.code() == Code::kDiskFull) TF_TRY(AbandonBackfill(disk, options).status());
   // Nothing in an archive that is not attached is worth a repair: the next attempt starts again.
   if (built.code() == Code::kCorrupt) TF_TRY(DiscardDirectory(archive_options, disk, runtime));
@@ -168,7 +169,7 @@ Result<bool> AbandonBackfill(Disk& disk, const EngineOptions& options) {
   const std::string directory = ArchiveOptions(options).directory;
   if (!disk.List(directory).ok()) return false;
   TF_ASSIGN(const bool unattached, IsUnattached(disk, options));
-  if (unattached) TF_TRY(RemoveAll(disk, directory));
+  if (unattached) TF_TRY(RemoveArchive(options, disk, options.ledger));
   return unattached;
 }
 

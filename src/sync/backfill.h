@@ -12,6 +12,7 @@
 //     double if that is more. Where the history does not fit beside that, it deletes what it has
 //     fetched and fails with kDiskFull.
 
+#include "sync/history_replay.h"
 #include "sync/session.h"
 #include "tallyfold/engine.h"
 
@@ -22,7 +23,8 @@ namespace tallyfold {
 // Success means that there is nothing more to do: the history is attached, the engine has a
 // retention window, or no source holds anything below its floor. After an error, call it again
 // later. It must have returned before the main engine begins another restore.
-Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options);
+Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options,
+                const RunExecutor& execute);
 
 // Frees the space of an archive that has not been attached, and says whether there was one. No
 // backfill may be running.

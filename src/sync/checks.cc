@@ -6,6 +6,18 @@
 #include "merkle/verify.h"
 
 namespace tallyfold {
+namespace {
+
+Status CheckContents(const HistoryVersion& version) {
+  if (version.records && version.records->header == version.header) {
+    return CheckVersionRecords(*version.records);
+  }
+  if (!version.records && version.block->hash == version.header.block) return {};
+  return Error(Code::kCorrupt, "the block of version {} is not its header's",
+               Number(version.header.version));
+}
+
+}  // namespace
 
 Status CheckAnchored(const Header& header, Version version, const AnchorPath& path,
                      const Header& anchor) {
@@ -50,9 +62,7 @@ Status CheckHistory(const HistoryBatch& batch, const HistoryRequest& request,
     if (version.header.parent != HeaderHash(*parent)) {
       return Error(Code::kCorrupt, "version {} does not follow its parent", Number(expected));
     }
-    if (version.header.block != version.block->hash) {
-      return Error(Code::kCorrupt, "the block of version {} is not its header's", Number(expected));
-    }
+    TF_TRY(CheckContents(version));
     if (request.prove_each || &version == &batch.last()) {
       TF_TRY(CheckAnchored(version.header, expected, version.path, anchor));
     }

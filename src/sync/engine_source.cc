@@ -118,10 +118,15 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
                   last, std::min(kRunBytes, request.limit_bytes) * kRecordBytesPerBlockByte));
     const std::size_t before = batch.versions.size();
     for (VersionRecords& read : run) {
-      bytes += kHeaderBytes + read.records.transactions.bytes().size();
-      batch.versions.push_back({read.header, MakeBlock(read.header.version, previous.block,
-                                                       std::move(read.records.transactions))});
-      previous = read.header;
+      HistoryVersion& version = batch.versions.emplace_back(HistoryVersion{read.header});
+      if (request.with_records) {
+        version.records = std::make_shared<const VersionRecords>(std::move(read));
+      } else {
+        version.block =
+            MakeBlock(read.header.version, previous.block, std::move(read.records.transactions));
+      }
+      bytes += kHeaderBytes + version.content_bytes();
+      previous = version.header;
       if (bytes >= request.limit_bytes) break;
     }
     if (request.prove_each) TF_TRY(SetPaths(std::span(batch.versions).subspan(before), *anchor));

@@ -84,7 +84,8 @@ class HistoryFetchers {
                           .last = claimed_,
                           .anchor = range_.anchor.version,
                           .limit_bytes = session_.piece_bytes(),
-                          .prove_each = range_.prove_each};
+                          .prove_each = range_.prove_each,
+                          .with_records = range_.with_records};
   }
 
   Status WaitForRoom(Version after) {

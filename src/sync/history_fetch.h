@@ -16,6 +16,7 @@ struct HistoryRange {
   // Empty goes up to the anchor.
   std::optional<Version> last;
   bool prove_each = false;
+  bool with_records = false;
 };
 
 // Every header in the batch, the parent's too, is proved to be in the anchor's history, and every

@@ -1,12 +1,10 @@
 #include "sync/history_replay.h"
 
 #include <algorithm>
-#include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
-#include "base/worker_pool.h"
-#include "settlement/execution.h"
 
 namespace tallyfold {
 namespace {
@@ -22,37 +20,46 @@ std::size_t RunLength(std::span<const HistoryVersion> versions, std::uint64_t me
       std::clamp(memory_bytes / kMemoryPerRunByte, kLeastRunBytes, kMostRunBytes);
   std::size_t count = 0;
   for (std::size_t bytes = 0; count < versions.size() && bytes < limit_bytes; ++count) {
-    bytes += versions[count].block->transactions.bytes().size();
+    bytes += versions[count].content_bytes();
   }
   return count;
 }
 
-// The blocks are prefetched together, so that the reads of small ones keep the disk busy.
-Status PrepareRun(Engine& engine, std::span<const HistoryVersion> run) {
-  std::vector<BlockPlan> plans;
-  std::vector<Hash> touched;
-  plans.reserve(run.size());
+Result<std::vector<Header>> PrepareRecords(Engine& engine, std::span<const HistoryVersion> run) {
+  std::vector<ExecutedBlock> blocks;
+  std::vector<const ExecutedBlock*> pointers;
+  blocks.reserve(run.size());
   for (const HistoryVersion& version : run) {
-    TF_ASSIGN(BlockPlan plan, PlanBlock(version.block, engine.workers()));
-    touched.insert(touched.end(), plan.key_hashes.begin(), plan.key_hashes.end());
-    plans.push_back(std::move(plan));
+    const BlockRecords& records = version.records->records;
+    TF_ASSIGN(std::vector<Update> updates, UpdatesOf(records.write_sets));
+    blocks.push_back({.block_hash = version.header.block,
+                      .transactions = &records.transactions,
+                      .outcomes = &records.outcomes,
+                      .events = &records.events,
+                      .write_sets = &records.write_sets,
+                      .updates = std::move(updates)});
+    pointers.push_back(&blocks.back());
   }
-  std::ranges::sort(touched);
-  touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
-  TF_ASSIGN(const std::unique_ptr<Pin> pin, engine.Prefetch(touched));
+  return engine.PrepareRun(pointers);
+}
 
-  Executor executor(engine.workers());
-  std::vector<std::unique_ptr<PendingBlock>> executed;
-  std::vector<const PendingBlock*> pending;
-  for (const BlockPlan& plan : plans) {
-    Reads reads{.version = Previous(run.front().header.version)};
-    TF_ASSIGN(reads.values, engine.ReadTip(plan.read_hashes));
-    TF_ASSIGN(executed.emplace_back(), executor.Execute(plan, std::move(reads)));
-    pending.push_back(executed.back().get());
+Result<std::vector<Header>> PrepareBlocks(Engine& engine, std::span<const HistoryVersion> run,
+                                          const RunExecutor& execute) {
+  if (!execute) {
+    return Error(Code::kInvalid, "the history holds blocks that this program cannot execute");
   }
-  TF_ASSIGN(const std::vector<AppliedBlock> applied, PrepareBlocks(engine, pending));
+  std::vector<BlockPointer> blocks;
+  blocks.reserve(run.size());
+  for (const HistoryVersion& version : run) blocks.push_back(version.block);
+  return execute(engine, blocks);
+}
+
+Status PrepareRun(Engine& engine, std::span<const HistoryVersion> run, const RunExecutor& execute) {
+  TF_ASSIGN(const std::vector<Header> headers, run.front().records
+                                                   ? PrepareRecords(engine, run)
+                                                   : PrepareBlocks(engine, run, execute));
   for (std::size_t i = 0; i < run.size(); ++i) {
-    if (applied[i].header == run[i].header) continue;
+    if (headers[i] == run[i].header) continue;
     return Error(Code::kMismatch,
                  "replaying version {} gave a header that is not the certified one",
                  Number(run[i].header.version));
@@ -71,7 +78,7 @@ Status ReplayHistory(Engine& engine, std::span<const HistoryVersion> versions,
     if (policy.certificate_of) {
       TF_ASSIGN(certificate, policy.certificate_of(run.back()));
     }
-    TF_TRY(PrepareRun(engine, run));
+    TF_TRY(PrepareRun(engine, run, policy.execute));
     TF_TRY(engine.Commit(run.back().header, certificate));
   }
   return {};

@@ -4,12 +4,19 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "sync/source.h"
 
 namespace tallyfold {
 
+// Executes consecutive blocks on top of the engine's newest prepared version, and prepares them.
+using RunExecutor =
+    std::function<Result<std::vector<Header>>(Engine&, std::span<const BlockPointer>)>;
+
 struct ReplayPolicy {
+  // Versions that come with their records need none.
+  RunExecutor execute;
   // The engine's. It sets how much may be prepared and not yet committed.
   std::uint64_t memory_bytes = 0;
   // What a marker at this version holds as its evidence. If unset, that is nothing.

@@ -2,11 +2,17 @@
 
 namespace tallyfold {
 
+std::size_t HistoryVersion::content_bytes() const {
+  if (!records) return block->transactions.bytes().size();
+  const auto& [transactions, outcomes, events, write_sets] = records->records;
+  return transactions.bytes().size() + outcomes.bytes().size() + events.bytes().size() +
+         write_sets.bytes().size();
+}
+
 std::size_t HistoryBatch::bytes() const {
   std::size_t total = 0;
   for (const HistoryVersion& version : versions) {
-    total += kHeaderBytes + version.block->transactions.bytes().size() +
-             version.path.size() * sizeof(Hash);
+    total += kHeaderBytes + version.content_bytes() + version.path.size() * sizeof(Hash);
   }
   return total;
 }

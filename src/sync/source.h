@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "settlement/block.h"
+#include "merkle/ordered_block.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -54,13 +54,19 @@ struct HistoryRequest {
   Version last{};
   Version anchor{};
   std::size_t limit_bytes = 0;
-  bool prove_each = false;  // A path for every version, and not only for the batch's last.
+  bool prove_each = false;    // A path for every version, and not only for the batch's last.
+  bool with_records = false;  // In place of blocks. Only a source in this process can give them.
 };
 
 struct HistoryVersion {
   Header header;
   BlockPointer block;
   AnchorPath path;
+  // If set, there is no block. Records need no execution, so they suit any program's transactions.
+  std::shared_ptr<const VersionRecords> records;
+
+  // Of the block's transactions, or of all the records.
+  std::size_t content_bytes() const;
 };
 
 inline constexpr std::size_t kMaxBatchVersions = 256;

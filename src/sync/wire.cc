@@ -73,6 +73,41 @@ AnchorPath ReadPath(Reader& reader, const AnchorPath& previous) {
   return path;
 }
 
+HistoryVersion ReadVersionWithBlock(Reader& reader, const Header& parent) {
+  HistoryVersion version{ReadHeader(reader)};
+  version.block = MakeBlock(version.header.version, parent.block, reader.ReadByteList());
+  return version;
+}
+
+HistoryVersion ReadVersionWithRecords(Reader& reader, const Header& /*parent*/) {
+  Result<VersionRecords> records = DecodeVersionRecords(reader.ReadBytes());
+  if (!records.ok()) {
+    reader.Fail();
+    return {};
+  }
+  HistoryVersion version{records->header};
+  version.records = std::make_shared<const VersionRecords>(*std::move(records));
+  return version;
+}
+
+Result<HistoryBatch> DecodeBatch(std::string_view bytes,
+                                 HistoryVersion (*read_version)(Reader&, const Header&)) {
+  Reader reader(bytes);
+  HistoryBatch batch;
+  batch.parent = ReadHeader(reader);
+  const std::size_t count = reader.ReadCount(kHeaderBytes);
+  if (count == 0 || count > kMaxBatchVersions) reader.Fail();
+  const HistoryVersion parent{.header = batch.parent};
+  while (reader.ok() && batch.versions.size() < count) {
+    const HistoryVersion& previous = batch.versions.empty() ? parent : batch.last();
+    HistoryVersion version = read_version(reader, previous.header);
+    version.path = ReadPath(reader, previous.path);
+    batch.versions.push_back(std::move(version));
+  }
+  TF_TRY(reader.Finish("history"));
+  return batch;
+}
+
 void PutFields(std::string&, const DescribeRequest&) {}
 void ReadFields(Reader&, DescribeRequest&) {}
 
@@ -230,8 +265,12 @@ std::string Encode(const HistoryBatch& batch) {
   const AnchorPath no_path;
   const AnchorPath* previous = &no_path;
   for (const HistoryVersion& version : batch.versions) {
-    out += EncodeHeader(version.header);
-    PutByteList(out, version.block->transactions);
+    if (version.records) {
+      PutBytes(out, EncodeVersionRecords(*version.records));
+    } else {
+      out += EncodeHeader(version.header);
+      PutByteList(out, version.block->transactions);
+    }
     PutPath(out, version.path, *previous);
     previous = &version.path;
   }
@@ -239,22 +278,11 @@ std::string Encode(const HistoryBatch& batch) {
 }
 
 Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes) {
-  Reader reader(bytes);
-  HistoryBatch batch;
-  batch.parent = ReadHeader(reader);
-  const std::size_t count = reader.ReadCount(kHeaderBytes);
-  if (count == 0 || count > kMaxBatchVersions) reader.Fail();
-  const HistoryVersion parent{.header = batch.parent};
-  while (reader.ok() && batch.versions.size() < count) {
-    const HistoryVersion& previous = batch.versions.empty() ? parent : batch.last();
-    HistoryVersion version;
-    version.header = ReadHeader(reader);
-    version.block = MakeBlock(version.header.version, previous.header.block, reader.ReadByteList());
-    version.path = ReadPath(reader, previous.path);
-    batch.versions.push_back(std::move(version));
-  }
-  TF_TRY(reader.Finish("history"));
-  return batch;
+  return DecodeBatch(bytes, ReadVersionWithBlock);
+}
+
+Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes) {
+  return DecodeBatch(bytes, ReadVersionWithRecords);
 }
 
 std::string Encode(const AnchoredRecords& records) {

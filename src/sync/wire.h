@@ -36,6 +36,8 @@ Result<SnapshotHead> DecodeSnapshotHead(std::string_view bytes);
 // Key hashes and block hashes are not sent. These two compute them.
 Result<Chunk> DecodeChunk(std::string_view bytes);
 Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
+// For a batch whose versions have records in place of blocks.
+Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes);
 Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
 
 void PutCommitted(std::string& out, const Committed& committed);

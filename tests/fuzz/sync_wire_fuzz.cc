@@ -23,7 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(wire::Encode(*chunk) == bytes);
     std::ignore = CheckChunk(*chunk, Prefix{}, Header{});
   }
-  if (const auto batch = wire::DecodeHistoryBatch(bytes); batch.ok()) {
+  for (const auto& batch : {wire::DecodeHistoryBatch(bytes), wire::DecodeRecordsBatch(bytes)}) {
+    if (!batch.ok()) continue;
     TF_CHECK(wire::Encode(*batch) == bytes);
     const Header& last = batch->last().header;
     std::ignore =

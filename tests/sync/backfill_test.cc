@@ -8,7 +8,7 @@ namespace {
 
 Status FillIn(TestNode& node, Sources sources) {
   SyncSession session(node.runtime(), std::move(sources), SmallSyncOptions());
-  return Backfill(session, node.engine(), node.disk(), node.options());
+  return Backfill(session, node.engine(), node.disk(), node.options(), ExecuteRun);
 }
 
 void SyncAt(TestNode& node, ServingLedger& ledger, Version version) {

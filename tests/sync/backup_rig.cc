@@ -10,6 +10,7 @@ BackupContext ContextOf(TestNode& node) {
           .runtime = &node.runtime(),
           .directory = kBackups,
           .sync = SmallSyncOptions(),
+          .execute = ExecuteRun,
           .check_certificate = CheckTestCertificate,
           .confirm_earlier = [](const Committed& anchor, std::span<const Hash> path) {
             return fmt::format("{} hashes below {}", path.size(), Number(anchor.header.version));

@@ -229,10 +229,10 @@ Status SyncUpTo(TestNode& node, Sources sources, const Header& anchor, const Syn
   if (engine.phase() != Phase::kLive) TF_TRY(SyncSnapshot(session, engine, TestSnapshotOptions()));
   const HistoryRange range{.after = engine.committed()->header.version, .anchor = anchor};
   TF_TRY(FetchHistory(session, range, [&](const HistoryBatch& batch) {
-    return ReplayHistory(engine, batch.versions,
-                         {node.options().memory_bytes, [](const HistoryVersion& version) {
-                            return TestCertificate(version.header);
-                          }});
+    return ReplayHistory(
+        engine, batch.versions,
+        {ExecuteRun, node.options().memory_bytes,
+         [](const HistoryVersion& version) { return TestCertificate(version.header); }});
   }));
   session.ReleaseLease();
   return {};

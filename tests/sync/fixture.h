@@ -11,6 +11,7 @@
 #include <string>
 
 #include "disk/fault_disk.h"
+#include "settlement/block_run.h"
 #include "support/expect.h"
 #include "support/model.h"
 #include "sync/remote_source.h"

@@ -109,7 +109,8 @@ TEST(Ordering, ABatchThatOutgrowsTheMemoryIsCommittedInRuns) {
         ++markers;
         return TestCertificate(version.header);
       };
-      ASSERT_OK(ReplayHistory(node.engine(), batch->versions, {memory_bytes, certificate_of}));
+      ASSERT_OK(ReplayHistory(node.engine(), batch->versions,
+                              {ExecuteRun, memory_bytes, certificate_of}));
       EXPECT_EQ(markers > 1, memory_bytes == 1 << 20);
       EXPECT_OK(CheckTestCertificate(*node.engine().committed()));
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
@@ -144,7 +145,7 @@ TEST(Ordering, Gap25_StressOnRealThreads) {
     SyncSession session(*runtime, ledger.Peers(2), options);
     std::atomic<bool> filled = false;
     const auto backfill = runtime->Spawn("backfill", [&] {
-      EXPECT_OK(Backfill(session, node->engine(), node->disk(), node->options()));
+      EXPECT_OK(Backfill(session, node->engine(), node->disk(), node->options(), ExecuteRun));
       filled = true;
     });
     EXPECT_OK(SyncUpTo(*node, ledger.Peers(3), ledger.newest(), options));

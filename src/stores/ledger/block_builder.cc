@@ -45,12 +45,11 @@ void BlockBuilder::AddTransaction(std::string_view transaction, std::string_view
 }
 
 ExecutedBlock BlockBuilder::Build(const Hash& block_hash) const {
-  TF_CHECK(write_set_.empty());
   return {.block_hash = block_hash,
           .transactions = &records_.transactions,
           .outcomes = &records_.outcomes,
           .events = &records_.events,
-          .write_sets = &records_.write_sets,
+          .write_sets = write_set_.empty() ? &records_.write_sets : nullptr,
           .updates = *UpdatesOf(records_.write_sets)};
 }
 

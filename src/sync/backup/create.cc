@@ -207,7 +207,9 @@ class Writer {
   }
 
   Result<Manifest> Plan(const std::optional<Base>& base) {
-    Manifest plan{.newest = newest_, .piece_bytes = session_->piece_bytes()};
+    Manifest plan{.newest = newest_,
+                  .piece_bytes = session_->piece_bytes(),
+                  .with_records = !context_.execute};
     TF_ASSIGN(const Version floor, LowestFloor(Version{0}));
     std::optional<Version> snapshot;
     if (!base) {
@@ -287,7 +289,8 @@ class Writer {
     const HistoryRange range{
         .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
         .anchor = folder.manifest->newest.header,
-        .prove_each = true};
+        .prove_each = true,
+        .with_records = folder.manifest->with_records};
     if (range.after == range.anchor.version) return {};
     TF_TRY(Lease(range.after).status());
     return FetchHistory(*session_, range, [&](const HistoryBatch& batch) {

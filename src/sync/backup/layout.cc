@@ -14,13 +14,17 @@ namespace tallyfold::backup {
 namespace {
 
 constexpr std::string_view kMagic = "tallyfold-backup";
-// A manifest is written in the lowest format that can hold it.
 constexpr std::uint32_t kFirstFormat = 1;
-constexpr std::uint32_t kGenesisFormat = 2;
+constexpr std::uint32_t kNewestFormat = 2;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
 constexpr std::string_view kHistoryStart = "history-";
 constexpr std::size_t kVersionDigits = 20;
+
+// A manifest is written in the lowest format that can hold it.
+std::uint32_t FormatOf(const Manifest& manifest) {
+  return manifest.genesis || manifest.with_records ? kNewestFormat : kFirstFormat;
+}
 
 // Gives 0 for anything but digits. Callers check the name by spelling it again.
 std::uint64_t NumberIn(std::string_view name, std::size_t offset) {
@@ -84,12 +88,14 @@ void NoteMissingFiles(Folder& folder, bool has_records) {
 
 std::string EncodeManifest(const Manifest& manifest) {
   std::string out(kMagic);
-  PutFixed32(out, manifest.genesis ? kGenesisFormat : kFirstFormat);
+  PutFixed32(out, FormatOf(manifest));
   wire::PutCommitted(out, manifest.newest);
   PutVarint(out, Number(manifest.after));
   PutVarint(out, manifest.piece_bytes);
   PutBytes(out, manifest.snapshot ? wire::Encode(*manifest.snapshot) : "");
-  if (manifest.genesis) PutBytes(out, wire::Encode(*manifest.genesis));
+  if (FormatOf(manifest) == kFirstFormat) return out;
+  PutBytes(out, manifest.genesis ? wire::Encode(*manifest.genesis) : "");
+  PutByte(out, manifest.with_records);
   return out;
 }
 
@@ -97,22 +103,27 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
   Reader reader(bytes);
   if (reader.ReadRaw(kMagic.size()) != kMagic) reader.Fail();
   const std::uint32_t format = reader.ReadFixed32();
-  if (format > kGenesisFormat) {
+  if (format > kNewestFormat) {
     return Error(Code::kNewerFormat, "the backup has format {}, and this release reads {}", format,
-                 kGenesisFormat);
+                 kNewestFormat);
   }
   Manifest manifest;
   manifest.newest = wire::ReadCommitted(reader);
   manifest.after = Version{reader.ReadVarint()};
   manifest.piece_bytes = reader.ReadVarint();
   const std::string_view snapshot = reader.ReadBytes();
-  const std::string_view genesis = format == kGenesisFormat ? reader.ReadBytes() : "";
+  std::string_view genesis;
+  if (format > kFirstFormat) {
+    genesis = reader.ReadBytes();
+    manifest.with_records = reader.ReadBool();
+    if (genesis.empty() && !manifest.with_records) reader.Fail();
+  }
   if (format < kFirstFormat || manifest.after > manifest.version()) reader.Fail();
   TF_TRY(reader.Finish("backup manifest"));
   if (!snapshot.empty()) {
     TF_ASSIGN(manifest.snapshot, wire::DecodeSnapshotHead(snapshot));
   }
-  if (format == kGenesisFormat) {
+  if (!genesis.empty()) {
     TF_ASSIGN(manifest.genesis, wire::DecodeSnapshotHead(genesis));
   }
   return manifest;

@@ -33,6 +33,7 @@ struct Manifest {
   // Version 0 with its path, and no frontier. A backup has it if it has a snapshot, and its source
   // still held that version.
   std::optional<SnapshotHead> genesis;
+  bool with_records = false;  // Its history has each version's records, in place of its block.
 
   Version version() const { return newest.header.version; }
   // The header of version 0, if the manifest has it anywhere.

@@ -86,7 +86,9 @@ Status ProveSnapshot(const BackupContext& context, const Folder& folder) {
 
 Result<HistoryBatch> ProveHistoryFile(Disk& disk, const Folder& folder, const HistoryFile& file) {
   const std::string path = folder.PathOf(file.name());
-  TF_ASSIGN(HistoryBatch batch, ReadFile(disk, path, wire::DecodeHistoryBatch));
+  const auto decode =
+      folder.manifest->with_records ? wire::DecodeRecordsBatch : wire::DecodeHistoryBatch;
+  TF_ASSIGN(HistoryBatch batch, ReadFile(disk, path, decode));
   const HistoryRequest request{.after = file.after, .last = file.last, .prove_each = true};
   TF_TRY(CheckHistory(batch, request, folder.manifest->newest.header).During(path));
   if (batch.last().header.version != file.last) return Error(Code::kCorrupt, "{} is short", path);

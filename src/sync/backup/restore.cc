@@ -74,7 +74,7 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   std::optional<Committed> later;
   if (options.go_back) {
     TF_TRY(backup::CheckCanGoOnFrom(context, folders, version));
-    TF_TRY(options.confirm_overwrite(backup::ConsequenceOfGoingBack(version, newest.version)));
+    TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, newest.version)));
   } else {
     later = backup::NewestAbove(folders, version);
     if (newest.version > (later ? later->header.version : version)) {

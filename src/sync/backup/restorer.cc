@@ -132,7 +132,7 @@ class Restorer {
 
   // Data is given up only for a backup that is whole.
   Status StartOver() {
-    if (others_) TF_TRY(options_.confirm_overwrite(ConsequenceOfDiscarding(*others_)));
+    if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_ && others_->committed && options_.before_discard) {
       TF_TRY(options_.before_discard(*others_->committed));
@@ -225,7 +225,8 @@ class Restorer {
     const Folder& folder = *leg.folder;
     const Version start = engine.committed()->header.version;
     if (start >= leg.last) return {};
-    const ReplayPolicy policy{engine_options_.memory_bytes, [&](const HistoryVersion& version) {
+    const ReplayPolicy policy{context_.execute, engine_options_.memory_bytes,
+                              [&](const HistoryVersion& version) {
                                 return CertificateOf(version.header, version.path, folder);
                               }};
     return ReadHistory(context_, folder, start, leg.last, [&](const HistoryBatch& batch) -> Status {
@@ -255,6 +256,11 @@ class Restorer {
 };
 
 }  // namespace
+
+Status AskToGiveUp(const RestoreOptions& options, const std::string& consequence) {
+  return options.confirm_overwrite ? options.confirm_overwrite(consequence)
+                                   : Status(Code::kExists, consequence);
+}
 
 Result<Restored> RestoreVersion(const BackupContext& context, const RestoreOptions& options,
                                 std::span<Folder> folders, Version version,

@@ -14,11 +14,15 @@
 
 #include <optional>
 #include <span>
+#include <string>
 
 #include "sync/backup/backup.h"
 #include "sync/backup/layout.h"
 
 namespace tallyfold::backup {
+
+// Succeeds if the options agree to the consequence.
+Status AskToGiveUp(const RestoreOptions& options, const std::string& consequence);
 
 // The folders are finished, and their manifests are checked. If a file turns out to be bad, it
 // notes that in its folder and takes another route, for as long as there is one.

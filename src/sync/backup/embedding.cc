@@ -1,0 +1,61 @@
+// The calls of tallyfold/backup.h, for a program that has its own transactions and certificates.
+
+#include "base/check.h"
+#include "sync/backup/backup.h"
+#include "sync/engine_source.h"
+
+namespace tallyfold {
+namespace {
+
+Result<BackupContext> ContextOf(const Backups& backups) {
+  if (!backups.disk || !backups.runtime || backups.directory.empty() ||
+      !backups.check_certificate) {
+    return Error(Code::kInvalid,
+                 "backups need a disk, a runtime, a directory and a check of certificates");
+  }
+  return BackupContext{
+      .disk = backups.disk,
+      .runtime = backups.runtime,
+      .directory = backups.directory,
+      // An engine in this process that cannot answer now will be no better in a moment.
+      .sync = {.memory_bytes = backups.memory_bytes, .pool = {.patience = {}}},
+      .check_certificate = backups.check_certificate,
+      .confirm_earlier = [](const Committed&, std::span<const Hash>) { return std::string(); }};
+}
+
+// Keeps the engine from pruning. Null if it has no version.
+Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine) {
+  while (const CommitPoint floor = engine.floor()) {
+    const Result<std::shared_ptr<const Snapshot>> oldest = engine.ReadAt(*floor);
+    Result<std::unique_ptr<Pin>> lease = oldest.ok() ? (*oldest)->Lease() : oldest.status();
+    if (lease.status().code() != Code::kPruned || engine.floor() == floor) return lease;
+  }
+  return std::unique_ptr<Pin>();
+}
+
+}  // namespace
+
+Result<BackupSummary> CreateBackup(const Backups& backups, const Engine& source,
+                                   const CreateOptions& options) {
+  TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  TF_ASSIGN(const std::unique_ptr<Pin> history, HoldHistory(source));
+  return CreateBackup(context, OneSource(std::make_unique<EngineSource>("the engine", source)),
+                      options);
+}
+
+Result<std::vector<BackupSummary>> ListBackups(const Backups& backups) {
+  TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  return ListBackups(context);
+}
+
+Result<std::vector<BackupSummary>> VerifyBackups(const Backups& backups) {
+  TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  return VerifyBackups(context);
+}
+
+Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& options) {
+  TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  return RestoreBackup(context, options);
+}
+
+}  // namespace tallyfold
