@@ -108,15 +108,4 @@ Status WriteNewFile(const Path& path, std::string_view contents, Secrecy secrecy
   return SyncParent(path);
 }
 
-Path MountPointOf(const Path& path) {
-  for (Path candidate = AbsolutePath(path);; candidate = candidate.parent_path()) {
-    if (!candidate.has_relative_path()) return candidate;
-    struct statx facts{};
-    if (statx(AT_FDCWD, candidate.c_str(), 0, 0, &facts) == 0 &&
-        (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
-      return candidate;
-    }
-  }
-}
-
 }  // namespace tallyfold

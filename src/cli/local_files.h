@@ -28,7 +28,4 @@ Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy = Secrecy::k
 Status WriteNewFile(const Path& path, std::string_view contents,
                     Secrecy secrecy = Secrecy::kPublic);
 
-// Where the file system that holds `path`, or would hold it, is mounted.
-Path MountPointOf(const Path& path);
-
 }  // namespace tallyfold

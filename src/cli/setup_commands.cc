@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "cli/cluster/permits.h"
 #include "cli/config/member_setup.h"
+#include "cli/config/mounts.h"
+#include "cli/config/storage_checks.h"
 #include "cli/console.h"
 #include "cli/host/member_process.h"
 #include "cli/program.h"
@@ -78,7 +80,9 @@ Status Init(const MemberArguments& arguments) {
     if (!arguments.data_dir.empty()) config.data_dir = AbsolutePath(arguments.data_dir);
     const Path data_dir = directory / config.data_dir;
     TF_TRY(MakeDirectories(data_dir));
-    if (MountPointOf(data_dir) != MountPointOf(directory)) config.volume = MountPointOf(data_dir);
+    TF_ASSIGN(const Path data_volume, VolumeOf(data_dir));
+    TF_ASSIGN(const Path config_volume, VolumeOf(directory));
+    if (data_volume != config_volume) config.volume = data_volume;
     if (arguments.new_ledger && role == Role::kValidator) TF_TRY(DeclareNewLedger(data_dir));
   }
   if (!Exists(directory / kClientDirectory)) {
@@ -98,6 +102,7 @@ Status Init(const MemberArguments& arguments) {
 
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   for (const Member& member : setup.network.members) {
     TF_TRY(CheckMemberCertificate(member.endpoint.certificate).During(member.endpoint.name));
   }
