@@ -7,6 +7,7 @@
 #include "disk/memory_disk.h"
 #include "replica/permit.h"
 #include "replica/wrong_state.h"
+#include "settlement/block_run.h"
 #include "sync/engine_source.h"
 #include "tallyfold/directory.h"
 
@@ -310,6 +311,7 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
 BackupContext Cluster::BackupContextOf(Disk& disk) const {
   BackupContext context{&disk, &runtime_, kBackupDirectory, {.requests = 2}};
   context.sync.pool.patience = milliseconds(100);
+  context.execute = ExecuteRun;
   context.check_certificate = [this](const Committed& committed) {
     return CheckCommitted(genesis_, committed);
   };

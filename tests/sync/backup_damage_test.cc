@@ -184,6 +184,18 @@ TEST(BackupClaims, AnotherOpeningStateIsRefusedAtAnyVersion) {
   });
 }
 
+TEST(BackupClaims, AFileThatWasDamagedWhileItsBackupLayUnfinishedIsNotKept) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ASSERT_OK(node.disk().Rename(FolderOf(6) + "/manifest", FolderOf(6) + "/plan"));
+    ASSERT_OK(node.disk().FlipStoredBit("chunk-5"));
+    ASSERT_OK(Create(node, ledger));
+    ASSERT_OK(VerifyBackups(ContextOf(node)));
+  });
+}
+
 TEST(BackupClaims, DroppingAnUnfinishedBackupKeepsOthersFiles) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40});

@@ -5,7 +5,7 @@
 //
 //   stopped during          the folder holds       the next run
 //   planning                nothing                plans again
-//   copying or reading back a plan and some files  copies the rest, if the source still has it
+//   copying                 a plan and some files  copies the rest, if the source still has it
 //   renaming the plan       a plan or a manifest   finds nothing left to copy
 
 #include <algorithm>
@@ -93,7 +93,7 @@ class Writer {
     if (last.finished) return {};
 
     Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
-    if (resumed.ok()) resumed = Finish();
+    if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
     return last.manifest && !IsWorthAnotherPlan(resumed) ? resumed : DropLast();
   }
 
@@ -249,14 +249,14 @@ class Writer {
     folder.path = JoinPath(context_.directory, folder.name());
     TF_ASSIGN(folder.manifest, Plan(base));
     TF_TRY(CreateDirectories(disk_, folder.path));
-    TF_TRY(WriteCheckedFile(disk_, folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
+    TF_TRY(Write(folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
     folders_.push_back(std::move(folder));
-    return Finish();
+    return Finish(/*is_resumed=*/false);
   }
 
   // Copies what the last folder lacks. History goes first, because it is what a source with a
   // retention window loses first.
-  Status Finish() {
+  Status Finish(bool is_resumed) {
     Folder& folder = folders_.back();
     const Version after = folder.manifest->after;
     TF_TRY(CopyHistory(folder));
@@ -266,7 +266,7 @@ class Writer {
 
     Folder written = folder;
     if (!ReadFolder(disk_, written)) return Missing(folder.PathOf(kPlanFile));
-    TF_TRY(CheckFolder(context_, written, Scrutiny::kChecksums));
+    TF_TRY(is_resumed ? CheckFolder(context_, written, Scrutiny::kChecksums) : written.damage);
     TF_TRY(disk_.Rename(folder.PathOf(kPlanFile), folder.PathOf(kManifestFile)));
     TF_TRY(disk_.SyncDirectory(folder.path));
     NoteGapBefore(after);
@@ -285,6 +285,12 @@ class Writer {
     if (saved > Next(reached)) gap_ = {gap_ ? gap_->first : Next(reached), Previous(saved)};
   }
 
+  // Each file is read back. One bad write is no reason to end a run that may have taken hours.
+  Status Write(const std::string& path, std::string_view contents) {
+    const Status written = WriteCheckedFile(disk_, path, contents);
+    return written.code() == Code::kIo ? WriteCheckedFile(disk_, path, contents) : written;
+  }
+
   Status CopyHistory(const Folder& folder) {
     const HistoryRange range{
         .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
@@ -295,7 +301,7 @@ class Writer {
     TF_TRY(Lease(range.after).status());
     return FetchHistory(*session_, range, [&](const HistoryBatch& batch) {
       const HistoryFile file{.after = batch.parent.version, .last = batch.last().header.version};
-      return WriteCheckedFile(disk_, folder.PathOf(file.name()), wire::Encode(batch));
+      return Write(folder.PathOf(file.name()), wire::Encode(batch));
     });
   }
 
@@ -303,9 +309,9 @@ class Writer {
     const Header& header = folder.manifest->snapshot->header;
     session_->HoldLease(header.version);
     TF_ASSIGN(const AnchoredRecords records, FetchRecords(*session_, header.version, header));
-    TF_TRY(WriteCheckedFile(disk_, folder.PathOf(kRecordsFile), wire::Encode(records)));
+    TF_TRY(Write(folder.PathOf(kRecordsFile), wire::Encode(records)));
     return FetchChunks(*session_, header, folder.chunks, [&](const Chunk& chunk) {
-      return WriteCheckedFile(disk_, folder.PathOf(NameOf(chunk.prefix)), wire::Encode(chunk));
+      return Write(folder.PathOf(NameOf(chunk.prefix)), wire::Encode(chunk));
     });
   }
 

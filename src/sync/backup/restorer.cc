@@ -114,7 +114,14 @@ class Restorer {
     return own_work ? WriteRecord() : disk_.SyncDirectory(directory_);
   }
 
-  Status WriteRecord() { return WriteRestoreRecord(disk_, directory_, first_header(), version_); }
+  // One bad write costs only time here, as it does in the stores.
+  Status WriteRecord() {
+    const auto write = [&] {
+      return WriteRestoreRecord(disk_, directory_, first_header(), version_);
+    };
+    const Status written = write();
+    return written.code() == Code::kIo ? write() : written;
+  }
 
   // Leaves a route whose files have all been read through and found whole.
   Status ProveRoute() {
