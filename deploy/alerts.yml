@@ -24,6 +24,7 @@ groups:
       - alert: TallyfoldCommitsStalled
         expr: >-
           max without (cause) (tallyfold_stalled) == 1
+          or (max without (state) (tallyfold_state{state="starting"}) == 1 and tallyfold_uptime_seconds > 300)
           or (tallyfold_ordered_version > tallyfold_committed_version and changes(tallyfold_committed_version[1m]) == 0)
         for: 1m
         labels: {severity: page}

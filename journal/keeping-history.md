@@ -48,6 +48,8 @@ A stalled node still shows `serving`, because it still answers reads and program
 - We took the engine's repair to be harmless when it fails. It falls back to rebuilding a whole store after checking
   that peers reach back to the first version, and an empty first version passes that check with no peer. With one
   empty block before the flipped bit, the new test could read 0 of 101 versions. It now probes the first version that has transactions.
+- With the discarding gone, 6 of 84 bits flipped on the only full node still stranded it. All were in the index of the
+  opening state, which its peers had pruned. That state is in the genesis file, so a repair now takes it from there, and none of 84 did.
 - The engine also deleted an attached archive that would not open.
 - Filling in history first checked the free space every 32 versions. On the simulated disk that let it come within
   12 KB of full, since each version pads a sector in 22 stores. The stride now follows the margin.

@@ -209,6 +209,9 @@ void Committer::Convict(HaltReason reason, const Header& own, const Header& sign
                           reason == HaltReason::kContradicted ? "committed" : "computed",
                           describe(own), others.votes.size(), describe(signed_header)),
               own, others};
+  if (own.version == Version{1} && own.parent != signed_header.parent) {
+    verdict_->message += ". Their genesis has another opening state than this node's";
+  }
 }
 
 void Committer::NoteReplacements(const Chain::Reached& reached) {

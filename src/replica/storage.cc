@@ -9,6 +9,7 @@
 #include "replica/resync_request.h"
 #include "settlement/block_run.h"
 #include "sync/backfill.h"
+#include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
 #include "sync/snapshot_sync.h"
@@ -104,7 +105,8 @@ Status Storage::Repair(const std::vector<NodeId>& peers) {
   const std::optional<Committed> committed = stores.committed();
   if (!committed || peers.empty()) return stores.Repair(nullptr);
   const Session session = NewSyncSession(peers);
-  PeerRepair repair(*session, committed->header);
+  PeerRepair from_peers(*session, committed->header);
+  GenesisRepair repair(from_peers, context_.genesis.state, context_.runtime);
   return stores.Repair(&repair);
 }
 

@@ -43,6 +43,19 @@ TEST(Genesis, AnotherOpeningStateIsNeverServed) {
           });
 }
 
+TEST(Genesis, AnotherOpeningStateIsNamedWhenVersionOneHaltsIt) {
+  RunWith([](Genesis& genesis) { genesis.state = GenesisOf({{"m/ledger", "simulated"}}); },
+          [](Scenario& s) {
+            s.Pay(kA);
+            s.AwaitState(kFollower, ReplicaState::kHalted);
+            EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("another opening state"));
+          },
+          [](Scenario& s) {
+            s.AwaitState(kFollower, ReplicaState::kHalted);
+            EXPECT_OK(s.replica(kFollower)->Resync());
+          });
+}
+
 TEST(Genesis, AnotherLedgerIsNamedAndNothingOfItIsBuilt) {
   RunWith([](Genesis& genesis) { genesis.ledger_id = "other"; },
           [](Scenario& s) {

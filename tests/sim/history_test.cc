@@ -142,6 +142,29 @@ TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
   });
 }
 
+TEST(History, AFlippedBitInAnyKindOfFileLeavesTheOnlyKeeperServing) {
+  for (const char* const path : {"/base_index_", "/base_0", "/merkle/", "/accumulator/",
+                                 "/metadata/", "/write_sets/", "/marker.0"}) {
+    SCOPED_TRACE(path);
+    const auto adjust = [](ReplicaOptions& options) {
+      options.engine.scrub_bytes_per_second = options.self == kD ? 64 << 20 : 0;
+      if (options.self != kD) options.engine.retained_versions = 10;
+    };
+    Scenario::Run({.adjust_replica = adjust}, [&](Scenario& s) {
+      s.BringAll();
+      const Version last = s.Pay(kA, 40);
+      s.AwaitServing({kD}, last);
+      s.Sleep(seconds(2));
+      s.Stop(kD, Ending::kClean);
+      ASSERT_OK(s.disk(kD).FlipStoredBit(path));
+      s.Start(kD);
+      s.Sleep(seconds(5));
+      s.AwaitServing({kD}, s.Pay(kA));
+      EXPECT_GE(ReadAll(s, kD, last), Number(last) - 1);
+    });
+  }
+}
+
 TEST(History, ALostStoreThatNobodyCanReplaceLeavesTheOthersAlone) {
   RunWithKeepers({kD}, [](Scenario& s) {
     const Version last = s.Pay(kA, 100);
