@@ -73,6 +73,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a commit p99 above 100 ms"
 
+      - alert: TallyfoldCertificateExpires
+        expr: tallyfold_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that expires within 30 days"
+
       - alert: TallyfoldDiskFaults
         expr: increase(tallyfold_rollbacks_total[1h]) + increase(tallyfold_repairs_total[1h]) > 0
         labels: {severity: ticket}

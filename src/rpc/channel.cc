@@ -4,6 +4,14 @@
 #include <grpcpp/security/credentials.h>
 
 namespace tallyfold {
+namespace {
+
+// gRPC also makes the second number the limit on unacknowledged TCP data. So a busy connection
+// notices a dead route that quickly, while idle ones exchange next to nothing.
+constexpr int kKeepaliveIntervalMs = 30'000;
+constexpr int kKeepaliveTimeoutMs = 2'000;
+
+}  // namespace
 
 std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsIdentity& identity) {
   grpc::ChannelArguments arguments;
@@ -16,8 +24,8 @@ std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsId
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);
   // Despite its name, this bounds one attempt to connect. A dead route fails sooner, by the limit
-  // on unacknowledged data. A slow handshake must be left to finish: when a whole network starts at
-  // once, attempts that are given up and made again keep every machine too busy to finish any.
+  // on unacknowledged data. A slow handshake must be left to finish, since attempts that are given
+  // up and made again keep a busy node busier.
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 30'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);

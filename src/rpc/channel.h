@@ -11,11 +11,6 @@
 
 namespace tallyfold {
 
-// gRPC also makes the second number the limit on unacknowledged TCP data. So a busy connection
-// notices a dead route that quickly, while thousands of idle ones exchange next to nothing.
-inline constexpr int kKeepaliveIntervalMs = 30'000;
-inline constexpr int kKeepaliveTimeoutMs = 2'000;
-
 // A connection of its own, made on first use, that accepts only the endpoint's certificate. An
 // empty identity connects anonymously.
 std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsIdentity& identity);

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "replica/wire.h"
 #include "rpc/server.h"
 #include "support/expect.h"
 
@@ -130,6 +131,33 @@ TEST_F(PeerTransportTest, CallsKeepTheirErrorsAndDoNotHoldUpMessages) {
   auto waiting = std::async([&] { return first.transport().Call(kSecond, "wait", kPatience); });
   first.Send(kSecond, "go on");
   EXPECT_EQ(*waiting.get(), "0:wait");
+}
+
+TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  first.Send(kSecond, "open the lane");
+  second.Await(1);
+  const std::string vote = *wire::Encode(wire::Ballot{});
+  first.Send(kSecond, std::string(128 << 20, 'x'));
+  first.Send(kSecond, vote);
+  const std::vector<std::string> arrived = second.Await(3);
+  ASSERT_EQ(arrived.size(), 3);
+  EXPECT_TRUE(arrived[1] == "0:" + vote);
+}
+
+TEST_F(PeerTransportTest, AMemberThatCannotBeDialledUsesEveryLaneOfTheLinkThatItMade) {
+  const ServerOptions hidden = OptionsOf(kSecond);
+  const ReservedPort nowhere;
+  members_[1].address = nowhere.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  TestMember second(hidden, *runtime_);
+  second.Send(kFirst, *wire::Encode(wire::Ballot{}));
+  first.Await(1);
+  first.Send(kSecond, "block");
+  EXPECT_THAT(second.Await(1), testing::ElementsAre("0:block"));
+  EXPECT_EQ(*first.transport().Call(kSecond, "sync", kPatience), "0:sync");
+  EXPECT_EQ(first.transport().Traffic()[1].link->connections, 3);
 }
 
 TEST_F(PeerTransportTest, ReachesAPeerAgainAfterEachRestart) {

@@ -69,6 +69,11 @@ class MemberProcess {
   ~MemberProcess() { Stop(); }
 
   Status Start() {
+    // It starts all the same, since the clock may be what is wrong.
+    if (const Status dates = validity_.Check(); !dates.ok()) {
+      runtime_.Log(Severity::kError,
+                   dates.During("members and clients will refuse this one").message());
+    }
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer() : StartReplica());
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),

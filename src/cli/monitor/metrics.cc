@@ -114,6 +114,17 @@ void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
   }
 }
 
+void AddLink(const v1::PeerStatus& peer, Metrics& metrics) {
+  const Labels labels{{"peer", peer.name()}};
+  metrics.Gauge("link_round_trip_seconds", "As TCP measures it.", peer.round_trip_seconds(),
+                labels);
+  metrics.Gauge("link_sent_bytes_per_second", "After compression, in the last whole second.",
+                peer.sent_bytes_per_second(), labels);
+  metrics.Gauge("link_backlog_bytes", "Queued, or sent and not yet acknowledged.",
+                peer.backlog_bytes(), labels);
+  metrics.Gauge("link_connections", "The link's TCP connections.", peer.connections(), labels);
+}
+
 void AddStorage(const v1::Storage& storage, Metrics& metrics) {
   if (storage.has_floor())
     metrics.Gauge("floor_version", "The oldest readable version.", storage.floor());
@@ -160,6 +171,9 @@ void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
 std::string MetricsText(const v1::NodeStatus& status) {
   Metrics metrics;
   AddStanding(status, metrics);
+  for (const v1::PeerStatus& peer : status.peers()) {
+    if (peer.linked()) AddLink(peer, metrics);
+  }
   if (status.has_storage()) AddStorage(status.storage(), metrics);
   if (status.history().has_held()) AddHistory(status.history(), metrics);
   for (const auto& [name, value] : status.counters()) {
@@ -179,7 +193,11 @@ std::string MetricsText(const v1::NodeStatus& status) {
 
 std::string StatusJson(const v1::NodeStatus& status) {
   google::protobuf::util::JsonPrintOptions options;
+#if GOOGLE_PROTOBUF_VERSION < 5026000
   options.always_print_primitive_fields = true;
+#else
+  options.always_print_fields_with_no_presence = true;
+#endif
   options.preserve_proto_field_names = true;
   std::string json;
   TF_CHECK(google::protobuf::util::MessageToJsonString(status, &json, options).ok());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <thread>
 
 #include "base/check.h"
@@ -103,6 +104,33 @@ std::string StoreLine(const v1::Storage::Store& store, const v1::NodeStatus& sta
   return line;
 }
 
+// The links that are likeliest to be the limit come first: those that are down, and then by
+// backlog.
+void AddLinks(const v1::NodeStatus& status, Lines& lines) {
+  constexpr std::size_t kMostShown = 12;
+  std::vector<v1::PeerStatus> peers(status.peers().begin(), status.peers().end());
+  std::erase_if(peers, [](const auto& peer) { return !peer.linked() && peer.problem().empty(); });
+  std::ranges::stable_sort(peers, std::greater(), [](const v1::PeerStatus& peer) {
+    return std::pair(!peer.linked(), peer.backlog_bytes());
+  });
+  const auto row = [](const auto&... cells) {
+    return fmt::format("{:<13}{:>12}{:>14}{:>12}  {}", cells...);
+  };
+  if (!peers.empty()) lines.push_back("\n" + row("LINK", "ROUND TRIP", "SENDS", "BACKLOG", "OVER"));
+  for (const v1::PeerStatus& peer : std::span(peers).first(std::min(peers.size(), kMostShown))) {
+    if (!peer.linked()) {
+      lines.push_back(Escape(fmt::format("{:<13}down: {}", peer.name(), peer.problem())));
+      continue;
+    }
+    lines.push_back(
+        row(Escape(peer.name()), fmt::format("{:.1f} ms", 1000 * peer.round_trip_seconds()),
+            FormatSize(peer.sent_bytes_per_second()) + "/s", FormatSize(peer.backlog_bytes()),
+            fmt::format("{} TCP{}", peer.connections(), peer.bbr() ? ", BBR" : "")));
+  }
+  if (peers.size() <= kMostShown) return;
+  lines.push_back(fmt::format("and {} more, which --json lists", peers.size() - kMostShown));
+}
+
 Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   Lines lines;
   const auto add = [&](std::string_view label, const std::string& text) {
@@ -170,7 +198,10 @@ class Watcher {
     if (arguments_.target.node.empty() && arguments_.target.config.empty()) return LookAtAll();
     TF_ASSIGN(const v1::NodeStatus status,
               client_.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()));
-    return arguments_.json ? Lines{StatusJson(status)} : Detail(status, Remember(status));
+    if (arguments_.json) return Lines{StatusJson(status)};
+    Lines lines = Detail(status, Remember(status));
+    AddLinks(status, lines);
+    return lines;
   }
 
  private:

@@ -154,8 +154,11 @@ function peerRow(peer) {
   const row = document.createElement("tr");
   row.append(
     element("td", peer.name),
-    element("td", peer.linked ? "open" : "closed", peer.linked ? "good" : "dim"),
+    element("td", peer.linked ? "open" : peer.problem || "closed", peer.linked ? "good" : "dim"),
     element("td", peer.silent_seconds === undefined ? "" : `${span(peer.silent_seconds)} ago`),
+    element("td", peer.linked ? `${(1000 * peer.round_trip_seconds).toFixed(1)} ms` : ""),
+    element("td", peer.linked ? `${size(peer.sent_bytes_per_second)}/s` : ""),
+    element("td", peer.linked ? size(peer.backlog_bytes) : ""),
     element("td", size(peer.sent_bytes)),
     element("td", size(peer.received_bytes)),
   );

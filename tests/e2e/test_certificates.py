@@ -1,0 +1,98 @@
+"""Certificates that their owners made themselves, which may lapse or be of no use to gRPC."""
+
+import datetime
+import json
+
+import harness
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
+from harness import block_lines, open_account, tallyfold, wait_for
+from tallyfold import Client
+from test_access import edit
+
+PEM = serialization.Encoding.PEM
+
+
+def reissue(cluster, holder, *, days_left=30, key=None, host="tallyfold", issuer="own"):
+    """Gives a member or the client a new identity, and lists it wherever the old one was."""
+    key = key or ec.generate_private_key(ec.SECP256R1())
+    now = datetime.datetime.now(datetime.UTC)
+    certificate = (
+        x509.CertificateBuilder()
+        .subject_name(x509.Name.from_rfc4514_string("CN=own"))
+        .issuer_name(x509.Name.from_rfc4514_string(f"CN={issuer}"))
+        .public_key(key.public_key())
+        .serial_number(1)
+        .not_valid_before(now - datetime.timedelta(days=60))
+        .not_valid_after(now + datetime.timedelta(days=days_left))
+        .add_extension(x509.SubjectAlternativeName([x509.DNSName(host)]), critical=False)
+        .sign(key, None if isinstance(key, ed25519.Ed25519PrivateKey) else hashes.SHA256())
+    )
+    directory, text = cluster.directory / holder, certificate.public_bytes(PEM).decode()
+    if holder != "client":
+        edit(cluster.directory / "genesis.toml", (directory / "tls.crt").read_text(), text)
+    (directory / "tls.crt").write_text(text)
+    plain = (serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    (directory / "tls.key").write_bytes(key.private_bytes(PEM, *plain))
+
+
+@pytest.fixture
+def stopped(make_cluster):
+    cluster = make_cluster(validators=1)
+    cluster.down()
+    return cluster
+
+
+def check(cluster, **options):
+    return tallyfold("config", "check", cluster.directory / "v0/node.toml", **options)
+
+
+def test_config_check_refuses_what_has_expired_or_grpc_would(stopped):
+    for holder, flaw, named in [
+        ("v0", {"days_left": -1}, "v0: the certificate expired at"),
+        ("stub1", {"days_left": -1}, "stub1: the certificate expired at"),
+        ("client", {"days_left": -1}, "tls.crt: the certificate expired at"),
+        ("v0", {"host": "ledger.example"}, "hostname mismatch"),
+        ("v0", {"issuer": "another"}, "self-signed"),
+        ("v0", {"key": ed25519.Ed25519PrivateKey.generate()}, "needs a key that is"),
+        ("client", {"key": ec.generate_private_key(ec.SECP256K1())}, "needs a key that is"),
+    ]:
+        reissue(stopped, holder, **flaw)
+        assert named in check(stopped, code=harness.INVALID).stderr
+        reissue(stopped, holder)
+        check(stopped)
+
+
+def test_what_config_check_passes_works(stopped):
+    reissue(stopped, "v0", key=ec.generate_private_key(ec.SECP384R1()))
+    reissue(stopped, "stub0", key=rsa.generate_private_key(65537, 2048))
+    reissue(stopped, "client", key=rsa.generate_private_key(65537, 2048))
+    check(stopped)
+    stopped.up()
+    with Client(stopped.directory) as client:
+        assert client.open("a").ok
+
+
+def test_an_expired_client_is_denied_and_told_why(stopped):
+    reissue(stopped, "client", days_left=-1)
+    stopped.up()
+    lines = block_lines([[open_account("a", 1)]])
+    for command in (("submit", "-"), ("get", "account", "a")):
+        assert "expired at" in stopped.run(*command, input=lines, code=harness.DENIED).stderr
+    assert stopped.converge()["version"] == 0
+
+
+def test_an_expired_member_is_named_at_both_ends(stopped):
+    reissue(stopped, "v0", days_left=-1)
+    for name in ("v0", "stub0"):
+        stopped.start(name)
+
+    def problems():
+        status = stopped.run("status", "--node", "stub0", "--json", code=None).stdout
+        return [peer["problem"] for peer in json.loads(status or '{"peers": []}')["peers"]]
+
+    wait_for(lambda: any("expired at" in problem for problem in problems()), "the stub to say why")
+    assert "down: the certificate expired at" in stopped.run("status", "--node", "stub0").stdout
+    assert "expired at" in stopped.log("stub0") and "expired at" in stopped.log("v0")

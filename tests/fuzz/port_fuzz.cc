@@ -1,0 +1,34 @@
+#include <string>
+
+#include "base/coding.h"
+#include "rpc/calls/grpc_text.h"
+#include "rpc/calls/service.h"
+#include "rpc/grpc_library.h"
+#include "rpc/links/lane.h"
+#include "tallyfold/v1/ledger.pb.h"
+
+using namespace tallyfold;
+
+// What the port decodes by itself: the pieces of a link, and the outside of a request.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  [[maybe_unused]] static const bool kConfigured = (ConfigureGrpc(), true);
+  static links::PieceCodec codec;
+  const std::string_view bytes(reinterpret_cast<const char*>(data), size);
+
+  constexpr std::size_t kMaxRecordBytes = 1 << 16;
+  const auto deliver = [](const links::RecordHeader& /*header*/, const std::string& body) {
+    TF_CHECK(body.size() <= kMaxRecordBytes);
+  };
+  links::LaneReader lane(kMaxRecordBytes);
+  for (Reader pieces(bytes); !pieces.done();) {
+    if (!lane.Add(pieces.ReadBytes(), codec, deliver).ok()) break;
+  }
+
+  std::ignore = ParseGrpcTimeout(bytes);
+  // Only a large request has its items counted.
+  std::string large(bytes);
+  large.resize(size + kSmallRequestBytes);
+  v1::SubmitRequest request;
+  std::ignore = ParseRequest(large, request);
+  return 0;
+}
