@@ -45,6 +45,14 @@ void Submitter::Submit(Request request) {
     ++context_.counters.submissions_overloaded;
     return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
   }
+  // Its answer would come late, and more than two thirds of the validators do not lag.
+  if (const Duration lag = lag_.Lag(context_.runtime.Now());
+      context_.is_validator() && lag > context_.timing.heartbeat) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded,
+                              "this validator commits {} ms after the others: ask another",
+                              lag / std::chrono::milliseconds(1)));
+  }
   Submission& submission = request.submission;
   const bool anonymous = submission.request == RequestId::kAnonymous;
   if (anonymous && !submission.whole_block_after) {
@@ -116,6 +124,7 @@ void Submitter::Drive(Time now, const Engine* engine) {
   }
   if (engine != nullptr) {
     const Version committed = committer_.chain().base().version;
+    lag_.Update(now, committed, acknowledged_);
     while (!placed_.empty() && placed_.begin()->first <= committed) {
       Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
     }

@@ -24,6 +24,7 @@
 
 #include "replica/committer.h"
 #include "replica/context.h"
+#include "replica/lag_meter.h"
 #include "replica/relay.h"
 
 namespace tallyfold::replica {
@@ -125,6 +126,7 @@ class Submitter {
   std::size_t live_bytes_ = 0;        // Of all but a large one.
   std::size_t large_bytes_ = 0;
   Version acknowledged_{};
+  LagMeter lag_;
   Time expire_at_ = Time::min();
 
   // The stream to the current term's stub.

@@ -1,9 +1,11 @@
 #include "rpc/client.h"
 
 #include <algorithm>
-#include <thread>
+#include <map>
 
 #include "base/check.h"
+#include "replica/replica.h"
+#include "rpc/attempts.h"
 #include "rpc/channel.h"
 #include "rpc/errors.h"
 
@@ -14,6 +16,13 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRestartAllowance = 2s;
+
+// An answer is late after twice the usual time, within these bounds, and more for a large request.
+constexpr Duration kLeastLateness = 100ms;
+constexpr Duration kFirstLateness = 500ms;
+constexpr Duration kLatenessPerByte = 250ns;
+// More would only add to the load of a network that is slow everywhere.
+constexpr std::size_t kMostAttemptsAtOnce = 4;
 
 enum class Prospect : std::uint8_t {
   kFinal,      // Every node would say the same.
@@ -41,63 +50,186 @@ Prospect ProspectOf(Code code) {
 }
 
 // Waiting would not change these, and no other node's error would say more.
-bool IsAboutTheLedger(Code code) {
-  return code == Code::kNotYetCommitted || code == Code::kPruned || code == Code::kDenied;
+bool IsAboutTheLedger(Code code) { return code == Code::kNotYetCommitted || code == Code::kPruned; }
+
+// Whatever kept a reply from being proved, it is no refusal of the request.
+Status AsFailedCheck(const Status& error) {
+  if (error.code() == Code::kNotYetCommitted) return {Code::kUnavailable, error.message()};
+  return ProspectOf(error.code()) == Prospect::kFinal ? Status(Code::kCorrupt, error.message())
+                                                      : error;
+}
+
+struct Answer {
+  Status status;
+  bool connected = false;
+  bool had_no_effect = false;
+};
+
+Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
+  const Status status = FromGrpc(reported);
+  if (!status.message().starts_with("failed to connect")) {
+    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code())};
+  }
+  // gRPC's account is a chain of causes, of which only the last is of use.
+  const std::size_t last = status.message().rfind(": ");
+  return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, node.address,
+                last == std::string::npos ? "" : status.message().substr(last)),
+          false, true};
 }
 
 }  // namespace
+
+// One request's way round the nodes.
+class Client::Tour {
+ public:
+  Tour(Client& client, const Errand& errand)
+      : client_(client), options_(client.options_), errand_(errand) {
+    channels_[client.current_] = client.channel_;
+    BeginRound();
+  }
+
+  Verdict Run() {
+    for (;;) {
+      if (Clock::now() >= start_at_) StartNext();
+      if (start_at_ == kNever && attempts_.size() == 0) return {failure_.status, in_doubt_};
+      const std::optional<Attempts::Ended> ended = attempts_.Await(start_at_);
+      if (!ended) continue;
+      Answer answer = AnswerOf(options_.nodes[ended->node], ended->status);
+      if (answer.status.ok() && Accept(*ended, answer))
+        return {{}, in_doubt_ || attempts_.size() > 0};
+      in_doubt_ = in_doubt_ || !answer.had_no_effect;
+      if (ProspectOf(answer.status.code()) == Prospect::kFinal) {
+        return {answer.status, in_doubt_ || attempts_.size() > 0};
+      }
+      NoteFailure(*ended, std::move(answer));
+    }
+  }
+
+ private:
+  static constexpr Clock::time_point kNever = Clock::time_point::max();
+
+  void BeginRound() {
+    round_ = options_.ranking->Order(options_.nodes, client_.current_, Clock::now());
+    std::ranges::reverse(round_);
+    std::erase_if(round_, [this](std::size_t node) { return attempts_.contains(node); });
+    round_is_new_ = true;
+    worth_waiting_ = false;
+  }
+
+  void StartNext() {
+    const Clock::time_point now = Clock::now();
+    const bool patient = options_.patience > 0s;
+    start_at_ = kNever;
+    if ((started_ && patient && now > give_up_at_) || attempts_.size() == kMostAttemptsAtOnce)
+      return;
+    if (round_.empty()) {
+      if (!IsWorthAnotherRound(now)) return;
+      start_at_ = now + pause_;
+      pause_ = std::min<Duration>(2 * pause_, 250ms);
+      return BeginRound();
+    }
+
+    const std::size_t node = round_.back();
+    round_.pop_back();
+    Channel& channel = channels_[node];
+    if (!channel) channel = OpenChannel(options_.nodes[node], options_.identity);
+    if (std::exchange(started_, true)) ++client_.retries_;
+    const Duration left = std::max<Duration>(give_up_at_ - now, options_.attempt_timeout / 4);
+    attempts_.Start(node, patient ? std::min(timeout_, left) : timeout_,
+                    [this, node, channel](grpc::ClientContext& context) {
+                      return errand_.send(node, channel, context);
+                    });
+    if (errand_.hedge) start_at_ = now + Lateness();
+  }
+
+  Duration Lateness() const {
+    const Duration late =
+        client_.usual_ ? std::max(2 * *client_.usual_, kLeastLateness) : kFirstLateness;
+    return late + kLatenessPerByte * errand_.bytes;
+  }
+
+  // Only the payer's own node may list it, so a denial says nothing of a node that is away.
+  bool IsConclusive(Code code) const {
+    return IsAboutTheLedger(code) || (code == Code::kDenied && !options_.outlast_outages);
+  }
+
+  bool IsWorthAnotherRound(Clock::time_point now) const {
+    const bool all_down = !failure_.connected && now - began_ > kRestartAllowance;
+    return worth_waiting_ && !IsConclusive(failure_.status.code()) &&
+           (!all_down || options_.outlast_outages) && now + pause_ <= give_up_at_;
+  }
+
+  bool Accept(const Attempts::Ended& ended, Answer& answer) {
+    const Clock::time_point now = Clock::now();
+    client_.current_ = ended.node;
+    client_.channel_ = channels_[ended.node];
+    if (const Status checked = errand_.check(ended.node); !checked.ok()) {
+      answer.status = AsFailedCheck(checked)
+                          .During("checking its reply")
+                          .During(options_.nodes[ended.node].name);
+      return false;
+    }
+    options_.ranking->NoteAnswered(options_.nodes[ended.node]);
+    for (const std::size_t outrun : attempts_.BeganBefore(ended.began)) {
+      options_.ranking->NoteSlow(options_.nodes[outrun], now);
+    }
+    const Duration took = now - ended.began;
+    client_.usual_ = client_.usual_ ? *client_.usual_ + (took - *client_.usual_) / 8 : took;
+    return true;
+  }
+
+  void NoteFailure(const Attempts::Ended& ended, Answer answer) {
+    const Clock::time_point now = Clock::now();
+    const Code code = answer.status.code();
+    if (!IsAboutTheLedger(code)) options_.ranking->NoteSlow(options_.nodes[ended.node], now);
+    // A new connection is tried at once, where an old one would wait before it reconnects.
+    channels_.erase(ended.node);
+    if (ended.node == client_.current_) client_.channel_.reset();
+    if (now - ended.began > timeout_ * 3 / 4) timeout_ = std::min<Duration>(2 * timeout_, 30s);
+    worth_waiting_ = worth_waiting_ || ProspectOf(code) == Prospect::kLater;
+    if (std::exchange(round_is_new_, false) || Weight(answer) >= Weight(failure_)) {
+      failure_ = std::move(answer);
+    }
+    start_at_ = now;
+  }
+
+  // How much an error says.
+  int Weight(const Answer& answer) const {
+    if (IsConclusive(answer.status.code())) return 3;
+    if (!answer.connected) return 0;
+    return answer.status.code() == Code::kDenied ? 1 : 2;
+  }
+
+  Client& client_;
+  const ClientOptions& options_;
+  const Errand& errand_;
+  const Clock::time_point began_ = Clock::now();
+  const Clock::time_point give_up_at_ = began_ + options_.patience;
+  Clock::time_point start_at_ = began_;  // Of the next attempt.
+  Duration timeout_ = options_.attempt_timeout;
+  Duration pause_ = 10ms;
+  bool started_ = false;
+  bool in_doubt_ = false;
+
+  // The round in hand.
+  std::vector<std::size_t> round_;  // The nodes still to ask, with the next at the back.
+  bool round_is_new_ = true;
+  bool worth_waiting_ = false;
+  Answer failure_;  // The error that says the most.
+
+  std::map<std::size_t, Channel> channels_;
+  Attempts attempts_;
+};
 
 Client::Client(ClientOptions options) : options_(std::move(options)) {
   TF_CHECK(!options_.nodes.empty());
   current_ = options_.first_node % options_.nodes.size();
 }
 
-Status Client::FailOver(const Attempt& attempt) {
-  const Clock::time_point start = Clock::now();
-  const Clock::time_point give_up = start + options_.patience;
-  const bool patient = options_.patience > 0s;
-  Duration timeout = options_.attempt_timeout;
-  for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 250ms)) {
-    Answer verdict;  // The error of this round that says the most.
-    bool worth_waiting = false;
-    for (std::size_t tried = 0; tried < options_.nodes.size(); ++tried) {
-      const Clock::time_point began = Clock::now();
-      const Duration left = std::max<Duration>(give_up - began, options_.attempt_timeout / 4);
-      Answer answer = AskCurrentNode(attempt, patient ? std::min(timeout, left) : timeout);
-      const Prospect prospect = ProspectOf(answer.status.code());
-      if (prospect == Prospect::kFinal) return answer.status;
-      worth_waiting = worth_waiting || prospect == Prospect::kLater;
-      if (Clock::now() - began > timeout * 3 / 4) timeout = std::min<Duration>(2 * timeout, 30s);
-      if (!IsAboutTheLedger(verdict.status.code()) && (answer.connected || !verdict.connected)) {
-        verdict = std::move(answer);
-      }
-
-      ++retries_;
-      current_ = (current_ + 1) % options_.nodes.size();
-      channel_.reset();
-      if (patient && Clock::now() > give_up) return verdict.status;
-    }
-    const bool all_down = !verdict.connected && Clock::now() - start > kRestartAllowance;
-    if (!worth_waiting || IsAboutTheLedger(verdict.status.code()) ||
-        (all_down && !options_.outlast_outages) || Clock::now() + pause > give_up) {
-      return verdict.status;
-    }
-    std::this_thread::sleep_for(pause);
-  }
+void Client::MoveTo(std::size_t node) {
+  if (std::exchange(current_, node) != node) channel_.reset();
 }
 
-Client::Answer Client::AskCurrentNode(const Attempt& attempt, Duration timeout) {
-  const Endpoint& node = options_.nodes[current_];
-  if (!channel_) channel_ = OpenChannel(node, options_.identity);
-  grpc::ClientContext context;
-  context.set_deadline(DeadlineAfter(timeout));
-  const Status status = FromGrpc(attempt(channel_, context));
-  if (!status.message().starts_with("failed to connect")) return {status.During(node.name), true};
-  // gRPC's account is a chain of causes, of which only the last is of use.
-  const std::size_t last = status.message().rfind(": ");
-  return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, node.address,
-                last == std::string::npos ? "" : status.message().substr(last)),
-          false};
-}
+Client::Verdict Client::FailOver(const Errand& errand) { return Tour(*this, errand).Run(); }
 
 }  // namespace tallyfold

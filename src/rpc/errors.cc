@@ -62,4 +62,8 @@ Status FromGrpc(const grpc::Status& status) {
   return {mapping == kMappings.end() ? Code::kInternal : mapping->code, message};
 }
 
+bool IsFromNode(const grpc::Status& status) {
+  return status.error_message().starts_with(CausePrefix(FromGrpc(status).code()));
+}
+
 }  // namespace tallyfold

@@ -11,5 +11,7 @@ namespace tallyfold {
 
 grpc::Status ToGrpc(const Status& status);
 Status FromGrpc(const grpc::Status& status);
+// Whether the node named the cause. gRPC's own errors say nothing of what the node did.
+bool IsFromNode(const grpc::Status& status);
 
 }  // namespace tallyfold

@@ -6,12 +6,14 @@
 #include "rpc/answers.h"
 #include "rpc/caller.h"
 #include "rpc/confirmations.h"
+#include "rpc/leaves.h"
 #include "rpc/messages.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
 #include "rpc/state_pages.h"
 #include "rpc/statement.h"
 #include "rpc/stream.h"
+#include "rpc/submission.h"
 #include "rpc/turnstile.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -32,6 +34,8 @@ CommitPoint VersionOf(const Request& request) {
 CommitPoint VersionOf(const v1::GetTransactionRequest& request) {
   return Version{request.version()};
 }
+
+CommitPoint VersionOf(const v1::GetLeavesRequest& request) { return Version{request.version()}; }
 
 Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
   ByteList transactions;
@@ -109,6 +113,7 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
     AddRead("/tallyfold.v1.Ledger/GetStatePage", &LedgerService::GetStatePage);
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
+    AddRead("/tallyfold.v1.Ledger/GetLeaves", &LedgerService::GetLeaves);
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
     AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
     AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
@@ -214,6 +219,11 @@ class LedgerService final : public StatusService {
     return AnswerTransaction(replica_, read.snapshot, request, read.claim, reply);
   }
 
+  Status GetLeaves(const Read& read, const v1::GetLeavesRequest& request,
+                   v1::GetLeavesReply& reply) {
+    return AnswerLeaves(replica_, read.snapshot, request, read.claim, reply);
+  }
+
   Status GetReceipt(const Read& read, const v1::GetReceiptRequest& request,
                     v1::GetReceiptReply& reply) {
     TF_TRY(CheckName("client", request.client()));
@@ -258,14 +268,12 @@ class LedgerService final : public StatusService {
     request = v1::SubmitRequest();
     TF_ASSIGN(const Acknowledgement done,
               replica_.Submit(std::move(submission), TimeLeft(context)));
-    reply.set_version(Number(done.version));
-    reply.mutable_receipts()->Reserve(static_cast<int>(done.receipts.size()));
-    for (const Receipt& receipt : done.receipts) ToMessage(receipt, *reply.add_receipts());
+    ToMessage(done, reply);
     return {};
   }
 
   Result<Submission> ToSubmission(const ServerCall& context, const v1::SubmitRequest& request) {
-    Submission submission;
+    Submission submission{.request = RequestId{request.request_id()}};
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
       if (request.has_after_version()) return Error(Code::kInvalid, "after_version needs as_block");
@@ -275,6 +283,7 @@ class LedgerService final : public StatusService {
     } else {
       TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
       submission.whole_block_after = newest->header().version;
+      if (submission.request == RequestId::kAnonymous) submission.request = NewRequestId();
     }
     return submission;
   }

@@ -151,12 +151,6 @@ void ToMessage(const Receipt& receipt, v1::Receipt& out) {
   out.set_outcome(ToMessage(receipt.outcome));
 }
 
-Status CheckReceiptCount(const v1::SubmitRequest& request, const v1::SubmitReply& reply) {
-  if (reply.receipts_size() == request.transactions_size()) return {};
-  return Error(Code::kCorrupt, "{} transactions got {} receipts", request.transactions_size(),
-               reply.receipts_size());
-}
-
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out) {
   TF_ASSIGN(const Transaction transaction, DecodeTransaction(records.transaction));
   ToMessage(transaction, *out.mutable_transaction());

@@ -35,8 +35,6 @@ v1::Outcome ToMessage(Outcome outcome);
 Result<Outcome> FromMessage(v1::Outcome outcome);
 
 void ToMessage(const Receipt& receipt, v1::Receipt& out);
-// kCorrupt unless the reply has one receipt for each transaction.
-Status CheckReceiptCount(const v1::SubmitRequest& request, const v1::SubmitReply& reply);
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out);
 
 // Checks the name, and gives the key that the state holds it under.

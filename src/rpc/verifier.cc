@@ -32,14 +32,12 @@ Status CheckEntry(const Hash& state_root, const v1::Key& key, const v1::Entry& e
   return Error(Code::kCorrupt, "the answer for {} is not what its proof shows", Quote(state_key));
 }
 
-Result<v1::ExecutedTransaction> ReadLeaf(std::string_view leaf) {
+Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
   Reader reader(leaf.substr(std::min<std::size_t>(1, leaf.size())));
   const TransactionRecords records{reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes(),
                                    reader.ReadBytes()};
   if (TransactionLeaf(records) != leaf) return Error(Code::kCorrupt, "a malformed leaf");
-  v1::ExecutedTransaction executed;
-  TF_TRY(ToMessage(records, executed));
-  return executed;
+  return records;
 }
 
 }  // namespace
@@ -93,11 +91,39 @@ Status Verifier::Check(const v1::GetTransactionRequest& request,
   TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
   TF_TRY(
       VerifyInclusion(HeadOf(header), reply.leaf_index(), AccumulatorLeafHash(reply.leaf()), path));
-  TF_ASSIGN(const v1::ExecutedTransaction proved, ReadLeaf(reply.leaf()));
+  TF_ASSIGN(const TransactionRecords records, ReadLeaf(reply.leaf()));
+  v1::ExecutedTransaction proved;
+  TF_TRY(ToMessage(records, proved));
   if (proved.SerializeAsString() != reply.executed().SerializeAsString()) {
     return Error(Code::kCorrupt, "the transaction is not what its proof shows");
   }
   return {};
+}
+
+Result<Verifier::Leaves> Verifier::Check(const v1::GetLeavesRequest& request,
+                                         const v1::GetLeavesReply& reply) {
+  TF_ASSIGN(const Header header, Check(reply.confirmation()));
+  TF_TRY(CheckVersion(header, request.version()));
+  TF_ASSIGN(const Header parent, FromMessage(reply.parent()));
+  if (HeaderHash(parent) != header.parent || reply.leaves().empty() != (request.count() == 0)) {
+    return Error(Code::kCorrupt, "the proof is for other transactions");
+  }
+  const std::uint64_t first_leaf = parent.accumulator_size + 1;
+  Leaves leaves{header.accumulator_size - first_leaf};
+  if (request.count() == 0) return leaves;
+
+  std::vector<Hash> hashes;
+  for (const std::string& leaf : reply.leaves()) {
+    TF_ASSIGN(leaves.records.emplace_back(), ReadLeaf(leaf));
+    hashes.push_back(AccumulatorLeafHash(leaf));
+  }
+  TF_ASSIGN(std::vector<Hash> peaks, FromMessage(reply.frontier()));
+  TF_ASSIGN(Frontier tree,
+            Frontier::FromPeaks(first_leaf + request.first_index(), std::move(peaks)));
+  tree.Append(hashes);
+  TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+  TF_TRY(VerifyConsistency({tree.size(), tree.Root()}, HeadOf(header), path));
+  return leaves;
 }
 
 Result<Header> Verifier::GenesisHeader() {

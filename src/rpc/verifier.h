@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "merkle/ledger_leaves.h"
 #include "replica/genesis.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -20,6 +21,12 @@ class Verifier {
   // The request must have asked for proofs.
   Status Check(const v1::GetBatchRequest& request, const v1::GetBatchReply& reply);
   Status Check(const v1::GetTransactionRequest& request, const v1::GetTransactionReply& reply);
+  // The records point into the reply. There is at least one, unless none was asked for.
+  struct Leaves {
+    std::uint64_t transaction_count = 0;  // Of the whole version.
+    std::vector<TransactionRecords> records;
+  };
+  Result<Leaves> Check(const v1::GetLeavesRequest& request, const v1::GetLeavesReply& reply);
 
  private:
   Result<Header> GenesisHeader();

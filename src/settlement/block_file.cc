@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "settlement/line_scanner.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -19,8 +20,6 @@ using Element = simdjson::dom::element;
 using Field = std::optional<Element>;
 
 constexpr std::size_t kPartBytes = 512 << 10;
-// The wordiest transaction is all puts like `{"key": "\u0001", "value": ""}, `, of one byte each.
-constexpr std::size_t kMaxPartBytes = 33 * kMaxTransactionBytes;
 // Larger buffers go after their line, so that one large block does not keep memory.
 constexpr std::size_t kKeptBytes = 4 * kPartBytes;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
@@ -139,49 +138,15 @@ Result<Transaction> ParseTransaction(Element element, std::deque<std::string>& v
   return transaction;
 }
 
+Status NotUtf8() { return Error(Code::kInvalid, "the text is not UTF-8: save the file as UTF-8"); }
+
 Status SyntaxError(simdjson::error_code error) {
-  switch (error) {
-    case simdjson::UTF8_ERROR:
-      return Error(Code::kInvalid, "the text is not UTF-8");
-    case simdjson::NUMBER_ERROR:
-      return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
-    default:
-      return Error(Code::kInvalid, "each line must be one whole JSON object: {}",
-                   simdjson::error_message(error));
+  if (error == simdjson::NUMBER_ERROR) {
+    return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
   }
+  return Error(Code::kInvalid, "each line must be one whole JSON object: {}",
+               simdjson::error_message(error));
 }
-
-// Follows strings and brackets, to find the commas between a block's transactions. It judges
-// nothing: each part that it cuts is still parsed in full.
-class CommaFinder {
- public:
-  // `text` is the next of the line. Returns the offset of the last such comma in it.
-  std::optional<std::size_t> LastIn(std::string_view text) {
-    std::optional<std::size_t> last;
-    for (std::size_t i = 0; i < text.size(); ++i) {
-      const char letter = text[i];
-      if (escaped_) {
-        escaped_ = false;
-      } else if (letter == '"') {
-        in_string_ = !in_string_;
-      } else if (in_string_) {
-        escaped_ = letter == '\\';
-      } else if (letter == '{' || letter == '[') {
-        ++depth_;
-      } else if (letter == '}' || letter == ']') {
-        --depth_;
-      } else if (letter == ',' && depth_ == 2) {
-        last = i;
-      }
-    }
-    return last;
-  }
-
- private:
-  std::int64_t depth_ = 0;
-  bool in_string_ = false;
-  bool escaped_ = false;
-};
 
 }  // namespace
 
@@ -189,16 +154,18 @@ class CommaFinder {
 // long line is cut between transactions, and each part is parsed as a block of its own.
 class BlockFileReader::Parser {
  public:
+  explicit Parser(std::size_t max_keys) : max_keys_(max_keys) {}
+
   // Takes the next of the line.
   Status Add(std::string_view text) {
+    // JSON in UTF-8 never holds a zero byte. In wider encodings half of it is, or more.
+    if (text.find('\0') != std::string_view::npos) return NotUtf8();
     text_.append(text);
     if (text_.size() < kPartBytes) return {};
     const std::size_t from = std::exchange(searched_bytes_, text_.size());
-    const std::optional<std::size_t> comma = commas_.LastIn(std::string_view(text_).substr(from));
-    if (!comma) {
-      if (text_.size() <= kMaxPartBytes) return {};
-      return Error(Code::kInvalid, "longer than any transaction of 16 MiB can be");
-    }
+    TF_ASSIGN(const std::optional<std::size_t> comma,
+              scanner_.Scan(std::string_view(text_).substr(from)));
+    if (!comma) return {};
     const std::string rest = text_.substr(from + *comma + 1);
     text_.resize(from + *comma);
     text_.append("]}");
@@ -227,7 +194,7 @@ class BlockFileReader::Parser {
     }
     text_.clear();
     values_.clear();
-    commas_ = {};
+    scanner_ = LineScanner(max_keys_);
     searched_bytes_ = counted_bytes_ = 0;
     is_cut_ = false;
     transactions_ = {};
@@ -243,7 +210,9 @@ class BlockFileReader::Parser {
     Element root;
     const auto error =
         json_.parse(Part().data(), Part().size(), /*realloc_if_needed=*/false).get(root);
-    if (error != simdjson::SUCCESS) return SyntaxError(error);
+    // Bytes of another encoding may also break the syntax, which is then not the cause.
+    if (error != simdjson::SUCCESS)
+      return simdjson::validate_utf8(text_) ? SyntaxError(error) : NotUtf8();
     TF_ASSIGN(const auto fields, Fields(root, "the block", "txns"));
     if (!fields[0]) return Error(Code::kInvalid, "\"txns\" is missing");
     TF_ASSIGN(const auto items, AsList(fields[0], "txns"));
@@ -273,20 +242,21 @@ class BlockFileReader::Parser {
     return {};
   }
 
+  const std::size_t max_keys_;
   simdjson::dom::parser json_;
   std::deque<std::string> values_;
 
   // The line in hand.
   std::string text_;  // What is not parsed yet.
-  CommaFinder commas_;
+  LineScanner scanner_{max_keys_};
   std::size_t searched_bytes_ = 0;  // Of text_.
   bool is_cut_ = false;
   ByteList transactions_;
   std::size_t counted_bytes_ = 0;  // Towards the block's limit.
 };
 
-BlockFileReader::BlockFileReader(std::istream& input)
-    : input_(input), parser_(std::make_unique<Parser>()) {}
+BlockFileReader::BlockFileReader(std::istream& input, std::size_t max_keys)
+    : input_(input), parser_(std::make_unique<Parser>(max_keys)) {}
 
 BlockFileReader::~BlockFileReader() = default;
 

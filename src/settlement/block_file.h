@@ -14,7 +14,8 @@ namespace tallyfold {
 // byte-order mark change nothing. One thread at a time may call it.
 class BlockFileReader {
  public:
-  explicit BlockFileReader(std::istream& input);
+  // A line that lists far more than `max_keys` puts and deletes is refused before it is parsed.
+  explicit BlockFileReader(std::istream& input, std::size_t max_keys = 1'000'000);
   ~BlockFileReader();
 
   // The next block's canonical transactions, checked against every limit, or nothing at the end of

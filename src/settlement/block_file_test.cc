@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
 #include <sstream>
 
 #include "base/check.h"
@@ -110,6 +111,63 @@ TEST(BlockFile, CuttingALineHidesNoMistake) {
   ExpectRefused(R"({"txns":[)" + Repeat(write, 50'000), "JSON");
   ExpectRefused(R"({"txns":[)" + Repeat(write, 50'000) + R"(],"txns":[]})", "twice");
   ExpectRefused(BlockOf(Repeat(write, 50'000) + ",{}"), "transaction 50001: ");
+}
+
+TEST(BlockFile, AnotherEncodingIsNamedAsTheCause) {
+  std::string wide;
+  for (const char letter : BlockOf("")) wide.append({letter, '\0'});
+  ExpectRefused(wide, "not UTF-8");
+  ExpectRefused("\xff\xfe" + wide, "not UTF-8");
+  // In Shift JIS, the second byte of this letter is a backslash.
+  ExpectRefused(BlockOf("{\"open\":{\"account\":\"\x95\x5c\",\"balance\":1}}"), "not UTF-8");
+}
+
+// Gives its opening, and then one piece of text for ever.
+class EndlessLine : public std::streambuf {
+ public:
+  EndlessLine(std::string opening, const std::string& piece) : text_(std::move(opening)) {
+    while (pieces_.size() < 65'536) pieces_ += piece;
+    setg(text_.data(), text_.data(), text_.data() + text_.size());
+  }
+  std::size_t given_bytes() const { return given_bytes_; }
+
+ private:
+  int_type underflow() override {
+    given_bytes_ += pieces_.size();
+    setg(pieces_.data(), pieces_.data(), pieces_.data() + pieces_.size());
+    return traits_type::to_int_type(pieces_.front());
+  }
+
+  std::string text_;
+  std::string pieces_;
+  std::size_t given_bytes_ = 0;
+};
+
+TEST(BlockFile, AnEndlessLineIsRefusedEarly) {
+  const std::string puts = R"({"txns":[{"write":{"puts":[)";
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"", std::string(1, '\0'), "UTF-8"},
+      {"", "y", "JSON"},
+      {"", "[", "JSON"},
+      {"", " ", "16 MiB"},
+      {"", BlockOf(""), "JSON"},
+      {R"({"txns":[)", WriteOf("") + ",", "100,000"},
+      {R"({"txns":[{"open":{"balance":)", "9", "JSON"},
+      {puts + R"({"value":")", "A", "4 MiB"},
+      {puts + R"({"key":")", R"(\u0041)", "4 MiB"},
+      {puts, PutOf(1) + ",", "keys"},
+      {puts, PutOf(30'000) + ",", "16 MiB"}};
+  for (const auto& [opening, piece, cause] : cases) {
+    EndlessLine line(opening, piece);
+    std::istream input(&line);
+    const Status status = BlockFileReader(input).Next().status();
+    EXPECT_THAT(status.message(), testing::HasSubstr(cause)) << piece.substr(0, 20);
+    EXPECT_LT(line.given_bytes(), 40U << 20) << piece.substr(0, 20);
+  }
+}
+
+TEST(BlockFile, ATransactionOfManyKeysWithSpacesAndEscapesIsRead) {
+  EXPECT_OK(ReadAll(BlockOf(WriteOf(Repeat(R"( { "key": "\u0001\"", "value": "" })", 200'000)))));
 }
 
 TEST(BlockFile, EachLimitIsExact) {

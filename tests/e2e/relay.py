@@ -12,9 +12,10 @@ ANY_SIZE = ("grpc.max_receive_message_length", -1)
 
 class Relay(grpc.GenericRpcHandler):
     """Set `tamper` to a function of the method's name and the reply. It may change the reply, or
-    raise to lose it. `rewrite` may change each request likewise."""
+    raise to lose it. `rewrite` may change each request likewise. It listens at `address`, with
+    `keys` or else the identity's."""
 
-    def __init__(self, endpoint, identity):
+    def __init__(self, endpoint, identity, address="127.0.0.1:0", keys=None):
         self.tamper = self.rewrite = lambda method, message: None
         self._channel = grpc.secure_channel(
             endpoint.address,
@@ -28,10 +29,11 @@ class Relay(grpc.GenericRpcHandler):
             ],
         )
         self._server = grpc.server(ThreadPoolExecutor(8), [self], options=[ANY_SIZE])
-        keys = grpc.ssl_server_credentials([(identity.private_key, identity.certificate)])
-        port = self._server.add_secure_port("127.0.0.1:0", keys)
+        keys = keys or identity
+        credentials = grpc.ssl_server_credentials([(keys.private_key, keys.certificate)])
+        port = self._server.add_secure_port(address, credentials)
         self._server.start()
-        self.endpoint = Endpoint(f"127.0.0.1:{port}", identity.certificate, f"relay-{port}")
+        self.endpoint = Endpoint(f"127.0.0.1:{port}", keys.certificate, f"relay-{port}")
 
     def close(self):
         self._server.stop(None)
@@ -44,15 +46,17 @@ class Relay(grpc.GenericRpcHandler):
         send = self._channel.unary_stream(details.method)
 
         def handle(request, context):
-            self.rewrite(name, request)
-            replies = send(request.SerializeToString(), timeout=context.time_remaining())
-            context.add_callback(replies.cancel)
             try:
+                self.rewrite(name, request)
+                replies = send(request.SerializeToString(), timeout=context.time_remaining())
+                context.add_callback(replies.cancel)
                 for reply in map(GetMessageClass(method.output_type).FromString, replies):
                     self.tamper(name, reply)
                     yield reply.SerializeToString()
             except grpc.RpcError as error:
                 context.abort(error.code(), error.details())
+            except ConnectionError as error:
+                context.abort(grpc.StatusCode.UNAVAILABLE, str(error))
 
         parse = GetMessageClass(method.input_type).FromString
         return grpc.unary_stream_rpc_method_handler(handle, parse)

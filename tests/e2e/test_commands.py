@@ -1,7 +1,6 @@
 """The cluster, submit and read commands, on a healthy cluster."""
 
 import base64
-import hashlib
 import json
 import os
 import re
@@ -75,7 +74,7 @@ def test_reads_at_every_version_on_every_node(cluster):
         }
         balances = [cluster.balance("alice", "--node", node, "--version", v) for v in range(6)]
         assert balances == [None, 100, 100, 105, 105, 105]
-    assert cluster.balance("zoë", "--version", 1) == 2**64 - 1
+    assert cluster.balance("zoë", "--version", 1) == str(2**64 - 1)
     assert cluster.get("record", "empty", "--prove")["value"] == ""
     assert cluster.get("record", "note", "--prove", "--version", 4)["value"] == "aGVsbG8="
     assert cluster.get("record", "note") == {"version": 5, "found": False}
@@ -120,9 +119,10 @@ def test_submitting_a_file_again_pays_nobody_twice(cluster, tmp_path):
     file.write_text(block_lines([[open_account("a", 24_990), open_account("b", 0)], payments]))
     first = cluster.run("submit", file).stdout
     assert outcomes(json_lines(first)) == ["ok"] * 24_992 + ["short"] * 10
-    assert cluster.run("submit", file).stdout == first
+    again = cluster.run("submit", file, code=harness.EXISTS).stdout
+    assert json_lines(again) == [line | {"replayed": True} for line in json_lines(first)]
     assert cluster.balance("b") == 24_990
-    name = hashlib.sha256(file.read_bytes()).hexdigest()
+    name = json.loads(cluster.run("transaction", "--json", 1, 0).stdout)["transaction"]["client"]
     assert cluster.get("client", name)["sequence"] == 25_002
 
 

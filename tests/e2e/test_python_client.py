@@ -20,7 +20,6 @@ from tallyfold import (
     NotFoundError,
     NotYetCommittedError,
     Open,
-    Outcome,
     PrunedError,
     SequenceError,
     Transfer,
@@ -133,12 +132,9 @@ def test_a_named_client_goes_on_from_an_earlier_run(cluster):
         # The first run does not know that its next number has been taken.
         with pytest.raises(SequenceError) as taken:
             first.submit([Transfer("a", "b", 70), Transfer("a", "b", 2)])
-        assert [receipt and receipt.outcome for receipt in taken.value.receipts] == [
-            None,
-            Outcome.OK,
-        ]
+        assert taken.value.receipts == [None, None]
         assert first.transfer("a", "b", 3).ok
-        assert first.balance("b").value == 10 + 5 + 2 + 3
+        assert first.balance("b").value == 10 + 5 + 3
 
 
 def test_refused_requests_say_why_and_use_no_number(cluster):

@@ -43,6 +43,8 @@ Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause)
     start([this, name](Random random) { SubmitNumbered(random, name); });
   }
   start([this](Random random) { SubmitWholeBlocks(random); });
+  start([this](Random random) { SubmitLookalikes(random); });
+  start([this](Random random) { SubmitLookalikes(random); });
   start([this](Random random) { SubmitUnnumbered(random); });
   start([this](Random random) { Read(random); });
   start([this](Random random) { Read(random); });
@@ -88,6 +90,30 @@ void Clients::SubmitWholeBlocks(Random random) {
     for (int attempt = 0; attempt < 20 && !Submit(random, submission).ok() && Rest(random);) {
       ++attempt;
     }
+  }
+}
+
+void Clients::SubmitLookalikes(Random random) {
+  while (Rest(random) && Rest(random)) {
+    const Result<Version> fresh = ReadOnce(random);
+    if (!fresh.ok()) continue;
+    Submission submission{.whole_block_after = *fresh, .request = RequestId{random()}};
+    submission.transactions.Add(EncodeTransaction({WriteRecords{{{"lookalike", ""}}, {}}}));
+    // It asks again even after an answer, which must then be the same.
+    for (int attempt = 0, answers = 0; attempt < 20 && answers < 2 && Rest(random); ++attempt) {
+      const Result<Acknowledgement> answer = Submit(random, submission);
+      if (!answer.ok()) continue;
+      NoteSender(answer->version, submission.request);
+      ++answers;
+    }
+  }
+}
+
+void Clients::NoteSender(Version version, RequestId request) {
+  const std::lock_guard lock(mutex_);
+  if (senders_.try_emplace(version, request).first->second != request ||
+      versions_.try_emplace(request, version).first->second != version) {
+    cluster_.oracle().Report("A6: version {} is not one request's only version", Number(version));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -32,6 +33,9 @@ class Clients {
   // Sends each submission until it is acknowledged, wherever it can.
   void SubmitNumbered(Random random, const std::string& client);
   void SubmitWholeBlocks(Random random);
+  // Every such client sends the same block, again and again.
+  void SubmitLookalikes(Random random);
+  void NoteSender(Version version, RequestId request);
   // Sends each once, since nothing would stop it from running twice.
   void SubmitUnnumbered(Random random);
   void Read(Random random);
@@ -50,7 +54,11 @@ class Clients {
   std::atomic<std::uint64_t> retried_ = 0;
   std::atomic<std::uint64_t> reads_ = 0;
   std::mutex mutex_;
-  std::vector<std::string> unique_;  // Guarded by mutex_.
+  // Guarded by mutex_.
+  std::vector<std::string> unique_;
+  std::map<Version, RequestId> senders_;
+  std::map<RequestId, Version> versions_;
+
   std::vector<std::unique_ptr<Thread>> threads_;
 };
 

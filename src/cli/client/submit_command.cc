@@ -1,30 +1,21 @@
-// `tallyfold submit`. It reads its file three times: to hash it, to check all of it before anything
-// is ordered, and to send it.
+// `tallyfold submit`. Before it sends anything, it checks the whole file, and that whatever its
+// client name was used for is the start of this file.
 
 #include <fmt/format.h>
 
-#include <array>
 #include <cstdio>
 #include <functional>
 #include <memory>
-#include <sstream>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/block_spool.h"
+#include "cli/client/payment_run.h"
 #include "cli/client/target.h"
-#include "cli/input.h"
 #include "cli/program.h"
-#include "merkle/sha256.h"
-#include "rpc/messages.h"
-#include "settlement/block_file.h"
-#include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
 namespace {
-
-// A request is sent once it reaches either.
-constexpr int kBatchTransactions = 5'000;
-constexpr std::size_t kBatchBytes = 4 << 20;
 
 struct SubmitArguments {
   TargetArguments target{.timeout = std::chrono::seconds(60)};
@@ -33,146 +24,152 @@ struct SubmitArguments {
   std::string file;
 };
 
-// A pipe cannot be read again, so it is kept in memory.
-Result<std::unique_ptr<std::istream>> OpenRereadable(const std::string& path) {
-  TF_ASSIGN(std::unique_ptr<std::istream> input, OpenInput(path));
-  auto copy = std::make_unique<std::stringstream>();
-  *copy << input->rdbuf();
-  if (input->bad()) return Error(Code::kIo, "cannot read {}", Quote(path));
-  return copy;
-}
+using TransactionVisitor = std::function<Status(std::string_view transaction)>;
 
-void Rewind(std::istream& input) {
-  input.clear();
-  input.seekg(0);
-}
-
-Result<std::string> HashOf(std::istream& input) {
-  Rewind(input);
-  Sha256Stream hash;
-  std::array<char, 64 << 10> buffer{};
-  while (input.read(buffer.data(), buffer.size()) || input.gcount() > 0) {
-    hash.Add({buffer.data(), static_cast<std::size_t>(input.gcount())});
-  }
-  if (input.bad()) return Error(Code::kIo, "cannot read the file");
-  return ToHex(hash.Finish());
-}
-
-using BlockVisitor = std::function<Status(const std::vector<Transaction>&)>;
-
-// With a client, the transactions that have no number of their own get that client's next one.
-Status ForEachBlock(std::istream& input, std::string_view client, const BlockVisitor& visit) {
-  Rewind(input);
-  BlockFileReader reader(input);
+// Gives the client's next number to each transaction that has none of its own.
+Status ForEachNumbered(BlockSpool& spool, std::string_view client,
+                       const TransactionVisitor& visit) {
   std::uint64_t sequence = 0;
-  bool numbered_by_hand = false;
-  for (;;) {
-    TF_ASSIGN(const std::optional<ByteList> block, reader.Next());
-    if (!block) return {};
-    std::vector<Transaction> transactions(block->size());
-    for (std::size_t index = 0; index < block->size(); ++index) {
-      Transaction& transaction = transactions[index];
-      TF_ASSIGN(transaction, DecodeTransaction((*block)[index]));
-      if (client.empty()) continue;
-      Status fit;
-      if (!transaction.sender) {
-        transaction.sender = Sender{client, ++sequence};
-        fit = CheckTransaction(transaction).status();
-      } else if (transaction.sender->client == client) {
-        numbered_by_hand = true;
-      }
-      if (numbered_by_hand && sequence > 0) {
-        fit = Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
-                    Quote(client));
-      }
-      if (!fit.ok()) {
-        return fit.During(fmt::format("line {}: transaction {}", reader.line_number(), index + 1));
-      }
+  std::string numbered;
+  return spool.ForEach([&](const ByteList& block, std::size_t /*line_number*/) -> Status {
+    for (std::size_t index = 0; index < block.size(); ++index) {
+      TF_ASSIGN(Transaction transaction, DecodeTransaction(block[index]));
+      if (!transaction.sender) transaction.sender = Sender{client, ++sequence};
+      numbered.clear();
+      AppendTransaction(numbered, transaction);
+      TF_TRY(visit(numbered));
     }
-    TF_TRY(visit(transactions));
-  }
+    return {};
+  });
 }
 
-class Submitter {
- public:
-  explicit Submitter(ClientOptions options) : client_(std::move(options)) {}
-
-  Status AddNumbered(const std::vector<Transaction>& transactions) {
-    for (const Transaction& transaction : transactions) {
-      v1::Transaction& added = *request_.add_transactions();
-      ToMessage(transaction, added);
-      request_bytes_ += added.ByteSizeLong();
-      if (request_.transactions_size() >= kBatchTransactions || request_bytes_ >= kBatchBytes) {
-        TF_TRY(Send());
+// Returns how many transactions will be numbered under the client's name.
+Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client) {
+  std::uint64_t count = 0;
+  bool numbered_by_hand = false;
+  const auto check = [&](std::string_view bytes) -> Status {
+    TF_ASSIGN(Transaction transaction, DecodeTransaction(bytes));
+    if (!transaction.sender) {
+      transaction.sender = Sender{client, ++count};
+      TF_TRY(CheckTransaction(transaction).status());
+    } else if (transaction.sender->client == client) {
+      numbered_by_hand = true;
+    }
+    if (!numbered_by_hand || count == 0) return {};
+    return Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
+                 Quote(client));
+  };
+  TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) -> Status {
+    for (std::size_t index = 0; index < block.size(); ++index) {
+      if (const Status fit = check(block[index]); !fit.ok()) {
+        return fit.During(fmt::format("line {}: transaction {}", line_number, index + 1));
       }
     }
     return {};
+  }));
+  return count;
+}
+
+// The default name fixes the content, so there a pruned transaction needs no check.
+Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start,
+                       std::uint64_t count, bool is_default_name) {
+  const auto refusal = [&](Code code, std::string_view reason) {
+    return Error(code,
+                 "nothing was sent: {} transactions have already run under the name {}, and {}. "
+                 "To run this file from its start, give a new --client NAME",
+                 start.used, Quote(start.client), reason);
+  };
+  if (start.used > count) {
+    return refusal(Code::kMismatch, fmt::format("that is a conflict with this file of {}", count));
+  }
+  if (start.used == 0) return {};
+  std::uint64_t first_held = 1;
+  return ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
+    const Sender sender = SenderOf(transaction).value_or(Sender{});
+    if (sender.client != start.client || sender.sequence < first_held ||
+        sender.sequence > start.used)
+      return {};
+    const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender);
+    if (use.status().code() == Code::kPruned) {
+      if (!is_default_name) {
+        return refusal(Code::kPruned,
+                       "no node still holds them all, to check that they were this file's");
+      }
+      TF_ASSIGN(first_held, ledger.FirstHeld(sender, start.used));
+      return {};
+    }
+    TF_TRY(use.status());
+    if (use->transaction == transaction) return {};
+    return refusal(Code::kMismatch,
+                   fmt::format("number {} is in conflict with this file's", sender.sequence));
+  });
+}
+
+// A follower may be anyone's, and could pass off an old version as the newest.
+ClientOptions TrustedNodes(const Target& target) {
+  ClientOptions trusted = target.client;
+  if (trusted.nodes.size() > 1) trusted.nodes.resize(target.network.Count(Role::kValidator));
+  return trusted;
+}
+
+Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger) {
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
+  PaymentRun run(nodes, ledger, {.version = newest.version});
+  return spool.ForEach([&](const ByteList& block, std::size_t line_number) {
+    return run.SendBlock(block).During(fmt::format("line {}", line_number));
+  });
+}
+
+Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
+                      const ClientOptions& nodes, ProvedLedger& ledger) {
+  const bool is_default_name = arguments.client.empty();
+  const std::string name = is_default_name ? ToHex(spool.hash()) : arguments.client;
+  TF_TRY(CheckName("client", name));
+  const Result<std::uint64_t> count = CheckNumbering(spool, name);
+  TF_TRY(count.status().During(arguments.file));
+
+  const std::string_view view = name;
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({&view, 1}));
+  PaymentRun::Start start{.version = newest.version};
+  if (*count > 0) {
+    start = {newest.version, name, newest.last.front()};
+    TF_TRY(CheckEarlierUse(spool, ledger, start, *count, is_default_name));
   }
 
-  Status SendBlock(const std::vector<Transaction>& transactions) {
-    if (!newest_) {
-      TF_ASSIGN(const auto head, client_.Call(&v1::Ledger::Stub::GetBatch, v1::GetBatchRequest()));
-      newest_ = head.version();
-    }
-    for (const Transaction& transaction : transactions) {
-      ToMessage(transaction, *request_.add_transactions());
-    }
-    request_.set_as_block(true);
-    request_.set_after_version(*newest_);
-    return Send();
+  PaymentRun run(nodes, ledger, start);
+  Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
+  if (status.ok()) status = run.Finish();
+  const PaymentRun::Tally& tally = run.tally();
+  if (tally.pruned > 0) {
+    fmt::print(stderr,
+               "{} transactions had run before, so long ago that no node can show their outcomes. "
+               "Their lines say null.\n",
+               tally.pruned);
   }
-
-  Status Finish() { return request_.transactions().empty() ? Status() : Send(); }
-
- private:
-  Status Send() {
-    const Result<v1::SubmitReply> reply = client_.Call(&v1::Ledger::Stub::Submit, request_);
-    if (!reply.ok()) {
-      return reply.status().During(fmt::format("after {} were acknowledged", acknowledged_));
-    }
-    TF_TRY(CheckReceiptCount(request_, *reply));
-    std::string lines;
-    for (const v1::Receipt& receipt : reply->receipts()) {
-      TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
-      fmt::format_to(std::back_inserter(lines), R"({}{{"version":{},"index":{},"outcome":"{}"}})",
-                     lines.empty() ? "" : "\n", receipt.version(), receipt.index(),
-                     OutcomeName(outcome));
-      ++acknowledged_;
-    }
-    if (!lines.empty()) PrintLine(lines);
-    newest_ = reply->version();
-    request_.Clear();
-    request_bytes_ = 0;
-    return {};
+  if (status.code() == Code::kUnavailable) {
+    return {status.code(),
+            status.message() + ". The same command finishes the file, and pays nobody twice"};
   }
-
-  Client client_;
-  v1::SubmitRequest request_;
-  std::size_t request_bytes_ = 0;
-  std::optional<std::uint64_t> newest_;
-  std::uint64_t acknowledged_ = 0;
-};
+  if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
+    return status;
+  return Error(Code::kExists,
+               "all {} transactions had run before, so nobody was paid now. To pay again, give {}",
+               tally.printed, *count > 0 ? "a new --client NAME" : "them new sequence numbers");
+}
 
 Status Submit(const SubmitArguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenRereadable(arguments.file));
-  std::string client;
-  if (!arguments.as_blocks) {
-    TF_ASSIGN(client, arguments.client.empty() ? HashOf(*input) : arguments.client);
-    TF_TRY(CheckName("client", client));
-  } else if (!arguments.client.empty()) {
-    fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
-  }
-  const auto accept = [](const std::vector<Transaction>& /*block*/) { return Status(); };
-  TF_TRY(ForEachBlock(*input, client, accept).During(arguments.file));
-
+  TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file));
   target.client.patience = arguments.target.timeout;
   target.client.outlast_outages = true;
-  Submitter submitter(std::move(target.client));
-  TF_TRY(ForEachBlock(*input, client, [&](const std::vector<Transaction>& block) {
-    return arguments.as_blocks ? submitter.SendBlock(block) : submitter.AddNumbered(block);
-  }));
-  return submitter.Finish();
+  target.client.hedge = true;
+  TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  ProvedLedger ledger(std::move(genesis), target.client, TrustedNodes(target));
+  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, target.client, ledger);
+  if (!arguments.client.empty()) {
+    fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
+  }
+  return SubmitBlocks(spool, target.client, ledger);
 }
 
 }  // namespace
@@ -182,7 +179,7 @@ void AddSubmitCommand(Command program) {
   const auto arguments = std::make_shared<SubmitArguments>();
   command.Add("file", arguments->file, "JSON Lines, or - for standard input").Named("").Required();
   AddTargetOptions(command, arguments->target);
-  command.Add("--client", arguments->client, "Number them under this name, not the file's SHA-256")
+  command.Add("--client", arguments->client, "Number them under this name, not under their hash")
       .Named("NAME");
   command.AddFlag("--as-blocks", arguments->as_blocks,
                   "Make each line exactly one version, as written");

@@ -67,11 +67,12 @@ class Run {
       : arguments_(arguments),
         accounts_{target.network.opening.generated_names,
                   {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
-    // Clients spread over the validators, and go to followers only when those fail.
+    // Clients start spread over the validators.
     const std::size_t validators = genesis.validators.size();
     ClientOptions options = target.client;
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
+    options.hedge = true;
     options.attempt_timeout = std::min<Duration>(options.attempt_timeout, 2s);
     const std::uint64_t run = runtime_->Random() >> 24;
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {

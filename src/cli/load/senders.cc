@@ -1,7 +1,7 @@
 #include "cli/load/senders.h"
 
 #include "base/check.h"
-#include "rpc/messages.h"
+#include "rpc/submission.h"
 #include "settlement/opening_state.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
@@ -46,8 +46,7 @@ Result<std::uint64_t> Payer::Send() {
     transaction.set_client(name_);
     transaction.set_sequence(++sequence_);
   }
-  TF_ASSIGN(const v1::SubmitReply reply, client_.Call(&v1::Ledger::Stub::Submit, request_));
-  TF_TRY(CheckReceiptCount(request_, reply));
+  TF_ASSIGN(const v1::SubmitReply reply, ReplyOf(Submit(client_, request_)));
   std::uint64_t failed = 0;
   for (const v1::Receipt& receipt : reply.receipts()) {
     if (receipt.outcome() >= v1::OUTCOME_DUPLICATE) {

@@ -2,6 +2,7 @@
 
 from tallyfold.client import Client
 from tallyfold.config import Endpoint, Genesis, Identity, Network, Validator
+from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran
 from tallyfold.errors import (
     DeniedError,
     DivergedError,
@@ -37,7 +38,9 @@ __all__ = [
     "Block",
     "Client",
     "DeniedError",
+    "DidNotRun",
     "DivergedError",
+    "Ending",
     "Endpoint",
     "Event",
     "EventKind",
@@ -45,6 +48,7 @@ __all__ = [
     "HaltedError",
     "Header",
     "Identity",
+    "InDoubt",
     "InvalidError",
     "Network",
     "NodeStatus",
@@ -54,6 +58,7 @@ __all__ = [
     "Operation",
     "Outcome",
     "PrunedError",
+    "Ran",
     "Receipt",
     "SequenceError",
     "Snapshot",

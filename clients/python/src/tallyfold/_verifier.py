@@ -16,7 +16,7 @@ from tallyfold._coding import (
 )
 from tallyfold._messages import from_header
 from tallyfold._nodes import Node, ask_each
-from tallyfold.accumulator import TreeHead, verify_inclusion
+from tallyfold.accumulator import Frontier, TreeHead, verify_consistency, verify_inclusion
 from tallyfold.config import Genesis, Validator
 from tallyfold.errors import TallyfoldError, UnavailableError, VerificationError
 from tallyfold.ledger import Header
@@ -62,12 +62,25 @@ class Verifier:
         return header
 
     def check_transaction(self, reply: pb.GetTransactionReply, version: int, index: int) -> None:
+        tree, first_leaf = self._confirm_with_parent(reply, version)
+        verify_inclusion(tree, first_leaf + index, transaction_leaf(reply.executed), reply.path)
+
+    def check_leaves(self, reply: pb.GetLeavesReply, version: int, first_index: int) -> None:
+        tree, first_leaf = self._confirm_with_parent(reply, version)
+        frontier = Frontier(first_leaf + first_index, reply.frontier)
+        for leaf in reply.leaves:
+            frontier.append(leaf)
+        verify_consistency(frontier.head(), tree, reply.path)
+
+    def _confirm_with_parent(
+        self, reply: pb.GetTransactionReply | pb.GetLeavesReply, version: int
+    ) -> tuple[TreeHead, int]:
+        """The version's accumulator, and the place of its first transaction there."""
         header = self.confirm(reply.confirmation, version)
         parent = from_header(reply.parent)
         if header_hash(parent) != header.parent:
             raise VerificationError(f"version {version} came with the wrong parent")
-        leaf = transaction_leaf(reply.executed)
-        verify_inclusion(tree_of(header), parent.accumulator_size + 1 + index, leaf, reply.path)
+        return tree_of(header), parent.accumulator_size + 1
 
     def _is_quorum(self, count: int) -> bool:
         return 3 * count > 2 * len(self._keys)

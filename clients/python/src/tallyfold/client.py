@@ -1,7 +1,6 @@
 """The client."""
 
 import threading
-import uuid
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
@@ -15,6 +14,7 @@ from tallyfold._stream import Stream
 from tallyfold._submitter import Submitter
 from tallyfold._verifier import Verifier
 from tallyfold.config import Network, StrPath
+from tallyfold.endings import Ending, receipts_of
 from tallyfold.errors import (
     InvalidError,
     NotYetCommittedError,
@@ -68,14 +68,18 @@ class Client:
             network = Network.load(network)
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
-        self.name = f"python-{uuid.uuid4()}" if name is None else name
         self._attempt_seconds = attempt_seconds
         self._lock = threading.Lock()
         self._newest_seen = 0  # By a fresh read. Changes under _lock.
         self._reads = Reads(Verifier(network.genesis) if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
-        self._submitter = Submitter(self._nodes, self._reads, self.name, self.last_sequence)
+        self._submitter = Submitter(self._nodes, self._reads, name)
+
+    @property
+    def name(self) -> str:
+        """What its transactions are numbered under. After a fork, a default name is a new one."""
+        return self._submitter.name
 
     def close(self) -> None:
         self._nodes.close()
@@ -96,12 +100,15 @@ class Client:
         A program that must survive its own crash chooses `first_sequence` itself, and after a
         restart submits the same operations under the same numbers.
         """
-        check_unsigned(first_sequence)
+        return receipts_of(self.send(operations, first_sequence=first_sequence))
+
+    def send(self, operations: Iterable[Operation], *, first_sequence: int | None = None) -> Ending:
+        """As `submit`, but returns how the submission ended: `Ran`, `DidNotRun` or `InDoubt`."""
         return self._submitter.submit(list(operations), first_sequence)
 
     def settle(self) -> list[Receipt]:
-        """Finishes a submission that raised UnsettledError, and returns its receipts."""
-        return self._submitter.settle()
+        """Finishes a submission that is in doubt, and returns its receipts."""
+        return receipts_of(self._submitter.settle())
 
     def open(self, account: str, balance: int = 0) -> Receipt:
         return self.submit([Open(account, balance)])[0]

@@ -50,7 +50,7 @@ class UnsettledError(TallyfoldError):
 
 
 class SequenceError(TallyfoldError):
-    """A sequence number was skipped, or was used by some other transaction."""
+    """A sequence number was skipped, or was used by another transaction or another sender."""
 
     def __init__(self, message: str, receipts: Sequence[Receipt | None]) -> None:
         super().__init__(message)

@@ -78,6 +78,8 @@ class Receipt:
     version: int
     index: int
     outcome: Outcome
+    # From a submission: its number had already run, with this content, or may have.
+    replayed: bool = field(default=False, compare=False)
 
     @property
     def ok(self) -> bool:

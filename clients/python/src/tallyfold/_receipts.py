@@ -1,0 +1,84 @@
+"""Checks a node's reply to a submission against the transactions that the ledger holds."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+
+from tallyfold import errors
+from tallyfold._coding import counted, encode_transaction, varint
+from tallyfold._messages import from_outcome
+from tallyfold._nodes import Node
+from tallyfold._verifier import Verifier
+from tallyfold.ledger import Outcome
+from tallyfold.v1 import ledger_pb2 as pb
+
+
+def _split(leaf: bytes) -> tuple[bytes, Outcome]:
+    """The transaction and the outcome that a proved leaf opens with."""
+    start = next(at for at in itertools.count(1) if leaf[at] < 0x80) + 1
+    end = start + sum((byte & 0x7F) << 7 * place for place, byte in enumerate(leaf[1:start]))
+    return leaf[start:end], Outcome(leaf[end + 1])
+
+
+def _uses_number_of(sent: pb.Transaction, transaction: bytes, outcome: Outcome) -> bool:
+    sender = counted(sent.client.encode()) + varint(sent.sequence)
+    return transaction[0] >= 0x80 and transaction.startswith(sender, 1) and outcome.uses_sequence
+
+
+class ReplyCheck:
+    """Asks the node that gave the reply. It raises VerificationError for a false one."""
+
+    def __init__(self, verifier: Verifier, node: Node, seconds: float) -> None:
+        self._verifier = verifier
+        self._node = node
+        self._seconds = seconds
+
+    def check(self, request: pb.SubmitRequest, reply: pb.SubmitReply) -> None:
+        conflicts = []
+        for sent, receipt, (transaction, outcome) in zip(
+            request.transactions, reply.receipts, self._named_by(reply.receipts), strict=True
+        ):
+            is_conflict = receipt.outcome == pb.OUTCOME_CONFLICT
+            claimed = Outcome.DUPLICATE if is_conflict else from_outcome(receipt.outcome)
+            # The ledger's true record of a retry must not hide the attempt that ran.
+            hides = claimed is Outcome.DUPLICATE and not is_conflict
+            if hides or (transaction, outcome) != (encode_transaction(sent), claimed):
+                raise errors.VerificationError(
+                    "a receipt does not match the transaction that it points at"
+                )
+            if is_conflict:
+                conflicts.append(sent)
+        self._check_conflicts(conflicts)
+
+    def _check_conflicts(self, conflicts: Sequence[pb.Transaction]) -> None:
+        following: Iterator[tuple[bytes, Outcome]] = iter(())
+        for done, sent in enumerate(conflicts):
+            use = next(following, None)
+            if use is None or not _uses_number_of(sent, *use):
+                request = pb.GetReceiptRequest(client=sent.client, sequence=sent.sequence)
+                at = self._node.call(
+                    "GetReceipt", request, pb.GetReceiptReply, self._seconds
+                ).receipt
+                following = iter(self._page(at.version, at.index, len(conflicts) - done))
+                use = next(following)
+            if not _uses_number_of(sent, *use) or use[0] == encode_transaction(sent):
+                raise errors.VerificationError(f"sequence {sent.sequence} is in no conflict")
+
+    def _named_by(self, receipts: Sequence[pb.Receipt]) -> Iterator[tuple[bytes, Outcome]]:
+        # Receipts for consecutive places share a proof.
+        runs = itertools.groupby(
+            enumerate(receipts), lambda item: (item[1].version, item[1].index - item[0])
+        )
+        for (version, _), run in runs:
+            indexes = [receipt.index for _, receipt in run]
+            while indexes:
+                page = self._page(version, indexes[0], len(indexes))
+                yield from page
+                del indexes[: len(page)]
+
+    def _page(self, version: int, first_index: int, count: int) -> list[tuple[bytes, Outcome]]:
+        request = pb.GetLeavesRequest(version=version, first_index=first_index, count=count)
+        reply = self._node.call("GetLeaves", request, pb.GetLeavesReply, self._seconds)
+        if not 0 < len(reply.leaves) <= count:
+            raise errors.VerificationError("a receipt points at no transaction")
+        self._verifier.check_leaves(reply, version, first_index)
+        return list(map(_split, reply.leaves))

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdio>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// A block file once it has been read, so that every pass over it sees the same transactions, even
+// if it was a pipe or is being edited. A large one goes to a temporary file that has no name. One
+// thread at a time may use it.
+class BlockSpool {
+ public:
+  static Result<BlockSpool> Read(const std::string& path);
+
+  // SHA-256 of the transactions, however they were spelled or split into lines.
+  const Hash& hash() const { return hash_; }
+
+  using Visitor = std::function<Status(const ByteList& transactions, std::size_t line_number)>;
+  Status ForEach(const Visitor& visit);
+
+ private:
+  Status Spill();
+
+  // The blocks are in pieces. All but the last are in the file, each after its length.
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
+  std::size_t spilled_pieces_ = 0;
+  std::string last_piece_;
+  Hash hash_;
+};
+
+}  // namespace tallyfold

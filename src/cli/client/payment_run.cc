@@ -1,0 +1,181 @@
+#include "cli/client/payment_run.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/console.h"
+#include "rpc/messages.h"
+#include "rpc/submission.h"
+
+namespace tallyfold {
+namespace {
+
+// A request is sent once it reaches either.
+constexpr std::size_t kBatchTransactions = 5'000;
+constexpr std::size_t kBatchBytes = 4 << 20;
+// A proof of absence may hold two large records, and a reply is limited.
+constexpr std::size_t kClientsPerRead = 256;
+
+Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).value_or(Sender{}); }
+
+}  // namespace
+
+PaymentRun::PaymentRun(ClientOptions options, ProvedLedger& ledger, Start start)
+    : client_(std::move(options)),
+      ledger_(ledger),
+      start_(std::move(start)),
+      newest_block_(start_.version) {}
+
+Status PaymentRun::SendBlock(const ByteList& transactions) {
+  TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/true));
+  newest_block_ = Version{reply.version()};
+  for (const v1::Receipt& receipt : reply.receipts()) {
+    TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
+    Report({newest_block_, receipt.index()}, OutcomeName(outcome), /*replayed=*/false);
+  }
+  Print();
+  return {};
+}
+
+Status PaymentRun::Add(std::string_view transaction) {
+  waiting_.Add(transaction);
+  const bool is_full =
+      waiting_.size() >= kBatchTransactions || waiting_.bytes().size() >= kBatchBytes;
+  return is_full ? Finish() : Status();
+}
+
+Status PaymentRun::Finish() {
+  const ByteList transactions = std::exchange(waiting_, {});
+  TF_ASSIGN(const std::vector<bool> used, AreUsed(transactions));
+  Status status;
+  for (std::size_t index = 0; index < transactions.size() && status.ok();) {
+    if (used[index]) {
+      status = Recall(transactions[index++]);
+      continue;
+    }
+    ByteList fresh;
+    while (index < transactions.size() && !used[index]) fresh.Add(transactions[index++]);
+    status = SendNumbered(fresh);
+  }
+  Print();
+  return status;
+}
+
+Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
+  std::map<std::string_view, std::uint64_t> last{{start_.client, start_.used}};
+  std::vector<std::string_view> others;
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    const std::string_view client = NumberOf(transactions[index]).client;
+    if (last.try_emplace(client).second) others.push_back(client);
+  }
+  for (std::span rest(others); !rest.empty();) {
+    const std::span clients = rest.first(std::min(rest.size(), kClientsPerRead));
+    rest = rest.subspan(clients.size());
+    TF_ASSIGN(const ProvedLedger::Sequences sequences, ledger_.LastSequences(clients));
+    for (std::size_t i = 0; i < clients.size(); ++i) last[clients[i]] = sequences.last[i];
+  }
+  std::vector<bool> used(transactions.size());
+  for (std::size_t index = 0; index < used.size(); ++index) {
+    const Sender sender = NumberOf(transactions[index]);
+    used[index] = sender.sequence > 0 && sender.sequence <= last[sender.client];
+  }
+  return used;
+}
+
+Status PaymentRun::Recall(std::string_view transaction) {
+  const Sender sender = NumberOf(transaction);
+  const bool is_own = sender.client == start_.client;
+  if (!is_own || sender.sequence >= first_held_) {
+    const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
+    if (use.ok() && use->transaction == transaction) {
+      Report(use->receipt, OutcomeName(use->receipt.outcome), /*replayed=*/true);
+      return {};
+    }
+    if (use.ok()) {
+      // It cannot run, and its line names the place where the ledger records that.
+      ByteList conflicting;
+      conflicting.Add(transaction);
+      return SendNumbered(conflicting);
+    }
+    if (!is_own || use.status().code() != Code::kPruned) {
+      return use.status().During(
+          fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
+    }
+    TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, start_.used));
+  }
+  lines_.append(R"({"version":null,"index":null,"outcome":null,"replayed":true})").push_back('\n');
+  ++tally_.printed;
+  ++tally_.replayed;
+  ++tally_.pruned;
+  return {};
+}
+
+Status PaymentRun::SendNumbered(const ByteList& transactions) {
+  TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/false));
+  Status conflict;
+  std::set<std::pair<Version, std::uint32_t>> places;
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    const v1::Receipt& receipt = reply.receipts(static_cast<int>(index));
+    const Receipt place{Version{receipt.version()}, receipt.index()};
+    if (receipt.outcome() == v1::OUTCOME_CONFLICT) {
+      Report(place, "conflict", /*replayed=*/false);
+      if (!conflict.ok()) continue;
+      const Sender sender = NumberOf(transactions[index]);
+      conflict = Error(Code::kMismatch,
+                       "conflict: transaction {} did not run, because sequence {} of {} was used "
+                       "for another. Those that have no line above were not sent",
+                       tally_.printed, sender.sequence, Quote(sender.client));
+      continue;
+    }
+    // A retry within this run is no replay. A number that the request held twice is.
+    const bool is_repeat = !places.emplace(place.version, place.index).second;
+    TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
+    Report(place, OutcomeName(outcome),
+           is_repeat || place.version <= start_.version ||
+               receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST);
+  }
+  return conflict;
+}
+
+Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_block) {
+  Print();
+  v1::SubmitRequest request;
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    TF_ASSIGN(const Transaction transaction, DecodeTransaction(transactions[index]));
+    ToMessage(transaction, *request.add_transactions());
+  }
+  request.set_request_id(static_cast<std::uint64_t>(NewRequestId()));
+  request.set_as_block(as_block);
+  if (as_block) request.set_after_version(Number(newest_block_));
+  Result<v1::SubmitReply> reply =
+      ReplyOf(Submit(client_, request, [&](const v1::SubmitReply& claimed) {
+        return ledger_.CheckReply(transactions, as_block, newest_block_, claimed,
+                                  client_.current());
+      }));
+  TF_TRY(
+      reply.status().During(fmt::format("{} transactions were acknowledged, and {} more were sent",
+                                        tally_.printed, transactions.size())));
+  return reply;
+}
+
+// Versions stay far below 2^53, so these lines need not go through the slower FormatJson.
+void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool replayed) {
+  fmt::format_to(std::back_inserter(lines_), R"({{"version":{},"index":{},"outcome":"{}"{}}}{})",
+                 Number(receipt.version), receipt.index, outcome,
+                 replayed ? R"(,"replayed":true)" : "", '\n');
+  ++tally_.printed;
+  if (replayed) ++tally_.replayed;
+}
+
+void PaymentRun::Print() {
+  if (lines_.empty()) return;
+  lines_.pop_back();
+  PrintLine(std::exchange(lines_, {}));
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,61 @@
+#pragma once
+
+// One run of `submit`: it sends transactions, and prints a line for each, in order.
+//
+// - A line is printed only once its outcome has been checked against a certificate.
+// - A transaction whose number is already used is looked up, and not sent again.
+// - Nothing is sent after a conflict, since the numbers then no longer mean what the file meant.
+// - One request is in flight at a time, so an error speaks for all that has not been printed.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cli/client/proved_ledger.h"
+
+namespace tallyfold {
+
+// One thread at a time may call it.
+class PaymentRun {
+ public:
+  struct Start {
+    Version version{};       // A fresh read's, from before anything was sent.
+    std::string client;      // The name that the run numbers under.
+    std::uint64_t used = 0;  // Its last sequence at that version. They were used for this content.
+  };
+  PaymentRun(ClientOptions options, ProvedLedger& ledger, Start start);
+
+  // Makes them exactly one version.
+  Status SendBlock(const ByteList& transactions);
+  // Takes a numbered transaction, which may wait for others until Finish.
+  Status Add(std::string_view transaction);
+  Status Finish();
+
+  struct Tally {
+    std::uint64_t printed = 0;
+    std::uint64_t replayed = 0;
+    std::uint64_t pruned = 0;  // Replayed, with an outcome that no node holds.
+  };
+  const Tally& tally() const { return tally_; }
+
+ private:
+  Result<std::vector<bool>> AreUsed(const ByteList& transactions);
+  Status Recall(std::string_view transaction);
+  Status SendNumbered(const ByteList& transactions);
+  Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
+  void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
+  void Print();
+
+  Client client_;
+  ProvedLedger& ledger_;
+  const Start start_;
+  Version newest_block_;
+  std::uint64_t first_held_ = 1;  // Of the run's own numbers.
+  ByteList waiting_;
+  std::string lines_;  // Reported, and not yet printed.
+  Tally tally_;
+};
+
+}  // namespace tallyfold

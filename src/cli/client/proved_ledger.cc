@@ -1,0 +1,181 @@
+#include "cli/client/proved_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "rpc/messages.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+using Ledger = v1::Ledger::Stub;
+
+// A page of uses is this many times as long as what was used of the last.
+constexpr std::size_t kPageGrowth = 8;
+
+Status FalseReceipt(const v1::Receipt& receipt) {
+  return Error(Code::kCorrupt, "the receipt for index {} of version {} is false", receipt.index(),
+               receipt.version());
+}
+
+bool Uses(const ProvedLedger::Recorded& recorded, const Sender& sender) {
+  const std::optional<Sender> found = SenderOf(recorded.transaction);
+  return found && found->sequence == sender.sequence && found->client == sender.client &&
+         UsesSequence(recorded.receipt.outcome);
+}
+
+// How many receipts from `first` on name consecutive places.
+std::uint32_t RunLength(const v1::SubmitReply& reply, int first) {
+  int end = first + 1;
+  while (end < reply.receipts_size() &&
+         reply.receipts(end).version() == reply.receipts(first).version() &&
+         reply.receipts(end).index() == reply.receipts(end - 1).index() + 1) {
+    ++end;
+  }
+  return end - first;
+}
+
+}  // namespace
+
+ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
+    : verifier_(std::move(genesis)), sequences_(std::move(trusted)), receipts_(all), leaves_(all) {}
+
+Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
+    std::span<const std::string_view> clients) {
+  v1::GetBatchRequest request;
+  request.set_prove(true);
+  for (const std::string_view client : clients)
+    request.add_keys()->mutable_client()->assign(client);
+  // No client has used a number at version 0, whose proof would cost hashing the opening state.
+  const auto check = [&](const v1::GetBatchReply& reply) {
+    return reply.version() == 0 ? Status() : verifier_.Check(request, reply);
+  };
+  TF_ASSIGN(const v1::GetBatchReply reply, sequences_.Call(&Ledger::GetBatch, request, check));
+  Sequences sequences{Version{reply.version()}, std::vector<std::uint64_t>(clients.size())};
+  if (reply.version() > 0)
+    std::ranges::transform(reply.entries(), sequences.last.begin(), &v1::Entry::sequence);
+  return sequences;
+}
+
+Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
+  for (std::size_t offset = cursor_; offset < page_.records.size(); ++offset) {
+    TF_ASSIGN(const Recorded recorded, InPage(offset));
+    if (!Uses(recorded, sender)) continue;
+    cursor_ = offset + 1;
+    return recorded;
+  }
+
+  v1::GetReceiptRequest request;
+  request.mutable_client()->assign(sender.client);
+  request.set_sequence(sender.sequence);
+  const auto count = static_cast<std::uint32_t>(kPageGrowth * (cursor_ + 1));
+  Recorded found;
+  const auto check = [&](const v1::GetReceiptReply& reply) -> Status {
+    const v1::Receipt& receipt = reply.receipt();
+    if (!reply.has_receipt()) return Error(Code::kCorrupt, "it denies that a used number was used");
+    leaves_.MoveTo(receipts_.current());
+    TF_ASSIGN(found, At(Version{receipt.version()}, receipt.index(), count));
+    return Uses(found, sender) ? Status() : FalseReceipt(receipt);
+  };
+  TF_TRY(receipts_.Call(&Ledger::GetReceipt, request, check).status());
+  cursor_ = found.receipt.index - page_request_.first_index() + 1;
+  return found;
+}
+
+Result<std::uint64_t> ProvedLedger::FirstHeld(const Sender& pruned, std::uint64_t last) {
+  std::uint64_t gone = pruned.sequence;
+  std::uint64_t held = last + 1;
+  while (gone + 1 < held) {
+    const std::uint64_t middle = gone + (held - gone) / 2;
+    const Status status = UseOf({pruned.client, middle}).status();
+    if (status.code() != Code::kPruned) TF_TRY(status);
+    (status.ok() ? held : gone) = middle;
+  }
+  return held;
+}
+
+Status ProvedLedger::CheckReply(const ByteList& transactions, bool as_block, Version after,
+                                const v1::SubmitReply& reply, std::size_t node) {
+  leaves_.MoveTo(node);
+  if (as_block) TF_TRY(CheckBlock(transactions.size(), reply, after));
+  std::uint32_t run = 0;
+  for (int index = 0; index < reply.receipts_size(); ++index, --run) {
+    const v1::Receipt& claimed = reply.receipts(index);
+    if (run == 0) run = RunLength(reply, index);
+    TF_ASSIGN(const Recorded recorded, At(Version{claimed.version()}, claimed.index(), run));
+    const bool is_conflict = !as_block && claimed.outcome() == v1::OUTCOME_CONFLICT;
+    if (recorded.transaction != transactions[index] ||
+        ToMessage(recorded.receipt.outcome) !=
+            (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
+      return FalseReceipt(claimed);
+    }
+    if (!as_block) TF_TRY(CheckNumbered(transactions[index], claimed, after));
+  }
+  return {};
+}
+
+Status ProvedLedger::CheckBlock(std::size_t count, const v1::SubmitReply& reply, Version after) {
+  const Version version{reply.version()};
+  const bool in_place =
+      count == 0 || (reply.receipts(0).version() == reply.version() &&
+                     reply.receipts(0).index() == 0 && RunLength(reply, 0) == count);
+  if (in_place && version > after) {
+    TF_TRY(Fetch(version, 0, static_cast<std::uint32_t>(count)));
+    if (page_.transaction_count == count) return {};
+  }
+  return Error(Code::kCorrupt, "version {} is not the block that was sent", reply.version());
+}
+
+// The ledger also records attempts that did nothing. A true record of one must not hide the attempt
+// that ran.
+Status ProvedLedger::CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
+                                   Version after) {
+  const Sender sender = SenderOf(transaction).value_or(Sender{});
+  bool is_true = true;
+  if (claimed.outcome() == v1::OUTCOME_CONFLICT) {
+    TF_ASSIGN(const Recorded use, UseOf(sender));
+    is_true = use.transaction != transaction;
+  } else if (claimed.outcome() == v1::OUTCOME_DUPLICATE) {
+    is_true = sender.sequence == 0;
+  } else if (claimed.outcome() == v1::OUTCOME_OUT_OF_ORDER) {
+    is_true = Version{claimed.version()} > after;
+  }
+  return is_true ? Status() : FalseReceipt(claimed);
+}
+
+Result<ProvedLedger::Recorded> ProvedLedger::At(Version version, std::uint32_t index,
+                                                std::uint32_t count) {
+  if (Number(version) != page_request_.version() || index < page_request_.first_index() ||
+      index - page_request_.first_index() >= page_.records.size()) {
+    TF_TRY(Fetch(version, index, count));
+  }
+  return InPage(index - page_request_.first_index());
+}
+
+Result<ProvedLedger::Recorded> ProvedLedger::InPage(std::size_t offset) const {
+  const TransactionRecords& records = page_.records[offset];
+  TF_ASSIGN(const Outcome outcome, DecodeOutcome(records.outcome));
+  const auto index = static_cast<std::uint32_t>(page_request_.first_index() + offset);
+  return Recorded{{Version{page_request_.version()}, index, outcome}, records.transaction};
+}
+
+Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint32_t count) {
+  page_ = {};
+  cursor_ = 0;
+  page_request_.set_version(Number(version));
+  page_request_.set_first_index(first_index);
+  page_request_.set_count(count);
+  Verifier::Leaves proved;
+  const auto check = [&](const v1::GetLeavesReply& reply) -> Status {
+    TF_ASSIGN(proved, verifier_.Check(page_request_, reply));
+    return {};
+  };
+  // Moving the reply leaves its strings where they are, and `proved` points into them.
+  TF_ASSIGN(page_reply_, leaves_.Call(&Ledger::GetLeaves, page_request_, check));
+  page_ = std::move(proved);
+  return {};
+}
+
+}  // namespace tallyfold

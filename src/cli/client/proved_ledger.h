@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rpc/client.h"
+#include "rpc/verifier.h"
+#include "settlement/ledger_view.h"
+
+namespace tallyfold {
+
+// What a payer needs to know of the ledger, each answer checked against a certificate. It fetches
+// transactions a page at a time. One thread at a time may call it.
+class ProvedLedger {
+ public:
+  // No proof shows that an answer is the newest, so only `trusted` nodes are asked for that.
+  ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted);
+
+  struct Sequences {
+    Version version{};
+    std::vector<std::uint64_t> last;  // For each client. Zero if it has used none.
+  };
+  // A fresh read.
+  Result<Sequences> LastSequences(std::span<const std::string_view> clients);
+
+  struct Recorded {
+    Receipt receipt;
+    std::string_view transaction;  // Valid until the next call.
+  };
+  // The transaction that used a number, which is known to be used. kPruned if no node holds it.
+  Result<Recorded> UseOf(const Sender& sender);
+  // The lowest of a client's used numbers up to `last` that some node holds, or else one more.
+  Result<std::uint64_t> FirstHeld(const Sender& pruned, std::uint64_t last);
+
+  // Checks the reply that `node` gave to a request of these transactions, all of which were unknown
+  // to the ledger at version `after` unless they are retries.
+  Status CheckReply(const ByteList& transactions, bool as_block, Version after,
+                    const v1::SubmitReply& reply, std::size_t node);
+
+ private:
+  // Fetches `count` from there on, unless the page holds that place.
+  Result<Recorded> At(Version version, std::uint32_t index, std::uint32_t count);
+  Result<Recorded> InPage(std::size_t offset) const;
+  Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
+  Status CheckBlock(std::size_t count, const v1::SubmitReply& reply, Version after);
+  Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed, Version after);
+
+  Verifier verifier_;
+  // One is used within another's check, so each kind of question has its own.
+  Client sequences_;
+  Client receipts_;
+  Client leaves_;
+
+  v1::GetLeavesRequest page_request_;
+  v1::GetLeavesReply page_reply_;
+  Verifier::Leaves page_;
+  std::size_t cursor_ = 0;  // In the page: just after the use that was found last.
+};
+
+}  // namespace tallyfold

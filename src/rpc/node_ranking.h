@@ -1,0 +1,37 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <map>
+#include <mutex>
+#include <random>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rpc/endpoint.h"
+
+namespace tallyfold {
+
+// Remembers which nodes have lately failed a client or kept it waiting. Clients that share one
+// learn from each other. Any thread may call it.
+class NodeRanking {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  void NoteSlow(const Endpoint& node, Clock::time_point now);
+  void NoteAnswered(const Endpoint& node);
+
+  // The order in which to ask: `current`, then the others at random, which keeps the clients of a
+  // failed node from crowding one neighbour. Slow nodes come last, the most recently slow at the
+  // end.
+  std::vector<std::size_t> Order(std::span<const Endpoint> nodes, std::size_t current,
+                                 Clock::time_point now);
+
+ private:
+  std::mutex mutex_;                                     // Guards the rest.
+  std::map<std::string, Clock::time_point> slow_until_;  // By address.
+  std::minstd_rand random_{std::random_device()()};
+};
+
+}  // namespace tallyfold

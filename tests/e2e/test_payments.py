@@ -1,0 +1,312 @@
+"""`ok` means that this payment ran, once, and both clients report what happened."""
+
+import json
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import replace
+
+import grpc
+import harness
+import pytest
+from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
+from relay import Relay
+from tallyfold import (
+    Client,
+    DidNotRun,
+    Identity,
+    InDoubt,
+    Network,
+    Ran,
+    SequenceError,
+    Transfer,
+)
+from tallyfold.v1 import ledger_pb2 as pb
+
+PAYMENT = block_lines([[transfer("alice", "bob", 10)]])
+
+
+@pytest.fixture
+def bank(make_cluster):
+    """One validator, a follower and three accounts."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit(
+        [[open_account("alice", 1000), open_account("bob", 0), open_account("carol", 0)]]
+    )
+    return cluster
+
+
+def submit(cluster, text, *options, code=0):
+    return cluster.run("submit", "-", *options, input=text, code=code)
+
+
+def test_a_file_pays_once_however_it_is_saved(bank):
+    first, second = transfer("alice", "bob", 10), transfer("alice", "carol", 1)
+    lines = block_lines([[first], [second]])
+    paid = json_lines(submit(bank, lines).stdout)
+    assert [set(line) for line in paid] == [{"version", "index", "outcome"}] * 2
+    reordered = {"transfer": {"amount": "10", "to": "bob", "from": "alice"}}
+    for saved in (
+        lines.replace("\n", "\r\n"),
+        "\ufeff" + lines + "\n",
+        block_lines([[reordered, second]]).rstrip(),
+    ):
+        again = submit(bank, saved, code=harness.EXISTS)
+        assert json_lines(again.stdout) == [line | {"replayed": True} for line in paid]
+        assert "--client" in again.stderr
+    assert bank.get("account", "bob") == {"version": 2, "found": True, "balance": 10}
+
+    for _ in range(2):
+        submit(bank, lines, "--client", "february")
+    assert bank.balance("bob") == 20
+
+
+def test_a_name_that_was_used_for_other_transactions_sends_nothing(bank):
+    bob, carol = transfer("alice", "bob", 5), transfer("alice", "carol", 70)
+    bank.submit([[bob, bob]], "--client", "payroll")
+    for other in ([carol, bob, bob], [bob, carol, bob], [bob]):
+        refused = submit(bank, block_lines([other]), "--client", "payroll", code=harness.MISMATCH)
+        assert refused.stdout == "" and "2 transactions have already run" in refused.stderr
+    assert bank.get("account", "carol") == {"version": 2, "found": True, "balance": 0}
+
+    longer = bank.submit([[bob, bob, carol]], "--client", "payroll")
+    assert [line.get("replayed") for line in longer] == [True, True, None]
+
+
+def test_a_line_whose_own_number_is_in_conflict_stops_the_file(bank):
+    def numbered(payee, sequence):
+        return transfer("alice", payee, 5) | {"client": "own", "sequence": sequence}
+
+    twice = bank.submit([[numbered("bob", 1), numbered("bob", 1)]])
+    assert twice[1] == twice[0] | {"replayed": True}
+    lines = block_lines([[numbered("carol", 1), numbered("bob", 2)]])
+    (line,) = json_lines(submit(bank, lines, code=harness.MISMATCH).stdout)
+    assert line["outcome"] == "conflict"
+    recorded = bank.run("transaction", "--json", line["version"], line["index"]).stdout
+    assert json.loads(recorded)["outcome"] == "duplicate"
+    assert (bank.balance("bob"), bank.balance("carol")) == (5, 0)
+
+
+def test_senders_of_one_block_each_pay(bank):
+    with ThreadPoolExecutor() as threads:
+        runs = list(threads.map(lambda _: submit(bank, PAYMENT * 10, "--as-blocks"), range(4)))
+    versions = [line["version"] for run in runs for line in json_lines(run.stdout)]
+    assert sorted(versions) == list(range(2, 42))
+    assert bank.balance("bob") == 400
+
+
+def test_an_interrupted_file_is_finished_after_its_first_receipts_are_pruned(make_cluster):
+    cluster = make_cluster("--retain", 5, validators=1)
+    opens = [open_account(f"w{number}", 1) for number in range(6)]
+    # Another ledger shows what the default name is.
+    other = make_cluster(validators=1)
+    other.submit([opens])
+    name = json.loads(other.run("transaction", "--json", 1, 0).stdout)["transaction"]["client"]
+    cluster.submit([opens[:2]], "--client", name)
+    cluster.submit([opens[:2]], "--client", "chosen")
+
+    def is_pruned():
+        cluster.submit([[open_account("x" * 4000, 1)] * 20], "--as-blocks")
+        return cluster.run("receipt", "chosen", 1, code=None).returncode == harness.PRUNED
+
+    wait_for(is_pruned, "pruning")
+    cluster.submit([opens[2:3]], "--as-blocks")
+    refused = submit(cluster, block_lines([opens]), "--client", "chosen", code=harness.PRUNED)
+    assert refused.stdout == "" and "2 transactions have already run" in refused.stderr
+
+    finished = submit(cluster, block_lines([opens]))
+    lines = json_lines(finished.stdout)
+    assert [line["outcome"] for line in lines] == [None, None, "exists", "ok", "ok", "ok"]
+    assert [line.get("replayed") for line in lines[1:3]] == [True, None]
+    assert "2 transactions had run before" in finished.stderr
+
+
+def test_a_pipe_that_does_not_block_is_read_to_its_end(bank):
+    reader, writer = os.pipe()
+    os.set_blocking(reader, False)
+    command = [harness.BINARY, "submit", "--cluster", bank.directory, "-"]
+    with subprocess.Popen(command, stdin=reader, stdout=subprocess.PIPE) as process:
+        os.close(reader)
+        with open(writer, "w") as pipe:
+            print(PAYMENT, file=pipe, flush=True)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(timeout=1)
+            pipe.write(PAYMENT)
+        assert process.wait(PATIENCE_SECONDS) == 0
+    assert bank.balance("bob") == 20
+
+
+@pytest.mark.parametrize("command", ["submit", "replay"])
+def test_input_that_cannot_be_read_or_never_ends_is_an_error(bank, tmp_path, command):
+    where = ["--cluster", bank.directory] if command == "submit" else ["--data", tmp_path / "data"]
+    with open(tmp_path / "only-written", "w") as unreadable:
+        result = subprocess.run([harness.BINARY, command, *where, "-"], stdin=unreadable)
+    assert result.returncode == 9
+    endless = harness.tallyfold(command, *where, "/dev/zero", code=harness.INVALID)
+    assert "line 1: the text is not UTF-8" in endless.stderr
+
+
+def test_large_integers_are_strings_in_json(bank):
+    bank.submit([[open_account("exact", 2**53 - 1), open_account("large", 2**53)]])
+    assert (bank.balance("exact"), bank.balance("large")) == (2**53 - 1, str(2**53))
+    assert f'"{2**53}"' in bank.run("transaction", "--json", 2, 1).stdout
+    assert json_lines(bank.run("statement", "--json", "account", "large").stdout)[0][
+        "balance"
+    ] == str(2**53)
+
+
+@pytest.fixture
+def follower(bank):
+    """A stand-in at the follower's address, which passes calls on to the validator."""
+    network = Network.load(bank.directory)
+    bank.stop("f0")
+    keys = Identity.load(bank.directory / "f0/tls.crt", bank.directory / "f0/tls.key")
+    validator, stopped = network.endpoints
+    with closing(Relay(validator, network.identity, stopped.address, keys)) as relay:
+        yield relay
+
+
+def python_client_of(bank, relay, **options):
+    return Client(replace(Network.load(bank.directory), endpoints=[relay.endpoint]), **options)
+
+
+def set_first(field, value):
+    return lambda reply: setattr(reply.receipts[0], field, value)
+
+
+@pytest.mark.parametrize("options", [(), ("--as-blocks",)], ids=["numbered", "blocks"])
+def test_a_false_receipt_is_never_printed(bank, follower, options):
+    def flip_outcome(reply):
+        reply.leaves[0] = reply.leaves[0].replace(b"\x01\x04", b"\x01\x00")
+
+    lies = [
+        {"Submit": set_first("outcome", pb.OUTCOME_OK)},
+        {"Submit": set_first("outcome", pb.OUTCOME_CONFLICT)},
+        {"Submit": set_first("version", 1)},
+        {"Submit": set_first("outcome", pb.OUTCOME_OK), "GetLeaves": flip_outcome},
+    ]
+    for number, lie in enumerate(lies):
+        follower.tamper = lambda method, reply, lie=lie: method in lie and lie[method](reply)
+        too_much = block_lines([[transfer("alice", "bob", 5000 + number)]])
+        told = submit(bank, too_much, "--node", "f0", *options, code=harness.UNAVAILABLE)
+        assert told.stdout == "" and "may have run" in told.stderr
+
+
+@pytest.mark.parametrize("cause", ["invalid", "denied", "overloaded"])
+def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
+    class Refusal(grpc.RpcError):
+        def code(self):
+            return grpc.StatusCode.UNKNOWN
+
+        def details(self):
+            return f"{cause}: no"
+
+    def refuse(method, request):
+        if method == "Submit":
+            raise Refusal
+
+    def lose_reply_then_refuse(method, reply):
+        if method == "Submit":
+            follower.rewrite = refuse
+            raise ConnectionError("lost")
+
+    follower.tamper = lose_reply_then_refuse
+    with python_client_of(bank, follower, timeout_seconds=3) as client:
+        assert isinstance(client.send([Transfer("alice", "carol", 1)]), InDoubt)
+        follower.tamper = follower.rewrite = lambda method, message: None
+        (receipt,) = client.settle()
+        assert receipt.ok and not receipt.replayed
+        follower.rewrite = refuse
+        assert isinstance(client.send([Transfer("alice", "carol", 1)]), DidNotRun)
+
+    options = ("--node", "f0", "--timeout", "3s")
+    codes = {"invalid": harness.INVALID, "denied": harness.DENIED, "overloaded": 15}
+    assert "did not run" in submit(bank, PAYMENT, *options, code=codes[cause]).stderr
+    follower.rewrite = lambda method, request: None
+    follower.tamper = lose_reply_then_refuse
+    assert submit(bank, PAYMENT, *options, code=harness.UNAVAILABLE).stdout == ""
+    wait_for(lambda: bank.balance("bob") == 10, "the payment")
+    assert bank.balance("carol") == 1
+
+
+def test_a_run_does_not_take_its_own_retry_for_an_earlier_payment(bank, follower):
+    def lose_one_reply(method, reply):
+        if method == "Submit":
+            follower.tamper = lambda method, reply: None
+            raise ConnectionError("lost")
+
+    follower.tamper = lose_one_reply
+    (line,) = json_lines(submit(bank, PAYMENT, "--node", "f0").stdout)
+    assert line == {"version": 2, "index": 0, "outcome": "ok"}
+
+
+def test_a_client_is_not_told_ok_for_its_twins_identical_payment(bank, follower):
+    with (
+        Client(bank.directory, name="till") as twin,
+        python_client_of(bank, follower, name="till") as client,
+    ):
+        twins_payments = []
+
+        def pay_first(method, request):
+            if method == "Submit" and not twins_payments:
+                twins_payments.append(twin.transfer("alice", "bob", 10))
+
+        follower.rewrite = pay_first
+        assert client.send([Transfer("alice", "bob", 10)]) == Ran([None])
+        assert client.transfer("alice", "bob", 10).ok
+        with pytest.raises(SequenceError, match="nothing was sent"):
+            twin.transfer("alice", "bob", 10)
+    assert bank.balance("bob") == 20
+
+
+def test_a_resubmitted_batch_that_differs_runs_none_of_it(bank):
+    bob, carol = Transfer("alice", "bob", 5), Transfer("alice", "carol", 70)
+    with Client(bank.directory, name="payroll") as client:
+        first = client.submit([bob, bob, bob], first_sequence=1)
+        with pytest.raises(SequenceError, match="conflict: sequence 2") as refused:
+            client.submit([bob, carol, carol, bob], first_sequence=1)
+        assert refused.value.receipts == [first[0], None, None, None]
+        longer = client.submit([bob, bob, carol], first_sequence=2)
+        assert [receipt.replayed for receipt in longer] == [True, True, False]
+    assert (bank.balance("bob"), bank.balance("carol")) == (15, 70)
+
+
+def test_forked_workers_each_pay(bank):
+    program = """
+import os, sys, tallyfold
+ledger = tallyfold.Client(sys.argv[1])
+for worker in range(2):
+    if os.fork() == 0:
+        print(ledger.name, ledger.transfer("alice", "bob", 10).ok, flush=True)
+        os._exit(0)
+    os.wait()
+"""
+    command = [sys.executable, "-c", program, bank.directory]
+    told = dict(
+        map(
+            str.split,
+            subprocess.check_output(command, text=True, timeout=PATIENCE_SECONDS).splitlines(),
+        )
+    )
+    assert list(told.values()) == ["True", "True"]
+    assert bank.balance("bob") == 20
+
+
+def test_the_python_client_does_not_wait_for_a_frozen_node(cluster):
+    cluster.submit([[open_account("alice", 1000), open_account("bob", 0)]])
+    network = Network.load(cluster.directory)
+    # Only a copy for a second node can end these calls within the test's patience.
+    forever = 100 * PATIENCE_SECONDS
+    with Client(network, attempt_seconds=forever, timeout_seconds=forever) as client:
+        for node in network.endpoints[:4]:
+            client.transfer("alice", "bob", 1)
+            cluster.pause(node.name)
+            with ThreadPoolExecutor() as threads:
+                paid = threads.submit(client.transfer, "alice", "bob", 1)
+                try:
+                    assert paid.result(PATIENCE_SECONDS).ok
+                finally:
+                    cluster.resume(node.name)
+    assert cluster.balance("bob") == 8

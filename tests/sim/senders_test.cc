@@ -1,0 +1,161 @@
+// Senders whose requests look alike, or whose numbers were used for something else.
+
+#include <gmock/gmock.h>
+
+#include "settlement/transaction.h"
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::ElementsAre;
+
+constexpr RequestId kAlice{1};
+constexpr RequestId kBob{2};
+
+std::string PaymentOf(std::uint64_t amount, std::optional<Sender> sender = {}) {
+  return EncodeTransaction({Transfer{AccountName(0), AccountName(1), amount}, sender});
+}
+
+Submission BlockOf(RequestId request) {
+  Submission submission{.whole_block_after = Version{1}, .request = request};
+  submission.transactions.Add(PaymentOf(5));
+  return submission;
+}
+
+Acknowledgement Acknowledge(Scenario& s, NodeId node, const Submission& submission) {
+  const Result<Acknowledgement> answer = s.replica(node)->Submit(submission, kPatience);
+  EXPECT_OK(answer);
+  if (!answer.ok()) return {};
+  s.oracle().CheckAcknowledged(submission, *answer);
+  return *answer;
+}
+
+void BringAtVersionOne(Scenario& s) {
+  s.BringAll();
+  s.AwaitServing(s.replicas(), s.Pay(kA));
+}
+
+TEST(Senders, TwoWhoSendOneBlockAtOnceGetAVersionEach) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    std::optional<Version> alice;
+    s.replica(kA)->Submit(BlockOf(kAlice), kPatience,
+                          [&](const auto& answer) { alice = answer->version; });
+    const Version bob = Acknowledge(s, kB, BlockOf(kBob)).version;
+    s.Await([&] { return alice.has_value(); });
+    EXPECT_NE(alice, bob);
+
+    const Acknowledgement again = Acknowledge(s, kC, BlockOf(kBob));
+    EXPECT_EQ(again.version, bob);
+    EXPECT_THAT(again.credits, ElementsAre(Credit::kThisRequest));
+    EXPECT_EQ(Acknowledge(s, kC, BlockOf(kAlice)).version, alice);
+    EXPECT_EQ(Acknowledge(s, kC, BlockOf(RequestId{3})).version, Version{4});
+  });
+}
+
+TEST(Senders, ABlockKeepsItsSenderThoughEveryMemberLosesPowerAtAnyMoment) {
+  for (int moment_ms = 0; moment_ms < 24; moment_ms += 2) {
+    Scenario::Run([&](Scenario& s) {
+      BringAtVersionOne(s);
+      s.replica(kA)->Submit(BlockOf(kAlice), kPatience, [](const auto&) {});
+      s.Sleep(milliseconds(moment_ms));
+      s.StopAll(Scenario::Ending::kPowerCut);
+      s.BringAll();
+      const Version bob = Acknowledge(s, kFollower, BlockOf(kBob)).version;
+      EXPECT_NE(Acknowledge(s, kB, BlockOf(kAlice)).version, bob) << moment_ms;
+      EXPECT_EQ(s.oracle().certified(), Version{3}) << moment_ms;
+    });
+  }
+}
+
+TEST(Senders, AnIdenticalBlockThatReplacesALostOneIsNotTakenForIt) {
+  for (const bool whole : {true, false}) {
+    Scenario::Run([&](Scenario& s) {
+      BringAtVersionOne(s);
+      const auto submission_of = [&](RequestId request) {
+        return whole ? BlockOf(request) : Submission{BlockOf(request).transactions};
+      };
+      // Only Alice's follower hears of her block, and its next offer is held back until Bob's.
+      s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+        if (Is<wire::Offer>(message)) return from != kFollower || to == kStub;
+        const auto* bulletin = message != nullptr ? std::get_if<wire::Bulletin>(message) : nullptr;
+        const bool has_the_block = bulletin != nullptr && bulletin->head.version > Version{1};
+        return from != kStub || !has_the_block;
+      });
+      std::optional<Version> alice;
+      s.replica(kFollower)->Submit(submission_of(kAlice), kPatience, [&](const auto& answer) {
+        alice = answer.ok() ? answer->version : Version{0};
+      });
+      s.Sleep(milliseconds(30));
+      s.Stop(kStub, Scenario::Ending::kKill);
+      s.Await([&] { return s.StatusOf(kB).stub == kStandby; });
+      EXPECT_EQ(Acknowledge(s, kB, submission_of(kBob)).version, Version{2});
+      s.Heal();
+      s.Await([&] { return alice.has_value(); });
+      EXPECT_EQ(alice, Version{3});
+    });
+  }
+}
+
+TEST(Senders, ANodeThatCannotTraceABlockSaysSoAndOrdersNothing) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    s.Stop(kFollower, Scenario::Ending::kClean);
+    const Version version = Acknowledge(s, kA, BlockOf(kAlice)).version;
+    s.Bring({kFollower});
+    s.network().SetFilter(
+        [](NodeId, NodeId, const wire::Message* message) { return !Is<wire::Traced>(message); });
+    EXPECT_TRUE(
+        HasCode(s.replica(kFollower)->Submit(BlockOf(kAlice), kPatience), Code::kUnavailable));
+    s.Heal();
+    EXPECT_EQ(Acknowledge(s, kFollower, BlockOf(kAlice)).version, version);
+    EXPECT_EQ(s.oracle().certified(), version);
+  });
+}
+
+TEST(Senders, ANumberIsCreditedToTheRequestThatUsedItAndOtherContentIsAConflict) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    const auto send = [&](RequestId request, std::initializer_list<std::uint64_t> amounts) {
+      Submission submission{.request = request};
+      for (const std::uint64_t amount : amounts) {
+        submission.transactions.Add(
+            PaymentOf(amount, Sender{"payroll", submission.transactions.size() + 1}));
+      }
+      return Acknowledge(s, kB, submission);
+    };
+    EXPECT_THAT(send(kAlice, {5, 6}).credits, ElementsAre(Credit::kThisCall, Credit::kThisCall));
+    EXPECT_THAT(send(kAlice, {5, 6}).credits,
+                ElementsAre(Credit::kThisRequest, Credit::kThisRequest));
+    EXPECT_THAT(send(RequestId::kAnonymous, {5}).credits, ElementsAre(Credit::kUntraced));
+
+    const Acknowledgement other = send(kBob, {5, 70, 8});
+    EXPECT_THAT(other.credits,
+                ElementsAre(Credit::kOtherRequest, Credit::kConflict, Credit::kThisCall));
+    EXPECT_EQ(other.receipts.at(1), (Receipt{other.version, 1, Outcome::kDuplicate}));
+  });
+}
+
+TEST(Senders, AValidatorThatLagsTurnsThemAwayAtOnceUntilItHasCaughtUp) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    // It hears what the others have committed, and gets no block.
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      const auto* bulletin = message != nullptr ? std::get_if<wire::Bulletin>(message) : nullptr;
+      return to != kD || (bulletin != nullptr && bulletin->block == nullptr);
+    });
+    const Version version = s.Pay(kA);
+    s.Sleep(milliseconds(600));
+    const Time asked = s.runtime().Now();
+    EXPECT_TRUE(HasCode(s.replica(kD)->Submit(BlockOf(kAlice), kPatience), Code::kOverloaded));
+    EXPECT_LT(s.runtime().Now() - asked, milliseconds(10));
+    s.Heal();
+    s.AwaitServing({kD}, version);
+    s.Pay(kD);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
