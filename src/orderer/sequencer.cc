@@ -19,6 +19,8 @@ constexpr Duration kTimePerByte = nanoseconds(100);
 constexpr int kBlocksUnderWay = 6;
 // How long a slow network's retries are recognised for, in takeover times.
 constexpr int kLongestMemory = 15;
+// On a fast one, only for this many versions, since a node that prunes must still hold the place.
+constexpr std::uint64_t kLateCopyVersions = 16;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
 // That keeps weak machines from filling their cores with blocks, and costs fast ones little.
 constexpr std::size_t kSmallBlockTransactions = 1000;
@@ -256,17 +258,18 @@ void Sequencer::Acknowledge(Time now) {
   }
 }
 
-// On a slow network, nodes answer their clients and pass on retries well after a quorum has
-// committed.
+// A client's copy for a second node may arrive just after a quorum has committed. On a slow
+// network, nodes answer their clients and pass on retries well after that.
 Version Sequencer::Answered(Time now) {
   const Duration takeover = context_.timing.takeover;
-  if (time_to_acknowledge_ < takeover / 2) return acknowledged_;
+  const bool is_slow = time_to_acknowledge_ >= takeover / 2;
+  const auto is_recent = [&](const Slot& slot) {
+    if (is_slow) return now < slot.ordered_at + kLongestMemory * takeover;
+    return now < slot.ordered_at + takeover &&
+           Number(slot.block->version) + kLateCopyVersions > Number(acknowledged_);
+  };
   Version version = acknowledged_;
-  for (const Slot* slot = SlotAt(version);
-       slot != nullptr && now < slot->ordered_at + kLongestMemory * takeover;
-       slot = SlotAt(version)) {
-    version = Previous(version);
-  }
+  while (SlotAt(version) != nullptr && is_recent(*SlotAt(version))) version = Previous(version);
   return version;
 }
 
