@@ -221,7 +221,8 @@ void Link::Review() {
       if (address_ && !DialStrands(lane).ok()) ReviewSoon();
     } else if (!state.writer.empty() && IsFar(state) &&
                shared_.loop.Now() - state.writer.oldest() > state.round_trip / 2) {
-      Widen(lane, 2 * state.strands.size());
+      // Each step takes a handshake, and without BBR most of the steps will be needed.
+      Widen(lane, (has_bbr_ ? 2 : 4) * state.strands.size());
     }
     if (!state.writer.empty()) ReviewSoon();
   }

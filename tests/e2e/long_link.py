@@ -1,0 +1,81 @@
+"""Two sites, each a network namespace, joined by a long link that loses packets. It needs root."""
+
+import collections
+import ctypes
+import fcntl
+import os
+import random
+import selectors
+import struct
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+CLONE_NEWNET = 0x40000000
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_HEADER = 0x1001
+
+
+class Site:
+    """One thread lives in the namespace, and so does every process that it starts."""
+
+    def __init__(self, address, congestion_control):
+        self.address = address
+        self._thread = ThreadPoolExecutor(1)
+        self.device = self.run(self._enter, congestion_control)
+
+    def _enter(self, congestion_control):
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
+        device = os.open("/dev/net/tun", os.O_RDWR)
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"far", IFF_TUN_WITHOUT_HEADER))
+        commands = f"""link set lo up
+            address add {self.address}/24 dev far
+            link set far txqueuelen 20000 up
+            route replace 192.0.2.0/24 dev far congctl {congestion_control}
+        """
+        subprocess.run(["ip", "-batch", "-"], input=commands.strip(), text=True, check=True)
+        return device
+
+    def start(self, action, *arguments):
+        return self._thread.submit(action, *arguments)
+
+    def run(self, action, *arguments):
+        return self.start(action, *arguments).result()
+
+    def close(self):
+        self._thread.shutdown()
+        os.close(self.device)
+
+
+class LongLink:
+    """Set `loss` to the fraction of packets to drop each way. At 1 the sites are cut apart."""
+
+    def __init__(self, round_trip_seconds, congestion_control):
+        self.loss = 0
+        self.sites = [Site(f"192.0.2.{n}", congestion_control) for n in (1, 2)]
+        self._closed = False
+        self._thread = threading.Thread(target=self._carry, args=(round_trip_seconds / 2,))
+        self._thread.start()
+
+    def _carry(self, delay):
+        near, far = (site.device for site in self.sites)
+        ready = selectors.PollSelector()
+        for device in (near, far):
+            ready.register(device, selectors.EVENT_READ)
+        under_way, luck = collections.deque(), random.Random(1)
+        while not self._closed:
+            wait = max(under_way[0][0] - time.monotonic(), 0) if under_way else delay
+            for device in (key.fd for key, _ in ready.select(wait)):
+                packet = os.read(device, 2048)
+                if luck.random() >= self.loss:
+                    under_way.append((time.monotonic() + delay, near + far - device, packet))
+            while under_way and under_way[0][0] <= time.monotonic():
+                os.write(*under_way.popleft()[1:])
+
+    def close(self):
+        self._closed = True
+        self._thread.join()
+        for site in self.sites:
+            site.close()

@@ -1,0 +1,68 @@
+"""Members at two sites 80 ms apart, whose kernels refuse BBR."""
+
+import base64
+import json
+import random
+import subprocess
+
+import pytest
+from harness import open_account, tallyfold, wait_for
+from long_link import LongLink
+from test_monitoring import fetch
+
+ROUND_TRIP_SECONDS = 0.08
+
+
+@pytest.fixture
+def link(cleanup):
+    try:
+        made = LongLink(ROUND_TRIP_SECONDS, "lock cubic")
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"no namespaces of its own: {error}")
+    cleanup.callback(made.close)
+    return made
+
+
+@pytest.fixture
+def ends(link, tmp_path, adopt):
+    """The stubs' site and the only validator's, each with its cluster directory."""
+    stubs, validator = (site.address for site in link.sites)
+    shape = ("--validators", 1, "--hosts", validator, "--stub-hosts", stubs, "--threads", 2)
+    tallyfold("cluster", "plan", "--dir", tmp_path / "plan", *shape)
+    ends = [(site, adopt(tmp_path / "plan" / site.address)) for site in link.sites]
+    for started in [site.start(cluster.up) for site, cluster in ends]:
+        started.result()
+    return ends
+
+
+def links_of(end, name):
+    site, cluster = end
+    status = json.loads(site.run(cluster.run, "status", "--node", name, "--json").stdout)
+    return {peer["name"]: peer for peer in status["peers"]}
+
+
+def test_a_lossy_link_is_widened_and_shown(link, ends):
+    site, cluster = ends[1]
+    link.loss = 0.005
+    values = [random.Random(n).randbytes(1 << 18).hex().encode() for n in range(4)]
+    puts = [{"key": f"k{n}", "value": base64.b64encode(v).decode()} for n, v in enumerate(values)]
+    site.run(cluster.submit, [[{"write": {"puts": puts}}]])
+    assert site.run(cluster.get, "record", "k3", "--prove")["value"] == puts[3]["value"]
+
+    widest = max(links_of(ends[1], "v0").values(), key=lambda peer: peer["connections"])
+    assert widest["connections"] > 2 and not widest["bbr"]
+    assert widest["round_trip_seconds"] >= ROUND_TRIP_SECONDS
+    assert "ROUND TRIP" in site.run(cluster.run, "status", "--node", "v0").stdout
+    metrics = site.run(lambda: fetch(cluster.nodes()["v0"], "/metrics"))[1]
+    for name in ("round_trip_seconds", "sent_bytes_per_second", "backlog_bytes"):
+        assert f'tallyfold_link_{name}{{peer="{widest["name"]}"}}' in metrics
+
+
+def test_a_link_that_is_cut_is_given_up_and_dialled_afresh(link, ends):
+    site, cluster = ends[1]
+    site.run(cluster.submit, [[open_account("before", 1)]])
+    link.loss = 1
+    # Both the link and a new dial have been given up, so no back-off of TCP's outlives the cut.
+    wait_for(lambda: "timed out" in links_of(ends[0], "stub0")["v0"]["problem"], "a dial to fail")
+    link.loss = 0
+    site.run(cluster.submit, [[open_account("after", 1)]])
