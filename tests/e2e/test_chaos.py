@@ -81,7 +81,8 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
 
     summary = check(record)
     assert FAULTS <= set(summary["faults"])
-    assert not [name for name in ("stores", "votes", "fresh") if summary["checks"][name] == 0]
+    needed = ("stores", "votes", "fresh", "conflicts", "history", "healing")
+    assert not [name for name in needed if summary["checks"][name] == 0]
     assert "No violation" in (record / "report.html").read_text()
     subprocess.run(
         ["go", "test", "-count=1", ".", "-args", "-record", record], cwd=CHECKER, check=True

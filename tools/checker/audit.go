@@ -57,6 +57,7 @@ type audit struct {
 	batches      map[fingerprint]*batch
 	unsent       map[fingerprint]place // The ledger's transactions that no submission has matched.
 	unnumbered   map[fingerprint]int   // How often each ran.
+	claimed      map[place]bool        // Where some call has been told that it made a transaction run.
 	blocks       map[[2]uint64][]byte  // By term and version.
 	refusals     map[string]int        // By cause.
 	acknowledged highWater
@@ -67,7 +68,7 @@ func runAudit(recorded *record) (*audit, error) {
 		record: recorded, model: newModel(&recorded.run),
 		diaries: map[string]*diary{}, batches: map[fingerprint]*batch{},
 		unsent: map[fingerprint]place{}, unnumbered: map[fingerprint]int{},
-		blocks: map[[2]uint64][]byte{}, refusals: map[string]int{},
+		claimed: map[place]bool{}, blocks: map[[2]uint64][]byte{}, refusals: map[string]int{},
 	}
 	a.start = a.timeOf("began")
 	for _, member := range a.run.Members {
@@ -87,6 +88,11 @@ func runAudit(recorded *record) (*audit, error) {
 	for _, node := range a.run.nodes() {
 		a.testLifecycle(node.Name)
 		a.testDisks(node)
+	}
+	terms := a.orderingTerms()
+	for _, validator := range a.run.validators() {
+		a.testHealing(validator.Name, &terms)
+		a.testBlankDisk(validator.Name)
 	}
 	a.testTerms()
 	a.testQuorumDurable()

@@ -59,6 +59,7 @@ func (a *audit) testLifecycle(node string) {
 	a.testHalts(node)
 	for _, life := range a.livesOf(node) {
 		a.testCommitPoint(node, life)
+		a.testHistory(node, life)
 	}
 }
 
@@ -67,7 +68,7 @@ func (a *audit) testSilence(node string) {
 	answers, looks := a.diaries[node].answers, a.diaries[node].sightings
 	for i := range looks {
 		first := &looks[i]
-		if !contains([]string{"starting", "syncing", "halting", "halted"}, first.State) {
+		if !contains([]string{"starting", "syncing", "stranded", "halting", "halted"}, first.State) {
 			continue
 		}
 		next := sort.Search(len(looks), func(j int) bool { return looks[j].began > first.ended })
@@ -221,7 +222,7 @@ func (a *audit) testEnding() {
 		a.fail(onlySubmitted, "no client sent the transaction at %v", where)
 	}
 	for _, sent := range a.batches {
-		if sent.numbered {
+		if sent.retried {
 			a.expect(converges, sent.acknowledged != 0 || sent.pruned, "a batch that was due at %.3f s was never acknowledged", a.secondsAt(sent.due))
 		}
 	}

@@ -84,6 +84,26 @@ var ledgerPlants = []plant{
 		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{lost}}, &api.SubmitReply{})
 		s.called[len(s.called)-1].code = "pruned"
 	}},
+	{"other content that gets a used number's outcome", conflictsTold, func(s *specimen) {
+		alter(s, "Submit", func(r *api.SubmitReply) bool {
+			conflict := r.Receipts[0].Outcome == api.Outcome_OUTCOME_CONFLICT
+			r.Receipts[0].Outcome, r.Receipts[0].Replayed = api.Outcome_OUTCOME_OK, true
+			return conflict
+		})
+	}},
+	{"a conflict for the content that ran", conflictsTold, func(s *specimen) {
+		alter(s, "Submit", func(r *api.SubmitReply) bool {
+			ran := r.Receipts[0].Outcome == api.Outcome_OUTCOME_OK
+			r.Receipts[0].Outcome = api.Outcome_OUTCOME_CONFLICT
+			return ran
+		})
+	}},
+	{"a retry that is not marked as a replay", conflictsTold, func(s *specimen) {
+		first := alter(s, "Submit", func(r *api.SubmitReply) bool {
+			return r.Receipts[0].Outcome == api.Outcome_OUTCOME_OK && !r.Receipts[0].Replayed
+		})
+		s.called = append(s.called, first)
+	}},
 	{"a transaction that nobody sent", onlySubmitted, func(s *specimen) {
 		s.alterTransfer(func(t *api.ExecutedTransaction) { t.Transaction.GetTransfer().Amount += 1000 })
 	}},
@@ -258,6 +278,61 @@ var lifecyclePlants = []plant{
 	{"a run that was cut short", recordComplete, func(s *specimen) { s.lastNote("", "ended").Event = "" }},
 }
 
+// serveFrom shows v0 at the ledger's end, with that floor.
+func (s *specimen) serveFrom(floor uint64) {
+	last := s.audit().model.last()
+	s.show("v0", &api.NodeStatus{State: "serving", Term: farTerm, Header: s.headerOf(last), Storage: &api.Storage{Floor: &floor}})
+}
+
+var historyPlants = []plant{
+	{"a floor that rises with no retention", historyKept, func(s *specimen) {
+		s.serveFrom(0)
+		s.serveFrom(1)
+	}},
+	{"a floor that rises into the retention window", historyKept, func(s *specimen) {
+		s.lastNote("v0", "verified").Window = 10
+		s.serveFrom(0)
+		s.serveFrom(s.audit().model.last() - 8)
+	}},
+	{"stores that are discarded unasked", historyKept, func(s *specimen) {
+		s.note(note{Event: "disk", Node: "v0", Phase: "restoring"})
+	}},
+}
+
+func unhealed(state string, votes uint64) *api.NodeStatus {
+	return &api.NodeStatus{State: state, Term: farTerm, Gauges: map[string]uint64{"healed": 0}, Counters: map[string]uint64{"votes_cast": votes}}
+}
+
+var healingPlants = []plant{
+	{"a start that leaves the stub's term alone", healsFirst, func(s *specimen) {
+		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm})
+		s.serveFrom(0)
+		s.serveFrom(0)
+	}},
+	{"a vote from below what was acknowledged", healsFirst, func(s *specimen) {
+		for range [2]int{} {
+			s.show("v0", &api.NodeStatus{State: "catching_up", Header: s.headerOf(1), Counters: map[string]uint64{"votes_cast": 1}})
+		}
+	}},
+	{"a vote before healing", healsFirst, func(s *specimen) {
+		s.show("v0", unhealed("catching_up", 0))
+		s.show("v0", unhealed("catching_up", 1))
+	}},
+	{"an answer before healing", healsFirst, func(s *specimen) {
+		s.show("v0", unhealed("catching_up", 0))
+		s.call("v0", "GetBatch", &api.GetBatchRequest{Version: proto.Uint64(1)}, &api.GetBatchReply{Version: 1})
+		s.show("v0", unhealed("catching_up", 0))
+	}},
+	{"blank disks that heal each other", healsFirst, func(s *specimen) {
+		for range [2]int{} {
+			for _, validator := range s.run.validators()[:s.run.quorum()] {
+				s.show(validator.Name, &api.NodeStatus{State: "starting", Gauges: map[string]uint64{"blank": 1}})
+			}
+		}
+		s.show("v0", &api.NodeStatus{State: "catching_up", Gauges: map[string]uint64{"healed": 1}})
+	}},
+}
+
 func TestTheRecordIsCleanUntilSomethingIsPlanted(t *testing.T) {
 	for _, result := range summarize(newSpecimen(t).audit()).Checks {
 		if result.Failed > 0 {
@@ -268,7 +343,7 @@ func TestTheRecordIsCleanUntilSomethingIsPlanted(t *testing.T) {
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
 	var planted [checkCount]bool
-	for _, group := range [][]plant{ledgerPlants, readPlants, lifecyclePlants} {
+	for _, group := range [][]plant{ledgerPlants, readPlants, lifecyclePlants, historyPlants, healingPlants} {
 		for _, p := range group {
 			p := p
 			planted[p.caught] = true

@@ -73,6 +73,7 @@ type note struct {
 	Time                     instant `json:"time_us"`
 	Event, Node, Kind, Error string
 	Version                  uint64
+	Window                   uint64 `json:"retain_versions"`
 	Store, Phase             string
 	Header                   hexBytes
 	Stores                   map[string]*uint64

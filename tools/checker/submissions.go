@@ -7,7 +7,7 @@ import (
 // A batch is one request's transactions, over all the attempts to submit them.
 type batch struct {
 	size         int
-	numbered     bool
+	retried      bool // The recorder sends it until it is acknowledged.
 	due          instant
 	pruned       bool    // A node said that it had run, and that the receipts were gone.
 	acknowledged instant // The first time, or zero.
@@ -36,10 +36,41 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 	a.inLedger(exactlyOnce, who, reply.Version)
 	if a.expect(exactlyOnce, len(reply.Receipts) == len(prints), "%v gave %d receipts for %d", who, len(reply.Receipts), len(prints)) {
 		for i, receipt := range reply.Receipts {
+			if a.testConflict(who, receipt, request.Transactions[i], prints[i]) {
+				continue
+			}
+			a.testClaim(who, receipt)
 			if flaw := a.flawOf(receipt, request.Transactions[i], prints[i], reply.Version); !a.holds(exactlyOnce, flaw == "") {
 				a.fail(exactlyOnce, "%v acknowledged {%v} as {%v}, but %s", who, request.Transactions[i], receipt, flaw)
 			}
 		}
+	}
+}
+
+// isImpostor knows the transactions that the recorder sends under a used number on purpose.
+func (a *audit) isImpostor(sent *api.Transaction) bool {
+	return sent.GetOpen().GetAccount() == a.run.Prefix+"impostor"
+}
+
+// testConflict says whether the number was used for other content, and the receipt must say the same.
+func (a *audit) testConflict(who witness, receipt *api.Receipt, sent *api.Transaction, print fingerprint) bool {
+	where, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
+	taken := used && a.model.at(where).transaction != print
+	if told := receipt.Outcome == api.Outcome_OUTCOME_CONFLICT; taken || told {
+		a.expect(conflictsTold, taken == told, "%v answers {%v} with {%v}, and its number ran at %v", who, sent, receipt, where)
+	}
+	return taken
+}
+
+// A receipt that is not marked as a replay says that this very call made the transaction run.
+func (a *audit) testClaim(who witness, receipt *api.Receipt) {
+	if where := (place{receipt.Version, receipt.Index}); !receipt.Replayed && usesSequence(receipt.Outcome) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if !a.holds(conflictsTold, !a.claimed[where]) {
+			a.fail(conflictsTold, "%v is not the only call to be told that it ran %v", who, where)
+		}
+		a.claimed[where] = true
 	}
 }
 
@@ -49,7 +80,7 @@ func (a *audit) testPrunedRetry(who witness, request *api.SubmitRequest) {
 	const farAhead = 1_000_000_000_000
 	for _, sent := range request.Transactions {
 		where, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
-		ran := used && a.model.at(where).transaction == fingerprintOf(encodeTransaction(sent))
+		ran := used && (a.model.at(where).transaction == fingerprintOf(encodeTransaction(sent)) || a.isImpostor(sent))
 		a.expect(exactlyOnce, ran || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
 	}
 }
@@ -81,7 +112,8 @@ func (a *audit) noteSubmission(call *exchange, request *api.SubmitRequest, print
 	}
 	sent := a.batches[id]
 	if sent == nil {
-		sent = &batch{size: len(prints), due: call.due, numbered: len(prints) > 0 && request.Transactions[0].Client != nil}
+		retried := len(prints) > 0 && request.Transactions[0].Client != nil && !a.isImpostor(request.Transactions[0])
+		sent = &batch{size: len(prints), due: call.due, retried: retried}
 		a.batches[id] = sent
 	}
 	if call.due < sent.due {

@@ -97,6 +97,7 @@ Result<Machine> Machine::Find(const Path& cluster, const Network& network, const
   }
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(machine.directory_ / kConfigFile));
   machine.data_ = config.data_dir;
+  machine.retained_versions_ = config.retained_versions;
   return machine;
 }
 
@@ -167,6 +168,7 @@ void Machine::NoteVerification(NoteFile& notes) const {
   Json json = Json::object();
   if (!found.ok()) json["error"] = found.status().ToString();
   if (found.ok() && found->committed) json["header"] = HeaderHex(found->committed->header);
+  if (retained_versions_) json["retain_versions"] = *retained_versions_;
   notes.Add("verified", name_, json);
 }
 

@@ -3,7 +3,9 @@
 // A member whose process and files are on this machine.
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "cli/chaos/record.h"
@@ -31,7 +33,7 @@ class Machine {
   Status RestoreImage() const;
   // Notes what recovery would find, and what the vote log holds.
   void NoteDisk(NoteFile& notes) const;
-  // Notes whether every committed byte is whole.
+  // Notes whether every committed byte is whole, and the retention window that it ran with.
   void NoteVerification(NoteFile& notes) const;
 
   // Notes each line of the log that tells of a crash, or of damage.
@@ -43,6 +45,7 @@ class Machine {
   std::string name_;
   Path directory_;
   Path data_;  // Empty on a stub.
+  std::optional<std::uint64_t> retained_versions_;
   Hash ledger_;
 };
 

@@ -50,6 +50,10 @@ void Workload::InventUnique(Dice& dice, v1::Transaction& transaction) const {
   put.set_value(GeneratedValue(dice.Below(UINT64_MAX), 16));
 }
 
+void Workload::InventImpostor(v1::Transaction& transaction) const {
+  transaction.mutable_open()->set_account(prefix_ + "impostor");
+}
+
 void Workload::InventOpen(Dice& dice, v1::Open& open) const {
   if (dice.OneIn(4)) {
     open.set_account(Name("pool", dice.Below(kPoolAccounts)));

@@ -47,6 +47,8 @@ class Workload {
   void Invent(Dice& dice, v1::Transaction& transaction) const;
   // A write that no other transaction equals.
   void InventUnique(Dice& dice, v1::Transaction& transaction) const;
+  // An operation that is only ever sent under a used number, and that the checker knows by name.
+  void InventImpostor(v1::Transaction& transaction) const;
 
   v1::Key PickKey(Dice& dice) const;
   // Accounts that pay only each other, so that one read can add up all their money.

@@ -69,6 +69,15 @@ void Writers::Write(std::uint64_t client, Dice dice) {
       workload_.InventUnique(dice, *request.add_transactions());
       (void)session_.Call(node, &v1::Ledger::Stub::Submit, request);
     }
+    // Other content under a used number must be told so.
+    if (sequence > 0 && dice.OneIn(50)) {
+      request.Clear();
+      v1::Transaction& impostor = *request.add_transactions();
+      workload_.InventImpostor(impostor);
+      impostor.set_client(name);
+      impostor.set_sequence(sequence);
+      (void)session_.Call(node, &v1::Ledger::Stub::Submit, request);
+    }
   }
 }
 
