@@ -1,0 +1,122 @@
+"""A real cluster on loopback, and what an operator or an accident can do to its members."""
+
+import contextlib
+import fcntl
+import os
+import re
+import shutil
+import signal
+from pathlib import Path
+
+from tallyfold.v1.status_pb2 import NodeStatus
+
+from .api import Connection
+from .program import Exit, Program, Result
+from .verdicts import PATIENCE_SECONDS, require, wait_for
+
+VALIDATORS = ("v0", "v1", "v2", "v3")
+FOLLOWER = "f0"
+NODES = (*VALIDATORS, FOLLOWER)
+STUBS = ("stub0", "stub1")
+MEMBERS = (*NODES, *STUBS)
+
+LEDGER = "tallyfold-dev"
+GENESIS_ACCOUNTS = 100
+GENESIS_BALANCE = 10**12
+# Both are small, so that a short episode passes them.
+REPLAY_LIMIT_VERSIONS = 30
+SEGMENT_SIZE = "64KiB"
+
+# What a member prints when an assertion or a sanitizer ends it.
+CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called")
+
+
+class Cluster:
+    def __init__(self, program: Program, directory: Path) -> None:
+        self._program = program
+        self.directory = directory
+        self.connections: dict[str, Connection] = {}
+        self.monitors: dict[str, str] = {}
+
+    def create(self, base_port: int) -> None:
+        self.manage(
+            "up",
+            *("--validators", len(VALIDATORS), "--followers", 1, "--base-port", base_port),
+            *("--threads", 1, "--accounts", GENESIS_ACCOUNTS, "--allow-faults"),
+            *("--segment-size", SEGMENT_SIZE, "--replay-limit", REPLAY_LIMIT_VERSIONS),
+            *("--timeout", f"{PATIENCE_SECONDS}s"),
+        ).expect(Exit.OK)
+        for node in self.manage("status", "--json").json()["nodes"]:
+            name, identity = node["name"], self.directory / "client"
+            certificate = self.directory / name / "tls.crt"
+            self.connections[name] = Connection(node["address"], certificate, identity)
+            self.monitors[name] = node["monitor"]
+
+    def close(self) -> None:
+        self.kill(*MEMBERS)
+        for connection in self.connections.values():
+            connection.close()
+
+    def manage(self, command: str, *arguments: object) -> Result:
+        return self._program.run("cluster", command, "--dir", self.directory, *arguments)
+
+    def at(self, node: str | None = None) -> tuple[object, ...]:
+        """The options that send a command to one node, or to any."""
+        return ("--cluster", self.directory, *(("--node", node) if node else ()))
+
+    def data(self, node: str) -> Path:
+        return self.directory / node / "data"
+
+    def config(self, member: str) -> Path:
+        return self.directory / member / "node.toml"
+
+    def status(self, node: str) -> NodeStatus:
+        return self.connections[node].status()
+
+    def pid(self, member: str) -> int | None:
+        """The process that holds the member's pid file."""
+        with contextlib.suppress(FileNotFoundError):
+            with open(self.directory / member / "node.pid") as file:
+                try:
+                    fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                except OSError:
+                    return int(file.read())
+        return None
+
+    def start(self, *members: str) -> None:
+        for member in members:
+            if not self.pid(member):
+                self.manage("start", member).expect(Exit.OK)
+
+    def stop(self, member: str) -> None:
+        self.manage("stop", member).expect(Exit.OK)
+
+    def send(self, number: signal.Signals, *members: str) -> None:
+        for pid in filter(None, map(self.pid, members)):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def kill(self, *members: str) -> None:
+        self.send(signal.SIGKILL, *members)
+        self.wait_until_gone(*members)
+
+    def wait_until_gone(self, *members: str) -> None:
+        wait_for(lambda: not any(map(self.pid, members)), f"{members} to end")
+
+    def fault(self, member: str, command: str) -> None:
+        self._program.insist("fault", *self.at(member), *command.split()).expect(Exit.OK)
+
+    def set_window(self, node: str, versions: int) -> None:
+        """Configures retention, which holds from the node's next start."""
+        text = re.sub(r"(?m)^retain_versions = .*\n", "", self.config(node).read_text())
+        text = text.replace("[storage]\n", f"[storage]\nretain_versions = {versions}\n")
+        self.config(node).write_text(text)
+
+    def empty_disk(self, node: str) -> None:
+        shutil.rmtree(self.data(node))
+        self.data(node).mkdir()
+
+    def check_logs(self) -> None:
+        for log in self.directory.glob("*/node.log"):
+            for line in log.read_text(errors="replace").splitlines():
+                require(not any(sign in line for sign in CRASH_SIGNS), "no-crash", f"{log}: {line}")

@@ -1,0 +1,124 @@
+"""What operators and accidents do to one node's data."""
+
+import shutil
+from pathlib import Path
+from random import Random
+
+from .cluster import NODES, REPLAY_LIMIT_VERSIONS, VALIDATORS
+from .outages import harming, killed, stopped
+from .program import Exit
+from .read_steps import read_version
+from .submit_command import advance
+from .verdicts import PATIENCE_SECONDS, require, watch
+from .world import WINDOW_VERSIONS, World
+
+
+def prune(world: World, random: Random) -> None:
+    """One more node gets a retention window, though never the last that has none."""
+    keepers = sorted(world.holdings.keepers())
+    if len(keepers) > 1:
+        with stopped(world, node := random.choice(keepers)):
+            world.cluster.set_window(node, WINDOW_VERSIONS)
+            world.holdings.windows[node] = WINDOW_VERSIONS
+    advance(world, random, 10)
+
+
+def fall_behind(world: World, random: Random) -> None:
+    """The audit then checks that the node has kept its history."""
+    with killed(world, random.choice(sorted(world.holdings.keepers()))):
+        advance(world, random, REPLAY_LIMIT_VERSIONS + 5)
+
+
+def resync_in_turn(world: World, random: Random) -> None:
+    """Each node that keeps history is told to resync as soon as the last one serves."""
+    keepers = world.holdings.keepers()
+    for node in random.sample(sorted(keepers), len(keepers)):
+        own = plant_file(world.cluster.data(node))
+        # Filling in so short a history would otherwise end before the next node is told.
+        world.cluster.fault(node, "slow path=archive op=sync delay=100ms")
+        with harming(world, node, "resync"):
+            # It may refuse, when it has the last copy of something.
+            if world.program.run("resync", *world.cluster.at(node), "--yes").code == Exit.OK:
+                _wait_until_resynced(world, node)
+        world.harmed -= {node}
+        require(own.exists(), "own-files", f"a resync deleted {own}")
+    for node in keepers:
+        world.cluster.fault(node, "clear")
+    oldest = min(keepers.values())
+    holder = watch(lambda: _holder_of(world, oldest), PATIENCE_SECONDS)
+    require(holder, "history", f"after resyncs, no node that keeps history holds version {oldest}")
+    read_version(world, random, str(holder), oldest)
+
+
+def empty_disk(world: World, random: Random) -> None:
+    with killed(world, node := random.choice(NODES)):
+        world.cluster.empty_disk(node)
+        world.holdings.forget(node)
+
+
+def bring_back_old_image(world: World, random: Random) -> None:
+    node, image = random.choice(NODES), world.scratch("image")
+    with killed(world, node):
+        shutil.copytree(world.cluster.data(node), image)
+    world.audit()
+    advance(world, random, 5)
+    with killed(world, node):
+        shutil.rmtree(world.cluster.data(node))
+        image.rename(world.cluster.data(node))
+        world.holdings.forget(node)
+
+
+def delete_vote_log(world: World, random: Random) -> None:
+    """A validator whose vote log is deleted under it must not go on as if it had one."""
+    node = random.choice(VALIDATORS)
+    votes = world.cluster.data(node) / "votes"
+
+    def noticed() -> bool:
+        return any(votes.rglob("*.log")) or world.cluster.status(node).state != "serving"
+
+    with harming(world, node, "delete the vote log"):
+        for file in list(votes.rglob("*.log")):
+            file.unlink()
+        require(watch(noticed, seconds=40), "vote-log", f"{node} serves with no vote log on disk")
+
+
+def flip_bit(world: World, random: Random) -> None:
+    """Damage to old transactions, of which there may be no other copy, costs no other version."""
+    node, floor = min(world.holdings.keepers().items(), key=lambda keeper: keeper[1])
+    with stopped(world, node):
+        file = min(world.cluster.data(node).glob("transactions/*.log"))
+        good = file.read_bytes()
+        at = random.choice([at for at, byte in enumerate(good) if byte])
+        bad = good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]
+        world.record.note("damage", file=file, at=at)
+        file.write_bytes(bad)
+    world.wait_until_serving(node)
+    for version in range(floor, min(floor + 40, world.history.newest)):
+        result = world.program.run("transaction", *world.cluster.at(node), version, 0)
+        if result.code == Exit.CORRUPT:
+            break
+    advance(world, random, 5)
+    world.audit()
+    # If nobody could mend it, later steps would meet it.
+    with stopped(world, node):
+        if file.exists() and (now := file.read_bytes())[at : at + 1] == bad[at : at + 1]:
+            file.write_bytes(now[:at] + good[at : at + 1] + now[at + 1 :])
+
+
+def plant_file(directory: Path) -> Path:
+    """Puts a file of the operator's own where the program keeps its files."""
+    file = directory / "operator-notes.txt"
+    file.write_text("Do not delete.\n")
+    return file
+
+
+def _wait_until_resynced(world: World, node: str) -> None:
+    # The command may return before the node has begun.
+    watch(lambda: world.cluster.status(node).state != "serving", seconds=2)
+    world.holdings.forget(node)
+    world.wait_until_serving(node)
+
+
+def _holder_of(world: World, version: int) -> str | None:
+    keepers = [node for node in NODES if node not in world.holdings.windows]
+    return next((node for node in keepers if world.floor(node) <= version), None)

@@ -1,0 +1,87 @@
+"""Uses the Python client as a payer would, and turns its values into the model's."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import tallyfold
+
+from .history import Receipt
+from .rules import Number, Open, Operation, Transaction, Transfer, Write
+from .verdicts import wait_for
+from .world import World
+
+T = TypeVar("T")
+
+
+def connect(directory: Path, name: str | None = None) -> tallyfold.Client:
+    return tallyfold.Client(directory, name=name, timeout_seconds=15, attempt_seconds=1)
+
+
+def insist(call: Callable[[], T]) -> T:
+    """Repeats a call while no node answers in time."""
+
+    def attempt() -> tuple[T] | None:
+        try:
+            return (call(),)
+        except tallyfold.UnavailableError:
+            return None
+
+    return wait_for(attempt, "the Python client to get an answer")[0]
+
+
+def submit(
+    world: World,
+    client: tallyfold.Client,
+    content: Sequence[Operation],
+    first_sequence: int | None = None,
+) -> list[Receipt]:
+    """Submits as the client's manual says, and checks the receipts."""
+    sent = [for_client(each) for each in content]
+    unsettled = False
+
+    def attempt() -> list[tallyfold.Receipt] | None:
+        nonlocal unsettled
+        try:
+            if unsettled:
+                return client.settle()
+            return client.submit(sent, first_sequence=first_sequence)
+        except (tallyfold.UnsettledError, tallyfold.UnavailableError) as error:
+            world.record.note("error", client=client.name, error=repr(error))
+            unsettled |= isinstance(error, tallyfold.UnsettledError)
+            return None
+
+    world.record.note("submit", client=client.name, content=content, first=first_sequence)
+    receipts = [receipt_of(each) for each in wait_for(attempt, "a submission to be settled")]
+    world.record.note("receipts", client=client.name, receipts=receipts)
+    for operation, receipt in zip(content, receipts, strict=True):
+        world.witness.check_receipt(operation, receipt, f"the Python client {client.name}")
+    return receipts
+
+
+def receipt_of(receipt: tallyfold.Receipt) -> Receipt:
+    return Receipt(receipt.version, receipt.index, receipt.outcome.name.lower())
+
+
+def for_client(operation: Operation) -> tallyfold.Operation:
+    match operation:
+        case Open(account, balance):
+            return tallyfold.Open(account, balance)
+        case Transfer(source, target, amount):
+            return tallyfold.Transfer(source, target, amount)
+        case Write(puts, deletes):
+            return tallyfold.Write(dict(puts), deletes)
+
+
+def transaction_of(transaction: tallyfold.Transaction) -> Transaction:
+    operation: Operation
+    match transaction.operation:
+        case tallyfold.Open(account, balance):
+            operation = Open(account, balance)
+        case tallyfold.Transfer(source, target, amount):
+            operation = Transfer(source, target, amount)
+        case tallyfold.Write(puts, deletes):
+            operation = Write(tuple(puts.items()), tuple(deletes))
+    if transaction.client is None or transaction.sequence is None:
+        return Transaction(operation)
+    return Transaction(operation, Number(transaction.client, transaction.sequence))

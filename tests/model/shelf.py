@@ -1,0 +1,49 @@
+"""The model of a directory of backups: its folders, and which versions must restore from it."""
+
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass
+class Folder:
+    name: str
+    version: int  # Its newest.
+    # The version of its snapshot, or else the version that its blocks follow.
+    base: int
+    has_snapshot: bool
+    whole: bool = True
+
+
+class Shelf:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.folders: list[Folder] = []  # Oldest first.
+
+    @property
+    def newest(self) -> int:
+        return max((folder.version for folder in self.folders), default=0)
+
+    def note(self, name: str, version: int, snapshot: int | None) -> None:
+        """Takes in what `backup create` printed. On an idle ledger it may name an old folder."""
+        if snapshot is None and any(folder.name == name for folder in self.folders):
+            return
+        self.folders = [folder for folder in self.folders if folder.name != name]
+        base = self.newest if snapshot is None else snapshot
+        self.folders.append(Folder(name, version, base, snapshot is not None))
+
+    def delete(self, folder: Folder) -> None:
+        shutil.rmtree(self.directory / folder.name)
+        self.folders.remove(folder)
+
+    def clear(self) -> None:
+        shutil.rmtree(self.directory, ignore_errors=True)
+        self.folders = []
+
+    def restorable(self) -> set[int]:
+        """The versions that whole folders lead to from a whole snapshot."""
+        versions: set[int] = set()
+        for folder in self.folders:
+            if folder.whole and (folder.has_snapshot or folder.base in versions):
+                versions.update(range(folder.base, folder.version + 1))
+        return versions

@@ -1,0 +1,93 @@
+"""Every kind of step, and what may go on beside it."""
+
+import enum
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from . import (
+    backup_steps,
+    client_steps,
+    liar_steps,
+    network_steps,
+    node_steps,
+    read_steps,
+    restore_steps,
+    stream_steps,
+    submit_steps,
+)
+from .world import World
+
+
+class Beside(enum.Enum):
+    NOTHING = enum.auto()
+    LOAD = enum.auto()
+    LOAD_AND_OUTAGE = enum.auto()
+
+
+@dataclass(frozen=True)
+class Step:
+    take: Callable[[World, Random], None]
+    beside: Beside
+
+
+_TAKEN = {
+    Beside.LOAD_AND_OUTAGE: [
+        submit_steps.submit_file,
+        submit_steps.submit_again,
+        submit_steps.submit_killed,
+        submit_steps.submit_together,
+        submit_steps.submit_blocks_together,
+        submit_steps.reuse_name,
+        submit_steps.reuse_number,
+        client_steps.client_restarts,
+        client_steps.clients_share_name,
+        client_steps.clients_race,
+        read_steps.read_key,
+        read_steps.read_transaction,
+        read_steps.read_statement,
+        read_steps.client_reads,
+        stream_steps.stream_and_resume,
+        backup_steps.back_up,
+    ],
+    Beside.LOAD: [
+        submit_steps.submit_slow_pipe,
+        submit_steps.submit_malformed,
+        client_steps.client_forks,
+        read_steps.read_oldest,
+        read_steps.export_state,
+        read_steps.large_balances,
+        stream_steps.stream_from_cut_off_node,
+        liar_steps.tell_the_truth,
+        liar_steps.lie_about_outcomes,
+        liar_steps.refuse_after_doubt,
+        liar_steps.finish_after_pruning,
+        liar_steps.lie_about_state,
+        liar_steps.lie_about_dates,
+        liar_steps.lie_in_stream,
+        backup_steps.back_up_after_pruning,
+        backup_steps.back_up_from_cut_off_node,
+        backup_steps.back_up_killed,
+        backup_steps.damage_backup,
+        backup_steps.verify_strangers,
+        restore_steps.restore_killed,
+        restore_steps.restore_beside_own_files,
+        restore_steps.restore_member,
+        node_steps.prune,
+        node_steps.fall_behind,
+        node_steps.resync_in_turn,
+        node_steps.empty_disk,
+        node_steps.bring_back_old_image,
+        node_steps.delete_vote_log,
+        node_steps.flip_bit,
+        network_steps.lose_power_everywhere,
+    ],
+    Beside.NOTHING: [
+        backup_steps.back_up_in_full,
+        restore_steps.restore_network,
+        restore_steps.go_back_on_purpose,
+        network_steps.forget_in_turn,
+    ],
+}
+
+STEPS = {take.__name__: Step(take, beside) for beside, all in _TAKEN.items() for take in all}

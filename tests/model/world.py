@@ -1,0 +1,95 @@
+"""One episode's cluster, its model, and the audit that compares the two when all is quiet."""
+
+import itertools
+from pathlib import Path
+
+from tallyfold.v1.status_pb2 import NodeStatus
+
+from .api import Connection
+from .cluster import GENESIS_ACCOUNTS, GENESIS_BALANCE, LEDGER, MEMBERS, NODES, Cluster
+from .history import History
+from .holdings import Holdings
+from .program import Program
+from .record import Record
+from .rules import genesis_state
+from .shelf import Shelf
+from .verdicts import Violation, require, wait_for
+from .witness import Witness
+
+# The retention of the nodes that prune.
+WINDOW_VERSIONS = 40
+
+
+class World:
+    def __init__(self, program: Path, directory: Path, spare_port: int) -> None:
+        self.directory, self.spare_port = directory, spare_port
+        self.record = Record(directory / "record.jsonl")
+        self.program = Program(program, self.record)
+        self.cluster = Cluster(self.program, directory / "cluster")
+        self.history = History(genesis_state(LEDGER, GENESIS_ACCOUNTS, GENESIS_BALANCE))
+        self.witness = Witness(self.history, self._sources)
+        self.holdings = Holdings()
+        self.shelf = Shelf(directory / "backups")
+        # The members that a step is harming. They need not answer, but may not answer wrongly.
+        self.harmed: frozenset[str] = frozenset()
+        self._numbers = itertools.count()
+
+    def well(self) -> list[str]:
+        return [node for node in NODES if node not in self.harmed]
+
+    def scratch(self, name: str) -> Path:
+        """A new path."""
+        return self.directory / f"{name}-{next(self._numbers)}"
+
+    def floor(self, node: str) -> int:
+        """The oldest version that the node holds, once it serves."""
+        status = self.wait_until_serving(node)
+        self._check_status(node, status)
+        return status.storage.floor
+
+    def wait_until_serving(self, node: str, version: int = 0) -> NodeStatus:
+        def serving() -> NodeStatus | None:
+            status = self.cluster.status(node)
+            require(self.cluster.pid(node), "no-crash", f"{node} has ended unasked")
+            require(status.state != "halted", "halts", f"{node}: {status.halt.message}")
+            ready = status.state == "serving" and status.version >= version
+            return status if ready or self._replace_if_stranded(node, status) else None
+
+        try:
+            status = wait_for(serving, f"{node} to serve version {version}")
+        except Violation:
+            self.record.note("status", node=node, status=self.cluster.status(node))
+            raise
+        return status if status.state == "serving" else self.wait_until_serving(node, version)
+
+    def audit(self) -> None:
+        """With every fault healed, each node must come to serve the model's ledger."""
+        self.harmed = frozenset()
+        for member in MEMBERS:
+            require(self.cluster.pid(member), "no-crash", f"{member} has ended unasked")
+        known = self.witness.acknowledged
+        for node in NODES:
+            self._check_status(node, self.wait_until_serving(node, known))
+
+    def _check_status(self, node: str, status: NodeStatus) -> None:
+        self.witness.check_root(status.version, status.header.state_root, f"the status of {node}")
+        later = self.cluster.status(node).version
+        self.holdings.observe(node, status.storage.floor, status.version, later)
+
+    def _replace_if_stranded(self, node: str, status: NodeStatus) -> bool:
+        """A node may wait for its operator if no peer holds the version that it needs next."""
+        if status.state != "stranded":
+            return False
+        peers = [self.cluster.status(peer) for peer in NODES if peer != node]
+        if any(peer.storage.floor <= status.version for peer in peers):
+            return False
+        self._check_status(node, status)
+        self.record.note("stranded", node=node, status=status)
+        self.cluster.stop(node)
+        self.cluster.empty_disk(node)
+        self.holdings.forget(node)
+        self.cluster.start(node)
+        return True
+
+    def _sources(self) -> list[Connection]:
+        return [self.cluster.connections[node] for node in self.well()]
