@@ -77,6 +77,7 @@ struct Restored {
   // The newest backed-up version, if that is a later one and was not given up. The ledger must not
   // go on from `header` with other blocks.
   std::optional<Committed> later;
+  bool proves_genesis = false;  // Some backup shows which version 0 the history began with.
 };
 
 struct RestoreOptions {

@@ -26,6 +26,9 @@
 namespace tallyfold {
 namespace {
 
+constexpr std::string_view kGenesisUnproved =
+    "no backup holds a proof of version 0, so the opening state was not compared";
+
 struct Arguments {
   std::string backups;
   TargetArguments target;
@@ -161,9 +164,9 @@ class BackupCommand {
     } else if (std::ranges::any_of(backups, &BackupSummary::proves_genesis)) {
       PrintLine("Every finished backup is whole and certified.");
     } else {
-      PrintLine(
-          "Every finished backup is whole and certified by the genesis file's validators. None "
-          "holds a proof of version 0, so the opening state was not compared.");
+      PrintLine(fmt::format(
+          "Every finished backup is whole and certified by the genesis file's validators, but {}.",
+          kGenesisUnproved));
     }
     return {};
   }
@@ -191,6 +194,7 @@ class BackupCommand {
       PrintLine(fmt::format("Restored version {} into {}, with state root {}",
                             Number(header.version), directory, ToHex(header.state_root)));
     }
+    if (genesis_ && !restored.proves_genesis) runtime_->Log(Severity::kWarning, kGenesisUnproved);
     if (awaited) {
       runtime_->Log(Severity::kWarning,
                     fmt::format("the ledger reached version {}. A validator on this data waits for "

@@ -142,6 +142,7 @@ def restore_every_node(cluster, backups):
         shutil.rmtree(cluster.directory / name / "data")
         (cluster.directory / name / "data").mkdir()
         cluster.run("restore", "--from", backups, "--node", name)
+    cluster.manage("permit")
     cluster.up()
 
 

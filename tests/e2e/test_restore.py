@@ -96,6 +96,16 @@ def test_nodes_restored_to_earlier_versions_wait_for_the_newest(lost, backups):
     assert open_another(lost) == 6
 
 
+def test_one_restored_validator_brings_back_the_rest(lost, backups):
+    for name in VALIDATORS:
+        empty(lost, name)
+    restore(lost, backups, "v2")
+    lost.manage("permit")
+    lost.up()
+    assert lost.balance("5", "--node", "v0") == 5
+    assert open_another(lost) == 6
+
+
 def test_going_back_is_asked_for_and_says_what_it_gives_up(lost, backups):
     go_back = ("--go-back", "--version")
     assert "such as 2 or 4" in restore(lost, backups, "v0", *go_back, 3, code=INVALID).stderr
@@ -132,6 +142,21 @@ def test_a_backup_of_another_opening_state_is_refused(tmp_path, make_cluster, ba
     data = tmp_path / "restored"
     tallyfold("restore", "--from", backups, "--data", data, "--genesis", other, code=MISMATCH)
     assert not data.exists()
+
+
+def test_an_opening_state_that_was_not_compared_is_named(tmp_path, make_cluster, backups):
+    cluster = make_cluster(validators=1)
+    open_another(cluster)
+    back_up(cluster, backups)
+    data, genesis = tmp_path / "restored", ("--genesis", cluster.directory / "genesis.toml")
+    assert not tallyfold("restore", "--from", backups, "--data", data, *genesis).stderr
+
+    # The restored directory begins at version 1.
+    second, unproved = tmp_path / "second", "opening state was not compared"
+    tallyfold("backup", "create", "--data", data, "--to", second)
+    assert unproved in tallyfold("backup", "verify", second, *genesis).stdout
+    again = tallyfold("restore", "--from", second, "--data", tmp_path / "again", *genesis)
+    assert unproved in again.stderr
 
 
 def test_a_full_backup_and_one_after_damage_stand_alone(tmp_path, make_cluster, backups):

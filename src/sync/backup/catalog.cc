@@ -112,11 +112,11 @@ std::vector<BackupSummary> Summarize(std::span<const Folder> folders) {
         BackupSummary{.name = folder.name(),
                       .finished = folder.finished,
                       .version = folder.version,
+                      .proves_genesis = folder.proves_genesis(),
                       .damage = DamageOfLast(folders.first(summaries.size() + 1))});
     if (const std::optional<Manifest>& manifest = folder.manifest) {
       summary.header = manifest->newest.header;
       if (manifest->snapshot) summary.snapshot = manifest->snapshot->header.version;
-      summary.proves_genesis = folder.finished && manifest->first_header();
     }
     for (; range != ranges.end() && range->last < folder.version; ++range) first_in_range = true;
     if (!folder.finished || range == ranges.end() || range->first > folder.version) continue;

@@ -65,6 +65,7 @@ struct Folder {
   bool snapshot_usable = false;
   Version history_end{};  // The blocks are usable from the manifest's `after` up to this version.
 
+  bool proves_genesis() const { return finished && manifest && manifest->first_header(); }
   std::string name() const;
   std::string PathOf(std::string_view file) const;
   // The names of the snapshot's files, if it has one.

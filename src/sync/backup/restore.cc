@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/check.h"
@@ -84,7 +85,9 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
                                        Number(newest.version), newest.damage.message()));
     }
   }
-  return backup::RestoreVersion(context, options, folders, version, later);
+  const bool proves_genesis = std::ranges::any_of(folders, &backup::Folder::proves_genesis);
+  return backup::RestoreVersion(context, options, folders, version,
+                                {.later = later, .proves_genesis = proves_genesis});
 }
 
 }  // namespace tallyfold

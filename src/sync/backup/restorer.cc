@@ -56,12 +56,11 @@ class Restorer {
     engine_options_.retained_versions.reset();
   }
 
-  Result<Restored> Run(const std::optional<Committed>& later) {
+  Result<Restored> Run(Restored restored) {
     TF_TRY(SettleIdentity());
     if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(directory_));
     TF_TRY(MakeWay());
-    Restored restored{.later = later};
     TF_ASSIGN(restored.header, BuildUntilWhole());
     if (options_.before_finish) TF_TRY(options_.before_finish(restored));
     TF_TRY(RemoveRestoreRecord(disk_, directory_));
@@ -270,10 +269,9 @@ Status AskToGiveUp(const RestoreOptions& options, const std::string& consequence
 }
 
 Result<Restored> RestoreVersion(const BackupContext& context, const RestoreOptions& options,
-                                std::span<Folder> folders, Version version,
-                                const std::optional<Committed>& later) {
+                                std::span<Folder> folders, Version version, Restored restored) {
   TF_ASSIGN(Route route, FindRoute(folders, version));
-  return Restorer(context, options, folders, std::move(route)).Run(later);
+  return Restorer(context, options, folders, std::move(route)).Run(std::move(restored));
 }
 
 }  // namespace tallyfold::backup

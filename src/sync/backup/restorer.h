@@ -12,7 +12,6 @@
 //   reading back              no commit point   reads back again
 //   removing the record       either            reads back again, or finds a ledger like any other
 
-#include <optional>
 #include <span>
 #include <string>
 
@@ -25,9 +24,9 @@ namespace tallyfold::backup {
 Status AskToGiveUp(const RestoreOptions& options, const std::string& consequence);
 
 // The folders are finished, and their manifests are checked. If a file turns out to be bad, it
-// notes that in its folder and takes another route, for as long as there is one.
+// notes that in its folder and takes another route, for as long as there is one. It returns
+// `restored` with its header set.
 Result<Restored> RestoreVersion(const BackupContext& context, const RestoreOptions& options,
-                                std::span<Folder> folders, Version version,
-                                const std::optional<Committed>& later);
+                                std::span<Folder> folders, Version version, Restored restored);
 
 }  // namespace tallyfold::backup
