@@ -81,18 +81,6 @@ Status LookAtValues(const Snapshot& snapshot, std::span<const std::string_view> 
   return {};
 }
 
-// The oldest kept version's parent is pruned, but its header stays with that version's records.
-Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim) {
-  Result<Header> parent = engine.HeaderAt(Previous(snapshot.header().version));
-  if (parent.status().code() != Code::kPruned) return parent;
-  TF_TRY(claim.Look(1, [&]() -> Status {
-    TF_ASSIGN(const VersionRecords version, snapshot.ExportRecords());
-    parent = version.parent;
-    return {};
-  }));
-  return parent;
-}
-
 }  // namespace
 
 Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,

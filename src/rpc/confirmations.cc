@@ -66,4 +66,16 @@ void RunConfirmations::Confirm(const Header& header, v1::Confirmation& out) cons
   if (index < paths_.size()) ToMessage(paths_[index], *out.mutable_path());
 }
 
+// The oldest kept version's parent is pruned, but its header stays with that version's records.
+Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim) {
+  Result<Header> parent = engine.HeaderAt(Previous(snapshot.header().version));
+  if (parent.status().code() != Code::kPruned) return parent;
+  TF_TRY(claim.Look(1, [&]() -> Status {
+    TF_ASSIGN(const VersionRecords version, snapshot.ExportRecords());
+    parent = version.parent;
+    return {};
+  }));
+  return parent;
+}
+
 }  // namespace tallyfold

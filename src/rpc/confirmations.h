@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replica/replica.h"
+#include "rpc/read_room.h"
 #include "tallyfold/v1/confirmation.pb.h"
 
 namespace tallyfold {
@@ -27,5 +28,8 @@ class RunConfirmations {
   std::optional<Certificate> certificate_;
   std::vector<std::vector<Hash>> paths_;  // The certified version itself has none.
 };
+
+// The header before the snapshot's, which shows where the snapshot's leaves begin.
+Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim);
 
 }  // namespace tallyfold

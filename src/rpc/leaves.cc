@@ -91,7 +91,7 @@ Status AnswerLeaves(const Replica& replica, const Snapshot& snapshot,
     TF_ASSIGN(const std::vector<Hash> path, snapshot.ProveConsistency(first + reply.leaves_size()));
     ToMessage(path, *reply.mutable_path());
   }
-  TF_ASSIGN(const Header parent, replica.engine()->HeaderAt(Previous(header.version)));
+  TF_ASSIGN(const Header parent, ParentOf(*replica.engine(), snapshot, claim));
   ToMessage(parent, *reply.mutable_parent());
   return Confirm(replica, header, *reply.mutable_confirmation());
 }

@@ -140,12 +140,20 @@ Result<Transaction> ParseTransaction(Element element, std::deque<std::string>& v
 
 Status NotUtf8() { return Error(Code::kInvalid, "the text is not UTF-8: save the file as UTF-8"); }
 
-Status SyntaxError(simdjson::error_code error) {
+// `text` is the line, or the part of it that is at fault.
+Status SyntaxError(simdjson::error_code error, std::string_view text) {
+  // Bytes of another encoding may also break the syntax, which is then not the cause.
+  if (!simdjson::validate_utf8(text)) return NotUtf8();
   if (error == simdjson::NUMBER_ERROR) {
     return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
   }
-  return Error(Code::kInvalid, "each line must be one whole JSON object: {}",
-               simdjson::error_message(error));
+  if (text.find("}\r{") != std::string_view::npos) {
+    return Error(Code::kInvalid, "lines must end with a line feed, not only a carriage return");
+  }
+  return Error(Code::kInvalid,
+               "each line must be one whole JSON object, with no comment, NaN or trailing comma, "
+               "and {} is not",
+               Quote(text));
 }
 
 }  // namespace
@@ -210,14 +218,12 @@ class BlockFileReader::Parser {
     Element root;
     const auto error =
         json_.parse(Part().data(), Part().size(), /*realloc_if_needed=*/false).get(root);
-    // Bytes of another encoding may also break the syntax, which is then not the cause.
-    if (error != simdjson::SUCCESS)
-      return simdjson::validate_utf8(text_) ? SyntaxError(error) : NotUtf8();
+    if (error != simdjson::SUCCESS) return SyntaxError(error, Part());
     TF_ASSIGN(const auto fields, Fields(root, "the block", "txns"));
     if (!fields[0]) return Error(Code::kInvalid, "\"txns\" is missing");
     TF_ASSIGN(const auto items, AsList(fields[0], "txns"));
     // The comma of a cut needs a transaction on each side.
-    if (is_cut_ && items.empty()) return SyntaxError(simdjson::TAPE_ERROR);
+    if (is_cut_ && items.empty()) return SyntaxError(simdjson::TAPE_ERROR, Part());
     for (const Element item : items) {
       if (transactions_.size() == kMaxBlockTransactions) {
         return Error(Code::kInvalid, "the block is over the limit of 100,000 transactions");

@@ -73,6 +73,8 @@ TEST(BlockFile, LinesOfEveryLengthAroundTheReadBufferAreWhole) {
 
 TEST(BlockFile, MalformedLinesAreNamedWithTheCause) {
   ExpectRefused(R"({"txns":[)", "JSON");
+  ExpectRefused("// payroll", "\"// payroll\" is not");
+  ExpectRefused(BlockOf("") + "\r" + BlockOf(""), "line feed");
   ExpectRefused("[]", "must be an object");
   ExpectRefused("{}", "\"txns\" is missing");
   ExpectRefused(R"({"txns":[],"note":1})", "unknown field \"note\"");

@@ -37,8 +37,8 @@ class ProvedLedger {
   // The lowest of a client's used numbers up to `last` that some node holds, or else one more.
   Result<std::uint64_t> FirstHeld(const Sender& pruned, std::uint64_t last);
 
-  // Checks the reply that `node` gave to a request of these transactions, all of which were unknown
-  // to the ledger at version `after` unless they are retries.
+  // Checks the reply that `node` gave to a request of these transactions, which was first sent when
+  // version `after` had been committed.
   Status CheckReply(const ByteList& transactions, bool as_block, Version after,
                     const v1::SubmitReply& reply, std::size_t node);
 

@@ -70,38 +70,26 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client)
   return count;
 }
 
-// The default name fixes the content, so there a pruned transaction needs no check.
-Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start,
-                       std::uint64_t count, bool is_default_name) {
-  const auto refusal = [&](Code code, std::string_view reason) {
-    return Error(code,
-                 "nothing was sent: {} transactions have already run under the name {}, and {}. "
-                 "To run this file from its start, give a new --client NAME",
-                 start.used, Quote(start.client), reason);
-  };
-  if (start.used > count) {
-    return refusal(Code::kMismatch, fmt::format("that is a conflict with this file of {}", count));
-  }
-  if (start.used == 0) return {};
-  std::uint64_t first_held = 1;
+Status NameRefusal(Code code, const PaymentRun::Start& start, std::string_view reason) {
+  return Error(code,
+               "nothing was sent: {} transactions have already run under the name {}, and {}. "
+               "To run this file from its start, give a new --client NAME",
+               start.used, Quote(start.client), reason);
+}
+
+Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start) {
   return ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
     const Sender sender = SenderOf(transaction).value_or(Sender{});
-    if (sender.client != start.client || sender.sequence < first_held ||
-        sender.sequence > start.used)
-      return {};
+    if (sender.client != start.client || sender.sequence > start.used) return {};
     const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender);
     if (use.status().code() == Code::kPruned) {
-      if (!is_default_name) {
-        return refusal(Code::kPruned,
-                       "no node still holds them all, to check that they were this file's");
-      }
-      TF_ASSIGN(first_held, ledger.FirstHeld(sender, start.used));
-      return {};
+      return NameRefusal(Code::kPruned, start,
+                         "no node still holds them all, to check that they were this file's");
     }
     TF_TRY(use.status());
     if (use->transaction == transaction) return {};
-    return refusal(Code::kMismatch,
-                   fmt::format("number {} is in conflict with this file's", sender.sequence));
+    return NameRefusal(Code::kMismatch, start,
+                       fmt::format("number {} is in conflict with this file's", sender.sequence));
   });
 }
 
@@ -131,10 +119,13 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
   const std::string_view view = name;
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({&view, 1}));
   PaymentRun::Start start{.version = newest.version};
-  if (*count > 0) {
-    start = {newest.version, name, newest.last.front()};
-    TF_TRY(CheckEarlierUse(spool, ledger, start, *count, is_default_name));
+  if (*count > 0) start = {newest.version, name, newest.last.front()};
+  if (start.used > *count) {
+    return NameRefusal(Code::kMismatch, start,
+                       fmt::format("that is in conflict with this file of {}", *count));
   }
+  // The default name fixes the content.
+  if (start.used > 0 && !is_default_name) TF_TRY(CheckEarlierUse(spool, ledger, start));
 
   PaymentRun run(nodes, ledger, start);
   Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
@@ -146,6 +137,7 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                "Their lines say null.\n",
                tally.pruned);
   }
+  if (status.ok() && tally.printed == 0) fmt::print(stderr, "The file holds no transactions.\n");
   if (status.code() == Code::kUnavailable) {
     return {status.code(),
             status.message() + ". The same command finishes the file, and pays nobody twice"};
