@@ -91,11 +91,11 @@ def test_an_export_is_the_whole_state_at_one_version_and_resumes(make_cluster):
 
 
 def test_an_export_prints_nothing_that_is_unproved(make_cluster, tmp_path):
-    cluster = make_cluster("--accounts", ACCOUNTS, validators=1)
+    cluster = make_cluster("--accounts", ACCOUNTS, validators=1, followers=1)
     cluster.submit([[open_account("a", 1)], [open_account("b", 1)]], "--as-blocks")
     truth = export(cluster)
     network = Network.load(cluster.directory)
-    (node,) = network.endpoints
+    node = network.endpoints[0]
 
     def on_later_pages(**fields):
         def rewrite(_, request):
@@ -132,6 +132,13 @@ def test_an_export_prints_nothing_that_is_unproved(make_cluster, tmp_path):
             setattr(relay, hook, lie)
             printed = export_through(code=CORRUPT)
             assert printed == truth[: len(printed)]
+
+        # With an honest node to turn to, a lie costs only time.
+        shutil.copy(cluster.directory / "followers.toml", through)
+        relay.tamper = lambda _, reply: reply.entries.pop()
+        assert export_through() == truth
+        proved = tallyfold("get", "--cluster", through, "--prove", "--json", "account", "a")
+        assert json.loads(proved.stdout)["balance"] == 1
 
 
 @pytest.fixture

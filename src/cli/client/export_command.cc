@@ -59,29 +59,38 @@ class Exporter {
   }
 
  private:
+  // A node whose page fails its proof is passed over.
   Result<StatePage> Fetch(const Hash& from) {
     request_.mutable_from()->assign(from.view());
+    Header header;
+    StatePage page;
+    const auto check = [&](const v1::GetStatePageReply& reply) -> Status {
+      TF_ASSIGN(header, verifier_.Check(reply.confirmation()));
+      if (request_.has_version() && request_.version() != Number(header.version)) {
+        return Error(Code::kCorrupt, "a page is of version {}, not {}", Number(header.version),
+                     request_.version());
+      }
+      TF_ASSIGN(page, CheckStatePage(header.state_root, from, reply));
+      return {};
+    };
     TF_ASSIGN(const v1::GetStatePageReply reply,
-              client_.Call(&v1::Ledger::Stub::GetStatePage, request_));
-    TF_ASSIGN(const Header header, verifier_.Check(reply.confirmation()));
-    if (request_.has_version() && request_.version() != Number(header.version)) {
-      return Error(Code::kCorrupt, "a page is of version {}, not {}", Number(header.version),
-                   request_.version());
-    }
-    TF_ASSIGN(StatePage page, CheckStatePage(header.state_root, from, reply));
-    // A mistyped key has another hash, and going on from there would skip or repeat keys.
-    if (!announced_ && printed_through_ &&
-        !std::ranges::binary_search(page.entries.key_hashes, from)) {
-      return Error(Code::kNotFound, "version {} has no such key as --after names",
-                   request_.version());
-    }
-    if (!std::exchange(announced_, true)) {
-      fmt::print(stderr, "Exporting version {}, with the state root {}.\n", Number(header.version),
-                 ToHex(header.state_root.view()));
-    }
+              client_.Call(&v1::Ledger::Stub::GetStatePage, request_, check));
+    if (!std::exchange(begun_, true)) TF_TRY(Begin(header, page));
     request_.set_version(Number(header.version));
     request_.set_prefix_bits(std::min<std::uint32_t>(reply.next().prefix_bits(), kMaxTreeDepth));
     return page;
+  }
+
+  Status Begin(const Header& header, const StatePage& first) const {
+    // A mistyped key has another hash, and going on from there would skip or repeat keys.
+    if (printed_through_ &&
+        !std::ranges::binary_search(first.entries.key_hashes, *printed_through_)) {
+      return Error(Code::kNotFound, "version {} has no such key as --after names",
+                   Number(header.version));
+    }
+    fmt::print(stderr, "Exporting version {}, with the state root {}.\n", Number(header.version),
+               ToHex(header.state_root.view()));
+    return {};
   }
 
   Status Print(const EntryList& entries) {
@@ -105,7 +114,7 @@ class Exporter {
   Verifier verifier_;
   v1::GetStatePageRequest request_;
   std::optional<Hash> printed_through_;
-  bool announced_ = false;
+  bool begun_ = false;
   std::uint64_t lines_ = 0;
 };
 

@@ -41,10 +41,18 @@ Result<v1::Key> KeyOf(const ReadArguments& arguments) {
   return key;
 }
 
+// If the request asks for a proof, a node whose reply fails it is passed over.
 template <typename Request, typename Reply>
-Status Verify(const Network& network, const Request& request, const Reply& reply) {
-  TF_ASSIGN(Genesis genesis, network.ToGenesis());
-  return Verifier(std::move(genesis)).Check(request, reply).During("checking the proof");
+Result<Reply> Ask(const TargetArguments& arguments, Client::Method<Ledger, Request, Reply> method,
+                  const Request& request) {
+  TF_ASSIGN(const Target target, ResolveTarget(arguments));
+  Client client(target.client);
+  if (!request.prove()) return client.Call(method, request);
+  TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  Verifier verifier(std::move(genesis));
+  return client.Call(method, request, [&](const Reply& reply) {
+    return verifier.Check(request, reply).During("checking the proof");
+  });
 }
 
 Status Get(const ReadArguments& arguments) {
@@ -52,10 +60,8 @@ Status Get(const ReadArguments& arguments) {
   TF_ASSIGN(*request.add_keys(), KeyOf(arguments));
   if (arguments.version) request.set_version(*arguments.version);
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(const auto reply, Client(target.client).Call(&Ledger::GetBatch, request));
+  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::GetBatch, request));
   if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the reply has no single entry");
-  if (arguments.proves()) TF_TRY(Verify(target.network, request, reply));
   if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, request.keys(0), reply));
   PrintEntry(request.keys(0), reply, {.json = arguments.json, .verified = arguments.proves()});
   return {};
@@ -98,9 +104,7 @@ Status ShowTransaction(const ReadArguments& arguments) {
   request.set_version(*arguments.version);
   request.set_index(static_cast<std::uint32_t>(arguments.number));
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(const auto reply, Client(target.client).Call(&Ledger::GetTransaction, request));
-  if (arguments.proves()) TF_TRY(Verify(target.network, request, reply));
+  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::GetTransaction, request));
   if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, reply));
   return PrintTransaction(reply, {.json = arguments.json, .verified = arguments.proves()});
 }
