@@ -118,7 +118,7 @@ void Campaign::Claim(Time now) {
   hearing_.reset();
   claiming_.emplace(
       context_.genesis, timing, NewClaim(/*again=*/false),
-      [this](const auto& /*first*/) { return NewClaim(/*again=*/true); }, now);
+      [this](const auto& /*first*/) { return NewClaim(/*again=*/true); }, timing.retry, now);
   give_up_at_ = now + 3 * timing.takeover;
 }
 

@@ -74,11 +74,14 @@ void Healer::Begin() {
   first_ask_.of_unhealed_too = true;
   const Timing& timing = context_.timing;
   const NodeId self = context_.options.self;
+  // It outwaits the answerers' rest, since a second round that is put afresh may close a newer
+  // term.
   rounds_.emplace(
       context_.genesis, timing,
       Canvass<wire::Answer>(context_.genesis, self, first_ask_, 2 * timing.retry,
                             timing.takeover / 2),
-      [this](const Answers& first) { return AskAgain(first); }, context_.runtime.Now());
+      [this](const Answers& first) { return AskAgain(first); }, timing.takeover,
+      context_.runtime.Now());
   rounds_->Add(self, voter_.AnswerOf(first_ask_));
 }
 

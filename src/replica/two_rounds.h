@@ -63,13 +63,16 @@ class TwoRounds {
   // Makes the second question, with a new nonce, from the first round's answers.
   using AskAgain = std::function<Canvass<Reply>(const Replies& first)>;
 
+  // The second question is put afresh, to those who were late too, if it has not been answered
+  // within `least_patience`, or twice the time that the first took.
   TwoRounds(const Genesis& genesis, const Timing& timing, Canvass<Reply> first, AskAgain ask_again,
-            Time now)
+            Duration least_patience, Time now)
       : genesis_(genesis),
         timing_(timing),
         first_(std::move(first)),
         ask_again_(std::move(ask_again)),
-        began_(now) {}
+        began_(now),
+        patience_(least_patience) {}
 
   // Returns false for a reply to neither question. A validator's newest reply stands.
   bool Add(NodeId from, const Reply& reply) {
@@ -111,7 +114,7 @@ class TwoRounds {
 
   // Those who answered the first question late can join only a second that is put afresh.
   void BeginSecond(Time now) {
-    patience_ = second_ ? 2 * patience_ : std::max(2 * (now - began_), timing_.retry);
+    patience_ = second_ ? 2 * patience_ : std::max(2 * (now - began_), patience_);
     patience_ = std::min(patience_, 2 * timing_.takeover);
     renew_at_ = now + patience_;
     second_ = ask_again_(first());
@@ -133,10 +136,10 @@ class TwoRounds {
   Canvass<Reply> first_;
   AskAgain ask_again_;
   Time began_;
+  Duration patience_;
 
   std::optional<Canvass<Reply>> second_;
   std::map<NodeId, wire::BootId> boots_;  // Of those who may answer the second question.
-  Duration patience_{};
   Time renew_at_ = Time::min();
 };
 

@@ -39,8 +39,9 @@ class TwoRoundsTest : public testing::Test {
   Messenger messenger_{nowhere_};
   Time now_;
   std::uint64_t newest_ = 0;
-  TwoRounds<wire::Answer> rounds_{genesis_, timing_, NewRound(),
-                                  [this](const auto& /*first*/) { return NewRound(); }, now_};
+  TwoRounds<wire::Answer> rounds_{
+      genesis_,      timing_, NewRound(), [this](const auto& /*first*/) { return NewRound(); },
+      timing_.retry, now_};
 };
 
 TEST_F(TwoRoundsTest, TheSecondQuestionWaitsForTheWholeFirstRound) {

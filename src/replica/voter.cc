@@ -45,7 +45,8 @@ void Voter::Open(VoteRecord recovered) {
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
   if (blank() && !permit()) {
-    context_.Log(Severity::kWarning,
+    // An operator who has emptied the whole disk needs no warning.
+    context_.Log(committer_.committed() ? Severity::kWarning : Severity::kInfo,
                  "its vote log is missing or damaged, so its disk is blank until it has healed");
   }
   open_ = true;

@@ -88,6 +88,10 @@ void Network::Answer(const std::deque<Sent>& batch) {
     wire::Message message = *wire::Decode(genesis_, *bytes);
     if (const auto* ask = std::get_if<wire::Ask>(&message)) {
       replica_->OnMessage(to, wire::Encode(wire::Answer{.nonce = ask->nonce}));
+    } else if (auto* inventory = std::get_if<wire::Inventory>(&message)) {
+      // The others have the replica's own ledger, and whatever it holds.
+      if (!std::exchange(inventory->is_answer, true))
+        replica_->OnMessage(to, wire::Encode(message));
     } else if (auto* ballot = std::get_if<wire::Ballot>(&message);
                ballot && !ballot->votes.empty()) {
       newest = std::move(*ballot);
