@@ -35,7 +35,7 @@ class NullState final : public State {
   Status LoadChunk(const Prefix&, const EntryList&) override { return {}; }
   void OnCommitted(Version) override {}
   std::uint64_t key_count() const override { return 0; }
-  Status DropBelow(Version) override { return {}; }
+  Result<bool> DropBelow(Version) override { return true; }
 
   Result<Version> PrepareFloor(Version) override { return Unused(); }
   Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash>) override { return Unused(); }

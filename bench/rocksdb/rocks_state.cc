@@ -166,7 +166,7 @@ class RocksState final : public State {
   std::uint64_t key_count() const override { return key_count_; }
 
   Result<Version> PrepareFloor(Version /*wanted*/) override { return floor_; }
-  Status DropBelow(Version /*floor*/) override { return {}; }
+  Result<bool> DropBelow(Version /*floor*/) override { return true; }
 
   Result<Hash> Verify(Version version) override {
     TF_TRY(records_.merkle().VerifyChecksums());

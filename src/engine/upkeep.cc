@@ -125,9 +125,11 @@ Time Upkeep::Prune() {
     if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
     return rest_until_ = ended + kRetryPause;
   }
-  // Short passes take at most a quarter of the time, which leaves the disk to commits. A long one
-  // has either written new bases, which the state spaces out itself, or waited for a sick disk.
-  rest_until_ = in_a_hurry_ ? ended : ended + std::min(3 * (ended - began), kLongestRest);
+  // Short steps take at most a quarter of the time, which leaves the disk to commits. A long one
+  // has either written a large base, which the state does seldom, or waited for a sick disk.
+  rest_until_ = ended;
+  if (!in_a_hurry_ && !freeing_space_) rest_until_ += std::min(3 * (ended - began), kLongestRest);
+  if (files_to_drop_) return rest_until_;
   // A lease or a checkpoint may have held the floor back, so it is worth another look.
   return due ? std::max(rest_until_, ended + kRetryPause) : kNever;
 }
@@ -144,7 +146,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
       if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
     }));
     files_to_drop_ = true;
-    in_a_hurry_ = false;
+    freeing_space_ = freeing_space_ || std::exchange(in_a_hurry_, false);
     return {};
   };
   Status raised = raise(gate_.ClaimFloor(wanted));
@@ -165,10 +167,10 @@ Status Upkeep::DropFiles() {
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
-  const Status dropped = stores_.state().DropBelow(marker->floor);
-  stores_.NoteDamage(dropped);
-  files_to_drop_ = !dropped.ok();
-  return dropped;
+  TF_ASSIGN(const bool all_dropped, stores_.Watch(stores_.state().DropBelow(marker->floor)));
+  files_to_drop_ = !all_dropped;
+  if (all_dropped) freeing_space_ = false;
+  return {};
 }
 
 // A long pass that always began at the beginning would never reach the end on a node that restarts

@@ -56,7 +56,8 @@ class Upkeep {
   const std::function<Status()> keep_reserve_;
 
   // For the thread.
-  bool in_a_hurry_;  // The disk was full, so even one version is worth pruning at once.
+  bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
+  bool freeing_space_ = false;  // That has raised the floor, and its files go without a rest.
   bool files_to_drop_;
   Time rest_until_{};
   std::size_t scrub_stage_ = 0;

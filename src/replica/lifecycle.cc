@@ -289,9 +289,7 @@ void Lifecycle::Do(const action::Recover& action) {
         return repairs ? storage_.Repair(peers) : storage_.RollBack();
       },
       [this, mended = repairs && was_damaged] {
-        if (!mended) return;
-        ++context_.counters.repairs;
-        setbacks_.NoteRepaired();
+        if (mended) setbacks_.NoteRepaired();
       });
 }
 

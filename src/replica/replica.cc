@@ -99,6 +99,7 @@ class ThreadedReplica final : public Replica {
     ReplicaStatus status = status_;
     lock.unlock();
     status.backfill = storage_.backfill_progress();
+    if (engine() != nullptr) status.counters.repairs = engine()->statistics().repairs;
     status.counters.messages_sent = context_.messenger.messages_sent;
     status.counters.bytes_sent = context_.messenger.bytes_sent;
     status.counters.messages_received = context_.messenger.messages_received;

@@ -66,7 +66,7 @@ class MisreadingState final : public State {
   std::uint64_t key_count() const override { return real_->key_count(); }
   Result<Version> PrepareFloor(Version wanted) override { return real_->PrepareFloor(wanted); }
   void OnFloorRaised(Version floor) override { real_->OnFloorRaised(floor); }
-  Status DropBelow(Version floor) override { return real_->DropBelow(floor); }
+  Result<bool> DropBelow(Version floor) override { return real_->DropBelow(floor); }
   void Interrupt() override { real_->Interrupt(); }
   Result<Hash> Verify(Version version) override { return real_->Verify(version); }
   void StartScrubAt(double share) override { real_->StartScrubAt(share); }

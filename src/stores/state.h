@@ -125,8 +125,9 @@ class State {
   virtual Result<Version> PrepareFloor(Version wanted) = 0;
   // The overall marker has this floor. No call that starts later asks for an older root.
   virtual void OnFloorRaised(Version /*floor*/) {}
-  // Frees what only versions below `floor` need. May be repeated.
-  virtual Status DropBelow(Version floor) = 0;
+  // Frees some of what only versions below `floor` need, and says whether that was the last of it.
+  // It stops after each long piece of work, so that the caller can move the floor on meanwhile.
+  virtual Result<bool> DropBelow(Version floor) = 0;
 
   // Asks a DropBelow or a Verify on another thread to end soon, with kCancelled. For use just
   // before the state is destroyed.

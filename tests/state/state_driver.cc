@@ -93,7 +93,10 @@ Status StateDriver::Commit(Version version) {
 Status StateDriver::Prune(Version wanted) {
   TF_ASSIGN(const Version reached, state_->PrepareFloor(wanted));
   floor_ = std::max(floor_, reached);
-  return state_->DropBelow(floor_);
+  for (bool done = false; !done;) {
+    TF_ASSIGN(done, state_->DropBelow(floor_));
+  }
+  return {};
 }
 
 Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers,

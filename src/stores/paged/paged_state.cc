@@ -272,14 +272,19 @@ class PagedState final : public State {
 
   void OnFloorRaised(Version floor) override { floor_ = std::max(floor_.load(), floor); }
 
-  Status DropBelow(Version floor) override {
+  // The shards take turns, and a call writes one new base at most.
+  Result<bool> DropBelow(Version floor) override {
     OnFloorRaised(floor);
     TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
     TF_TRY(merkle_.log().DropBelow(frame.position));
-    for (std::size_t index = 0; index < kShardCount; ++index) {
-      TF_TRY(shards_[index]->Blame(Prune(index)));
+    if (std::exchange(pruned_for_, floor_) != floor_) shards_to_prune_ = kShardCount;
+    for (bool worked = false; !worked && shards_to_prune_ > 0; --shards_to_prune_) {
+      const Result<bool> pruned = Prune(next_to_prune_);
+      TF_TRY(shards_[next_to_prune_]->Blame(pruned.status()));
+      worked = *pruned;
+      next_to_prune_ = (next_to_prune_ + 1) % kShardCount;
     }
-    return {};
+    return shards_to_prune_ == 0;
   }
 
   void Interrupt() override { interrupted_ = true; }
@@ -413,20 +418,22 @@ class PagedState final : public State {
     return cached.second;
   }
 
-  Status Prune(std::size_t index) {
+  // Says whether there was anything worth doing.
+  Result<bool> Prune(std::size_t index) {
     Shard& shard = *shards_[index];
     TF_TRY(shard.DropBelowBase());
     TF_ASSIGN(bool worth, shard.WorthRebasing(floor_));
-    if (!worth) return {};
+    if (!worth) return false;
     // Replay must still find the log that follows the checkpoint.
     checkpointer_->Request(index, floor_);
     const Version version = std::min(floor_.load(), shard.checkpoints().durable().version);
     TF_ASSIGN(worth, shard.WorthRebasing(version));
-    if (!worth) return {};
+    if (!worth) return true;
     const Status rebased = shard.Rebase(version, interrupted_);
     // With no room for a new base the log stays for now, and the half-written base goes.
     if (rebased.code() != Code::kDiskFull) TF_TRY(rebased);
-    return shard.DropBelowBase();
+    TF_TRY(shard.DropBelowBase());
+    return true;
   }
 
   const StateOptions options_;
@@ -442,6 +449,11 @@ class PagedState final : public State {
   Version loading_{};
   std::optional<Turns> shard_turns_;
   std::optional<Turns> crown_turns_;
+
+  // The pruning thread's.
+  std::optional<Version> pruned_for_;
+  std::size_t shards_to_prune_ = 0;  // Those that have not had a turn since the floor last moved.
+  std::size_t next_to_prune_ = 0;
 
   StateScrubber scrubber_;  // The scrubbing thread's.
 
