@@ -93,13 +93,6 @@ Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun
   });
 }
 
-// A follower may be anyone's, and could pass off an old version as the newest.
-ClientOptions TrustedNodes(const Target& target) {
-  ClientOptions trusted = target.client;
-  if (trusted.nodes.size() > 1) trusted.nodes.resize(target.network.Count(Role::kValidator));
-  return trusted;
-}
-
 Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger) {
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
   PaymentRun run(nodes, ledger, {.version = newest.version});
@@ -156,12 +149,15 @@ Status Submit(const SubmitArguments& arguments) {
   target.client.outlast_outages = true;
   target.client.hedge = true;
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
-  ProvedLedger ledger(std::move(genesis), target.client, TrustedNodes(target));
-  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, target.client, ledger);
+  // A follower may be anyone's, and could pass off an old version as the newest.
+  ProvedLedger ledger(std::move(genesis), target.client,
+                      target.FirstNodes(target.network.Count(Role::kValidator)));
+  const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
+  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger);
   if (!arguments.client.empty()) {
     fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
   }
-  return SubmitBlocks(spool, target.client, ledger);
+  return SubmitBlocks(spool, nodes, ledger);
 }
 
 }  // namespace

@@ -18,6 +18,12 @@ void AddTargetOptions(Command& command, TargetArguments& arguments) {
   command.Add("--timeout", arguments.timeout, "How long to keep trying one request");
 }
 
+ClientOptions Target::FirstNodes(std::size_t count) const {
+  ClientOptions options = client;
+  options.nodes.resize(std::min(count, options.nodes.size()));
+  return options;
+}
+
 Result<Network> LoadClusterNetwork(const Path& directory) {
   const Path followers = directory / kFollowersFile;
   return LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path());
@@ -52,9 +58,13 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
               LoadTlsIdentity(identity / kTlsCertificateFile, identity / kTlsKeyFile));
   }
   if (node.empty()) {
+    std::vector<Endpoint> others;
     for (const Member& member : target.network.members) {
-      if (member.role != Role::kStub) client.nodes.push_back(member.endpoint);
+      const bool submits = member.role == Role::kValidator || member.marked_to_submit;
+      if (member.role != Role::kStub) (submits ? client.nodes : others).push_back(member.endpoint);
     }
+    target.submitting_nodes = client.nodes.size();
+    client.nodes.insert(client.nodes.end(), others.begin(), others.end());
     client.patience = arguments.timeout;
     client.attempt_timeout = std::min(client.attempt_timeout, arguments.timeout);
   } else {

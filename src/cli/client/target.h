@@ -24,10 +24,15 @@ void AddTargetOptions(Command& command, TargetArguments& arguments);
 
 struct Target {
   Network network;
-  // The one member that was named, or else every validator and follower.
+  // The one member that was named, or else every validator and then every follower.
   ClientOptions client;
+  // The first this many of those pass on submissions.
+  std::size_t submitting_nodes = 1;
   // The named member's configuration, if it is on this machine.
   std::optional<Path> config;
+
+  // The client's options for only its first nodes.
+  ClientOptions FirstNodes(std::size_t count) const;
 };
 
 // A single member is asked once, so that its own answer shows. A whole cluster is asked until the

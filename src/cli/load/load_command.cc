@@ -69,7 +69,7 @@ class Run {
                   {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
     // Clients start spread over the validators.
     const std::size_t validators = genesis.validators.size();
-    ClientOptions options = target.client;
+    ClientOptions options = target.FirstNodes(target.submitting_nodes);
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
     options.hedge = true;
