@@ -243,8 +243,10 @@ def test_a_run_does_not_take_its_own_retry_for_an_earlier_payment(bank, follower
 
 
 def test_a_client_is_not_told_ok_for_its_twins_identical_payment(bank, follower):
+    network = Network.load(bank.directory)
+    only_the_validator = replace(network, endpoints=network.endpoints[:1])
     with (
-        Client(bank.directory, name="till") as twin,
+        Client(only_the_validator, name="till") as twin,
         python_client_of(bank, follower, name="till") as client,
     ):
         twins_payments = []
