@@ -27,6 +27,10 @@ now dropped if a node has since run there and, for a validator, heard a quorum.
 A node exits on a half-restored directory, and does not fall back on a sync. After a disaster its peers
 are half restored too, and a node that emptied itself could be permitted to begin again from version 0.
 
+Reading back costs about what `verify` does. With 5 million accounts in 256 MiB, in two runs each on a busy
+machine, a restore took 2.3 and 2.5 s and 95 MB, where 0.2.0 took 1.3 and 1.8 s and 64 MB. Backups differed by
+less than the runs did.
+
 ## Earlier versions
 
 A marker can hold a later certificate with a path to its own version, which is how a restore into the middle

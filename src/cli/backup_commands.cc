@@ -70,7 +70,7 @@ Status CheckGenesisHeader(std::optional<Verifier>& verifier, const Header& heade
   if (!verifier) return {};
   v1::Confirmation confirmation;
   ToMessage(header, *confirmation.mutable_header());
-  const Status checked = verifier->Check(confirmation).status();
+  Status checked = verifier->Check(confirmation).status();
   if (checked.code() != Code::kCorrupt) return checked;
   return Error(Code::kMismatch, "its ledger opened with another state than the genesis file's");
 }
