@@ -98,10 +98,9 @@ Result<std::size_t> SalvagingDisk::Salvage(File& file, std::uint64_t offset, std
   }
   // The device may have gone away meanwhile.
   if (bad_offsets.empty() || !DeviceAnswers(file, size)) return error;
-  runtime_.Log(
-      Severity::kWarning,
-      fmt::format("{} bytes of {} cannot be read, the first at byte {}",
-                  bad_offsets.size() * file.sector_bytes(), file.path(), bad_offsets.front()));
+  listener_({.file = file.path(),
+             .offset = bad_offsets.front(),
+             .length = bad_offsets.back() + file.sector_bytes() - bad_offsets.front()});
   return length;
 }
 

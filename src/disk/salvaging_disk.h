@@ -11,16 +11,22 @@
 //   some do not, while the device answers elsewhere   noise in those sectors
 //   nothing in the file or beside it reads            the error: no repair would help
 
+#include <functional>
 #include <memory>
+#include <utility>
 
 #include "disk/forwarding_disk.h"
 
 namespace tallyfold {
 
-// Any thread may call it. It must outlive its files, and `below` and `runtime` must outlive it.
+// Any thread may call it. It must outlive its files, and `below` must outlive it.
 class SalvagingDisk final : public ForwardingDisk {
  public:
-  SalvagingDisk(Disk& below, Runtime& runtime) : ForwardingDisk(below), runtime_(runtime) {}
+  // Hears of each read that met bad sectors, from the first of them to the end of the last.
+  using Listener = std::function<void(const Location&)>;
+
+  SalvagingDisk(Disk& below, Listener listener)
+      : ForwardingDisk(below), listener_(std::move(listener)) {}
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override;
   Status ReadMany(std::span<ReadRequest> requests) override;
@@ -33,7 +39,7 @@ class SalvagingDisk final : public ForwardingDisk {
                               const Status& error) const;
   bool DeviceAnswers(File& file, std::uint64_t size) const;
 
-  Runtime& runtime_;
+  const Listener listener_;
 };
 
 }  // namespace tallyfold

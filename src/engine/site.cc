@@ -18,6 +18,13 @@ std::size_t WriterCount(const EngineOptions& options) {
   return options.threads <= 2 && options.memory_bytes <= kSmallMemoryBytes ? 6 : kStoreCount;
 }
 
+SalvagingDisk::Listener LogsBadSectors(Runtime& runtime) {
+  return [&runtime](const Location& bad) {
+    runtime.Log(Severity::kWarning, fmt::format("the disk cannot read {} bytes at byte {} of {}",
+                                                bad.length, bad.offset, bad.file));
+  };
+}
+
 }  // namespace
 
 EngineOptions ArchiveOptions(const EngineOptions& options) {
@@ -40,7 +47,7 @@ Site::Site(EngineOptions engine_options, Disk& site_disk, Runtime& site_runtime)
       disk(site_disk),
       runtime(site_runtime),
       watched_disk(disk, IsDataFileName),
-      store_disk(watched_disk, runtime),
+      store_disk(watched_disk, LogsBadSectors(runtime)),
       workers(std::make_shared<WorkerPool>(runtime, "worker", options.threads)),
       writers(std::make_shared<WorkerPool>(runtime, "writer", WriterCount(options))),
       damage(runtime) {}
@@ -50,7 +57,7 @@ Site::Site(EngineOptions engine_options, const Site& parent)
       disk(parent.disk),
       runtime(parent.runtime),
       watched_disk(disk, IsDataFileName),
-      store_disk(watched_disk, runtime),
+      store_disk(watched_disk, LogsBadSectors(runtime)),
       workers(parent.workers),
       writers(parent.writers),
       damage(runtime) {}

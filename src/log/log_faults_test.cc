@@ -138,7 +138,7 @@ TEST_F(LogFaultsTest, ABadSectorIsDamageToRecoveryButNeverTheEnd) {
   const std::string last = ListFiles(*files_, "/node")->back();
   disk_->Inject(BadSector(last, ReadRawFile(*files_, last)->size() - 1));
   EXPECT_TRUE(HasCode(log_.FindEnd(std::nullopt), Code::kIo));
-  SalvagingDisk salvaging(*disk_, *runtime_);
+  SalvagingDisk salvaging(*disk_, [](const Location&) {});
   Log store(salvaging, log_.options());
   EXPECT_EQ(store.Examine(tip)->standing, Log::Standing::kDamaged);
   // A device that answers nothing has no damage to repair.
@@ -150,7 +150,7 @@ TEST_F(LogFaultsTest, AScrubCountsAnUnreadableSectorAsDamage) {
   disk_->Inject({.operations = Operations::kRead,
                  .path = (*ListFiles(*files_, "/node"))[3],
                  .times = Fault::kForever});
-  SalvagingDisk salvaging(*disk_, *runtime_);
+  SalvagingDisk salvaging(*disk_, [](const Location&) {});
   Log store(salvaging, log_.options());
   ASSERT_OK(store.Examine(log_.tip()));
   EXPECT_EQ(store.Scrub(0, 1 << 20)->damaged_position, 3 * 8 * 500);

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/salvaging_disk.h"
 #include "log/log_files.h"
 
 namespace tallyfold::replica {
@@ -142,9 +143,12 @@ VoteLog::VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledg
 Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
   if (!generations.empty()) highest_ = generations.back();
+  if (const auto data = disk_.Stat(ParentOf(directory_)); data.ok()) data_directory_ = data->id;
   bool damaged = false;
+  // One bad patch of the device may hold both copies of the last record.
+  SalvagingDisk salvaging(disk_, [&](const Location& /*bad*/) { damaged = true; });
   for (std::size_t i = generations.size(); i-- > 0;) {
-    Log log(disk_, OptionsOf(generations[i]));
+    Log log(salvaging, OptionsOf(generations[i]));
     GenerationReader reader(marked);
     const Status read = reader.Read(log);
     if (!IsDamage(read.code())) TF_TRY(read);
@@ -159,6 +163,8 @@ Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
 }
 
 Status VoteLog::Replace(const VoteRecord& everything) {
+  // No restart would look for promises under the bare mount point of a volume that has gone.
+  if (data_directory_) TF_TRY(CheckStillAtPath(disk_, ParentOf(directory_), *data_directory_));
   TF_TRY(CreateDirectories(disk_, directory_));
   // The directory may have been swapped for another, whose generations must not outrank this one.
   TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());

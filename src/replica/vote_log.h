@@ -83,8 +83,9 @@ class VoteLog {
   Disk& disk_;
   const std::string directory_;
   const Hash ledger_;
-  std::uint64_t current_ = 0;  // The newest generation whose first record is whole.
-  std::uint64_t highest_ = 0;  // Numbers are never used twice.
+  std::optional<FileId> data_directory_;  // The one that Recover read.
+  std::uint64_t current_ = 0;             // The newest generation whose first record is whole.
+  std::uint64_t highest_ = 0;             // Numbers are never used twice.
   std::unique_ptr<Log> log_;
   Version next_frame_{};
   std::uint64_t appended_bytes_ = 0;

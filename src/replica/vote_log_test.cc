@@ -191,5 +191,25 @@ TEST(VoteRecord, OnlyACommitTrimsItAndNothingFalls) {
   EXPECT_EQ(decoded.voted.begin()->first, Version{3});
 }
 
+TEST_F(VoteLogTest, ASectorThatCannotBeReadMakesItLost) {
+  Reset(1);
+  ASSERT_OK(Run(3));
+  const std::string path = ListFiles(*base_, "/data")->back();
+  disk_->Inject(BadSector(path, ReadRawFile(*base_, path)->size() - 1));
+  EXPECT_TRUE(Recover().lost);
+}
+
+TEST_F(VoteLogTest, PromisesNothingOnceItsVolumeHasGone) {
+  Reset(1);
+  ASSERT_OK(Run(1));
+  VoteLog log(*disk_, "/data", {});
+  ASSERT_OK(log.Replace(*log.Recover()));
+  ASSERT_OK(base_->Rename("/data", "/away"));
+  ASSERT_OK(base_->CreateDirectory("/data"));
+  EXPECT_TRUE(HasCode(log.Append(VoteInTerm(2)), Code::kIo));
+  EXPECT_TRUE(HasCode(log.Replace(VoteInTerm(2)), Code::kIo));
+  EXPECT_TRUE(base_->List("/data")->empty());
+}
+
 }  // namespace
 }  // namespace tallyfold::replica
