@@ -50,7 +50,7 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   TF_ASSIGN(VoteRecord record, log.Recover());
   if (go_back) {
     TF_TRY(ClearGivenUp(disk, directory));
-    record = {.term = record.term, .lost = true};
+    record = {.term = record.term, .blank = true};
   }
   if (restored.later) record.Commit(*restored.later);
   if (restored.later || (go_back && log.generation() > 0)) {
@@ -73,7 +73,7 @@ Status ForgetOvertakenRestore(Disk& disk, const EngineOptions& options, bool is_
     constexpr Version kWithoutVotes{UINT64_MAX};
     TF_ASSIGN(const VoteRecord votes,
               VoteLog(disk, directory, options.ledger).Recover(kWithoutVotes));
-    if (votes.lost) return {};
+    if (votes.blank) return {};
   }
   return RemoveRestoreRecord(disk, directory);
 }

@@ -38,7 +38,7 @@ class RestoredNode : public testing::Test {
 TEST_F(RestoredNode, ShortOfTheNewestBackupItIsBlankAndAwaitsThat) {
   ASSERT_OK(WritePermit(*disk_, kData, Version{3}));
   EXPECT_EQ(Settle({At(3).header, At(8)}), Version{8});
-  EXPECT_TRUE(ReadLog().lost);
+  EXPECT_TRUE(ReadLog().blank);
   EXPECT_EQ(ReadLog().committed->header, At(8).header);
   EXPECT_EQ(*ReadPermit(*disk_, kData), std::nullopt);
 }
@@ -48,10 +48,10 @@ TEST_F(RestoredNode, ItsCommitPointFallsOnlyWhenItGoesBack) {
   ASSERT_OK(KeepCommitPoint(*disk_, kData, At(9)));
   EXPECT_EQ(Settle({At(3).header, At(8)}), Version{9});
   EXPECT_EQ(Settle({At(8).header}), Version{9});
-  EXPECT_FALSE(ReadLog().lost);
+  EXPECT_FALSE(ReadLog().blank);
 
   EXPECT_EQ(Settle({At(3).header}, /*go_back=*/true), std::nullopt);
-  EXPECT_TRUE(ReadLog().lost);
+  EXPECT_TRUE(ReadLog().blank);
   EXPECT_FALSE(ReadLog().committed);
   EXPECT_EQ(ReadLog().term, Term{5});
 }
@@ -67,7 +67,7 @@ TEST_F(RestoredNode, OnlyARecordOfFormat1ThatANodeHasRunPastIsForgotten) {
   write_format_1();
   EXPECT_FALSE(forgets(/*is_validator=*/false));
   ASSERT_OK(ReserveHaltRecord(*disk_, kData, 4));
-  WriteLog({.lost = true});
+  WriteLog({.blank = true});
   EXPECT_FALSE(forgets(/*is_validator=*/true));
   EXPECT_TRUE(forgets(/*is_validator=*/false));
 

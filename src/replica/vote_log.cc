@@ -92,7 +92,7 @@ void VoteRecord::Commit(const Committed& newer) {
 
 void VoteRecord::Merge(const VoteRecord& later) {
   term = std::max(term, later.term);
-  lost = later.lost;
+  blank = later.blank;
   for (const auto& [version, vote] : later.voted) voted[version] = vote;
   if (later.committed) Commit(*later.committed);
   origins.Merge(later.origins);
@@ -103,7 +103,7 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
   PutByte(out, 0);
   PutByte(out, kFormat);
   PutVarint(out, Number(record.term));
-  PutByte(out, record.lost);
+  PutByte(out, record.blank);
   PutByte(out, record.committed.has_value());
   if (record.committed) {
     PutHeader(out, record.committed->header);
@@ -156,10 +156,10 @@ Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
     std::optional<VoteRecord>& record = reader.merged();
     if (!record) continue;
     current_ = generations[i];
-    record->lost = record->lost || damaged;
+    record->blank = record->blank || damaged;
     return *std::move(record);
   }
-  return VoteRecord{.lost = true};
+  return VoteRecord{.blank = true};
 }
 
 Status VoteLog::Replace(const VoteRecord& everything) {

@@ -39,7 +39,7 @@ struct VoteRecord {
 
   Term term{};
   // The log was missing or damaged, and the validator has neither healed nor had a permit (A9).
-  bool lost = false;
+  bool blank = false;
   std::optional<Committed> committed;  // Its marker was durable before this record was made.
   std::map<Version, Voted> voted;      // Above `committed`: the vote of the highest term.
   // No promise, but it outlives a restart of every member only here.
@@ -59,7 +59,7 @@ class VoteLog {
  public:
   VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledger);
 
-  // Writes nothing. A log that is missing or unreadable gives a record that is `lost`. The votes
+  // Writes nothing. A log that is missing or unreadable gives a record that is `blank`. The votes
   // that a durable marker at `marked` covers are left out, since they may not fit in memory.
   Result<VoteRecord> Recover(CommitPoint marked = {});
   // Starts a new generation. It must come after Recover, and after any error, before Append does.

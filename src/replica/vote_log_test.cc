@@ -33,7 +33,7 @@ class VoteLogTest : public testing::Test {
   Status Run(std::uint64_t votes) {
     VoteLog log(*disk_, "/data", {});
     TF_ASSIGN(VoteRecord everything, log.Recover());
-    everything.lost = false;
+    everything.blank = false;
     for (std::uint64_t i = 0; i < votes; ++i) {
       const VoteRecord vote = VoteInTerm(Number(everything.term) + 1);
       everything.Merge(vote);
@@ -52,7 +52,7 @@ class VoteLogTest : public testing::Test {
     const VoteRecord record = Recover();
     EXPECT_GE(record.term, promised_);
     EXPECT_EQ(record.voted.size(), Number(record.term));
-    EXPECT_TRUE(promised_ == Term{0} || !record.lost);
+    EXPECT_TRUE(promised_ == Term{0} || !record.blank);
   }
 
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
@@ -97,9 +97,9 @@ TEST_F(VoteLogTest, Gap19_NothingIsPromisedOnTopOfAFrameThatIsOnlyInCache) {
 
 TEST_F(VoteLogTest, AMissingLogIsBlank) {
   Reset(0);
-  EXPECT_TRUE(Recover().lost);
+  EXPECT_TRUE(Recover().blank);
   ASSERT_OK(Run(3));
-  EXPECT_FALSE(Recover().lost);
+  EXPECT_FALSE(Recover().blank);
 }
 
 TEST_F(VoteLogTest, NoFlippedBitLowersTheTermOrLosesAVote) {
@@ -113,7 +113,7 @@ TEST_F(VoteLogTest, NoFlippedBitLowersTheTermOrLosesAVote) {
       bytes[offset] ^= 1;
       ASSERT_OK(WriteRawFile(*base_, path, bytes));
       const VoteRecord record = Recover();
-      ASSERT_FALSE(record.lost) << "byte " << offset;
+      ASSERT_FALSE(record.blank) << "byte " << offset;
       ASSERT_EQ(record.term, promised_) << "byte " << offset;
       ASSERT_EQ(record.voted.size(), votes) << "byte " << offset;
     }
@@ -133,7 +133,7 @@ TEST_F(VoteLogTest, ARecordWithNoWholeCopyMakesItBlankThoughAnOlderGenerationIsW
     const std::string start = EncodeVoteRecord(VoteInTerm(spoilt)).substr(0, 100);
     for (std::uint64_t copy = 0; copy < kVoteRecordCopies; ++copy) bytes.at(bytes.find(start)) ^= 1;
     ASSERT_OK(WriteRawFile(*base_, path, bytes));
-    EXPECT_TRUE(Recover().lost) << spoilt;
+    EXPECT_TRUE(Recover().blank) << spoilt;
   }
 }
 
@@ -154,7 +154,7 @@ TEST_F(VoteLogTest, AnEarlierReleasesLogOpensWithNothingForgotten) {
 
     VoteLog log(*disk_, "/data", ledger);
     const VoteRecord old = *log.Recover();
-    EXPECT_FALSE(old.lost) << name;
+    EXPECT_FALSE(old.blank) << name;
     EXPECT_EQ(old.term, Term{1}) << name;
     EXPECT_EQ(old.voted.size(), votes) << name;
 
@@ -162,7 +162,7 @@ TEST_F(VoteLogTest, AnEarlierReleasesLogOpensWithNothingForgotten) {
     std::string flipped = bytes;
     flipped[bytes.size() / 2] ^= 1;
     ASSERT_OK(WriteRawFile(*disk_, path, flipped));
-    EXPECT_TRUE(VoteLog(*disk_, "/data", ledger).Recover()->lost) << name;
+    EXPECT_TRUE(VoteLog(*disk_, "/data", ledger).Recover()->blank) << name;
     ASSERT_OK(WriteRawFile(*disk_, path, bytes));
 
     ASSERT_OK(log.Replace(old));
@@ -173,8 +173,8 @@ TEST_F(VoteLogTest, AnEarlierReleasesLogOpensWithNothingForgotten) {
 
 TEST(VoteRecord, TheFirstFormatsLostIsBlankAndALaterFormatIsRefused) {
   using namespace std::string_view_literals;
-  EXPECT_TRUE(DecodeVoteRecord("\0\1\0\0"sv)->lost);
-  EXPECT_FALSE(DecodeVoteRecord("\0\0\0\0"sv)->lost);
+  EXPECT_TRUE(DecodeVoteRecord("\0\1\0\0"sv)->blank);
+  EXPECT_FALSE(DecodeVoteRecord("\0\0\0\0"sv)->blank);
   EXPECT_EQ(DecodeVoteRecord("\2\1\0\0"sv)->term, Term{2});
   EXPECT_EQ(DecodeVoteRecord("\0\3\0\0\0\0"sv).status().code(), Code::kNewerFormat);
 }
@@ -196,7 +196,7 @@ TEST_F(VoteLogTest, ASectorThatCannotBeReadMakesItLost) {
   ASSERT_OK(Run(3));
   const std::string path = ListFiles(*base_, "/data")->back();
   disk_->Inject(BadSector(path, ReadRawFile(*base_, path)->size() - 1));
-  EXPECT_TRUE(Recover().lost);
+  EXPECT_TRUE(Recover().blank);
 }
 
 TEST_F(VoteLogTest, PromisesNothingOnceItsVolumeHasGone) {

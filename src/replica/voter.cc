@@ -85,7 +85,7 @@ void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
     // Only a generation's first record may hold blocks of older terms.
     must_replace_ = true;
   }
-  record_.lost = false;
+  record_.blank = false;
   must_write_ = true;
   health_ = Health::kSyncing;
   healing_write_ = writes_started_ + 1;
@@ -97,7 +97,7 @@ void Voter::OnLogLost() {
   boot_ = wire::BootId{context_.runtime.Random()};
   promise_.reset();
   secured_.reset();
-  record_.lost = blank_on_disk_ = must_write_ = must_replace_ = true;
+  record_.blank = blank_on_disk_ = must_write_ = must_replace_ = true;
 }
 
 bool Voter::SecureCommitPoint() {
@@ -230,7 +230,7 @@ void Voter::StartWrite() {
   const bool replace = std::exchange(must_replace_, false);
   VoteRecord frame = std::exchange(unwritten_, {});
   frame.term = record_.term;
-  frame.lost = record_.lost;
+  frame.blank = record_.blank;
   if (replace) frame = record_;
   frame.origins = context_.origins.TakeUnlogged(replace);
   must_write_ = false;
@@ -238,7 +238,7 @@ void Voter::StartWrite() {
 
   const auto finish = [this, write = ++writes_started_, term = voting_term_, through = queued_,
                        holds = VersionOf(frame.committed),
-                       blank = frame.lost](const Status& status, bool is_long) {
+                       blank = frame.blank](const Status& status, bool is_long) {
     writing_ = false;
     failure_ = status;
     must_replace_ = must_replace_ || is_long || !status.ok();
@@ -295,7 +295,7 @@ void Voter::UsePermit() {
   if (*permit() != Version{0}) {
     context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(*permit()));
   }
-  record_.lost = false;
+  record_.blank = false;
   must_write_ = true;
 }
 

@@ -45,7 +45,7 @@ class Voter {
 
   wire::BootId boot() const { return boot_; }
   bool healed() const { return health_ == Health::kHealed; }
-  bool blank() const { return record_.lost; }
+  bool blank() const { return record_.blank; }
   // The version that an unused permit names.
   const std::optional<Version>& permit() const { return permit_.version(); }
 

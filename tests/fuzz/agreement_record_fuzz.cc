@@ -19,9 +19,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(!CheckCommitted(genesis, {{}, std::string(bytes)}).ok());
   }
   if (const auto record = replica::DecodeVoteRecord(bytes); record.ok()) {
-    // One of the first format gains the two bytes that name the present one.
+    // One of the first format gains the two bytes that name the present one, and its origins.
     const std::string encoded = replica::EncodeVoteRecord(*record);
-    TF_CHECK(encoded == bytes || encoded.substr(2) == bytes);
+    TF_CHECK(encoded == bytes || encoded.substr(2).starts_with(bytes));
   }
   if (const auto record = DecodeHaltRecord(bytes); record.ok()) {
     TF_CHECK(EncodeHaltRecord(*record) == bytes);
