@@ -70,6 +70,10 @@ Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
   if (!status.message().starts_with("failed to connect")) {
     return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code())};
   }
+  if (const Result<Validity> validity = ValidityOf(node.certificate); validity.ok()) {
+    const Status dates = validity->Check().During("cannot reach " + node.name);
+    if (!dates.ok()) return {Status(Code::kUnavailable, dates.message()), false, true};
+  }
   // gRPC's account is a chain of causes, of which only the last is of use.
   const std::size_t last = status.message().rfind(": ");
   return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, node.address,

@@ -6,7 +6,8 @@
 namespace tallyfold {
 namespace {
 
-// Release 0.2.0 reached its peers through these two gRPC methods, and logs the reason for a denial.
+// Releases before 0.3.0 reach their peers through these two gRPC methods, and log the reason for a
+// denial.
 class OlderPeerService final : public Service {
  public:
   OlderPeerService(std::span<const Endpoint> members, Runtime& runtime)
@@ -25,7 +26,8 @@ class OlderPeerService final : public Service {
       runtime_.Log(Severity::kWarning, fmt::format("refusing {}: {}", members_[Number(member)].name,
                                                    links::kOtherRelease));
     }
-    return Error(Code::kDenied, "release 0.2.0 cannot talk to this newer member: upgrade it");
+    return Error(Code::kDenied,
+                 "a release before 0.3.0 cannot talk to this newer member: upgrade it");
   }
 
   const std::span<const Endpoint> members_;

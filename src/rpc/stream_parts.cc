@@ -66,8 +66,8 @@ Result<std::string> PartEncoder::Next() {
   if (!in_pieces_.empty()) AddPiece(part);
   done_ = next_ == version_.records.transactions.size();
   head.set_last(done_);
-  head.AppendToString(&part);
-  if (done_) ending_.AppendToString(&part);
+  TF_CHECK(head.AppendToString(&part));
+  if (done_) TF_CHECK(ending_.AppendToString(&part));
   part.shrink_to_fit();
   return part;
 }
@@ -82,7 +82,7 @@ Status PartEncoder::AddTransactions(std::string& part) {
     // A message is hardly ever smaller than its records, so this spares decoding one twice.
     if (bytes > 0 && bytes + BytesOf(one) > kPartBytes) break;
     if (bytes - encoded >= kSliceBytes) {
-      slice->AppendToString(&part);
+      TF_CHECK(slice->AppendToString(&part));
       arena.Reset();
       slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
       encoded = bytes;
@@ -97,7 +97,7 @@ Status PartEncoder::AddTransactions(std::string& part) {
     }
     bytes += more;
   }
-  slice->AppendToString(&part);
+  TF_CHECK(slice->AppendToString(&part));
   return {};
 }
 
@@ -108,7 +108,7 @@ void PartEncoder::AddPiece(std::string& part) {
   piece.set_bytes(in_pieces_.data() + sent_bytes_, bytes);
   sent_bytes_ += bytes;
   piece.set_last(sent_bytes_ == in_pieces_.size());
-  slice.AppendToString(&part);
+  TF_CHECK(slice.AppendToString(&part));
   if (!piece.last()) return;
   std::string().swap(in_pieces_);
   sent_bytes_ = 0;

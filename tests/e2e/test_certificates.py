@@ -96,3 +96,5 @@ def test_an_expired_member_is_named_at_both_ends(stopped):
     wait_for(lambda: any("expired at" in problem for problem in problems()), "the stub to say why")
     assert "down: the certificate expired at" in stopped.run("status", "--node", "stub0").stdout
     assert "expired at" in stopped.log("stub0") and "expired at" in stopped.log("v0")
+    asked = stopped.run("get", "account", "a", "--node", "v0", code=harness.UNAVAILABLE)
+    assert "expired at" in asked.stderr

@@ -181,8 +181,8 @@ def test_a_member_of_the_release_before_links_is_refused_by_name(make_cluster):
     cluster = make_cluster(validators=1)
     cluster.stop("stub1")
     with connect(cluster, cluster.directory / "stub1") as channel:
-        assert "release 0.2.0" in refusal(channel, "Peer/Link").details()
-    assert "refusing stub1: it runs release 0.2.0" in cluster.log("v0")
+        assert "a release before 0.3.0" in refusal(channel, "Peer/Link").details()
+    assert "refusing stub1: it runs a release before 0.3.0" in cluster.log("v0")
 
     # That release answers a dial with a plain gRPC server.
     cluster.stop("v0")
@@ -191,5 +191,7 @@ def test_a_member_of_the_release_before_links_is_refused_by_name(make_cluster):
     older.add_secure_port(entry_of(cluster)["address"], grpc.ssl_server_credentials(keys))
     older.start()
     cluster.start("stub1")
-    wait_for(lambda: "it runs release 0.2.0" in cluster.log("stub1"), "the stub to name it")
+    wait_for(
+        lambda: "it runs a release before 0.3.0" in cluster.log("stub1"), "the stub to name it"
+    )
     older.stop(None)

@@ -16,7 +16,7 @@ namespace tallyfold::links {
 inline constexpr std::string_view kProtocol = "tallyfold-links/1";
 
 inline constexpr std::string_view kOtherRelease =
-    "it runs release 0.2.0 (a24a0fd), or another whose links differ: upgrade every member";
+    "it runs a release before 0.3.0, or another whose links differ: upgrade every member";
 
 enum class FrameKind : std::uint8_t {
   kHello,    // The dialler's first: the link's id (8 bytes) and the lane (1).
