@@ -213,9 +213,9 @@ class Engine {
   // first I/O error latches, and this is the only way out of it. It may be repeated after a
   // failure. No other writing call may run beside it, and prefetch pins must be released first.
   virtual Status Abort() = 0;
-  // As Abort, and also rebuilds all that statistics() lists as damaged: from the other stores
-  // where it can, and otherwise from `peers`, which may be null. It passes on the source's
-  // errors, and may then be tried again. kCorrupt means that only a fresh restore will do.
+  // As Abort, and also rebuilds what statistics() lists as damaged, from the other stores or from
+  // `peers`, which may be null. Old records that they have pruned stay listed. It passes on their
+  // other errors, and may then be tried again. kCorrupt means that only a fresh restore will do.
   virtual Status Repair(RepairSource* peers) = 0;
   // As Abort, but drops every version and the archive, and leaves the engine empty.
   virtual Status Discard() = 0;

@@ -59,7 +59,9 @@ Result<LedgerVersion> FrameSource::Fetch(LedgerPart part, Version version) {
     return Error(Code::kCorrupt, "the {} store has lost version {}, which only peers can replace",
                  ledger_.store(part).name(), Number(version));
   }
-  TF_ASSIGN(VersionRecords fetched, peers_->FetchRecords(version));
+  Result<VersionRecords> answer = peers_->FetchRecords(version);
+  if (answer.status().code() == Code::kPruned) ++pruned_answers_;
+  TF_ASSIGN(VersionRecords fetched, std::move(answer));
   const Header header = fetched.header;
   Result<LedgerVersion> checked = LedgerVersion::Checked(std::move(fetched), &ledger_.workers());
   const Identity identity{.ledger = header.ledger, .validators = header.validators};

@@ -17,6 +17,8 @@ class FrameSource {
   Result<std::string> Frame(LedgerPart part, Version version);
   // For a version whose stores disagree, so that none of them can be believed.
   Result<std::string> FrameFromPeers(LedgerPart part, Version version);
+  // How often the peers have said that they no longer hold a version.
+  std::size_t pruned_answers() const { return pruned_answers_; }
 
  private:
   // Takes the summary from a store other than `part`.
@@ -27,6 +29,7 @@ class FrameSource {
   Ledger& ledger_;
   const OverallMarker& marker_;
   RepairSource* const peers_;
+  std::size_t pruned_answers_ = 0;
 };
 
 }  // namespace tallyfold

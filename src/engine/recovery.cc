@@ -179,12 +179,15 @@ class Recovery {
       marker().repairs[store] = note;
       return WriteMarker();
     };
-    const RepairJob job{plan_, site_.damage.known(), request_, write_note};
+    std::vector<LedgerDamage> left;
+    const RepairJob job{plan_, site_.damage.known(), request_, write_note,
+                        [&left](const LedgerDamage& damage) { left.push_back(damage); }};
     TF_ASSIGN(marker().progress, RepairStores(*result_.stores, job, result_.report));
     marker().repairs.clear();
     TF_TRY(WriteMarker());
     site_.damage.Clear();
-    result_.repaired = true;
+    for (const LedgerDamage& damage : left) site_.damage.AddLedger(damage);
+    result_.repaired = left.empty() || left.size() < job.known.ledger.size() || job.known.state;
     return {};
   }
 

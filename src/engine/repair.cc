@@ -37,7 +37,13 @@ class LedgerStoreRepair {
     Status status = RedoNoted(found);
     if (status.ok()) status = ReachMarker();
     for (const LedgerDamage& damage : job_.known.ledger) {
-      if (status.ok() && damage.part.value_or(part_) == part_) status = Mend(damage);
+      if (!status.ok() || damage.part.value_or(part_) != part_) continue;
+      const std::size_t pruned_before = source_.pruned_answers();
+      status = Mend(damage);
+      if (status.code() == Code::kPruned && source_.pruned_answers() > pruned_before) {
+        job_.leave(damage);
+        status = {};
+      }
     }
     if (status.ok()) return marked_;
     if (status.code() != Code::kMismatch && status.code() != Code::kPruned) return status;
@@ -252,7 +258,7 @@ Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,
 
 Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& job,
                                            RecoveryReport& report) {
-  const auto& [plan, known, request, write_note] = job;
+  const auto& [plan, known, request, write_note, leave] = job;
   const auto planned = [&](std::size_t index) {
     return job.plan.stores[index].action == StorePlan::Action::kRepair;
   };

@@ -27,6 +27,8 @@ struct RepairJob {
   RecoveryRequest request;
   // Makes a note durable in the overall marker.
   std::function<Status(std::size_t store, const RepairNote&)> write_note;
+  // Takes damage to old records that the peers have pruned. The rest is mended all the same.
+  std::function<void(const LedgerDamage&)> leave;
 };
 
 // The stores have been examined and not cut. Returns the progress that the overall marker must now

@@ -26,6 +26,12 @@ Outcome OutcomeOf(Code failure) {
   return IsFatalAtOpen(failure) ? Outcome::kStartedWrong : Outcome::kFailed;
 }
 
+// Success if there is none.
+Status ErrorOf(const std::vector<Damage>& damage) {
+  if (damage.empty()) return {};
+  return Error(Code::kCorrupt, "{} is damaged: {}", damage.back().store, damage.back().cause);
+}
+
 }  // namespace
 
 Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
@@ -140,9 +146,8 @@ void Lifecycle::Watch(Time now) {
     // The scrub, a read or a checkpoint may have met trouble while no block was under way.
     const EngineStatistics statistics = storage_.engine()->statistics();
     failure = statistics.error;
-    for (const Damage& found : statistics.damage) {
-      damage = Error(Code::kCorrupt, "{} is damaged: {}", found.store, found.cause);
-    }
+    damage = ErrorOf(statistics.damage);
+    setbacks_.NoteDamages(statistics.damage.size());
     inspect_at_ = now + context_.timing.takeover / 2;
   }
 
@@ -275,7 +280,7 @@ void Lifecycle::Do(const action::FetchSnapshot& action) {
   const Version voted = voter_.committed() ? voter_.committed()->header.version : Version{0};
   RunPlainJob([this, minimum = std::max(action.minimum, voted),
                peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
-              [this] { ++context_.counters.snapshot_syncs; });
+              [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
 }
 
 void Lifecycle::Do(const action::Recover& action) {
@@ -288,8 +293,10 @@ void Lifecycle::Do(const action::Recover& action) {
       [this, repairs, peers = context_.LikelySources()] {
         return repairs ? storage_.Repair(peers) : storage_.RollBack();
       },
-      [this, mended = repairs && was_damaged] {
-        if (mended) setbacks_.NoteRepaired();
+      [this, mends = repairs && was_damaged](event::JobEnded& ended) {
+        if (!mends) return;
+        ended.unmended = ErrorOf(storage_.engine()->statistics().damage);
+        if (ended.unmended.ok()) setbacks_.NoteRepaired();
       });
 }
 
@@ -326,7 +333,7 @@ void Lifecycle::Do(const action::PostponeRepair& action) {
   context_.Log(Severity::kWarning, "the damage cannot be mended now, and it keeps all the rest: {}",
                action.cause.ToString());
   setbacks_.NoteProgress();
-  setbacks_.PostponeRepair(context_.runtime.Now());
+  setbacks_.PostponeRepair(context_.runtime.Now(), storage_.engine()->statistics().damage.size());
 }
 
 void Lifecycle::Do(const action::HaltAsDamaged& action) {
@@ -357,11 +364,13 @@ void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Sta
   });
 }
 
-void Lifecycle::RunPlainJob(std::function<Status()> job, std::function<void()> on_success) {
+void Lifecycle::RunPlainJob(std::function<Status()> job,
+                            std::function<void(event::JobEnded&)> on_success) {
   RunJob(std::move(job), [this, before = Gather().committed,
                           on_success = std::move(on_success)](const Status& status) {
-    if (status.ok() && on_success) on_success();
-    Apply(event::JobEnded{status, /*fell_back=*/Gather().committed < before});
+    event::JobEnded ended{status, /*fell_back=*/Gather().committed < before};
+    if (status.ok() && on_success) on_success(ended);
+    Apply(ended);
   });
 }
 

@@ -92,8 +92,9 @@ class Lifecycle {
   void Settle(Time now);
   // Runs `job` off the loop, and then `ended` on it.
   void RunJob(std::function<Status()> job, std::function<void(const Status&)> ended);
-  // The same for a job that ends with JobEnded, after `on_success` if it did succeed.
-  void RunPlainJob(std::function<Status()> job, std::function<void()> on_success = {});
+  // The same for a job that ends with JobEnded, which `on_success` may add to.
+  void RunPlainJob(std::function<Status()> job,
+                   std::function<void(event::JobEnded&)> on_success = {});
 
   template <typename State>
   bool Is() const {

@@ -139,6 +139,9 @@ class Rules {
     const Code code = event.status.code();
     // Its files were replaced while it ran, so it knows no more than a node that has just started.
     if (code == Code::kOk && event.fell_back) return {state::Placing{}, {action::BeginStartup{}}};
+    if (code == Code::kOk && !event.unmended.ok()) {
+      return {state::Placing{state.route}, {action::PostponeRepair{event.unmended}}};
+    }
     if (code == Code::kOk) return {state::Placing{state.route}};
     if (code == Code::kNotFound) return Untouchable(event.status);
     const bool beyond_repair = code == Code::kCorrupt || code == Code::kPruned;

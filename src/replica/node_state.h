@@ -115,6 +115,7 @@ struct OpenEnded {
 struct JobEnded {
   Status status;
   bool fell_back = false;  // The stores' commit point is lower than before the job.
+  Status unmended;         // Damage that a repair which succeeded had to leave.
 };
 struct Vetted {
   Status verdict;

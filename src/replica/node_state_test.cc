@@ -179,6 +179,7 @@ TEST(NodeState, FailuresAndDamage) {
       {recovering, Ended(Code::kOk), Behind(0), "Placing"},
       {recovering, event::JobEnded{.fell_back = true}, {}, "Placing: BeginStartup"},
       {recovering, Ended(Code::kNotFound), Behind(0), "Halted: HaltAsDamaged"},
+      {blocked, event::JobEnded{.unmended = damage.error}, Behind(0), "Placing: PostponeRepair"},
       {recovering, Ended(Code::kIo), Behind(0), "Recovering: NoteFailure"},
       {recovering, Ended(Code::kPruned), Behind(0), "Placing: PostponeRepair"},
       {recovering, Ended(Code::kCorrupt), Behind(0), "Placing: PostponeRepair"},

@@ -38,9 +38,14 @@ void Setbacks::Forget() {
   retry_at_ = Time::min();
 }
 
-void Setbacks::PostponeRepair(Time now) {
+void Setbacks::PostponeRepair(Time now, std::size_t damages) {
+  unmended_ = damages;
   const int doubled = 1 << std::min(vain_repairs_++, kRepairRestDoublings);
   repair_at_ = now + doubled * kFirstRepairRest * timing_.takeover;
+}
+
+void Setbacks::NoteDamages(std::size_t damages) {
+  if (damages > unmended_) repair_at_ = Time::min();
 }
 
 }  // namespace tallyfold::replica

@@ -29,7 +29,9 @@ class Setbacks {
   bool MayRetry(Time now) const { return now >= retry_at_; }
 
   // A repair stops commits while it runs, so each that finds no help is followed by a longer rest.
-  void PostponeRepair(Time now);
+  // `damages` counts the places that are known to be damaged, and a new one ends the rest.
+  void PostponeRepair(Time now, std::size_t damages);
+  void NoteDamages(std::size_t damages);
   void NoteRepaired() { vain_repairs_ = 0; }
   bool RepairIsDue(Time now) const { return vain_repairs_ == 0 || now >= repair_at_; }
 
@@ -45,6 +47,7 @@ class Setbacks {
   Time retry_at_ = Time::min();
 
   std::size_t vain_repairs_ = 0;
+  std::size_t unmended_ = 0;
   Time repair_at_;
 };
 

@@ -20,6 +20,8 @@ namespace {
 
 // In takeover times.
 constexpr int kBackfillRest = 10;
+constexpr int kPatience = 30;
+constexpr int kShortPatience = 2;
 
 constexpr std::string_view kNoSource =
     "no peer held them when it filled in its history. If one does now, a resync fetches them";
@@ -104,7 +106,9 @@ Status Storage::Repair(const std::vector<NodeId>& peers) {
   StopBackfill();
   const std::optional<Committed> committed = stores.committed();
   if (!committed || peers.empty()) return stores.Repair(nullptr);
-  const Session session = NewSyncSession(peers);
+  // Stores that are live could be committing, and a quorum may be waiting for them.
+  const Session session =
+      NewSyncSession(peers, stores.phase() == Phase::kLive ? kShortPatience : kPatience);
   PeerRepair from_peers(*session, committed->header);
   GenesisRepair repair(from_peers, context_.genesis.state, context_.runtime);
   return stores.Repair(&repair);
@@ -118,7 +122,7 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
   };
   options.minimum_version = std::max(minimum_version, given_up());
   options.before_restore = [this](const Committed&) { return GiveUpLedger(); };
-  const Session session = NewSyncSession(peers);
+  const Session session = NewSyncSession(peers, kPatience);
   // A sync leaves a live engine alone if it is already at the peers' version.
   if (engine()->phase() == Phase::kLive && IsDamaged(*engine())) {
     TF_TRY(FindNewest(*session, options).status());
@@ -166,10 +170,11 @@ void Storage::YieldSpace() {
 }
 
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
-                                     std::uint64_t memory_bytes, std::size_t requests) {
+                                     std::uint64_t memory_bytes, std::size_t requests,
+                                     int patience) {
   SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
   options.pool.first_timeout = 4 * context_.timing.takeover;
-  options.pool.patience = 30 * context_.timing.takeover;
+  options.pool.patience = patience * context_.timing.takeover;
   Session session = std::make_shared<SyncSession>(
       context_.runtime, PeerSources(context_.messenger.transport(), peers), options);
 
@@ -180,9 +185,9 @@ Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& p
   return session;
 }
 
-Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers) {
+Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int patience) {
   return NewSession(sync_, peers, options_.memory_bytes / 4,
-                    std::clamp<std::size_t>(2 * options_.threads, 2, 32));
+                    std::clamp<std::size_t>(2 * options_.threads, 2, 32), patience);
 }
 
 Status Storage::GiveUpLedger() {
@@ -216,7 +221,7 @@ void Storage::RunBackfill(const std::vector<NodeId>& peers) {
 Status Storage::BackfillIfItMayFit(const std::vector<NodeId>& peers) {
   TF_ASSIGN(const std::uint64_t free_bytes, context_.disk.FreeBytes(options_.directory));
   if (free_bytes >= backfill_needs_bytes_) {
-    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2);
+    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
     Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun);
     if (status.code() != Code::kDiskFull) return status;
     session->ReleaseLease();

@@ -60,10 +60,11 @@ class Storage {
  private:
   using Session = std::shared_ptr<SyncSession>;
 
-  // Puts a new session in `slot`, where Cancel and the progress reports find it.
+  // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
+  // silent peers counts takeover times.
   Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
-                     std::size_t requests);
-  Session NewSyncSession(const std::vector<NodeId>& peers);
+                     std::size_t requests, int patience);
+  Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status GiveUpLedger();
   void RunBackfill(const std::vector<NodeId>& peers);
   Status BackfillIfItMayFit(const std::vector<NodeId>& peers);

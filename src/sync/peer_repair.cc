@@ -10,16 +10,17 @@
 namespace tallyfold {
 
 PeerRepair::PeerRepair(SyncSession& session, const Header& anchor)
-    : session_(session), anchor_(anchor) {
-  session_.pool().Reconsider();
-}
+    : session_(session), anchor_(anchor) {}
 
 Result<VersionRecords> PeerRepair::FetchRecords(Version version) {
+  // A source that has pruned one version may hold the next that is asked for.
+  session_.pool().Reconsider();
   TF_ASSIGN(AnchoredRecords records, tallyfold::FetchRecords(session_, version, anchor_));
   return std::move(records.version);
 }
 
 Result<EntryList> PeerRepair::FetchEntries(const Header& header, const Prefix& prefix) {
+  session_.pool().Reconsider();
   EntryList entries;
   std::vector<Prefix> missing = {prefix};  // The leftmost is at the back.
   while (!missing.empty()) {

@@ -103,9 +103,7 @@ TEST(History, AStrandedNodeGoesOnOnceAMemberWithTheHistoryIsBack) {
   });
 }
 
-// Flips a bit in the middle of the oldest file of a stopped node's store.
-void FlipOldBit(Scenario& s, NodeId node, const std::string& store) {
-  const std::string path = ListFiles(s.disk(node), JoinPath(kDirectory, store))->front();
+void FlipBitInFile(Scenario& s, NodeId node, const std::string& path) {
   std::string bytes = *ReadRawFile(s.disk(node), path);
   bytes[bytes.find_first_not_of('\0', bytes.size() / 2)] ^= 1;
   ASSERT_OK(WriteRawFile(s.disk(node), path, bytes));
@@ -129,13 +127,26 @@ TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
     s.AwaitServing({kD}, last);
     s.Sleep(seconds(10));
     s.Stop(kD, Ending::kClean);
-    FlipOldBit(s, kD, "transactions");
+    FlipBitInFile(s, kD, ListFiles(s.disk(kD), JoinPath(kDirectory, "transactions"))->front());
     s.Bring({kD});
     ASSERT_EQ(ReadAll(s, kD, last), Number(last) - 1);
 
+    // It goes on mending what its peers do hold.
+    s.Sleep(seconds(5));
+    FlipBitInFile(s, kD, ListFiles(s.disk(kD), JoinPath(kDirectory, "events"))->back());
+    s.Sleep(seconds(1));
+    ASSERT_EQ(ReadAll(s, kD, last), Number(last) - 2);
+
     s.Sleep(seconds(600));
     s.Stop(kC, Ending::kKill);  // So that commits need d.
-    s.AwaitServing({kD}, s.Pay(kA));
+    // Its next attempt finds a peer silent, and must not hold up the ledger for long.
+    for (const Time end = s.runtime().Now() + seconds(400); s.runtime().Now() < end;) {
+      const Time began = s.runtime().Now();
+      s.Pay(kA);
+      ASSERT_LT(s.runtime().Now() - began, seconds(8));
+      s.Sleep(seconds(10));
+    }
+    s.AwaitServing({kD});
     EXPECT_EQ(ReadAll(s, kD, last), Number(last) - 1);
     EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
     EXPECT_EQ(s.StatusOf(kD).history.own.custody, Custody::kDamaged);
