@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <random>
 #include <string>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -11,13 +12,16 @@
 namespace tallyfold {
 namespace {
 
+constexpr Duration kThreadRetryPause = std::chrono::milliseconds(100);
+constexpr Duration kThreadPatience = std::chrono::seconds(30);
+
 class RealThread final : public Thread {
  public:
-  RealThread(std::string_view name, std::function<void()> body)
+  RealThread(std::string_view name, const std::shared_ptr<std::function<void()>>& body)
       // The kernel keeps 15 characters of a thread's name.
-      : thread_([name = std::string(name.substr(0, 15)), body = std::move(body)] {
+      : thread_([name = std::string(name.substr(0, 15)), body] {
           pthread_setname_np(pthread_self(), name.c_str());
-          body();
+          std::exchange(*body, nullptr)();
         }) {}
 
  private:
@@ -48,7 +52,20 @@ class RealRuntime final : public Runtime {
   Time Now() override { return std::chrono::steady_clock::now(); }
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
   std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
-    return std::make_unique<RealThread>(name, std::move(body));
+    // It is shared so that it outlives an attempt that fails.
+    const auto kept = std::make_shared<std::function<void()>>(std::move(body));
+    for (Duration waited{};; waited += kThreadRetryPause) {
+      try {
+        return std::make_unique<RealThread>(name, kept);
+      } catch (const std::system_error& error) {
+        const std::string cause =
+            "cannot start the thread " + std::string(name) + ": " + error.what();
+        // No caller can go on without its thread, and ending the process is as safe as a kill.
+        if (waited >= kThreadPatience) CheckFailed(__FILE__, __LINE__, cause);
+        if (waited == Duration{}) Log(Severity::kWarning, cause + ", so it waits");
+      }
+      Sleep(kThreadRetryPause);
+    }
   }
   std::unique_ptr<Condition> NewCondition() override { return std::make_unique<RealCondition>(); }
   std::uint64_t Random() override {

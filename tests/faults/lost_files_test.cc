@@ -267,7 +267,7 @@ TEST(MovedData, ADamagedHeaderIsRewrittenWithThePaddingOfItsFirstDevice) {
   }
 }
 
-// Runs out of descriptors for a while, after so many have been asked for.
+// Refuses two requests for a descriptor after so many, so that one retry does not hide it.
 class ScarceDisk final : public ForwardingDisk {
  public:
   ScarceDisk(Disk& below, std::uint64_t after) : ForwardingDisk(below), after_(after) {}
@@ -286,7 +286,7 @@ class ScarceDisk final : public ForwardingDisk {
  private:
   Status TakeDescriptor() {
     const std::uint64_t number = asked_++;
-    if (number < after_ || number >= after_ + 4) return {};
+    if (number < after_ || number >= after_ + 2) return {};
     return Error(Code::kOverloaded, "too many open files");
   }
 
@@ -303,8 +303,7 @@ TEST_P(Shortage, OfDescriptorsInAStartOrAScrubIsNoDamage) {
     rig.Stop();
     EngineOptions options = rig.engine_options();
     options.scrub_bytes_per_second = 1 << 30;
-    // Each shortage lasts four requests, so the slices together strike every one.
-    for (std::uint64_t after = 4 * GetParam(); !HasFailure(); after += 4 * kSweepSlices) {
+    for (std::uint64_t after = GetParam(); !HasFailure(); after += kSweepSlices) {
       ScarceDisk disk(rig.files(), after);
       const auto engine = Engine::Open(options, disk, rig.runtime());
       if (!engine.ok()) {
