@@ -1,6 +1,7 @@
 """What operators and accidents do to one node's data."""
 
 import shutil
+import time
 from pathlib import Path
 from random import Random
 
@@ -44,10 +45,23 @@ def resync_in_turn(world: World, random: Random) -> None:
         require(own.exists(), "own-files", f"a resync deleted {own}")
     for node in keepers:
         world.cluster.fault(node, "clear")
-    oldest = min(keepers.values())
-    holder = watch(lambda: _holder_of(world, oldest), PATIENCE_SECONDS)
-    require(holder, "history", f"after resyncs, no node that keeps history holds version {oldest}")
-    read_version(world, random, str(holder), oldest)
+    _check_still_held(world, random, min(keepers.values()))
+
+
+def resync_together(world: World, random: Random) -> None:
+    """They are all told at once, one of them while it is stopped, and one is killed meanwhile."""
+    cluster, keepers = world.cluster, world.holdings.keepers()
+    nodes = sorted(keepers)
+    with stopped(world, random.choice(nodes)):
+        asking = [("resync", "--config", cluster.config(node), "--yes") for node in nodes]
+        for running in [world.program.start(*command) for command in asking]:
+            running.result()
+    time.sleep(random.uniform(0, 0.5))
+    with killed(world, random.choice(nodes)):
+        pass
+    for node in nodes:
+        _wait_until_resynced(world, node)
+    _check_still_held(world, random, min(keepers.values()))
 
 
 def empty_disk(world: World, random: Random) -> None:
@@ -117,6 +131,12 @@ def _wait_until_resynced(world: World, node: str) -> None:
     watch(lambda: world.cluster.status(node).state != "serving", seconds=2)
     world.holdings.forget(node)
     world.wait_until_serving(node)
+
+
+def _check_still_held(world: World, random: Random, oldest: int) -> None:
+    holder = watch(lambda: _holder_of(world, oldest), PATIENCE_SECONDS)
+    require(holder, "history", f"after resyncs, no node that keeps history holds version {oldest}")
+    read_version(world, random, str(holder), oldest)
 
 
 def _holder_of(world: World, version: int) -> str | None:

@@ -59,6 +59,14 @@ def submit(
     return receipts
 
 
+def submit_once(world: World, client: tallyfold.Client, operation: Operation) -> int:
+    """Lets the client's errors through, and returns the version at which it ran."""
+    world.history.allow([operation])
+    (receipt,) = map(receipt_of, client.submit([for_client(operation)]))
+    world.witness.check_receipt(operation, receipt, "the Python client")
+    return receipt.version
+
+
 def receipt_of(receipt: tallyfold.Receipt) -> Receipt:
     return Receipt(receipt.version, receipt.index, receipt.outcome.name.lower())
 

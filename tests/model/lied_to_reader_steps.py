@@ -1,4 +1,4 @@
-"""What clients must make of a node that lies, or that loses their requests and its replies.
+"""What readers must make of a node that lies.
 
 A client may fail in any way here. Whatever it does report is checked as always.
 """
@@ -8,17 +8,16 @@ import itertools
 from collections.abc import Iterator
 from random import Random
 
-import grpc
 import tallyfold
 from tallyfold.v1 import ledger_pb2 as pb
 
 from . import orders
-from .liar import Ask, Lie, Refusal, lying
+from .liar import Ask, Lie, lying
 from .program import Exit
-from .python_client import for_client, insist, receipt_of
+from .python_client import insist, submit_once
 from .read_steps import check_answer, check_block
-from .rules import Operation, account_key, number_in
-from .submit_command import REFUSALS, Payroll, outrun_retention
+from .rules import account_key, number_in
+from .submit_command import Payroll
 from .verdicts import require
 from .world import World
 
@@ -31,73 +30,6 @@ def tell_the_truth(world: World, random: Random) -> None:
         version = check_answer(world, "account", "alice", result.expect(Exit.OK))
         with liar.client() as client:
             check_block(world, insist(lambda: client.block(version)))
-
-
-def lie_about_outcomes(world: World, random: Random) -> None:
-    """It says `ok` without passing the payment on, or for a payment that failed."""
-
-    def invent(request: pb.SubmitRequest, ask: Ask) -> Iterator[pb.SubmitReply]:
-        version, indexes = world.history.newest, range(len(request.transactions))
-        receipts = [pb.Receipt(version=version, index=i, outcome=pb.OUTCOME_OK) for i in indexes]
-        yield pb.SubmitReply(version=version, receipts=receipts)
-
-    def flatter(request: pb.SubmitRequest, ask: Ask) -> Iterator[pb.SubmitReply]:
-        (reply,) = ask(request)
-        reply.receipts[-1].outcome = pb.OUTCOME_OK
-        yield reply
-
-    with lying(world, random.choice(world.well()), Submit=random.choice([invent, flatter])) as liar:
-        payroll = Payroll(world, random, [orders.payment(random), orders.refused_payment(random)])
-        payroll.send(*liar.at())
-        with liar.client() as client, contextlib.suppress(tallyfold.TallyfoldError):
-            _submit_once(world, client, orders.refused_payment(random))
-    payroll.finish()
-
-
-def refuse_after_doubt(world: World, random: Random) -> None:
-    """It passes the first attempt on and loses the reply, and then refuses every other."""
-    refusal = random.choice(
-        [
-            Refusal(grpc.StatusCode.PERMISSION_DENIED, "denied"),
-            Refusal(grpc.StatusCode.INVALID_ARGUMENT, "invalid"),
-            Refusal(grpc.StatusCode.RESOURCE_EXHAUSTED, "overloaded"),
-        ]
-    )
-    seen: set[str] = set()
-
-    def lose_then_refuse(request: pb.SubmitRequest, ask: Ask) -> list[pb.SubmitReply]:
-        if request.transactions[0].client in seen:
-            raise refusal
-        seen.add(request.transactions[0].client)
-        list(ask(request))
-        raise Refusal(grpc.StatusCode.UNAVAILABLE, "unavailable")
-
-    with lying(world, random.choice(world.well()), Submit=lose_then_refuse) as liar:
-        payroll = Payroll(world, random, [orders.payment(random)])
-        result = payroll.send(*liar.at())
-        require(result.code not in REFUSALS or not seen, "refusal", str(result))
-        with liar.client() as client:
-            try:
-                _submit_once(world, client, orders.payment(random))
-            except tallyfold.TallyfoldError as error:
-                unsettled = isinstance(error, tallyfold.UnsettledError)
-                require(unsettled or client.name not in seen, "refusal", repr(error))
-    payroll.finish()
-
-
-def finish_after_pruning(world: World, random: Random) -> None:
-    """Only half of a file gets through, and its receipts are pruned before it is sent again."""
-
-    def cut_short(request: pb.SubmitRequest, ask: Ask) -> list[pb.SubmitReply]:
-        del request.transactions[3:]
-        if request.transactions[0].sequence == 1:
-            list(ask(request))
-        raise Refusal(grpc.StatusCode.UNAVAILABLE, "unavailable")
-
-    payroll = Payroll(world, random, [orders.payment(random) for _ in range(6)])
-    with lying(world, random.choice(world.well()), Submit=cut_short) as liar:
-        payroll.send(*liar.at())
-    payroll.finish(*world.cluster.at(outrun_retention(world, random)))
 
 
 def lie_about_state(world: World, random: Random) -> None:
@@ -144,8 +76,8 @@ def lie_about_dates(world: World, random: Random) -> None:
     with lying(world, node, GetStatement=postdate, GetConsistency=stand_still) as liar:
         with liar.client() as client, contextlib.suppress(tallyfold.TallyfoldError):
             saved = client.header()
-            opened = _submit_once(world, client, orders.opening(account))
-            paid = _submit_once(world, client, orders.payment(random))
+            opened = submit_once(world, client, orders.opening(account))
+            paid = submit_once(world, client, orders.payment(random))
             with contextlib.suppress(tallyfold.TallyfoldError):
                 dated = next(client.statement(account)).version
                 require(dated == opened, "statement", f"{account} opened at {opened}, not {dated}")
@@ -174,11 +106,3 @@ def lie_in_stream(world: World, random: Random) -> None:
             for version, block in zip(itertools.count(first), client.blocks(first, newest)):
                 require(block.version == version, "stream", f"{block.version} for {version}")
                 check_block(world, block)
-
-
-def _submit_once(world: World, client: tallyfold.Client, operation: Operation) -> int:
-    """Returns the version at which it ran."""
-    world.history.allow([operation])
-    (receipt,) = map(receipt_of, client.submit([for_client(operation)]))
-    world.witness.check_receipt(operation, receipt, "the Python client")
-    return receipt.version
