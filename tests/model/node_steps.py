@@ -54,13 +54,12 @@ def resync_together(world: World, random: Random) -> None:
     nodes = sorted(keepers)
     with stopped(world, random.choice(nodes)):
         asking = [("resync", "--config", cluster.config(node), "--yes") for node in nodes]
-        for running in [world.program.start(*command) for command in asking]:
-            running.result()
+        results = [run.result() for run in [world.program.start(*command) for command in asking]]
     time.sleep(random.uniform(0, 0.5))
     with killed(world, random.choice(nodes)):
         pass
-    for node in nodes:
-        _wait_until_resynced(world, node)
+    agreed = [node for node, result in zip(nodes, results, strict=True) if result.code == Exit.OK]
+    _wait_until_resynced(world, *agreed)
     _check_still_held(world, random, min(keepers.values()))
 
 
@@ -126,11 +125,12 @@ def plant_file(directory: Path) -> Path:
     return file
 
 
-def _wait_until_resynced(world: World, node: str) -> None:
+def _wait_until_resynced(world: World, *nodes: str) -> None:
     # The command may return before the node has begun.
-    watch(lambda: world.cluster.status(node).state != "serving", seconds=2)
-    world.holdings.forget(node)
-    world.wait_until_serving(node)
+    watch(lambda: all(world.cluster.status(node).state != "serving" for node in nodes), seconds=2)
+    for node in nodes:
+        world.holdings.forget(node)
+        world.wait_until_serving(node)
 
 
 def _check_still_held(world: World, random: Random, oldest: int) -> None:
