@@ -27,3 +27,22 @@ and not from ports.
 over half of that is OpenSSL 3.0 and the locks and allocations under it (a profile of 60 validators
 starting). Withdrawing a certificate takes a restart of the members that list it. Loading a network's
 file only decodes each certificate's PEM; `config check` parses them in full.
+
+## Readers, and followers' payers
+
+**Problem.** Anyone who reached the port read every balance. And each node chose its own submitters, so an auditor's
+follower could admit a payer whom no validator lists: a script moved a million with nothing but the follower's own files.
+
+| Option for followers | Why not |
+|---|---|
+| The follower refuses by itself | Its operator is the one who is not trusted |
+| Payers sign, and the stub holds the list | The right end, but it changes every transaction and every client |
+| Followers never submit | Networks that put followers in front of their payers would have no way on |
+| **A mark in the followers file, which the stubs enforce** | Chosen. The follower checks too, but only to give a quick and clear error |
+
+Reads are closed by default, and `"anyone"` is a word that an operator must write. Version 0's header stays open, because the
+Python client asks a quorum of validators for it, most of which do not list that client. It shows only the opening state's root.
+All the lists are one `Membership` value, so that it can become ledger state without touching those who consult it.
+
+Expiry had been enforced by accident: gRPC checked a server's dates and not a client's, and said nothing. Ignoring dates everywhere would have
+kept commits going, but stock clients would still refuse the node. So dates now count everywhere, and every refusal gives the date.

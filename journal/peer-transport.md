@@ -1,5 +1,8 @@
 # The transport between members, and the gRPC server
 
+[The front door](front-door.md) and [links over long paths](long-links.md) have since replaced gRPC's streams and server. Who dials,
+and how a dead route is noticed, are as decided here.
+
 **Problem.** A node that starts, or makes a fresh read, talks to every validator. With 300 nodes on
 one machine that is tens of thousands of connections, under a limit of 32,768 process ids. Commits
 must resume within 2 s of a partition healing, and bulk sync must not delay votes.

@@ -154,7 +154,7 @@ a connection of its own over loopback, and 500 idle connections take 45 MiB. One
 | 30 legal batches of 39 MiB | 1,570 | 187 to 196 |
 | One batch of 4 million short keys | 390 | 88 |
 
-`src/rpc/reception.h`, `arrivals.h` and `guarded_service.h` have the design. These were only reasoned
+[The front door](front-door.md) has since replaced this design. These were only reasoned
 about, from gRPC's source:
 
 - **Starting a read only when there is room** was the first idea. But an unread stream may send 4 MiB as

@@ -31,7 +31,7 @@ class Endpoint:
 
 @dataclass(frozen=True)
 class Identity:
-    """A TLS certificate and its key, as PEM. Nodes list the certificates that may submit."""
+    """A TLS certificate and its key, as PEM. Nodes list the certificates that may call."""
 
     certificate: bytes = field(repr=False)
     private_key: bytes = field(repr=False)
@@ -79,7 +79,7 @@ class Genesis:
 class Network:
     genesis: Genesis
     endpoints: Sequence[Endpoint]  # The validators and followers to ask.
-    identity: Identity | None = None  # Needed only to submit.
+    identity: Identity | None = None  # Needed unless the nodes let anyone read.
 
     @classmethod
     def load(cls, directory: StrPath) -> Self:

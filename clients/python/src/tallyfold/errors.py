@@ -30,7 +30,7 @@ class DivergedError(TallyfoldError):
 
 
 class DeniedError(TallyfoldError):
-    """The nodes do not accept submissions from this TLS identity."""
+    """The nodes do not let this TLS identity read, or submit."""
 
 
 class HaltedError(TallyfoldError):
