@@ -28,3 +28,10 @@ target_link_libraries(tallyfold_proto PUBLIC protobuf::libprotobuf PkgConfig::GR
 
 tallyfold_module(rpc tallyfold_replica tallyfold_orderer tallyfold_proto PkgConfig::NGHTTP2
                  PkgConfig::zstd OpenSSL::SSL absl::synchronization absl::time)
+
+# Protobuf logs through Abseil from release 22 on. Distributions build such an Abseil with NDEBUG,
+# which changes the symbols that its headers need. This project's own checks do not depend on it.
+if(Protobuf_VERSION VERSION_GREATER_EQUAL 4.22)
+  target_link_libraries(tallyfold_rpc PUBLIC absl::log_globals absl::log_initialize)
+  target_compile_definitions(tallyfold_proto PUBLIC NDEBUG)
+endif()
