@@ -33,13 +33,12 @@ void GenesisCheck::Drive(Time now, const std::optional<Hash>& opening) {
 }
 
 GenesisCheck::Tally GenesisCheck::Count() const {
-  Tally tally;
+  Tally tally{.agreeing = context_.is_validator() ? 1U : 0U};
   for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
     const NodeId validator = Genesis::Validator(i);
+    if (validator == context_.options.self) continue;
     const auto found = census_.origins().find(validator);
-    if (validator == context_.options.self) {
-      ++tally.agreeing;
-    } else if (found == census_.origins().end() || (same_ledger_ && !found->second.opening)) {
+    if (found == census_.origins().end() || (same_ledger_ && !found->second.opening)) {
       tally.unheard.push_back(validator);
     } else if (found->second.same_ledger && (!same_ledger_ || found->second.opening == opening_)) {
       ++tally.agreeing;

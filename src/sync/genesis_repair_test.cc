@@ -23,9 +23,9 @@ TEST(GenesisRepair, GivesVersionZeroInPrefixesOfAnyLengthAndOnlyUnderItsOwnRoot)
   std::map<std::string, std::string> opening;
   for (int i = 0; i < 300; ++i) opening[fmt::format("key {}", i)] = "value";
   const GenesisState genesis = GenesisOf(opening);
-  std::vector<Subtree> shards;
+  std::vector<Subtree> shards(kShardCount);
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    shards.push_back(RootOf(*genesis.read(Prefix::Nth(shard, kShardBits)), kShardBits));
+    shards[shard] = RootOf(*genesis.read(Prefix::Nth(shard, kShardBits)), kShardBits);
   }
   const Header header{.state_root = JoinLevel(shards).hash};
 
@@ -33,9 +33,9 @@ TEST(GenesisRepair, GivesVersionZeroInPrefixesOfAnyLengthAndOnlyUnderItsOwnRoot)
   PrunedPeers peers;
   GenesisRepair repair(peers, genesis, *runtime);
   for (const std::size_t length : {2, 4, 7}) {
-    std::vector<Subtree> level;
-    for (std::uint64_t index = 0; index < 1U << length; ++index) {
-      level.push_back(RootOf(*repair.FetchEntries(header, Prefix::Nth(index, length)), length));
+    std::vector<Subtree> level(std::size_t{1} << length);
+    for (std::uint64_t index = 0; index < level.size(); ++index) {
+      level[index] = RootOf(*repair.FetchEntries(header, Prefix::Nth(index, length)), length);
     }
     EXPECT_EQ(JoinLevel(level).hash, header.state_root);
   }

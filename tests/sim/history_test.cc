@@ -328,7 +328,7 @@ TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
         return from != kFollower || message != nullptr;
       });
       s.Stop(kFollower, Ending::kKill);
-      ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = *s.disk(kFollower).Usage()->bytes}));
+      ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = s.disk(kFollower).Usage()->bytes}));
       s.Start(kFollower);
       const Version last = s.Pay(kA, 20);
       if (attached) {
