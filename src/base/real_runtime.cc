@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
 
 namespace tallyfold {
 namespace {
