@@ -173,7 +173,7 @@ Time Protocol::DriveClients(Time now) {
   const Status refusal = RefusalOf(standing_.state, standing_.reason);
   // Submissions outlast a rollback, since they may already be ordered.
   if (lifecycle_.halt()) submitter_.FailAll(refusal);
-  submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr);
+  submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr, voter_.term());
   if (!refusal.ok()) {
     reads_.FailAll(refusal);
     return Time::max();

@@ -115,7 +115,7 @@ void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
   if (context_.genesis.IsValidator(from)) context_.origins.Learn(traced.facts);
 }
 
-void Submitter::Drive(Time now, const Engine* engine) {
+void Submitter::Drive(Time now, const Engine* engine, Term term) {
   if (const std::shared_ptr<const Certificate>& newest = committer_.newest()) {
     context_.origins.NoteCertified(newest->term, newest->header.version);
   }
@@ -133,7 +133,8 @@ void Submitter::Drive(Time now, const Engine* engine) {
       auto [entry, acknowledgement] = std::move(decided_.extract(decided_.begin()).mapped());
       Finish(entry, std::move(acknowledgement));
     }
-    OfferUnsent(now, *engine);
+    // An unnumbered submission that went to a term which has been closed would end in doubt.
+    if (term <= term_) OfferUnsent(now, *engine);
   }
   if (!offered_.empty() && now >= recall_at_) {
     context_.messenger.Send(stub_, wire::Recall{stream()});

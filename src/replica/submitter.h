@@ -48,7 +48,8 @@ class Submitter {
   void OnTrace(NodeId from, const wire::Trace& trace);
   void OnTraced(NodeId from, const wire::Traced& traced);
   // `engine` is null unless the node is serving, and nothing is acknowledged without it.
-  void Drive(Time now, const Engine* engine);
+  // `term` is the node's own.
+  void Drive(Time now, const Engine* engine, Term term);
   void FailAll(const Status& error);
 
   Version acknowledged() const { return acknowledged_; }

@@ -263,6 +263,23 @@ TEST(Healing, AStubCountsNoReportOfAnotherTerm) {
   });
 }
 
+TEST(Healing, AnUnnumberedSubmissionWaitsForTheTermAfterAClosedOne) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD, kStub});
+    s.Pay(kB);
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message*) { return to != kStub; });
+    s.Stop(kA, Ending::kKill);
+    s.Bring({kA});
+    std::optional<Code> answer;
+    s.replica(kB)->Submit({s.BlockAfter(nullptr, "unnumbered")->transactions}, kPatience,
+                          [&](const auto& result) { answer = result.status().code(); });
+    s.Sleep(milliseconds(10));
+    s.Heal();
+    s.Await([&] { return answer.has_value(); });
+    EXPECT_EQ(answer, Code::kOk);
+  });
+}
+
 TEST(Healing, EachProcessHasItsOwnBootId) {
   Scenario::Run([](Scenario& s) {
     std::set<wire::BootId> boots;

@@ -113,7 +113,24 @@ Status ExitOf(const Cluster& cluster, const Member& member) {
                last);
 }
 
-Status AwaitServing(const Cluster& cluster, Members waiting, Duration timeout) {
+// Each validator's start ends the stub's term, so one may serve just before the next term begins.
+Members BetweenTerms(const Cluster& cluster, const Members& members) {
+  const std::vector<Sighting> sightings = Survey(cluster.directory, members);
+  std::uint64_t term = 0;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.member->role == Role::kStub) term = std::max(term, sighting.status.term());
+  }
+  Members between;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.member->role != Role::kStub && sighting.status.term() != term) {
+      between.push_back(sighting.member);
+    }
+  }
+  return between;
+}
+
+Status AwaitServing(const Cluster& cluster, const Members& members, Duration timeout) {
+  Members waiting = members;
   const Clock::time_point began = Clock::now();
   Clock::time_point next_report = began + 3s;
   // A stub on another host may not have been started yet.
@@ -130,6 +147,10 @@ Status AwaitServing(const Cluster& cluster, Members waiting, Duration timeout) {
       }
       waiting.push_back(sighting.member);
       ++counts[state];
+    }
+    if (waiting.empty() && has_stub) {
+      waiting = BetweenTerms(cluster, members);
+      counts["between terms"] = static_cast<int>(waiting.size());
     }
     if (waiting.empty()) return {};
     std::string summary;
