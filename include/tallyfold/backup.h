@@ -77,7 +77,21 @@ struct Restored {
   // The newest backed-up version, if that is a later one and was not given up. The ledger must not
   // go on from `header` with other blocks.
   std::optional<Committed> later;
+  // The same by its number alone, which is known even if that backup's manifest is lost.
+  std::optional<Version> reached;
   bool proves_genesis = false;  // Some backup shows which version 0 the history began with.
+};
+
+// History that a restore would delete, and that the backups do not hold.
+struct Unsaved {
+  enum class Kind : std::uint8_t {
+    kVersions,
+    kOtherHistory,  // The backups have other blocks at these versions.
+    kUnknown,       // The directory cannot be read, so it may hold any version.
+  };
+  Kind kind = Kind::kUnknown;
+  Version first{};
+  Version last{};
 };
 
 struct RestoreOptions {
@@ -92,8 +106,10 @@ struct RestoreOptions {
   // and so does leaving it unset, as kExists.
   std::function<Status(std::string_view consequence)> confirm_overwrite;
 
-  // These two may be unset. They are called under the directory's lock.
+  // These may be unset. They are called under the directory's lock.
 
+  // Asked about each range just before it is discarded. An error refuses.
+  std::function<Status(const Unsaved&)> check_unsaved;
   // Gets the commit point that is about to be discarded.
   std::function<Status(const Committed&)> before_discard;
   // Runs once all has been read back, while the directory still has no commit point for others.

@@ -10,12 +10,14 @@
 #include "base/text.h"
 #include "cli/client/export_call.h"
 #include "cli/client/target.h"
+#include "cli/cluster/outlook.h"
 #include "cli/config/member_setup.h"
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
 #include "replica/restored_node.h"
+#include "replica/resync_request.h"
 #include "rpc/messages.h"
 #include "rpc/verifier.h"
 #include "settlement/block_run.h"
@@ -39,6 +41,7 @@ struct Arguments {
   bool full = false;
   bool quick = false;
   bool go_back = false;
+  bool last_copy = false;
   bool yes = false;
   bool json = false;
 
@@ -179,6 +182,9 @@ class BackupCommand {
     options.confirm_overwrite = [this](std::string_view consequence) {
       return Confirm(consequence, arguments_.yes);
     };
+    if (!arguments_.last_copy) {
+      options.check_unsaved = std::bind_front(&BackupCommand::CheckPeersKeep, this, directory);
+    }
     options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(*disk_), directory);
     CommitPoint awaited;
     options.before_finish = [&](const Restored& restored) -> Status {
@@ -231,6 +237,24 @@ class BackupCommand {
         .confirm_earlier = ConfirmEarlier,
         .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
     return {};
+  }
+
+  // Rule H1. The node is stopped, so no peer can be relying on what it holds.
+  Status CheckPeersKeep(const std::string& directory, const Unsaved& unsaved) const {
+    if (unsaved.kind == Unsaved::Kind::kOtherHistory) {
+      return Error(Code::kDenied,
+                   "{} holds another history than the backups. Back it up, and give --last-copy",
+                   directory);
+    }
+    TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(*disk_, directory));
+    TF_TRY(CheckResyncOfHalt(halt, {}));
+    Stake stake{Stake::Kind::kUnknown};
+    if (unsaved.kind == Unsaved::Kind::kVersions) {
+      stake = {Stake::Kind::kVersions, {unsaved.first, unsaved.last}};
+    }
+    std::vector<NamedHolding> peers;
+    if (target_) peers = HoldingsOf(SurveyNetwork(*target_));
+    return CheckHeldElsewhere(stake, peers).During("the backups do not hold all that is there");
   }
 
   // A terminal gets a bar that is redrawn, and a log gets a line now and then.
@@ -365,6 +389,8 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   restore.Add("--version", restoring.version, "By default, the newest that is backed up")
       .Named("VERSION");
   restore.AddFlag("--go-back", restoring.go_back, "Give up every later version of the ledger");
+  restore.AddFlag("--last-copy", restoring.last_copy,
+                  "Go ahead even if no backup or peer keeps the history that this deletes");
   restore.AddFlag("--yes", restoring.yes, "Discard data, or go back, without asking");
   AddProvingOptions(restore, restoring);
 }

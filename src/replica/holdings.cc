@@ -88,7 +88,7 @@ Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peer
   if (peers.size() > kPeersNamed)
     reasons.push_back(fmt::format("{} more", peers.size() - kPeersNamed));
   return Error(Code::kDenied,
-               "a resync would delete {}, which no peer is sure to keep ({}). Wait until one holds "
+               "this would delete {}, which no peer is sure to keep ({}). Wait until one holds "
                "it all, or back this node up and give --last-copy",
                known ? RangeText(needed) : "stores that may hold every version",
                fmt::join(reasons, ", "));

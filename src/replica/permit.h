@@ -16,7 +16,14 @@ namespace tallyfold::replica {
 // Each takes the data directory, and needs no lock on it: a blank validator looks for a permit
 // until it has one. A change is durable on return.
 
-// Replaces any earlier permit.
+// Notes that the ledger is known to have reached a version, although no certificate of it is at
+// hand. No permit is given for an earlier one, until an operator goes back on purpose.
+Status NoteReached(Disk& disk, const std::string& directory, Version version);
+Status ForgetReached(Disk& disk, const std::string& directory);
+// kDenied if a permit for this version would take the ledger back.
+Status CheckPermit(Disk& disk, const std::string& directory, Version version);
+
+// Checks it, and replaces any earlier permit.
 Status WritePermit(Disk& disk, const std::string& directory, Version version);
 // Nothing if there is none. One that is damaged is kCorrupt.
 Result<std::optional<Version>> ReadPermit(Disk& disk, const std::string& directory);

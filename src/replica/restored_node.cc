@@ -1,5 +1,7 @@
 #include "replica/restored_node.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "engine/restore_record.h"
 #include "replica/given_up.h"
@@ -50,13 +52,22 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   TF_ASSIGN(VoteRecord record, log.Recover());
   if (go_back) {
     TF_TRY(ClearGivenUp(disk, directory));
+    TF_TRY(ForgetReached(disk, directory));
     record = {.term = record.term, .blank = true};
   }
   if (restored.later) record.Commit(*restored.later);
-  if (restored.later || (go_back && log.generation() > 0)) {
+  // A vote log takes only a certified commit point. Without one, the node relies on peers that have
+  // not forgotten, as a blank one does.
+  const bool falls_short = restored.reached > CommitPointOf(record);
+  if (falls_short) {
+    TF_TRY(NoteReached(disk, directory, *restored.reached));
+    record.blank = true;
+  }
+  if (restored.later || ((go_back || falls_short) && log.generation() > 0)) {
     TF_TRY(Rewrite(disk, directory, header.ledger, log, record));
   }
-  return CommitPointOf(record) > header.version ? CommitPointOf(record) : std::nullopt;
+  const CommitPoint awaited = std::max(CommitPointOf(record), restored.reached);
+  return awaited > header.version ? awaited : std::nullopt;
 }
 
 Status ForgetOvertakenRestore(Disk& disk, const EngineOptions& options, bool is_validator) {

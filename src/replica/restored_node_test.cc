@@ -43,6 +43,19 @@ TEST_F(RestoredNode, ShortOfTheNewestBackupItIsBlankAndAwaitsThat) {
   EXPECT_EQ(*ReadPermit(*disk_, kData), std::nullopt);
 }
 
+TEST_F(RestoredNode, ShortOfABackupWithNoManifestItTakesNoEarlierPermitUntilItGoesBack) {
+  WriteLog({.term = Term{5}, .committed = At(2)});
+  EXPECT_EQ(Settle({.header = At(3).header, .reached = Version{8}}), Version{8});
+  EXPECT_TRUE(ReadLog().blank);
+  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, Version{7}), Code::kDenied));
+  EXPECT_OK(WritePermit(*disk_, kData, Version{8}));
+
+  Settle({.header = At(3).header, .reached = Version{5}});
+  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, Version{7}), Code::kDenied));
+  Settle({At(3).header}, /*go_back=*/true);
+  EXPECT_OK(WritePermit(*disk_, kData, Version{3}));
+}
+
 TEST_F(RestoredNode, ItsCommitPointFallsOnlyWhenItGoesBack) {
   WriteLog({.term = Term{5}, .committed = At(4)});
   ASSERT_OK(KeepCommitPoint(*disk_, kData, At(9)));

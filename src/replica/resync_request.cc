@@ -17,11 +17,10 @@ std::string PathOf(const std::string& directory, ResyncRequest request) {
 
 Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest request) {
   if (request.last_copy || !halt || halt->reason != HaltReason::kContradicted) return {};
-  return Error(
-      Code::kDenied,
-      "a certificate contradicts what this node committed, so a resync may delete the only "
-      "copy of its history. Copy its directory, and give --last-copy once the operators "
-      "agree which is the ledger");
+  return Error(Code::kDenied,
+               "a certificate contradicts what this node committed, so this may delete the only "
+               "copy of its history. Copy its directory, and give --last-copy once the operators "
+               "agree which is the ledger");
 }
 
 Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request) {

@@ -24,11 +24,7 @@ Status CheckEntry(const Hash& state_root, const v1::Key& key, const v1::Entry& e
   TF_ASSIGN(const Value stored, VerifyStateProof(state_root, state_key, proof));
   v1::Entry proved;
   TF_TRY(ToEntry(key, stored, proved));
-  if (entry.found() == proved.found() && entry.content_case() == proved.content_case() &&
-      entry.balance() == proved.balance() && entry.value() == proved.value() &&
-      entry.sequence() == proved.sequence()) {
-    return {};
-  }
+  if (SameContent(entry, proved)) return {};
   return Error(Code::kCorrupt, "the answer for {} is not what its proof shows", Quote(state_key));
 }
 
@@ -41,6 +37,11 @@ Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
 }
 
 }  // namespace
+
+bool SameContent(const v1::Entry& a, const v1::Entry& b) {
+  return a.found() == b.found() && a.content_case() == b.content_case() &&
+         a.balance() == b.balance() && a.value() == b.value() && a.sequence() == b.sequence();
+}
 
 Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
   TF_ASSIGN(const Header header, FromMessage(confirmation.header()));

@@ -9,6 +9,9 @@
 
 namespace tallyfold {
 
+// Whether two entries say the same of a key, whatever their proofs.
+bool SameContent(const v1::Entry& a, const v1::Entry& b);
+
 // Checks a node's replies against the genesis, trusting nothing else. A reply that fails is
 // kCorrupt. One thread at a time may call it.
 class Verifier {

@@ -1,10 +1,11 @@
 """A stand-in for a node, which passes calls on to a real one and may tamper with its replies."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import grpc
 from google.protobuf.message_factory import GetMessageClass
-from tallyfold import Endpoint
+from tallyfold import Endpoint, Identity, Network
 from tallyfold.v1 import ledger_pb2
 
 ANY_SIZE = ("grpc.max_receive_message_length", -1)
@@ -60,3 +61,12 @@ class Relay(grpc.GenericRpcHandler):
 
         parse = GetMessageClass(method.input_type).FromString
         return grpc.unary_stream_rpc_method_handler(handle, parse)
+
+
+def in_place_of_follower(cluster):
+    """Stops f0, and passes the calls to its address on to the only validator."""
+    network = Network.load(cluster.directory)
+    cluster.stop("f0")
+    keys = Identity.load(cluster.directory / "f0/tls.crt", cluster.directory / "f0/tls.key")
+    validator, stopped = network.endpoints
+    return closing(Relay(validator, network.identity, stopped.address, keys))

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from harness import (
     CANCELLED,
+    DENIED,
     LOCKED,
     MISMATCH,
     NOT_FOUND,
@@ -77,7 +78,11 @@ def test_existing_data_is_kept_unless_the_user_agrees(tmp_path, roots):
     )
     assert "a ledger at version 12" in refused.stderr
     assert contents(source) == before
-    restored = restore(tmp_path / "backups", "--data", source, *options, "--yes")
+    # The backups hold versions 4 to 12, and nothing else holds the ones before.
+    command = ("restore", "--from", tmp_path / "backups", "--data", source, *options, "--yes")
+    assert "versions 1 to 3" in tallyfold(*command, code=DENIED).stderr
+    assert contents(source) == before
+    restored = restore(tmp_path / "backups", "--data", source, *options, "--yes", "--last-copy")
     assert restored["state_root"] == roots[5]
 
 
@@ -203,9 +208,9 @@ def test_gap41_a_restore_does_not_forget_a_commit(tmp_path, make_cluster):
     cluster.run("backup", "create", "--to", tmp_path / "backups")
     cluster.submit(BLOCKS[2:], "--as-blocks")
     newest = cluster.converge()
-    cluster.stop("f0")
     cluster.stop("v0")
     cluster.run("restore", "--from", tmp_path / "backups", "--node", "v0", "--yes")
+    cluster.stop("f0")
 
     # The validator is a quorum by itself, and only its vote log knows of the later versions.
     cluster.start("v0")

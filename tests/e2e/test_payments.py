@@ -5,18 +5,16 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from dataclasses import replace
 
 import grpc
 import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
-from relay import Relay
+from relay import in_place_of_follower
 from tallyfold import (
     Client,
     DidNotRun,
-    Identity,
     InDoubt,
     Network,
     Ran,
@@ -159,12 +157,7 @@ def test_large_integers_are_strings_in_json(bank):
 
 @pytest.fixture
 def follower(bank):
-    """A stand-in at the follower's address, which passes calls on to the validator."""
-    network = Network.load(bank.directory)
-    bank.stop("f0")
-    keys = Identity.load(bank.directory / "f0/tls.crt", bank.directory / "f0/tls.key")
-    validator, stopped = network.endpoints
-    with closing(Relay(validator, network.identity, stopped.address, keys)) as relay:
+    with in_place_of_follower(bank) as relay:
         yield relay
 
 

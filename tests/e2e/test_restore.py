@@ -6,11 +6,13 @@ import shutil
 import pytest
 from harness import (
     CANCELLED,
+    DENIED,
     INVALID,
     MISMATCH,
     NOT_FOUND,
     NOT_READY,
     UNAVAILABLE,
+    block_lines,
     open_account,
     tallyfold,
     wait_for,
@@ -117,6 +119,62 @@ def test_going_back_is_asked_for_and_says_what_it_gives_up(lost, backups):
     assert (lost.balance("2"), lost.balance("3")) == (2, None)
     assert open_another(lost) == 3
     assert back_up(lost, backups, code=None).returncode != 0
+
+
+def test_a_lost_manifest_does_not_let_the_ledger_go_back_unasked(lost, backups):
+    [manifest] = backups.glob("*5/manifest")
+    manifest.write_bytes(b"lost")
+    for name in VALIDATORS:
+        empty(lost, name)
+    assert "reached version 5" in restore(lost, backups, "v2", "--version", 4).stderr
+    assert "--go-back" in lost.manage("permit", code=DENIED).stderr
+    assert not list(lost.directory.glob("v*/data/permit"))
+    config = lost.directory / "v2/node.toml"
+    tallyfold("permit", "--config", config, "--version", 4, code=DENIED)
+
+    restore(lost, backups, "v2", "--version", 4, "--go-back", "--yes")
+    lost.manage("permit")
+    lost.up()
+    assert open_another(lost) == 5
+
+
+def test_a_restore_deletes_only_what_a_peer_or_a_whole_backup_holds(make_cluster, backups):
+    cluster = make_cluster(validators=1, followers=1)
+    for version in range(1, 5):
+        cluster.submit([[open_account(str(version), version)]])
+        back_up(cluster, backups)
+    open_another(cluster)
+    cluster.converge()
+    cluster.down()
+    assert "version 5," in restore(cluster, backups, "v0", "--yes", code=DENIED).stderr
+    cluster.up()
+    cluster.stop("f0")
+    restore(cluster, backups, "f0", "--yes")
+    cluster.down()
+
+    # f0 now holds just what the backups do, until one of their files is damaged.
+    [blocks] = backups.glob("*4/history-*")
+    whole = blocks.read_bytes()
+    blocks.write_bytes(bytes(len(whole)))
+    earlier = ("--version", 2, "--yes")
+    assert "version 4," in restore(cluster, backups, "f0", *earlier, code=DENIED).stderr
+    blocks.write_bytes(whole)
+    restore(cluster, backups, "f0", *earlier)
+    restore(cluster, backups, "v0", "--yes", "--last-copy")
+
+
+def test_a_restore_keeps_another_history_and_data_that_it_cannot_read(tmp_path, backups):
+    for name in ("saved", "other"):
+        tallyfold(
+            "replay", "--data", tmp_path / name, "-", input=block_lines([[open_account(name, 1)]])
+        )
+    tallyfold("backup", "create", "--data", tmp_path / "saved", "--to", backups)
+    command = ("restore", "--from", backups, "--data", tmp_path / "other", "--yes")
+    assert "another history" in tallyfold(*command, code=DENIED).stderr
+    for marker in (tmp_path / "other").glob("*marker*"):
+        marker.write_bytes(b"?" * marker.stat().st_size)
+    assert "may hold every version" in tallyfold(*command, code=DENIED).stderr
+    tallyfold(*command, "--last-copy")
 
 
 def test_a_node_that_is_cut_off_is_not_backed_up(cluster, backups):

@@ -4,8 +4,8 @@ from contextlib import closing
 from dataclasses import replace
 
 import pytest
-from harness import PRUNED, json_lines, open_account, transfer, wait_for
-from relay import Relay
+from harness import NOT_FOUND, PRUNED, json_lines, open_account, transfer, wait_for
+from relay import Relay, in_place_of_follower
 from tallyfold import (
     Client,
     Network,
@@ -20,6 +20,7 @@ from tallyfold import (
 from tallyfold.v1 import ledger_pb2 as pb
 from test_readers import Connection
 
+CORRUPT = 10
 VERSIONS = 60
 
 
@@ -147,6 +148,12 @@ def end_first_page_at(version):
     return change
 
 
+# About a statement of versions 6, 3 and 1, in a ledger of 7.
+LIES = [move(0, 1), move(1, 2), move(2, 1), move(1, -1), repeat_later]
+LIES += [end_first_page_at(2), end_first_page_at(3)]
+LIES += [drop(0), drop(1), drop(2), lambda reply: reply.ClearField("changes")]
+
+
 @pytest.fixture
 def relayed(make_cluster):
     network = Network.load(make_cluster(validators=1).directory)
@@ -164,9 +171,7 @@ def test_a_statement_cannot_move_add_or_drop_a_payment(relayed):
             client.submit(block)
         truth = [Versioned(6, 2), Versioned(3, 1), Versioned(1, 0)]
         assert list(client.statement("b")) == truth
-        lies = [move(0, 1), move(1, 2), move(2, 1), move(1, -1), repeat_later]
-        lies += [end_first_page_at(2), end_first_page_at(3)]
-        for lie in (*lies, drop(0), drop(1), drop(2), lambda r: r.ClearField("changes")):
+        for lie in LIES:
             relay.tamper = lambda method, reply, lie=lie: method == "GetStatement" and lie(reply)
             with pytest.raises(VerificationError):
                 list(client.statement("b"))
@@ -174,6 +179,35 @@ def test_a_statement_cannot_move_add_or_drop_a_payment(relayed):
         relay.tamper = lambda method, reply: None
         client.submit(there_and_back)
         assert list(client.statement("b")) == [Versioned(8, 2), *truth]
+
+
+def test_the_commands_print_no_false_statement_or_receipt(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    pay = transfer("a", "b", 1) | {"client": "teller"}
+    blocks = [[open_account("a", 50), open_account("b", 0)], [], [pay | {"sequence": 1}], [], []]
+    cluster.submit([*blocks, [pay | {"sequence": 2}], []], "--as-blocks")
+
+    def printed(*command, code=0):
+        return json_lines(cluster.run(*command, "--json", "--node", "f0", code=code).stdout)
+
+    def enrich(reply):
+        reply.changes[1].entry.balance += 1
+
+    with in_place_of_follower(cluster) as relay:
+        assert [line["version"] for line in printed("statement", "account", "b")] == [6, 3, 1]
+        for lie in (*LIES, enrich):
+            relay.tamper = lambda method, reply, lie=lie: method == "GetStatement" and lie(reply)
+            assert printed("statement", "account", "b", code=CORRUPT) == []
+
+        def lie_about_receipts(lie):
+            relay.tamper = lambda method, reply: method == "GetReceipt" and lie(reply)
+
+        lie_about_receipts(lambda reply: setattr(reply.receipt, "outcome", pb.OUTCOME_OVERFLOW))
+        assert printed("receipt", "teller", 1) == [{"version": 3, "index": 0, "outcome": "ok"}]
+        for lie in (lambda r: setattr(r.receipt, "version", 6), lambda r: r.ClearField("receipt")):
+            lie_about_receipts(lie)
+            assert printed("receipt", "teller", 1, code=CORRUPT) == []
+        printed("receipt", "teller", 3, code=NOT_FOUND)
 
 
 def test_a_fresh_read_never_goes_back(relayed):

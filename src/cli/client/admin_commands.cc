@@ -34,7 +34,6 @@ class AdministeredNode {
   static Result<AdministeredNode> Reach(const TargetArguments& arguments) {
     AdministeredNode node;
     TF_ASSIGN(node.target_, ResolveMember(arguments));
-    node.surveyor_ = node.target_.client.identity;
     if (node.member().role == Role::kStub) {
       return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
     }
@@ -42,9 +41,6 @@ class AdministeredNode {
     if (node.target_.config) {
       TF_ASSIGN(config, LoadNodeConfig(*node.target_.config));
       node.data_dir_ = config.data_dir;
-      // Every member lets the others read its status.
-      Result<TlsIdentity> own = LoadTlsIdentity(config.tls_certificate, config.tls_key);
-      if (own.ok()) node.surveyor_ = *std::move(own);
     }
     const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
     if (status.ok()) {
@@ -60,6 +56,7 @@ class AdministeredNode {
     return node;
   }
 
+  const Target& target() const { return target_; }
   const Network& network() const { return target_.network; }
   const std::string& name() const { return target_.client.nodes[0].name; }
   const Member& member() const { return network().members[Number(*network().Find(name()))]; }
@@ -71,13 +68,6 @@ class AdministeredNode {
   Status ClearHalt() {
     if (stopped_) return ChangeFiles(ClearHaltRecord);
     return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
-  }
-
-  std::vector<Sighting> SurveyNetwork() const {
-    std::vector<const Member*> members;
-    members.reserve(network().members.size());
-    for (const Member& each : network().members) members.push_back(&each);
-    return Survey({}, members, &surveyor_);
   }
 
   // A running node asks its peers itself. A stopped one does when it starts, but by then nobody is
@@ -92,7 +82,7 @@ class AdministeredNode {
       TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
       TF_TRY(CheckResyncOfHalt(halt, request));
       if (!request.last_copy)
-        TF_TRY(CheckHeldElsewhere(StakeOnDisk(), HoldingsOf(SurveyNetwork())));
+        TF_TRY(CheckHeldElsewhere(StakeOnDisk(), HoldingsOf(SurveyNetwork(target_))));
       return RequestResync(disk, directory, request);
     });
   }
@@ -117,7 +107,6 @@ class AdministeredNode {
   }
 
   Target target_;
-  TlsIdentity surveyor_;
   std::unique_ptr<Disk> disk_ = NewRealDisk();
   std::string data_dir_;  // Empty if it is on another machine.
   bool stopped_ = false;
@@ -205,7 +194,8 @@ Status Resync(const AdminArguments& arguments) {
       "keys and its vote log, and serves nothing until it has synced from its peers.",
       node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
   std::string pause;
-  if (const std::optional<std::string> why = WhyCommitsStop(node.SurveyNetwork(), node.member())) {
+  if (const std::optional<std::string> why =
+          WhyCommitsStop(SurveyNetwork(node.target()), node.member())) {
     pause = fmt::format(" Nothing can commit meanwhile: {}.", *why);
   }
   TF_TRY(Confirm(consequence + pause, arguments.yes));

@@ -40,7 +40,11 @@ std::uint32_t RunLength(const v1::SubmitReply& reply, int first) {
 }  // namespace
 
 ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
-    : verifier_(std::move(genesis)), sequences_(std::move(trusted)), receipts_(all), leaves_(all) {}
+    : verifier_(std::move(genesis)),
+      sequences_(std::move(trusted)),
+      receipts_(all),
+      leaves_(all),
+      entries_(all) {}
 
 Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
     std::span<const std::string_view> clients) {
@@ -94,6 +98,32 @@ Result<std::uint64_t> ProvedLedger::FirstHeld(const Sender& pruned, std::uint64_
     (status.ok() ? held : gone) = middle;
   }
   return held;
+}
+
+Result<v1::Entry> ProvedLedger::EntryAt(Version version, const v1::Key& key) {
+  v1::GetBatchRequest request;
+  request.set_prove(true);
+  request.set_version(Number(version));
+  *request.add_keys() = key;
+  const auto check = [&](const v1::GetBatchReply& reply) {
+    return verifier_.Check(request, reply);
+  };
+  TF_ASSIGN(const v1::GetBatchReply reply, entries_.Call(&Ledger::GetBatch, request, check));
+  return reply.entries(0);
+}
+
+Result<bool> ProvedLedger::Writes(Version version, const v1::Key& key) {
+  TF_ASSIGN(const std::string state_key, StateKeyOf(key));
+  TF_TRY(Fetch(version, 0, 0));
+  const auto count = static_cast<std::uint32_t>(page_.transaction_count);
+  for (std::uint32_t index = 0; index < count; index += page_.records.size()) {
+    TF_TRY(Fetch(version, index, count - index));
+    for (const TransactionRecords& records : page_.records) {
+      TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(records.write_set));
+      if (std::ranges::count(writes, state_key, &Write::key) > 0) return true;
+    }
+  }
+  return false;
 }
 
 Status ProvedLedger::CheckReply(const ByteList& transactions, bool as_block, Version after,

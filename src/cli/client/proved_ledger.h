@@ -14,7 +14,7 @@
 
 namespace tallyfold {
 
-// What a payer needs to know of the ledger, each answer checked against a certificate. It fetches
+// What a command needs to know of the ledger, each answer checked against a certificate. It fetches
 // transactions a page at a time. One thread at a time may call it.
 class ProvedLedger {
  public:
@@ -37,6 +37,11 @@ class ProvedLedger {
   // The lowest of a client's used numbers up to `last` that some node holds, or else one more.
   Result<std::uint64_t> FirstHeld(const Sender& pruned, std::uint64_t last);
 
+  // These two ask only about versions that are known to be committed.
+  Result<v1::Entry> EntryAt(Version version, const v1::Key& key);
+  // Whether any of the version's transactions writes or deletes the key.
+  Result<bool> Writes(Version version, const v1::Key& key);
+
   // Checks the reply that `node` gave to a request of these transactions, which was first sent when
   // version `after` had been committed.
   Status CheckReply(const ByteList& transactions, bool as_block, Version after,
@@ -55,6 +60,7 @@ class ProvedLedger {
   Client sequences_;
   Client receipts_;
   Client leaves_;
+  Client entries_;
 
   v1::GetLeavesRequest page_request_;
   v1::GetLeavesReply page_reply_;

@@ -1,14 +1,15 @@
 // `tallyfold get`, `statement`, `transaction` and `receipt`.
 
+#include <map>
 #include <memory>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
 #include "cli/client/saved_proof.h"
 #include "cli/client/target.h"
 #include "cli/program.h"
-#include "rpc/answers.h"
 #include "rpc/messages.h"
 #include "rpc/verifier.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -70,14 +71,31 @@ Status Get(const ReadArguments& arguments) {
 Status Statement(const ReadArguments& arguments) {
   v1::GetStatementRequest request;
   TF_ASSIGN(*request.mutable_key(), KeyOf(arguments));
-  if (arguments.version) request.set_version(*arguments.version);
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+  if (arguments.version) {
+    request.set_version(*arguments.version);
+  } else {
+    TF_ASSIGN(const ProvedLedger::Sequences newest,
+              ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
+    request.set_version(Number(newest.version));
+  }
+
   Client client(target.client);
+  // Each node is asked for the proofs of its own pages.
+  std::map<std::size_t, ProvedLedger> provers;
+  const auto check = [&](const v1::GetStatementReply& page) {
+    ClientOptions node = target.client;
+    node.nodes = {node.nodes[client.current()]};
+    node.patience = Duration::zero();
+    ProvedLedger& prover = provers.try_emplace(client.current(), genesis, node, node).first->second;
+    return CheckStatementPage(prover, request, page, Version{arguments.since});
+  };
   std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
   for (std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number; left > 0;) {
     request.set_limit(
-        static_cast<std::uint32_t>(std::min<std::uint64_t>(left, kMaxStatementLimit)));
-    const auto page = client.Call(&Ledger::GetStatement, request);
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(left, kProvedPageChanges)));
+    const auto page = client.Call(&Ledger::GetStatement, request, check);
     if (page.status().code() == Code::kPruned && covered) {
       return page.status().During(fmt::format(
           "the statement goes back only to version {0}, as --since {0} would ask", *covered));
@@ -86,9 +104,6 @@ Status Statement(const ReadArguments& arguments) {
     for (const auto& change : page->changes()) {
       if (change.version() < arguments.since) return {};
       PrintChange(change, {.json = arguments.json});
-    }
-    if (page->first_version() > page->version()) {
-      return Error(Code::kCorrupt, "a page of the statement covers no version");
     }
     covered = page->first_version();
     if (*covered <= arguments.since) break;
@@ -111,24 +126,24 @@ Status ShowTransaction(const ReadArguments& arguments) {
 
 Status ShowReceipt(const ReadArguments& arguments) {
   TF_TRY(CheckName("client", arguments.name));
-  v1::GetReceiptRequest request;
-  request.set_client(arguments.name);
-  request.set_sequence(arguments.number);
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(const auto reply, Client(target.client).Call(&Ledger::GetReceipt, request));
-  if (!reply.has_receipt()) {
+  TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
+  const Sender sender{arguments.name, arguments.number};
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({&sender.client, 1}));
+  if (sender.sequence == 0 || sender.sequence > newest.last.front()) {
     return Error(Code::kNotFound, "{} has not used sequence {} as of version {}",
-                 Quote(arguments.name), arguments.number, reply.version());
+                 Quote(arguments.name), arguments.number, Number(newest.version));
   }
-  const v1::Receipt& receipt = reply.receipt();
-  TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
+  TF_ASSIGN(const ProvedLedger::Recorded use, ledger.UseOf(sender));
+  const Receipt& receipt = use.receipt;
   if (arguments.json) {
-    PrintJson({{"version", receipt.version()},
-               {"index", receipt.index()},
-               {"outcome", OutcomeName(outcome)}});
+    PrintJson({{"version", Number(receipt.version)},
+               {"index", receipt.index},
+               {"outcome", OutcomeName(receipt.outcome)}});
   } else {
-    PrintLine(fmt::format("transaction {} of version {}: {}", receipt.index(), receipt.version(),
-                          OutcomeName(outcome)));
+    PrintLine(fmt::format("transaction {} of version {}: {}", receipt.index,
+                          Number(receipt.version), OutcomeName(receipt.outcome)));
   }
   return {};
 }

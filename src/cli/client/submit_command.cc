@@ -149,9 +149,7 @@ Status Submit(const SubmitArguments& arguments) {
   target.client.outlast_outages = true;
   target.client.hedge = true;
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
-  // A follower may be anyone's, and could pass off an old version as the newest.
-  ProvedLedger ledger(std::move(genesis), target.client,
-                      target.FirstNodes(target.network.Count(Role::kValidator)));
+  ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
   if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger);
   if (!arguments.client.empty()) {

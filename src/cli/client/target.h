@@ -33,6 +33,8 @@ struct Target {
 
   // The client's options for only its first nodes.
   ClientOptions FirstNodes(std::size_t count) const;
+  // For asking what is newest. A follower may be anyone's, and could pass off an old version.
+  ClientOptions TrustedNodes() const { return FirstNodes(network.Count(Role::kValidator)); }
 };
 
 // A single member is asked once, so that its own answer shows. A whole cluster is asked until the

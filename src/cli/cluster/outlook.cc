@@ -7,6 +7,21 @@
 
 namespace tallyfold {
 
+std::vector<Sighting> SurveyNetwork(const Target& target) {
+  TlsIdentity surveyor = target.client.identity;
+  if (target.config) {
+    // Every member lets the others read its status.
+    if (const Result<NodeConfig> config = LoadNodeConfig(*target.config); config.ok()) {
+      Result<TlsIdentity> own = LoadTlsIdentity(config->tls_certificate, config->tls_key);
+      if (own.ok()) surveyor = *std::move(own);
+    }
+  }
+  std::vector<const Member*> members;
+  members.reserve(target.network.members.size());
+  for (const Member& member : target.network.members) members.push_back(&member);
+  return Survey({}, members, &surveyor);
+}
+
 std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, const Member& absent) {
   Genesis shape;
   std::size_t voting = 0;

@@ -7,10 +7,14 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/target.h"
 #include "cli/cluster/survey.h"
 #include "replica/holdings.h"
 
 namespace tallyfold {
+
+// Looks at every member of the target's network. The result points into it.
+std::vector<Sighting> SurveyNetwork(const Target& target);
 
 // Why nothing can commit while `absent` is away. Nothing if the others can go on.
 std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, const Member& absent);

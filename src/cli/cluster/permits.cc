@@ -81,6 +81,12 @@ Status PermitCluster(const Path& directory, const Network& network) {
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
 
+  // One node's knowledge of a later version stops every permit.
+  for (const Sighting& node : nodes) {
+    if (!node.local) continue;
+    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(directory, *node.member)));
+    TF_TRY(replica::CheckPermit(*NewRealDisk(), config.data_dir, *highest));
+  }
   for (const Sighting& node : nodes) {
     if (node.member->role != Role::kValidator) continue;
     if (node.local) {

@@ -72,22 +72,16 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   const backup::Folder& newest = folders.back();
   const Version version = options.version.value_or(newest.version);
   TF_TRY(backup::FindRoute(folders, version).status());
-  std::optional<Committed> later;
+  Restored restored{.proves_genesis =
+                        std::ranges::any_of(folders, &backup::Folder::proves_genesis)};
   if (options.go_back) {
     TF_TRY(backup::CheckCanGoOnFrom(context, folders, version));
     TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, newest.version)));
-  } else {
-    later = backup::NewestAbove(folders, version);
-    if (newest.version > (later ? later->header.version : version)) {
-      context.runtime->Log(Severity::kWarning,
-                           fmt::format("restore: the ledger reached version {}, but a node cannot "
-                                       "be made to wait for it: {}",
-                                       Number(newest.version), newest.damage.message()));
-    }
+  } else if (newest.version > version) {
+    restored.later = backup::NewestAbove(folders, version);
+    restored.reached = newest.version;
   }
-  const bool proves_genesis = std::ranges::any_of(folders, &backup::Folder::proves_genesis);
-  return backup::RestoreVersion(context, options, folders, version,
-                                {.later = later, .proves_genesis = proves_genesis});
+  return backup::RestoreVersion(context, options, folders, version, std::move(restored));
 }
 
 }  // namespace tallyfold

@@ -9,6 +9,7 @@
 #include "disk/files.h"
 #include "engine/restore_record.h"
 #include "sync/backup/reader.h"
+#include "sync/backup/unsaved.h"
 #include "sync/history_replay.h"
 #include "tallyfold/directory.h"
 
@@ -29,10 +30,12 @@ struct OthersData {
   std::string description;
   std::optional<Committed> committed;
   Version floor{};
+  bool is_unreadable = false;
+  bool is_restore = false;  // An unfinished one, so no node has added to it.
 };
 
 OthersData DataIn(const Result<Inspection>& found) {
-  if (!found.ok()) return {"data that is damaged"};
+  if (!found.ok()) return {.description = "data that is damaged", .is_unreadable = true};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
           found->committed, *found->floor};
@@ -101,7 +104,10 @@ class Restorer {
     if (!replaceable) return found.status();
     if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
 
-    if (!own_work) others_ = DataIn(found);
+    if (!own_work) {
+      others_ = DataIn(found);
+      others_->is_restore = record.ok() && record->target;
+    }
     const auto can_go_on = [&] {
       return record.ok() && record->snapshot == first_header() && found.ok() &&
              (!found->committed || found->committed->header.version <= version_);
@@ -140,12 +146,27 @@ class Restorer {
   Status StartOver() {
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
+    if (others_) TF_TRY(CheckUnsaved(*others_));
     if (others_ && others_->committed && options_.before_discard) {
       TF_TRY(options_.before_discard(*others_->committed));
     }
     TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
     others_.reset();
     return WriteRecord();
+  }
+
+  Status CheckUnsaved(const OthersData& data) {
+    if (!options_.check_unsaved || data.is_restore) return {};
+    if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
+    if (!data.committed) return {};
+    TF_ASSIGN(const std::vector<Unsaved> ranges, FindUnsaved(context_, folders_,
+                                                             {.floor = data.floor,
+                                                              .newest = data.committed->header,
+                                                              .snapshot = first_header().version,
+                                                              .version = version_,
+                                                              .gives_up_later = options_.go_back}));
+    for (const Unsaved& range : ranges) TF_TRY(options_.check_unsaved(range));
+    return {};
   }
 
   std::string ConsequenceOfDiscarding(const OthersData& data) const {
@@ -161,11 +182,7 @@ class Restorer {
     if (start > data.floor) lose(data.floor, std::min(held, Previous(start)));
     lose(std::max(data.floor, Next(version_)), held);
     if (lost.empty()) return text;
-    text += fmt::format(
-        ". It does not bring back versions {}, which are lost unless another node or backup holds "
-        "them",
-        fmt::join(lost, " and "));
-    return text;
+    return fmt::format("{}. It does not bring back versions {}", text, fmt::join(lost, " and "));
   }
 
   Result<Header> BuildUntilWhole() {

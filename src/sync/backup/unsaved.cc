@@ -1,0 +1,53 @@
+#include "sync/backup/unsaved.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sync/backup/reader.h"
+
+namespace tallyfold::backup {
+namespace {
+
+// Adds the parts of a range that no whole route covers, from the newest down. `first` is above 0.
+void AddUnsaved(const BackupContext& context, std::span<Folder> folders, Version first,
+                Version last, std::vector<Unsaved>& unsaved) {
+  while (first <= last) {
+    if (const Result<Route> route = FindRoute(folders, last); route.ok()) {
+      // A route that fails is noted as damaged, and is not found again.
+      if (!CheckRoute(context, *route, Scrutiny::kProofs).ok()) continue;
+      last = Previous(std::max(first, route->snapshot().header.version));
+      continue;
+    }
+    Version saved = Previous(first);
+    for (const VersionRange& range : RestorableRanges(folders)) {
+      if (range.last < last) saved = std::max(saved, range.last);
+    }
+    unsaved.push_back({Unsaved::Kind::kVersions, Next(saved), last});
+    last = saved;
+  }
+}
+
+}  // namespace
+
+Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span<Folder> folders,
+                                         const Replacement& replacement) {
+  // The genesis gives version 0 again.
+  const Version first = std::max(replacement.floor, Version{1});
+  const Version held = replacement.newest.version;
+  const Version last = replacement.gives_up_later ? std::min(held, replacement.version) : held;
+  std::vector<Unsaved> unsaved;
+  if (first > last) return unsaved;
+
+  AddUnsaved(context, folders, std::max(first, Next(replacement.version)), last, unsaved);
+  if (replacement.snapshot > first) {
+    AddUnsaved(context, folders, first, std::min(last, Previous(replacement.snapshot)), unsaved);
+  }
+  // After a ledger has gone back, equal versions need not be the same history.
+  if (const Result<Route> route = FindRoute(folders, held); route.ok() && last == held) {
+    TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), held));
+    if (backed_up != replacement.newest) unsaved = {{Unsaved::Kind::kOtherHistory, first, last}};
+  }
+  return unsaved;
+}
+
+}  // namespace tallyfold::backup
