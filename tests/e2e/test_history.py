@@ -122,6 +122,30 @@ def test_of_two_keepers_asked_at_once_one_keeps_the_history(make_cluster):
     wait_for(reads_the_first_payment, "the first payment")
 
 
+def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
+    open_accounts(cluster)
+    pay_bob(cluster, 300)
+    last = cluster.converge()["version"]
+    whole_bytes = int(status_of(cluster, "f0")["storage"]["disk_bytes"])
+    cluster.fault("f0", "hold op=create path=/archive")
+    resync(cluster, "f0")
+    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
+    cluster.wait_for_state("f0", "serving")
+    synced_bytes = sum(path.stat().st_size for path in data_of(cluster, "f0").rglob("*"))
+    cluster.fault("f0", f"quota bytes={synced_bytes + whole_bytes // 2}")
+    cluster.fault("f0", "release")
+
+    def obstacle():
+        return status_of(cluster, "f0")["history"]["obstacle"]
+
+    assert "space that commits need" in wait_for(obstacle, "f0 to give up")
+    pay_bob(cluster, 20)
+    cluster.converge()
+    assert "disk_full" not in cluster.log("f0")
+    cluster.fault("f0", "quota")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
+
+
 def give_another_genesis(cluster, name, pattern, replacement):
     own = cluster.directory / name / "stale.toml"
     shutil.copy(cluster.directory / "genesis.toml", own)
