@@ -88,8 +88,11 @@ Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t v
   const std::size_t bytes = RoundUp(kSpareBytes + validators * kSpareBytesPerVote, kPageBytes);
   const std::string path = SparePath(directory);
   TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kCreate));
-  TF_ASSIGN(const std::uint64_t size, file->Size());
-  if (size < bytes) TF_TRY(WriteRawFile(disk, path, std::string(bytes, '\0')));
+  TF_ASSIGN(const std::uint64_t owned_bytes, file->OwnedBytes());
+  if (owned_bytes < bytes) {
+    TF_TRY(file->Truncate(0));
+    TF_TRY(file->Allocate(bytes));
+  }
   TF_TRY(file->Sync());
   return disk.SyncDirectory(directory);
 }

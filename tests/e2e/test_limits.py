@@ -26,7 +26,7 @@ from harness import (
 from test_replay import CORRUPT, Model, facts, inspect, random_history, replay
 
 DISK_FULL = 8
-IO = 9
+OVERLOADED = 15
 KIB, MIB = 1 << 10, 1 << 20
 RECORD_STORES = ["transactions", "events", "write_sets"]
 IMPLIED_STORES = ["accumulator", "metadata", "merkle", "state_03"]
@@ -211,7 +211,7 @@ def test_verify_checks_the_labels_of_segments(tmp_path, history):
 
 @pytest.mark.parametrize(
     ("limit", "value", "code"),
-    [(resource.RLIMIT_NOFILE, 24, IO), (resource.RLIMIT_FSIZE, 40 * KIB, DISK_FULL)],
+    [(resource.RLIMIT_NOFILE, 24, OVERLOADED), (resource.RLIMIT_FSIZE, 40 * KIB, DISK_FULL)],
     ids=["open_files", "file_size"],
 )
 def test_a_limit_of_the_process_fails_cleanly_and_loses_nothing(tmp_path, limit, value, code):
