@@ -11,9 +11,9 @@
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "stores/paged/chain.h"
-#include "stores/paged/entry.h"
-#include "stores/paged/packing.h"
+#include "stores/paged/format/chain.h"
+#include "stores/paged/format/entry.h"
+#include "stores/paged/format/packing.h"
 
 namespace tallyfold::paged {
 namespace {

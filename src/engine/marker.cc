@@ -118,14 +118,14 @@ Status WriteAndSync(File& file, std::string_view pages) {
 }  // namespace
 
 std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
-                             std::uint32_t format) {
+                             std::optional<std::uint32_t> format) {
   std::string contents;
   PutFixed64(contents, sequence);
   PutBytes(contents, EncodeBody(marker));
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
-  PutFixed32(out, format);
+  PutFixed32(out, format.value_or(marker.draft_format ? kDraftDataFormat : kDataFormat));
   PutFixed32(out, static_cast<std::uint32_t>(length));
   out += contents;
   out.resize(length - kChecksumBytes);
@@ -145,12 +145,13 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
       checksum != Checksum(bytes.substr(0, length - kChecksumBytes))) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
-  if (format > kDataFormat) {
+  if (format > kDataFormat && format != kDraftDataFormat) {
     return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
                  format, kDataFormat);
   }
   MarkerCopy copy{.sequence = contents.ReadFixed64()};
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
+  copy.marker.draft_format = format == kDraftDataFormat;
   return copy;
 }
 

@@ -29,6 +29,8 @@
 namespace tallyfold {
 
 inline constexpr std::uint32_t kDataFormat = 2;
+// The first draft of format 3. Only a new directory that asks for it is written in it.
+inline constexpr std::uint32_t kDraftDataFormat = 3001;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -53,6 +55,7 @@ struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
   std::map<std::string, std::string> store_directories;
+  bool draft_format = false;
 
   // The commit point when live, and the target when restoring.
   Committed committed;
@@ -79,7 +82,7 @@ struct MarkerCopy {
 
 // The result is a whole number of pages.
 std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
-                             std::uint32_t format = kDataFormat);
+                             std::optional<std::uint32_t> format = std::nullopt);
 // Ignores whatever follows the copy, which may be the end of a longer one.
 Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes);
 

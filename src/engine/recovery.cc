@@ -16,7 +16,9 @@ using Action = StorePlan::Action;
 using Standing = Store::Standing;
 
 OverallMarker EmptyMarker(const Site& site) {
-  return {.identity = site.identity(), .store_directories = site.options.store_directories};
+  return {.identity = site.identity(),
+          .store_directories = site.options.store_directories,
+          .draft_format = site.options.draft_format};
 }
 
 // Runs one recovery. Each method is a step of Run.

@@ -31,9 +31,10 @@ class GatedSnapshot final : public Snapshot {
 
   Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
     return ReadState([&](State& state) -> Result<std::vector<StateProof>> {
-      TF_ASSIGN(std::vector<StateProof> proofs, state.Prove(version(), HashesOf(keys)));
+      TF_ASSIGN(std::vector<StateProof> proofs, state.ProveKnownKeys(version(), HashesOf(keys)));
       // Recovery checks only the newest root, and a whole store may still hold a wrong older one.
       for (std::size_t index = 0; index < keys.size(); ++index) {
+        if (proofs[index].leaf) proofs[index].leaf->key = keys[index];
         TF_TRY(VerifyStateProof(header().state_root, keys[index], proofs[index]).status());
       }
       return proofs;

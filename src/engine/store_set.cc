@@ -56,6 +56,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .ledger = marker.identity.ledger,
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
+                        .draft_format = marker.draft_format,
                         .tuning = options.tuning,
                         .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));

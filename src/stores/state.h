@@ -27,6 +27,7 @@ struct StateOptions {
   Hash ledger;
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
+  bool draft_format = false;  // Whether the directory is of the draft format.
   Tuning tuning;
   // The state roots in the headers of some consecutive committed versions. If set, old versions
   // are checked against them.
@@ -103,6 +104,12 @@ class State {
   virtual Result<std::vector<Value>> Get(Version version, std::span<const Hash> key_hashes) = 0;
   virtual Result<std::vector<StateProof>> Prove(Version version,
                                                 std::span<const Hash> key_hashes) = 0;
+  // The same for a caller that knows the keys. The leaf of one that is present may then lack its
+  // key, where finding that would take a read.
+  virtual Result<std::vector<StateProof>> ProveKnownKeys(Version version,
+                                                         std::span<const Hash> key_hashes) {
+    return Prove(version, key_hashes);
+  }
   // As Snapshot::Sizes. A layout need not know any.
   virtual Result<std::vector<Snapshot::EntrySize>> Sizes(Version /*version*/,
                                                          std::span<const Hash> key_hashes) {

@@ -4,7 +4,7 @@
 
 #include "disk/fault_disk.h"
 #include "disk/memory_disk.h"
-#include "stores/paged/page_files.h"
+#include "stores/paged/checkpoint/page_files.h"
 #include "support/expect.h"
 
 namespace tallyfold::paged {

@@ -1,8 +1,8 @@
 // Any bytes as a packed bucket, and as a bucket's body that must come back from packing.
 
 #include "base/check.h"
-#include "stores/paged/entry.h"
-#include "stores/paged/packing.h"
+#include "stores/paged/format/entry.h"
+#include "stores/paged/format/packing.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tallyfold::paged;

@@ -6,11 +6,12 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/memory_disk.h"
-#include "stores/paged/base_file.h"
-#include "stores/paged/bucket.h"
-#include "stores/paged/checkpoints.h"
-#include "stores/paged/crown.h"
-#include "stores/paged/record.h"
+#include "stores/paged/checkpoint/checkpoints.h"
+#include "stores/paged/format/crown.h"
+#include "stores/paged/format/delta.h"
+#include "stores/paged/format/record.h"
+#include "stores/paged/history/base_file.h"
+#include "stores/paged/tree/bucket.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -30,8 +31,9 @@ void FuzzBucket(Reader& reader) {
   const BucketBody body{Place::OfShard(0), reader.rest(), &pool};
   const auto buckets = MakeBuckets({&body, 1});
   if (!buckets.ok()) return;
-  TF_CHECK(buckets->front()->cell_ends.back() == body.bytes.size());
-  (void)SplitBucket(*buckets->front(), body.place, outline);
+  TF_CHECK(buckets->front().bucket->body() == body.bytes);
+  (void)SplitBucket(*buckets->front().bucket, body.place, outline, pool);
+  (void)ApplyDelta(body.place, body.bytes, outline);
 }
 
 void FuzzCheckpoint(const FileFamily& files, std::string_view bytes) {
@@ -39,7 +41,7 @@ void FuzzCheckpoint(const FileFamily& files, std::string_view bytes) {
   PageFiles pages({files.disk(), "/", "pages_", ""}, {});
   const PageFiles::Page page{kRootNode, {}};
   TF_CHECK(pages.Write({&page, 1}).ok());
-  Tree tree(Place::OfShard(0), pages, 1 << 20);
+  Tree tree(Place::OfShard(0), pages, {.memory_bytes = 1 << 20});
   (void)Checkpoints(files, tree, {}).Restore();
 }
 

@@ -11,15 +11,15 @@
 
 #include "base/check.h"
 #include "base/turns.h"
-#include "stores/paged/checkpointer.h"
-#include "stores/paged/checks.h"
-#include "stores/paged/crown.h"
-#include "stores/paged/page_reader.h"
-#include "stores/paged/read_helpers.h"
-#include "stores/paged/repair.h"
+#include "stores/paged/cache/page_reader.h"
+#include "stores/paged/cache/warmer.h"
+#include "stores/paged/checkpoint/checkpointer.h"
+#include "stores/paged/format/crown.h"
+#include "stores/paged/history/read_helpers.h"
+#include "stores/paged/history/state_view.h"
+#include "stores/paged/repair/checks.h"
+#include "stores/paged/repair/repair.h"
 #include "stores/paged/shard.h"
-#include "stores/paged/state_view.h"
-#include "stores/paged/warmer.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -118,7 +118,7 @@ class PagedState final : public State {
       }
     }
     // This thread waits for the disk, so that no worker does.
-    TF_TRY(LoadBuckets(*options_.disk, missing, {.workers = options_.workers}));
+    TF_TRY(LoadBuckets(*options_.disk, missing, {.workers = options_.workers, .follow_tip = true}));
     return pin;
   }
 
@@ -203,6 +203,12 @@ class PagedState final : public State {
     // Old proofs of one call share the upper tiers.
     TierMemo memo(kProofMemoBytes);
     return ReadKeys(version, key_hashes, &StateView::Prove, &memo);
+  }
+
+  Result<std::vector<StateProof>> ProveKnownKeys(Version version,
+                                                 std::span<const Hash> key_hashes) override {
+    TierMemo memo(kProofMemoBytes);
+    return ReadKeys(version, key_hashes, &StateView::ProveKnownKeys, &memo);
   }
 
   Result<std::vector<Snapshot::EntrySize>> Sizes(Version version,
@@ -385,7 +391,7 @@ class PagedState final : public State {
     shard_turns_.emplace(*options_.runtime, kShardCount, Next(version));
     crown_turns_.emplace(*options_.runtime, 1, Next(version));
     checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
-    warmer_.emplace(*options_.runtime, shards_);
+    warmer_.emplace(options_, shards_);
   }
 
   Status CheckReadable(Version version) const {
@@ -425,7 +431,9 @@ class PagedState final : public State {
     TF_ASSIGN(bool worth, shard.WorthRebasing(floor_));
     if (!worth) return false;
     // Replay must still find the log that follows the checkpoint.
-    checkpointer_->Request(index, floor_);
+    const Status requested = checkpointer_->Request(index, floor_);
+    // A base short of the floor would stay for long, so only a full disk is worth that.
+    if (requested.code() != Code::kDiskFull) TF_TRY(requested);
     const Version version = std::min(floor_.load(), shard.checkpoints().durable().version);
     TF_ASSIGN(worth, shard.WorthRebasing(version));
     if (!worth) return true;

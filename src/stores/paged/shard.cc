@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/check.h"
-#include "stores/paged/page_reader.h"
-#include "stores/paged/record.h"
-#include "stores/paged/rewrite.h"
+#include "stores/paged/cache/page_reader.h"
+#include "stores/paged/format/record.h"
+#include "stores/paged/tree/rewrite.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -17,10 +17,11 @@ constexpr double kDirtyShareOfCache = 0.25;
 // A change record and its share of tier records, without the key and value.
 constexpr std::size_t kLogBytesPerUpdate = 96;
 
-// The rest covers the logs' frames, buffers for I/O, and the buckets that a checkpoint is writing.
+// The rest covers the logs' frames, buffers for I/O, and the buckets that are being read, changed
+// or written.
 std::size_t TreeBytesOf(std::uint64_t state_bytes) {
   const std::uint64_t buffer_bytes = std::min<std::uint64_t>(state_bytes / 6, 32 << 20);
-  return (state_bytes - state_bytes / 24 - buffer_bytes) / kShardCount;
+  return (state_bytes - state_bytes / 12 - buffer_bytes) / kShardCount;
 }
 
 std::string NameOf(std::size_t index) { return fmt::format("state_{:02}", index); }
@@ -42,7 +43,10 @@ Shard::Shard(const StateOptions& options, std::size_t index)
                   FamilyOf(options, index, name(), kBaseIndexStem)},
       checkpoint_files_(FamilyOf(options, index, kMerkleStore, CheckpointStem(index))),
       pages_(FamilyOf(options, index, name(), kPagesStem), options.tuning),
-      tree_(place_, pages_, memory_bytes_),
+      tree_(place_, pages_,
+            {.memory_bytes = memory_bytes_,
+             .bucket_keys = options.tuning.bucket_keys,
+             .format = options.draft_format ? Format::kDraft : Format::kReleased}),
       checkpoints_(checkpoint_files_, tree_, options.tuning),
       load_mutex_(*options.runtime) {}
 
@@ -110,12 +114,13 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
   std::vector<Revision::Split> splits;
   for (std::size_t i = 0; i < located.handles.size(); ++i) {
     const BucketHandle& old = located.handles[i];
-    const Bucket& bucket = *rewritten.buckets[i];
+    const Bucket& bucket = *rewritten.buckets[i].bucket;
     if (bucket.entry_count <= options_.tuning.bucket_keys || old.place.depth == kMaxBucketDepth) {
       continue;
     }
     const std::string outline = OutlineOfSplit(bucket, old.place, options_.tuning.bucket_keys);
-    TF_ASSIGN(std::vector<PlacedBucket> parts, SplitBucket(bucket, old.place, outline));
+    TF_ASSIGN(std::vector<PlacedBucket> parts,
+              SplitBucket(bucket, old.place, outline, tree_.pool()));
     splits.push_back(
         {old.place, frame.AddSplit(old.place, outline, old.bucket->body()), std::move(parts)});
   }

@@ -24,11 +24,11 @@
 
 #include "base/blocking_mutex.h"
 #include "log/log.h"
-#include "stores/paged/base_file.h"
-#include "stores/paged/checkpoints.h"
-#include "stores/paged/log_store.h"
-#include "stores/paged/page_files.h"
-#include "stores/paged/tree.h"
+#include "stores/paged/checkpoint/checkpoints.h"
+#include "stores/paged/checkpoint/page_files.h"
+#include "stores/paged/format/log_store.h"
+#include "stores/paged/history/base_file.h"
+#include "stores/paged/tree/tree.h"
 #include "stores/state.h"
 
 namespace tallyfold::paged {
@@ -60,7 +60,7 @@ class Shard final : public LogStore {
   };
   Pressure pressure() const;
 
-  // Recovery, in recovery.cc. A shard resumes or loads only once.
+  // Recovery, in checkpoint/recovery.cc. A shard resumes or loads only once.
 
   enum class Pages : std::uint8_t {
     kTrust,  // Until each is read.
@@ -82,7 +82,7 @@ class Shard final : public LogStore {
   // For the one writer. The updates are this shard's. Returns the shard's new root.
   Result<Subtree> Apply(Version version, std::span<const Update> updates, Version committed);
 
-  // Pruning, in pruning.cc, on one thread.
+  // Pruning, in history/pruning.cc, on one thread.
 
   // Whether the log that a base at `version` would free is worth writing that base for.
   Result<bool> WorthRebasing(Version version) const;
@@ -95,7 +95,7 @@ class Shard final : public LogStore {
   void SetBase(std::shared_ptr<const Base> base);
   // Plants the base's entries, in buckets that follow `outline` or, if it is empty, make it.
   Status Build(std::string& outline);
-  Result<BucketRef> BucketInBase(const Place& place);
+  Result<HashedBucket> BucketInBase(const Place& place);
   // What one step of a replay may hold in memory.
   std::size_t ReplayBatchBytes() const;
   std::size_t AffordableBuckets() const;
@@ -104,7 +104,7 @@ class Shard final : public LogStore {
   Status ShedDirtyBuckets();
   // Does nothing, and returns false, if several frames touch more buckets than fit in memory.
   Result<bool> ReplayFrames(std::span<const Frame> frames);
-  // In page_repair.cc. The tree is at its checkpoint.
+  // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();
   Status MendPages();
 

@@ -1,0 +1,156 @@
+#include "stores/paged/checkpoint/checkpointer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// Backlogs, where 1 is a shard's share of what recovery may face.
+constexpr double kMeanToStart = 0.75;
+constexpr double kOneToStart = 2;
+constexpr double kMeanToHold = 1.5;
+constexpr double kOneToHold = 4;
+
+constexpr std::size_t kWorkersPerThread = 2;
+constexpr std::size_t kMostThreads = 8;
+constexpr Duration kRequestPatience = std::chrono::seconds(1);
+
+}  // namespace
+
+Checkpointer::Checkpointer(const StateOptions& options, Shards shards, Version committed)
+    : runtime_(*options.runtime),
+      shards_(shards),
+      thread_count_(
+          std::clamp<std::size_t>(options.workers->width() / kWorkersPerThread, 1, kMostThreads)),
+      work_offered_(runtime_.NewCondition()),
+      version_committed_(runtime_.NewCondition()),
+      progressed_(runtime_.NewCondition()),
+      committed_(committed) {
+  for (std::size_t i = 0; i < thread_count_; ++i) {
+    threads_.push_back(runtime_.Spawn("checkpoint", [this] { Work(); }));
+  }
+}
+
+Checkpointer::~Checkpointer() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  work_offered_->NotifyAll();
+  version_committed_->NotifyAll();
+  threads_.clear();
+}
+
+void Checkpointer::OnApplied() {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t i = 0; i < kShardCount; ++i) Assess(i);
+  if (HasWork()) work_offered_->NotifyOne();
+}
+
+void Checkpointer::Assess(std::size_t shard) {
+  const Shard::Pressure pressure = shards_[shard]->pressure();
+  standings_[shard].backlog = pressure.backlog;
+  standings_[shard].crowded = pressure.crowded;
+}
+
+void Checkpointer::OnCommitted(Version version) {
+  const std::lock_guard lock(mutex_);
+  committed_ = std::max(committed_, version);
+  if (!awaited_.empty()) version_committed_->NotifyAll();
+}
+
+std::optional<std::size_t> Checkpointer::Choose() const {
+  std::optional<std::size_t> furthest;
+  double total = 0;
+  for (std::size_t i = 0; i < kShardCount; ++i) {
+    if (standings_[i].busy) continue;
+    if (standings_[i].requested) return i;
+    total += standings_[i].backlog;
+    if (!furthest || standings_[i].backlog > standings_[*furthest].backlog) furthest = i;
+  }
+  const bool due = furthest && (total >= kMeanToStart * kShardCount ||
+                                standings_[*furthest].backlog >= kOneToStart);
+  return due ? furthest : std::nullopt;
+}
+
+std::optional<std::size_t> Checkpointer::ChooseCrowded() const {
+  for (std::size_t i = 0; i < kShardCount; ++i) {
+    const std::size_t shard = (last_chosen_ + 1 + i) % kShardCount;
+    if (standings_[shard].crowded && !standings_[shard].busy) return shard;
+  }
+  return std::nullopt;
+}
+
+bool Checkpointer::MustWait() const {
+  double total = 0;
+  double most = 0;
+  for (const Standing& standing : standings_) {
+    total += standing.backlog;
+    most = std::max(most, standing.backlog);
+  }
+  if (total < kMeanToHold * kShardCount && most < kOneToHold) return false;
+  const std::size_t stuck_threads =
+      std::ranges::count_if(awaited_, [&](Version version) { return version > committed_; });
+  return busy_threads_ > stuck_threads || (busy_threads_ < thread_count_ && Choose());
+}
+
+Status Checkpointer::WaitForRoom() {
+  std::unique_lock lock(mutex_);
+  progressed_->Wait(lock, [this] { return !error_.ok() || !MustWait(); });
+  return error_;
+}
+
+Status Checkpointer::Request(std::size_t shard, Version version) {
+  const Time deadline = runtime_.Now() + kRequestPatience;
+  const auto done = [&] {
+    return !error_.ok() || shards_[shard]->checkpoints().durable().version >= version;
+  };
+  std::unique_lock lock(mutex_);
+  if (done()) return error_;
+  standings_[shard].requested = true;
+  work_offered_->NotifyOne();
+  progressed_->WaitUntil(lock, deadline, done);
+  return error_;
+}
+
+void Checkpointer::Work() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    work_offered_->Wait(lock, [this] { return stopping_ || (error_.ok() && HasWork()); });
+    if (stopping_) return;
+    const std::optional<std::size_t> due = Choose();
+    const std::size_t index = last_chosen_ = due ? *due : *ChooseCrowded();
+    standings_[index].busy = true;
+    standings_[index].requested = false;
+    ++busy_threads_;
+    if (HasWork()) work_offered_->NotifyOne();
+    lock.unlock();
+    Shard& shard = *shards_[index];
+    const Status outcome = due ? Checkpoint(shard) : shard.checkpoints().WriteEarly();
+    lock.lock();
+    if (error_.ok()) error_ = shard.Blame(outcome).During("checkpointing");
+    standings_[index].busy = false;
+    Assess(index);
+    --busy_threads_;
+    progressed_->NotifyAll();
+  }
+}
+
+Status Checkpointer::Checkpoint(Shard& shard) {
+  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write());
+  const Version version = draft.capture.tip.version;
+  std::unique_lock lock(mutex_);
+  awaited_.push_back(version);
+  progressed_->NotifyAll();
+  version_committed_->Wait(lock, [&] { return stopping_ || committed_ >= version; });
+  awaited_.erase(std::ranges::find(awaited_, version));
+  if (stopping_) return {};
+  lock.unlock();
+  return shard.checkpoints().Publish(draft);
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,70 @@
+#pragma once
+
+// Decides when each shard is checkpointed. Whenever the shards' mean backlog passes a mark, the one
+// furthest behind goes next. That staggers them, so the writes come as an even stream, and recovery
+// finds each shard on average half way between two checkpoints. While no checkpoint is due, the
+// same threads write pages early for shards that are short of memory.
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "stores/paged/shard.h"
+#include "tallyfold/runtime.h"
+
+namespace tallyfold::paged {
+
+// Any thread may call it.
+class Checkpointer {
+ public:
+  Checkpointer(const StateOptions& options, Shards shards, Version committed);
+  // Waits for I/O under way. Drops any checkpoint that has not begun to publish, committed or not.
+  ~Checkpointer();
+
+  void OnApplied();
+  void OnCommitted(Version version);
+  // Holds commits back while the backlog is more than recovery may face (R4), unless only a commit
+  // can let a checkpoint finish. Returns the first error of any checkpoint.
+  Status WaitForRoom();
+  // Asks for a checkpoint of this committed version or a later one, and waits a little for it.
+  // Returns the error that has stopped checkpoints, if any.
+  Status Request(std::size_t shard, Version version);
+
+ private:
+  struct Standing {
+    double backlog = 0;
+    bool requested = false;
+    bool crowded = false;  // Its pages should be written early.
+    bool busy = false;
+  };
+
+  void Work();
+  Status Checkpoint(Shard& shard);
+  // These need mutex_.
+  void Assess(std::size_t shard);
+  std::optional<std::size_t> Choose() const;
+  std::optional<std::size_t> ChooseCrowded() const;
+  bool HasWork() const { return Choose() || ChooseCrowded(); }
+  bool MustWait() const;
+
+  Runtime& runtime_;
+  const Shards shards_;
+  const std::size_t thread_count_;
+  std::mutex mutex_;  // Guards everything below but the threads.
+  const std::unique_ptr<Condition> work_offered_;
+  const std::unique_ptr<Condition> version_committed_;
+  const std::unique_ptr<Condition> progressed_;
+  std::array<Standing, kShardCount> standings_;
+  Version committed_;
+  std::size_t busy_threads_ = 0;
+  std::size_t last_chosen_ = 0;
+  std::vector<Version> awaited_;  // The versions of checkpoints that wait for a commit.
+  Status error_;
+  bool stopping_ = false;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,261 @@
+#include "stores/paged/checkpoint/checkpoints.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "stores/paged/format/packing.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// A lap takes at most about this many checkpoints.
+constexpr std::size_t kSlicesPerLap = 128;
+constexpr std::size_t kWholeSliceNodes = 32768;
+constexpr std::size_t kPagesPerRound = 2048;
+// Pages are written early once their buckets take this part of the cache, and fill a fair write.
+constexpr std::size_t kCachePerEarlyByte = 24;
+constexpr std::uint64_t kLeastEarlyBytes = 128 << 10;
+constexpr std::size_t kCleanRoundBytes = 2 << 20;
+// Cleaning must outpace the pages that die, however few a checkpoint writes.
+constexpr std::uint64_t kCleanedPerChangedByte = 2;
+constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
+
+void PutHeader(std::string& out, const CheckpointHeader& header) {
+  for (const std::uint64_t field :
+       {Number(header.tip.version), header.tip.log_position, header.key_count, header.node_count,
+        header.sweep.lap, std::uint64_t{header.sweep.node}, header.next_sweep.lap,
+        std::uint64_t{header.next_sweep.node}, header.earlier_files}) {
+    PutVarint(out, field);
+  }
+}
+
+// Whether the slices from one sweep up to another go all the way round.
+bool IsWholeLap(const Checkpoints::Sweep& from, const Checkpoints::Sweep& to) {
+  return Checkpoints::Sweep{from.lap + 1, from.node} <= to;
+}
+
+}  // namespace
+
+CheckpointHeader ReadCheckpointHeader(Reader& reader) {
+  const auto read_sweep = [&] {
+    return Checkpoints::Sweep{reader.ReadVarint(), static_cast<NodeId>(reader.ReadVarint())};
+  };
+  const CheckpointHeader header{.tip = {Version{reader.ReadVarint()}, reader.ReadVarint()},
+                                .key_count = reader.ReadVarint(),
+                                .node_count = reader.ReadVarint(),
+                                .sweep = read_sweep(),
+                                .next_sweep = read_sweep(),
+                                .earlier_files = reader.ReadVarint()};
+  if (header.node_count > UINT32_MAX || header.next_sweep.node >= header.node_count) reader.Fail();
+  return header;
+}
+
+Checkpoints::Checkpoints(FileFamily family, Tree& tree, const Tuning& tuning)
+    : family_(std::move(family)),
+      tree_(tree),
+      pages_(tree.pages()),
+      least_slice_nodes_(tuning.bucket_keys),
+      least_early_bytes_(std::min(kLeastEarlyBytes, tuning.segment_bytes / kShardCount)) {}
+
+Result<bool> Checkpoints::Restore() {
+  TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
+  if (numbers.empty()) return false;
+  const std::uint64_t newest = numbers.back();
+  TF_ASSIGN(const std::string newest_bytes, family_.ReadWhole(newest));
+  Reader newest_reader(newest_bytes);
+  const CheckpointHeader last = ReadCheckpointHeader(newest_reader);
+  if (!newest_reader.ok() || last.earlier_files >= numbers.size() || last.earlier_files > newest) {
+    return Error(Code::kCorrupt, "{} is malformed, or lacks earlier files", family_.PathOf(newest));
+  }
+  // The count is allocated for, and every other node is a bucket with a page of its own.
+  if (last.node_count > 2 * pages_.total_bytes() / FileFamily::kSealBytes) {
+    return Error(Code::kCorrupt, "{} names pages that are missing", family_.PathOf(newest));
+  }
+
+  std::deque<Stored> files;
+  for (std::uint64_t number = newest - last.earlier_files; number <= newest; ++number) {
+    std::string older_bytes;
+    if (number != newest) {
+      TF_ASSIGN(older_bytes, family_.ReadWhole(number));
+    }
+    Reader reader(number == newest ? newest_bytes : older_bytes);
+    const std::size_t size_bytes = reader.rest().size();
+    files.push_back({number, ReadCheckpointHeader(reader).sweep, size_bytes});
+    TF_TRY(tree_.RestoreNodes(last.node_count, reader.rest()).During(family_.PathOf(number)));
+  }
+  TF_TRY(tree_.Seal(last.tip, last.key_count).During(family_.PathOf(newest)));
+  TF_TRY(tree_.CountPages());
+  sweep_ = last.next_sweep;
+  const std::lock_guard lock(mutex_);
+  files_ = std::move(files);
+  durable_ = last.tip;
+  return true;
+}
+
+Status Checkpoints::RemoveLeftovers() {
+  TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
+  // An older checkpoint is not spare while the name of the newest may be only in cache.
+  if (!files_.empty() && (numbers.size() > files_.size() || !pages_.Unused().empty())) {
+    TF_TRY(family_.SyncNames());
+  }
+  return RemoveUnneeded();
+}
+
+Status Checkpoints::RemoveUnneeded() {
+  TF_TRY(pages_.RemoveUnused());
+  return family_.RemoveIf([&](std::uint64_t number) {
+    return files_.empty() || number < files_.front().number || number > files_.back().number;
+  });
+}
+
+void Checkpoints::StartAt(const Tip& tip) {
+  const std::lock_guard lock(mutex_);
+  durable_ = tip;
+}
+
+Status Checkpoints::Clean(std::uint64_t budget_bytes) {
+  const FileSet files = pages_.ChooseForCleaning(budget_bytes);
+  if (files.none()) return {};
+  NodeId next = 0;
+  std::vector<PageHandle> live = tree_.PagesIn(files, next, budget_bytes);
+  std::ranges::sort(live, {}, &PageHandle::address);
+  for (std::span<const PageHandle> rest = live; !rest.empty();) {
+    std::vector<Extent> extents;
+    // A round keeps to one stretch of one file, which bounds what it reads in between.
+    for (const PageHandle& page : rest) {
+      if (page.file != rest[0].file ||
+          page.address.offset() > rest[0].address.offset() + kCleanRoundBytes) {
+        break;
+      }
+      extents.push_back(page.extent());
+    }
+    const auto round = rest.first(extents.size());
+    rest = rest.subspan(round.size());
+    TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(family_.disk(), extents, kScanGapBytes));
+    std::vector<PageFiles::Page> copies;
+    for (std::size_t i = 0; i < round.size(); ++i) {
+      TF_ASSIGN(const std::string_view body, pages_.Unseal(round[i], extents[i].bytes));
+      copies.push_back({round[i].node, body, round[i].address.packed()});
+    }
+    TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(copies));
+    tree_.Moved(round, addresses);
+  }
+  return {};
+}
+
+Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<Packing> buckets) {
+  std::vector<PageFiles::Page> pages;
+  pages.reserve(buckets.size());
+  for (Packing& dirty : buckets) {
+    dirty.packed = PackBody(dirty.bucket->body());
+    pages.push_back({dirty.node, dirty.packed, /*packed=*/true});
+  }
+  TF_ASSIGN(std::vector<PageAddress> addresses, pages_.Write(pages));
+  tree_.Written(buckets, addresses);
+  return addresses;
+}
+
+bool Checkpoints::ShouldWriteEarly(const Tree::Summary& tree) const {
+  return tree.cache_outgrown &&
+         tree.untaken_bytes >
+             std::max(tree.cache_limit_bytes / kCachePerEarlyByte, least_early_bytes_);
+}
+
+Status Checkpoints::WriteEarly() {
+  std::vector<Packing> dirty = tree_.TakeDirty(kPagesPerRound);
+  return WritePages(dirty).status();
+}
+
+Result<Checkpoints::Draft> Checkpoints::Write() {
+  // The first checkpoint has no earlier files to lean on.
+  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_);
+}
+
+Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
+  const Tree::Summary before = tree_.summary();
+  TF_TRY(Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte)));
+
+  // Nodes that are made after this are captured because they changed.
+  const std::size_t end =
+      std::min(before.node_count, sweep_.node + std::max({least_nodes, before.changed_nodes,
+                                                          before.node_count / kSlicesPerLap}));
+  Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end),
+              .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
+                                                     : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
+  for (std::span<Packing> rest = draft.capture.dirty; !rest.empty();) {
+    const auto round = rest.first(std::min(rest.size(), kPagesPerRound));
+    rest = rest.subspan(round.size());
+    TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
+    for (std::size_t i = 0; i < round.size(); ++i) {
+      const Packing written = std::move(round[i]);
+      Nodes::EncodeBucket(written.node, written.root, addresses[i], {}, draft.capture.nodes);
+    }
+  }
+  draft.capture.dirty = {};
+  TF_TRY(pages_.Sync());
+  return draft;
+}
+
+Status Checkpoints::Publish(const Draft& draft) {
+  const Capture& capture = draft.capture;
+  std::deque<Stored> files = files_;
+  const std::uint64_t number = files.empty() ? 0 : files.back().number + 1;
+  files.push_back({number, sweep_, capture.nodes.size()});
+  while (files.size() > 1 && IsWholeLap(files[1].sweep, draft.next_sweep)) files.pop_front();
+  const std::uint64_t oldest = files.front().number;
+
+  std::string contents;
+  PutHeader(contents, {capture.tip, capture.key_count, capture.node_count, sweep_, draft.next_sweep,
+                       number - oldest});
+  contents.append(capture.nodes);
+  TF_TRY(family_.WriteWhole(number, std::move(contents)));
+  sweep_ = draft.next_sweep;
+  {
+    const std::lock_guard lock(mutex_);
+    files_ = std::move(files);
+    durable_ = capture.tip;
+  }
+
+  for (const PageAddress address : capture.freed) pages_.Free(address);
+  return RemoveUnneeded();
+}
+
+Status Checkpoints::WriteWhole() {
+  do {
+    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes));
+    TF_TRY(Publish(draft));
+  } while (!IsWholeLap(files_.front().sweep, sweep_));
+  return {};
+}
+
+Tip Checkpoints::durable() const {
+  const std::lock_guard lock(mutex_);
+  return durable_;
+}
+
+std::uint64_t Checkpoints::disk_bytes() const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t total = 0;
+  for (const Stored& file : files_) total += file.size_bytes;
+  return total;
+}
+
+Result<std::size_t> Checkpoints::Check(std::uint64_t& next) const {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (files_.empty() || next > files_.back().number) return std::size_t{0};
+    const std::uint64_t number = std::max(next, files_.front().number);
+    lock.unlock();
+    next = number + 1;
+    const Result<std::string> contents = family_.ReadWhole(number);
+    if (contents.ok()) return contents->size();
+    // A newer checkpoint may have removed it meanwhile.
+    lock.lock();
+    if (number >= files_.front().number) return contents.status();
+  }
+}
+
+}  // namespace tallyfold::paged

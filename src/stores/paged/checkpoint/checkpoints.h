@@ -1,0 +1,107 @@
+#pragma once
+
+// One shard's checkpoints. Each writes the dirty buckets as pages, and then one file of nodes:
+// those that changed, and the next slice of the rest. The slices go round the tree, so the files
+// of the last lap hold every node, and no checkpoint ever has to copy the whole tree.
+//
+// When memory is short, pages are also written early, between checkpoints, so that their buckets
+// can be packed. No checkpoint names those pages until the next, so a crash only leaves them dead.
+//
+//   crash during         recovery
+//   pages, or the wait   takes the checkpoint before, whose pages are all still there
+//   the file of nodes    takes either, since the file is named only once it is whole
+//   removing old files   takes this one, and removes what is left
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <span>
+#include <string>
+
+#include "stores/paged/checkpoint/page_files.h"
+#include "stores/paged/format/files.h"
+#include "stores/paged/tree/tree.h"
+#include "tallyfold/tuning.h"
+
+namespace tallyfold::paged {
+
+// Any thread may call the const methods. One at a time may call the rest.
+class Checkpoints {
+ public:
+  Checkpoints(FileFamily family, Tree& tree, const Tuning& tuning);
+
+  // Fills an untouched tree from the newest checkpoint. Returns false if there is none.
+  Result<bool> Restore();
+  // Removes what a crash left of older checkpoints, or of an unfinished one. Needs no free space.
+  Status RemoveLeftovers();
+  // Says that the tree was built from a base, and needs no checkpoint to get back to `tip`.
+  void StartAt(const Tip& tip);
+
+  // Where a slice starts: how many laps are complete, and the node.
+  struct Sweep {
+    std::uint64_t lap = 0;
+    NodeId node = 0;
+    friend auto operator<=>(const Sweep&, const Sweep&) = default;
+  };
+  // A checkpoint whose pages are durable. After an error, or if it is never published, the shard
+  // must be opened again.
+  struct Draft {
+    Capture capture;
+    Sweep next_sweep;
+  };
+  // Captures the tip, which need not be committed yet.
+  Result<Draft> Write();
+  // The draft's version must be committed by now.
+  Status Publish(const Draft& draft);
+  // Checkpoints a committed tip, as often as it takes to hold every node.
+  Status WriteWhole();
+
+  bool ShouldWriteEarly(const Tree::Summary& tree) const;
+  // After an error the shard must be opened again.
+  Status WriteEarly();
+
+  // Where recovery would start to replay.
+  Tip durable() const;
+  std::uint64_t disk_bytes() const;
+  // Reads back the first needed file at or after `next`, and advances that. Returns its size, or
+  // zero when there are no more.
+  Result<std::size_t> Check(std::uint64_t& next) const;
+
+ private:
+  struct Stored {
+    std::uint64_t number;
+    Sweep sweep;
+    std::uint64_t size_bytes;
+  };
+
+  Result<Draft> WriteSlice(std::size_t least_nodes);
+  Result<std::vector<PageAddress>> WritePages(std::span<Packing> buckets);
+  Status RemoveUnneeded();
+  Status Clean(std::uint64_t budget_bytes);
+
+  const FileFamily family_;
+  Tree& tree_;
+  PageFiles& pages_;
+  const std::size_t least_slice_nodes_;
+  const std::size_t least_early_bytes_;
+  Sweep sweep_;
+
+  mutable std::mutex mutex_;
+  std::deque<Stored> files_;  // Changes under mutex_. Those that recovery needs, oldest first.
+  Tip durable_;               // Guarded by mutex_.
+};
+
+// The start of a file of nodes.
+struct CheckpointHeader {
+  Tip tip;
+  std::uint64_t key_count = 0;
+  std::uint64_t node_count = 0;
+  Checkpoints::Sweep sweep;
+  Checkpoints::Sweep next_sweep;
+  std::uint64_t earlier_files = 0;  // How many before this one recovery needs.
+};
+CheckpointHeader ReadCheckpointHeader(Reader& reader);
+
+}  // namespace tallyfold::paged

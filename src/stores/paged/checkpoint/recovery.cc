@@ -1,0 +1,327 @@
+// How a shard's tree comes to be in memory: from a checkpoint or a base, and then the log.
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/check.h"
+#include "merkle/sha256_lanes.h"
+#include "stores/paged/cache/page_reader.h"
+#include "stores/paged/checkpoint/replay_batch.h"
+#include "stores/paged/format/packing.h"
+#include "stores/paged/format/record.h"
+#include "stores/paged/shard.h"
+#include "stores/paged/tree/rewrite.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// Building from a base this small takes about as long as reading a checkpoint would.
+constexpr std::uint64_t kSmallBaseBytes = 64 << 10;
+constexpr std::size_t kBuildBatchBytes = 256 << 10;
+// Decoded and sorted, a batch of frames takes several times its size.
+constexpr std::size_t kMemoryPerReplayedByte = 32;
+// A batch rewrites buckets of about 2 KB each, and the new ones may take a quarter of the cache.
+constexpr std::size_t kCacheBytesPerReplayedBucket = 8 << 10;
+constexpr std::size_t kLeastReplayedBuckets = 256;
+constexpr std::size_t kLeastShedBytes = 512 << 10;
+constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
+
+// Cuts a stream of ascending entries into buckets that cover a shard.
+class BucketCutter {
+ public:
+  // With no `places`, each bucket is as shallow as `bucket_keys` allows.
+  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys, Tree& tree)
+      : shard_(shard),
+        places_(std::move(places)),
+        bucket_keys_(bucket_keys),
+        pool_(tree.pool()),
+        format_(tree.format()),
+        widest_(shard) {}
+
+  void Add(const EntryList& entries) {
+    Compact();
+    std::vector<std::string_view> outside;
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      if (!HoldsValue(format_, entries.keys[i], entries.values[i]))
+        outside.push_back(entries.values[i]);
+    }
+    // One more, so that there is a hash to pass for the inline entries after the last of them.
+    std::vector<Hash> value_hashes(outside.size() + 1);
+    Sha256Many(outside, std::span(value_hashes).first(outside.size()));
+    auto value_hash = value_hashes.begin();
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      pending_.push_back({entries.key_hashes[i].top(), bytes_.size()});
+      PutEntry(bytes_, format_, {}, entries.key_hashes[i], entries.keys[i], entries.values[i],
+               *value_hash);
+      if (!HoldsValue(format_, entries.keys[i], entries.values[i])) ++value_hash;
+    }
+  }
+
+  // The buckets that are complete. Their bytes last until the next Add.
+  std::vector<BucketBody> Cut(bool no_more_entries) {
+    std::vector<BucketBody> bodies;
+    while (!done_) {
+      const Place place = NextPlace();
+      done_ = no_more_entries && place.last() == shard_.last();
+      std::size_t end = next_;
+      // The last bucket takes any strays, which then fail its checks.
+      while (end < pending_.size() && (done_ || pending_[end].top <= place.last())) ++end;
+      if (!no_more_entries && (end == pending_.size() || place.last() == shard_.last())) break;
+      bodies.push_back(
+          {place, std::string_view(bytes_).substr(OffsetOf(next_), OffsetOf(end) - OffsetOf(next_)),
+           &pool_});
+      next_ = end;
+      ++cut_count_;
+      if (done_) break;
+      const std::uint64_t start = place.last() + 1;
+      widest_ = Place::Of(start, 64 - std::countr_zero(start));
+    }
+    return bodies;
+  }
+
+ private:
+  struct Pending {
+    std::uint64_t top;
+    std::size_t offset;
+  };
+
+  Place NextPlace() const {
+    if (!places_.empty()) return places_[cut_count_];
+    Place place = widest_;
+    const std::size_t one_too_many = next_ + bucket_keys_;
+    while (one_too_many < pending_.size() && place.Contains(pending_[one_too_many].top) &&
+           place.depth < kMaxBucketDepth) {
+      place = place.Child(false);
+    }
+    return place;
+  }
+
+  std::size_t OffsetOf(std::size_t index) const {
+    return index == pending_.size() ? bytes_.size() : pending_[index].offset;
+  }
+
+  void Compact() {
+    const std::size_t used_bytes = OffsetOf(next_);
+    bytes_.erase(0, used_bytes);
+    pending_.erase(pending_.begin(), pending_.begin() + next_);
+    for (Pending& pending : pending_) pending.offset -= used_bytes;
+    next_ = 0;
+  }
+
+  const Place shard_;
+  const std::vector<Place> places_;
+  const std::size_t bucket_keys_;
+  BlockPool& pool_;
+  const Format format_;
+  Place widest_;  // The largest place that starts where the last bucket ended.
+  std::size_t cut_count_ = 0;
+  bool done_ = false;
+  std::string bytes_;
+  std::vector<Pending> pending_;
+  std::size_t next_ = 0;
+};
+
+}  // namespace
+
+Status Shard::DiscardCheckpoint() {
+  TF_TRY(checkpoint_files_.RemoveAll());
+  return pages_.RemoveAll();
+}
+
+Result<std::vector<Prefix>> Shard::BeginLoad(Version version) {
+  // Undoes a FinishLoad that no overall marker followed.
+  TF_TRY(LogStore::Cut(std::nullopt));
+  TF_TRY(DiscardCheckpoint());
+  TF_TRY(base_files_.index.RemoveAll());
+  TF_TRY(base_files_.data.RemoveIf([&](std::uint64_t other) { return other != Number(version); }));
+  const std::lock_guard lock(load_mutex_);
+  TF_ASSIGN(loader_, BaseWriter::Open(base_files_, version));
+  return loader_->chunks();
+}
+
+Status Shard::LoadChunk(const Prefix& prefix, const EntryList& entries) {
+  const std::lock_guard lock(load_mutex_);
+  if (loader_ == nullptr) return Error(Code::kInvalid, "no load is under way");
+  return loader_->Covers(prefix) ? Status() : loader_->Append(prefix, entries, /*sync=*/true);
+}
+
+Status Shard::FinishLoad() {
+  const std::lock_guard lock(load_mutex_);
+  if (loader_ == nullptr) return Error(Code::kInvalid, "no load is under way");
+  TF_ASSIGN(const std::shared_ptr<const Base> loaded, std::exchange(loader_, {})->Finish(0));
+  SetBase(loaded);
+  std::string outline;
+  const Status built = Build(outline);
+  // The next BeginLoad then asks for this shard's chunks again.
+  if (built.code() == Code::kCorrupt) TF_TRY(base_files_.data.RemoveAll());
+  TF_TRY(built);
+  TF_TRY(loaded->Publish(outline));
+  StageBaseFrame();
+  return {};
+}
+
+void Shard::StageBaseFrame() {
+  const Tree::Summary built = tree_.summary();
+  log().Stage(built.tip.version, FrameWriter(built.tip.version, 0, 0).Finish(built.root));
+}
+
+Status Shard::Build(std::string& outline) {
+  const std::shared_ptr<const Base> source = base();
+  const bool write_pages =
+      !options_.read_only &&
+      source->data_bytes() > std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
+  std::vector<Place> places;
+  if (!outline.empty()) {
+    TF_ASSIGN(places, PlacesOf(place_, std::exchange(outline, {})));
+  }
+  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, tree_);
+  std::uint64_t key_count = 0;
+  std::size_t next_block = 0;
+  for (bool ended = false; !ended;) {
+    TF_ASSIGN(const EntryList entries,
+              source->Read(next_block, std::min(kBuildBatchBytes, memory_bytes_ / 4 + 1)));
+    ended = next_block == source->blocks().size();
+    key_count += entries.size();
+    cutter.Add(entries);
+    const std::vector<BucketBody> bodies = cutter.Cut(ended);
+    TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(bodies));
+
+    std::vector<PageFiles::Page> pages;
+    std::vector<std::string> packed(bodies.size());
+    for (std::size_t i = 0; i < bodies.size(); ++i) {
+      if (write_pages) packed[i] = PackBody(bodies[i].bytes);
+      pages.push_back({tree_.Prepare(bodies[i].place), packed[i], /*packed=*/true});
+      PutByte(outline, bodies[i].place.depth);
+    }
+    std::vector<PageAddress> addresses(pages.size());
+    if (write_pages) {
+      TF_ASSIGN(addresses, pages_.Write(pages));
+    }
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      tree_.Plant(pages[i].node, std::move(buckets[i]), addresses[i]);
+    }
+  }
+  const Tip tip{source->version(), source->log_position()};
+  TF_TRY(tree_.Seal(tip, key_count));
+  checkpoints_.StartAt(tip);
+  return write_pages ? checkpoints_.WriteWhole() : Status();
+}
+
+Result<HashedBucket> Shard::BucketInBase(const Place& place) {
+  TF_ASSIGN(const EntryList entries, base()->ReadRange(place.bits, place.last()));
+  BucketCutter cutter(place, {place}, options_.tuning.bucket_keys, tree_);
+  cutter.Add(entries);
+  TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
+  return std::move(buckets.front());
+}
+
+Status Shard::Resume(Version version, Pages pages) {
+  TF_ASSIGN(Base::Opened opened, Base::Open(base_files_));
+  // New chains will forget what lies before this base, so its name must not be only in cache.
+  if (opened.base->log_position() > 0 && !options_.read_only) {
+    TF_TRY(base_files_.index.SyncNames());
+  }
+  SetBase(opened.base);
+  TF_TRY(pages_.Open());
+  TF_ASSIGN(const bool restored, checkpoints_.Restore());
+  if (!options_.read_only) TF_TRY(checkpoints_.RemoveLeftovers());
+  if (!restored) TF_TRY(Build(opened.outline));
+
+  const Tip start = checkpoints_.durable();
+  if (start.version > version || start.version < opened.base->version()) {
+    return Error(Code::kCorrupt, "its checkpoint is of version {}, outside {} to {}",
+                 Number(start.version), Number(opened.base->version()), Number(version));
+  }
+  if (log().begin_position() > opened.base->log_position()) {
+    return Error(Code::kCorrupt, "its log does not reach back to its base");
+  }
+  if (restored && pages == Pages::kMend) TF_TRY(MendPages());
+  replayed_versions_ = Number(version) - Number(start.version);
+  return Replay(version);
+}
+
+std::size_t Shard::ReplayBatchBytes() const {
+  return std::min(kLargestReplayBatchBytes, memory_bytes_ / kMemoryPerReplayedByte);
+}
+
+std::size_t Shard::AffordableBuckets() const {
+  return std::max(kLeastReplayedBuckets,
+                  tree_.summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
+}
+
+Status Shard::Replay(Version version) {
+  std::size_t most_frames = SIZE_MAX;
+  const auto replay = [&](std::span<const Frame> rest) -> Status {
+    while (!rest.empty()) {
+      const std::span<const Frame> part = rest.first(std::min(rest.size(), most_frames));
+      TF_ASSIGN(const bool replayed, ReplayFrames(part));
+      if (!replayed) {
+        most_frames = part.size() / 2;
+        continue;
+      }
+      rest = rest.subspan(part.size());
+      if (part.back().info.version() < version) TF_TRY(ShedDirtyBuckets());
+    }
+    return {};
+  };
+  return ScanFrames(log(), tree_.summary().tip, version, ReplayBatchBytes(), replay);
+}
+
+// Only a rebuild, or a start with less memory, has more dirty buckets than fit. Even that goes on
+// in memory if the disk is full (C6).
+Status Shard::ShedDirtyBuckets() {
+  const Tree::Summary tree = tree_.summary();
+  const std::size_t limit_bytes = std::max(tree.cache_limit_bytes / 4 * 3, kLeastShedBytes);
+  if (options_.read_only || tree.dirty_bytes <= limit_bytes) return {};
+  TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
+  if (free_bytes < 4 * kShardCount * tree.dirty_bytes) return {};
+  return WriteCheckpoint();
+}
+
+Status Shard::WriteCheckpoint() {
+  TF_ASSIGN(const Checkpoints::Draft draft, checkpoints_.Write());
+  return checkpoints_.Publish(draft);
+}
+
+// Many versions collapse into one rewrite, so a bucket is hashed once however often it changed.
+Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
+  TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
+  if (!batch.tops.empty() &&
+      !(place_.Contains(batch.tops.front()) && place_.Contains(batch.tops.back()))) {
+    return Error(Code::kCorrupt, "its log holds a key of another shard");
+  }
+  Located located = tree_.Locate(batch.tops);
+  if (frames.size() > 1 && located.handles.size() > AffordableBuckets()) return false;
+  TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
+  const std::uint64_t horizon = base()->log_position();
+  TF_ASSIGN(Rewritten rewritten,
+            RewriteBuckets({.updates = batch.updates, .logged = batch.logged, .horizon = horizon},
+                           located));
+  Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
+  const Progress& end = frames.back().info.progress;
+  if (revision.root != batch.root) {
+    return Error(Code::kCorrupt, "replay gives another root at version {}", Number(end.version));
+  }
+  revision.tiers.clear();
+  revision.added_keys = rewritten.added_keys;
+  tree_.Publish(std::move(revision), {end.version, end.end_position}, end.version);
+  tree_.ForgetRecent();
+
+  for (const Record& split : batch.splits) {
+    BucketHandle target = tree_.WholeBucketOf(split.place.bits);
+    if (target.place != split.place) {
+      return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
+    }
+    TF_TRY(LoadBuckets(disk(), std::span(&target, 1), {}));
+    TF_ASSIGN(std::vector<PlacedBucket> parts,
+              SplitBucket(*target.bucket, split.place, split.outline, tree_.pool()));
+    tree_.Split({split.place, split.position, std::move(parts)});
+  }
+  for (const ReplayBatch::TierMark& tier : batch.tiers) {
+    TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, horizon));
+  }
+  return true;
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,40 @@
+#pragma once
+
+// A delta is the entries of a bucket that have changed since its page was written. Keeping it in
+// memory and in the checkpoint puts off writing the page, which is a hundred times larger, until
+// several changes can share that.
+//
+// It is a run of records in hash order, one for each key. A record names its key by a mark: the 16
+// bits of hash that follow the bucket's place. Where the page has the key, in the same coding and
+// alone under its mark, the record leaves the key out.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "stores/paged/format/place.h"
+
+namespace tallyfold::paged {
+
+inline std::uint16_t MarkOf(std::uint64_t top, std::size_t bucket_depth) {
+  return (top << bucket_depth) >> 48;
+}
+
+// What a record takes for an account, about.
+inline constexpr std::size_t kUsualDeltaRecordBytes = 20;
+
+struct DeltaChange {
+  std::uint16_t mark = 0;
+  bool mark_is_shared = false;  // With another entry of the bucket.
+  std::string_view before;      // The key's entry until now, or nothing if it had none.
+  std::string_view after;
+};
+void AmendDelta(std::string& delta, const DeltaChange& change);
+
+// The body that a page's body and its delta give. Nothing if they do not fit together.
+std::optional<std::string> ApplyDelta(const Place& place, std::string_view body,
+                                      std::string_view delta);
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,86 @@
+#include "stores/paged/format/delta.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "stores/paged/format/chain.h"
+#include "stores/paged/format/entry.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr Place kPlace{};
+
+// A bucket whose keys have only a few marks between them, beside its page and its delta.
+class DeltaTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  std::string Body() const {
+    std::string body;
+    for (const auto& [key_hash, entry] : entries_) body += entry;
+    return body;
+  }
+
+  void Change(const Hash& key_hash, std::string entry) {
+    const std::uint16_t mark = MarkOf(key_hash.top(), kPlace.depth);
+    const bool shared = std::ranges::any_of(entries_, [&](const auto& other) {
+      return other.first != key_hash && MarkOf(other.first.top(), kPlace.depth) == mark;
+    });
+    AmendDelta(delta_, {mark, shared, entries_[key_hash], entry});
+    entries_[key_hash] = std::move(entry);
+  }
+
+  // Deleted, or with a small or a large value.
+  std::string NextEntry(const Hash& key_hash, std::size_t kind) {
+    std::string chain;
+    ExtendChain(chain, position_ += 100, 0, 0);
+    std::string entry;
+    if (kind == 0) {
+      PutDeletedEntry(entry, chain, key_hash);
+    } else {
+      const std::string value(kind == 1 ? 8 : 100, static_cast<char>(position_));
+      PutEntry(entry, Format::kDraft, chain, key_hash, std::string(66, 'k'), value, {});
+    }
+    return entry;
+  }
+
+  std::map<Hash, std::string> entries_;
+  std::string delta_;
+  std::uint64_t position_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DeltaTest, testing::Range<std::uint64_t>(0, 4));
+
+TEST_P(DeltaTest, ThePageAndTheDeltaAlwaysGiveTheBody) {
+  std::mt19937_64 random(GetParam());
+  for (int bucket = 0; bucket < 200; ++bucket) {
+    entries_.clear();
+    delta_.clear();
+    std::string page;
+    for (int step = 0; step < 60; ++step) {
+      Hash key_hash;
+      key_hash.bytes[1] = random() % 6;
+      key_hash.bytes[20] = random() % 3;
+      Change(key_hash, NextEntry(key_hash, random() % 3));
+      ASSERT_EQ(ApplyDelta(kPlace, page, delta_), Body());
+      if (random() % 8 > 0) continue;
+      page = Body();
+      delta_.clear();
+    }
+  }
+}
+
+TEST_F(DeltaTest, AKeyOfThePageTakesOneShortRecordAndFitsNoOtherPage) {
+  const Hash key_hash{{0, 7}};
+  entries_[key_hash] = NextEntry(key_hash, 1);
+  const std::string page = Body();
+  for (int i = 0; i < 10; ++i) Change(key_hash, NextEntry(key_hash, 1));
+  EXPECT_LE(delta_.size(), kUsualDeltaRecordBytes);
+  EXPECT_EQ(ApplyDelta(kPlace, page, delta_), Body());
+  EXPECT_EQ(ApplyDelta(kPlace, NextEntry({{0, 8}}, 1), delta_), std::nullopt);
+  EXPECT_EQ(ApplyDelta(kPlace, page, delta_.substr(0, delta_.size() - 1)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tallyfold::paged

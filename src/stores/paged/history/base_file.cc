@@ -1,0 +1,177 @@
+#include "stores/paged/history/base_file.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "merkle/sha256_lanes.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::size_t kFindBytes = 1 << 20;
+// Reading across a gap this small costs less than a second request.
+constexpr std::size_t kBridgedBytes = 8 << 10;
+
+}  // namespace
+
+void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to) {
+  for (std::size_t i = 0; i < from.size(); ++i) {
+    const std::uint64_t top = from.key_hashes[i].top();
+    if (first <= top && top <= last) to.Add(from.key_hashes[i], from.keys[i], from.values[i]);
+  }
+}
+
+Status DecodeBaseBlock(std::string_view bytes, EntryList& entries) {
+  Reader reader(bytes);
+  while (!reader.done()) {
+    entries.keys.Add(reader.ReadBytes());
+    entries.values.Add(reader.ReadBytes());
+  }
+  return reader.Finish("a block of the base");
+}
+
+Result<Base::Opened> Base::Open(const BaseFiles& files) {
+  TF_ASSIGN(const std::vector<std::uint64_t> versions, files.index.List());
+  if (versions.empty()) {
+    return Error(Code::kCorrupt, "there is no file like {}", files.index.PathOf(0));
+  }
+  TF_ASSIGN(const std::string index, files.index.ReadWhole(versions.back()));
+  Reader reader(index);
+  const std::uint64_t log_position = reader.ReadVarint();
+  std::string outline(reader.ReadBytes());
+  std::vector<BaseBlock> blocks(reader.ReadCount(sizeof(std::uint64_t)));
+  for (BaseBlock& block : blocks) {
+    block.first_top = reader.ReadFixed64();
+    block.offset = reader.ReadVarint();
+    block.length = reader.ReadVarint();
+  }
+  TF_TRY(reader.Finish(files.index.PathOf(versions.back())));
+
+  auto file = files.data.disk().Open(files.data.PathOf(versions.back()), OpenMode::kRead);
+  TF_TRY(MissingIsCorrupt(file.status()));
+  TF_ASSIGN(const std::uint64_t file_bytes, (*file)->Size());
+  for (const BaseBlock& block : blocks) {
+    if (std::uint64_t{block.offset} + block.length > file_bytes) {
+      return Error(Code::kCorrupt, "{} is short", (*file)->path());
+    }
+  }
+  return Opened{std::make_shared<Base>(files, Version{versions.back()}, log_position,
+                                       *std::move(file), std::move(blocks)),
+                std::move(outline)};
+}
+
+Base::Base(BaseFiles files, Version version, std::uint64_t log_position, std::shared_ptr<File> file,
+           std::vector<BaseBlock> blocks)
+    : files_(std::move(files)),
+      version_(version),
+      log_position_(log_position),
+      file_(std::move(file)),
+      blocks_(std::move(blocks)) {
+  for (const BaseBlock& block : blocks_) data_bytes_ += block.length;
+}
+
+Status Base::Publish(std::string_view outline) const {
+  std::string index;
+  PutVarint(index, log_position_);
+  PutBytes(index, outline);
+  PutVarint(index, blocks_.size());
+  for (const BaseBlock& block : blocks_) {
+    PutFixed64(index, block.first_top);
+    PutVarint(index, block.offset);
+    PutVarint(index, block.length);
+  }
+  return files_.index.WriteWhole(Number(version_), std::move(index));
+}
+
+Result<EntryList> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
+  std::vector<Extent> extents;
+  std::size_t total_bytes = 0;
+  for (const std::size_t index : indexes) {
+    extents.push_back({file_.get(), blocks_[index].offset, blocks_[index].length});
+    total_bytes += blocks_[index].length;
+  }
+  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
+  EntryList entries;
+  entries.values.Reserve(0, total_bytes);
+  for (const Extent& extent : extents) {
+    TF_ASSIGN(const std::string_view block,
+              files_.data.Unseal(extent.bytes, BaseLabel(version_, extent.offset), file_->path(),
+                                 extent.offset));
+    TF_TRY(DecodeBaseBlock(block, entries));
+  }
+  entries.key_hashes.resize(entries.keys.size());
+  Sha256Many(entries.keys, entries.key_hashes);
+  return entries;
+}
+
+Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t bytes = 0; next_block < blocks_.size() && bytes < limit_bytes; ++next_block) {
+    indexes.push_back(next_block);
+    bytes += blocks_[next_block].length;
+  }
+  return ReadBlocks(indexes);
+}
+
+Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const {
+  const auto inside = std::ranges::lower_bound(blocks_, first, {}, &BaseBlock::first_top);
+  EntryList entries;
+  for (std::size_t next = std::max<std::size_t>(inside - blocks_.begin(), 1) - 1;
+       next < blocks_.size() && blocks_[next].first_top <= last;) {
+    TF_ASSIGN(const EntryList block, Read(next, 1));
+    AppendRange(block, first, last, entries);
+  }
+  return entries;
+}
+
+Status Base::RewriteBlock(std::size_t index, const EntryList& entries) const {
+  const BaseBlock& block = blocks_[index];
+  std::string bytes;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    PutBytes(bytes, entries.keys[i]);
+    PutBytes(bytes, entries.values[i]);
+  }
+  files_.data.Seal(bytes, 0, BaseLabel(version_, block.offset));
+  if (bytes.size() != block.length) {
+    return Error(Code::kCorrupt, "fetched keys do not fit their block of {}", file_->path());
+  }
+  TF_ASSIGN(const std::unique_ptr<File> file,
+            files_.data.disk().Open(file_->path(), OpenMode::kWrite));
+  Extent extent{file.get(), block.offset, block.length};
+  TF_ASSIGN(const AlignedBuffer sectors, ReadExtents(files_.data.disk(), {&extent, 1}, 0));
+  const std::size_t lead_bytes = extent.bytes.data() - sectors.data();
+  std::ranges::copy(bytes, sectors.data() + lead_bytes);
+  TF_TRY(file->Write(block.offset - lead_bytes, sectors.span()));
+  return file->Sync();
+}
+
+Status Base::Find(std::span<const Hash> key_hashes, const Found& found) const {
+  for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
+    std::vector<std::size_t> indexes;
+    for (std::size_t bytes = 0; end < key_hashes.size() && bytes < kFindBytes; ++end) {
+      // Keys that share all 64 bits may lie on both sides of a block's start.
+      const auto same =
+          std::ranges::equal_range(blocks_, key_hashes[end].top(), {}, &BaseBlock::first_top);
+      std::size_t index = std::max<std::size_t>(same.begin() - blocks_.begin(), 1) - 1;
+      if (!indexes.empty()) index = std::max(index, indexes.back() + 1);
+      for (; index < static_cast<std::size_t>(same.end() - blocks_.begin()); ++index) {
+        indexes.push_back(index);
+        bytes += blocks_[index].length;
+      }
+    }
+    TF_ASSIGN(const EntryList entries, ReadBlocks(indexes));
+    for (std::size_t i = begin; i < end; ++i) {
+      const std::size_t at =
+          std::ranges::lower_bound(entries.key_hashes, key_hashes[i]) - entries.key_hashes.begin();
+      if (at == entries.size() || entries.key_hashes[at] != key_hashes[i]) {
+        return Error(Code::kCorrupt, "{} lacks a key that it should hold", file_->path());
+      }
+      TF_TRY(found(i, entries.keys[at], entries.values[at]));
+    }
+  }
+  return {};
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,136 @@
+// Pruning a shard: a new base at a later version takes the place of the log before it. No page or
+// chain is touched, because a position before the base simply means "look in the base".
+// The old base and log go only after the new base has been read back and has given its root (H6).
+//
+//   crash during        recovery
+//   the data file       uses the old base; the next try starts the file again
+//   the index           uses either, since the index is named only once it is whole
+//   removing the old    uses the new base; the next DropBelowBase removes what is left
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/format/record.h"
+#include "stores/paged/history/shard_view.h"
+#include "stores/paged/shard.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// A new base costs a pass over the shard's values and a scattered read of each page, so it waits
+// until it frees enough to pay for both, unless the disk has little room left.
+constexpr std::uint64_t kBaseBytesPerFreedByte = 2;
+constexpr std::uint64_t kFreedBytesPerKey = 40;
+constexpr std::uint64_t kBasesOfRoom = 4;
+constexpr std::size_t kReadBackBytes = 256 << 10;
+
+Status Interrupted() { return Error(Code::kCancelled, "pruning was interrupted"); }
+
+// The root of what the disk holds of a base whose buckets are at `places`.
+Result<Subtree> RootOnDisk(const Base& base, std::span<const Place> places,
+                           const std::atomic<bool>& interrupted) {
+  SubtreeFold fold;
+  std::vector<Hash> key_hashes;
+  std::vector<Hash> leaves;
+  for (std::size_t next_block = 0; !places.empty();) {
+    if (interrupted) return Interrupted();
+    TF_ASSIGN(const EntryList entries, base.Read(next_block, kReadBackBytes));
+    const std::vector<Hash> more_leaves = LeafHashes(entries);
+    key_hashes.insert(key_hashes.end(), entries.key_hashes.begin(), entries.key_hashes.end());
+    leaves.insert(leaves.end(), more_leaves.begin(), more_leaves.end());
+
+    // A bucket is whole once a later key has come, or the last block.
+    std::vector<LeafRun> runs;
+    std::size_t used = 0;
+    for (const Place& place : places) {
+      std::size_t end = used;
+      while (end < key_hashes.size() && key_hashes[end].top() <= place.last()) ++end;
+      if (end == key_hashes.size() && next_block < base.blocks().size()) break;
+      runs.push_back({std::span(key_hashes).subspan(used, end - used),
+                      std::span(leaves).subspan(used, end - used), place.depth});
+      used = end;
+    }
+    std::vector<Subtree> roots(runs.size());
+    RootsOf(runs, roots);
+    for (std::size_t i = 0; i < roots.size(); ++i) fold.Add(places[i], roots[i]);
+    places = places.subspan(roots.size());
+    key_hashes.erase(key_hashes.begin(), key_hashes.begin() + used);
+    leaves.erase(leaves.begin(), leaves.begin() + used);
+  }
+  return fold.result();
+}
+
+// A new base that is wrong is a write that failed, and no damage: nothing depends on it yet.
+Status CheckReadsBack(const Shard& shard, const Base& fresh, std::string_view outline,
+                      const std::atomic<bool>& interrupted) {
+  TF_ASSIGN(const Frame frame, shard.log().ReadFrame(fresh.log_position()));
+  TF_ASSIGN(const Subtree wanted, RootIn(frame));
+  TF_ASSIGN(const std::vector<Place> places, PlacesOf(shard.place(), outline));
+  const Result<Subtree> root = RootOnDisk(fresh, places, interrupted);
+  if (root.status().code() != Code::kCorrupt) TF_TRY(root.status());
+  if (root.ok() && *root == wanted) return {};
+  return Error(Code::kIo, "the new base of version {} does not read back as it was written",
+               Number(fresh.version()));
+}
+
+}  // namespace
+
+Result<bool> Shard::WorthRebasing(Version version) const {
+  const std::shared_ptr<const Base> current = base();
+  if (version <= current->version()) return false;
+  const std::uint64_t segment_bytes = log().options().segment_bytes;
+  if (log().flushed_position() < log().begin_position() + segment_bytes) return false;
+  TF_ASSIGN(const FrameInfo frame, log().Find(version));
+  if (frame.position < log().begin_position() + segment_bytes) return false;
+  const std::uint64_t freed_bytes = frame.position - current->log_position();
+  if (freed_bytes >= current->data_bytes() / kBaseBytesPerFreedByte &&
+      freed_bytes >= tree_.summary().key_count * kFreedBytesPerKey) {
+    return true;
+  }
+  TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
+  return free_bytes < current->data_bytes() * kBasesOfRoom;
+}
+
+Status Shard::Rebase(Version version, const std::atomic<bool>& interrupted) {
+  // Whatever an earlier try left goes first.
+  TF_TRY(DropBelowBase());
+  dropped_below_base_ = false;
+  TF_ASSIGN(const FrameInfo frame, log().Find(version));
+  TF_ASSIGN(const std::unique_ptr<BaseWriter> writer, BaseWriter::Open(base_files_, version));
+
+  const auto append = [&](std::span<const Entry> part) {
+    EntryList entries;
+    for (const Entry& entry : part) entries.Add(entry.key_hash, entry.key, entry.value);
+    // These chunks are never taken up again, so a prefix only has to put them in order.
+    return writer->Append(Prefix::Of(part[0].key_hash, kMaxTreeDepth), entries, /*sync=*/false);
+  };
+  std::string outline;
+  ShardView view(*this, version);
+  TF_TRY(view.Scan(place_.bits, place_.last(), [&](ShardView::Buckets& buckets) -> Result<bool> {
+    if (interrupted) return Interrupted();
+    for (const Place& place : buckets.places) PutByte(outline, place.depth);
+    TF_TRY(view.FetchInParts(buckets.entries, append));
+    return true;
+  }));
+  TF_ASSIGN(std::shared_ptr<const Base> fresh, writer->Finish(frame.position));
+  TF_TRY(CheckReadsBack(*this, *fresh, outline, interrupted));
+  TF_TRY(fresh->Publish(outline));
+  SetBase(std::move(fresh));
+  return {};
+}
+
+Status Shard::DropBelowBase() {
+  if (dropped_below_base_) return {};
+  const std::shared_ptr<const Base> current = base();
+  // An index goes durably before its data, so that no crash leaves it without.
+  const auto other = [&](std::uint64_t version) { return version != Number(current->version()); };
+  TF_TRY(base_files_.index.RemoveIf(other));
+  TF_TRY(base_files_.index.SyncNames());
+  TF_TRY(base_files_.data.RemoveIf(other));
+  TF_TRY(log().DropBelow(current->log_position()));
+  dropped_below_base_ = true;
+  return {};
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,187 @@
+#include "stores/paged/repair/checks.h"
+
+#include <algorithm>
+#include <deque>
+#include <vector>
+
+#include "base/check.h"
+#include "stores/paged/format/record.h"
+#include "stores/paged/history/shard_view.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::uint64_t kStepBytes = 1 << 20;
+constexpr std::size_t kVersionsPerRun = 1024;
+
+Status Interrupted() { return Error(Code::kCancelled, "checking was interrupted"); }
+
+// Checks the log from `position`, which it advances. Returns the bytes, or zero at the end.
+Result<std::uint64_t> ScrubLog(const Log& log, std::uint64_t& position,
+                               std::uint64_t budget_bytes) {
+  position = std::max(position, log.begin_position());
+  if (position >= log.flushed_position()) return std::uint64_t{0};
+  TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(position, budget_bytes));
+  if (scrubbed.damaged_position) {
+    return Error(Code::kCorrupt, "the log of {} is damaged at {}", log.options().store,
+                 *scrubbed.damaged_position)
+        .At(log.Locate(*scrubbed.damaged_position));
+  }
+  return scrubbed.next_position - std::exchange(position, scrubbed.next_position);
+}
+
+}  // namespace
+
+Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
+  budget_bytes = std::clamp<std::uint64_t>(budget_bytes, 1, kStepBytes);
+  Result<std::uint64_t> checked = std::uint64_t{0};
+  switch (part_) {
+    case Part::kLog:
+      // The log before the base is about to go, and nothing reads it.
+      cursor_ = std::max(cursor_, shard_->base()->log_position());
+      if (cursor_ >= log_end_) break;
+      checked = ScrubLog(shard_->log(), cursor_, std::min(budget_bytes, log_end_ - cursor_));
+      break;
+    case Part::kBase:
+      checked = CheckBase(budget_bytes);
+      break;
+    case Part::kPages:
+      checked = CheckPages(budget_bytes);
+      break;
+    case Part::kCheckpoint:
+      checked = shard_->checkpoints().Check(cursor_);
+      break;
+    case Part::kDone:
+      return checked;
+  }
+  TF_TRY(shard_->Blame(checked.status()));
+  if (*checked == 0) {
+    part_ = static_cast<Part>(static_cast<int>(part_) + 1);
+    cursor_ = 0;
+  }
+  return checked;
+}
+
+Result<std::uint64_t> ShardScrubber::CheckBase(std::uint64_t budget_bytes) {
+  const std::shared_ptr<const Base> base = shard_->base();
+  if (cursor_ == 0) {
+    const auto index = shard_->base_files().index.ReadWhole(Number(base->version()));
+    // Pruning may have replaced the base meanwhile.
+    if (shard_->base() == base) TF_TRY(index.status());
+  }
+  TF_ASSIGN(const EntryList entries, base->Read(cursor_, budget_bytes));
+  return entries.keys.bytes().size() + entries.values.bytes().size() + entries.size();
+}
+
+Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
+  NodeId next = cursor_;
+  std::vector<PageHandle> pages = shard_->tree().PagesIn(FileSet().set(), next, budget_bytes);
+  cursor_ = next;
+  std::ranges::sort(pages, {}, &PageHandle::address);
+  std::vector<Extent> extents;
+  extents.reserve(pages.size());
+  for (const PageHandle& page : pages) extents.push_back(page.extent());
+  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(shard_->disk(), extents, 0));
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    TF_TRY(shard_->tree().pages().Unseal(pages[i], extents[i].bytes).status());
+  }
+  return buffer.size();
+}
+
+Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
+                                             const std::atomic<Version>& floor,
+                                             std::uint64_t budget_bytes) {
+  State::ScrubStep step{.pass_ended = false};
+  while (step.checked_bytes < budget_bytes && !step.pass_ended) {
+    const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
+    std::uint64_t checked = 0;
+    if (shard_index_ < kShardCount) {
+      if (!shard_) shard_.emplace(*shards[shard_index_]);
+      TF_ASSIGN(checked, shard_->Step(left_bytes));
+      if (shard_->done()) {
+        shard_.reset();
+        ++shard_index_;
+      }
+    } else {
+      // The frames before the floor are about to go, and nothing reads them.
+      TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
+      merkle_position_ = std::max(merkle_position_, first.position);
+      TF_ASSIGN(checked, ScrubLog(merkle, merkle_position_, left_bytes));
+      step.pass_ended = checked == 0;
+    }
+    step.checked_bytes += checked;
+  }
+  if (step.pass_ended) shard_index_ = merkle_position_ = 0;
+  return step;
+}
+
+Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted) {
+  ShardView view(shard, version);
+  TF_TRY(view.CheckRetained());
+  SubtreeFold fold;
+  const auto visit = [&](ShardView::Buckets& buckets) -> Result<bool> {
+    if (interrupted) return Interrupted();
+    // Fetching checks each outside value against the hash in its entry.
+    TF_TRY(view.FetchInParts(buckets.entries, [](std::span<const Entry>) { return Status(); }));
+    HashValues(buckets.entries);
+    for (std::size_t i = 0; i < buckets.places.size(); ++i) {
+      fold.Add(buckets.places[i], RootOfEntries(buckets.of(i), buckets.places[i].depth));
+    }
+    return true;
+  };
+  TF_TRY(view.Scan(shard.place().bits, shard.place().last(), visit));
+  return fold.result();
+}
+
+Status CheckShardFiles(Shard& shard, Version floor, const std::atomic<bool>& interrupted) {
+  TF_ASSIGN(const FrameInfo first, shard.log().Find(floor));
+  TF_TRY(shard.log().CheckLabels(first.position));
+  for (ShardScrubber scrubber(shard, first.position); !scrubber.done();) {
+    if (interrupted) return Interrupted();
+    TF_TRY(scrubber.Step(kStepBytes).status());
+  }
+  return {};
+}
+
+Status CheckCrowns(const StateOptions& options, Version first, std::span<const Crown> crowns) {
+  if (!options.committed_roots) return {};
+  TF_ASSIGN(const std::vector<Hash> roots, options.committed_roots(first, crowns.size()));
+  for (std::size_t i = 0; i < crowns.size(); ++i) {
+    if (roots[i] == crowns[i].root()) continue;
+    return Error(Code::kCorrupt, "merkle and the header disagree at version {}", Number(first) + i);
+  }
+  return {};
+}
+
+Status CheckHistory(const StateOptions& options, const Log& merkle, Shards shards, Version first,
+                    Version last, const std::atomic<bool>& interrupted) {
+  FrameStream merkle_frames(merkle, first);
+  std::deque<FrameStream> shard_frames;
+  for (const auto& shard : shards) shard_frames.emplace_back(shard->log(), first);
+  // The shards go through a run of versions in parallel.
+  while (first <= last) {
+    if (interrupted) return Interrupted();
+    const Version run_start = first;
+    std::vector<Crown> crowns;
+    for (; first <= last && crowns.size() < kVersionsPerRun; first = Next(first)) {
+      TF_ASSIGN(const Frame frame, merkle_frames.Next());
+      TF_ASSIGN(const Crown crown, Crown::Decode(frame.payload));
+      crowns.push_back(crown);
+    }
+    TF_TRY(CheckCrowns(options, run_start, crowns));
+    TF_TRY(options.workers->TryEach(shards.size(), [&](std::size_t index) -> Status {
+      for (const Crown& crown : crowns) {
+        TF_ASSIGN(const Frame frame, shard_frames[index].Next());
+        TF_ASSIGN(const Subtree root, RootIn(frame));
+        if (root == crown.shard(index)) continue;
+        return Error(Code::kCorrupt, "{} and merkle disagree at version {}", shards[index]->name(),
+                     Number(frame.info.version()))
+            .At({.store = shards[index]->name()});
+      }
+      return {};
+    }));
+  }
+  return {};
+}
+
+}  // namespace tallyfold::paged
