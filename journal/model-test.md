@@ -54,7 +54,7 @@ each time (marked ‡). Ranges are over three seeds.
 | A cut-off node's stream stays silent | `stream_from_cut_off_node` | `cut-off` | 1 |
 | Large balances are bare numbers | `large_balances` | `output` | 1 |
 | `--full` writes nothing | `back_up_in_full` | `backup` | 1 |
-| A backup claims versions whose snapshot has lost a file; damage blocks a restore that does not need it | `damage_backup` | `backup` | 1 |
+| A new backup extends, or claims, versions whose snapshot has lost a file | `damage_backup` | `backup` | 1 |
 | A backup skips versions and exits 0 | `back_up_after_pruning` | `backup` | 1 |
 | A cut-off node's backup is stale | `back_up_from_cut_off_node` | `fresh` | 1 |
 | A backup restores against another genesis | `verify_strangers` | `backup` | 1 |
