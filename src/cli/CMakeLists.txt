@@ -5,8 +5,15 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
 tallyfold_module(cli tallyfold_rpc CLI11::CLI11 nlohmann_json::nlohmann_json
                  prometheus-cpp::core tomlplusplus::tomlplusplus PkgConfig::HTTPLIB)
-set_source_files_properties(command.cc host/member_process.cc PROPERTIES
+set_source_files_properties(host/member_process.cc PROPERTIES
                             COMPILE_DEFINITIONS TALLYFOLD_VERSION="${PROJECT_VERSION}")
+# This runs in every build, and rewrites its one small file only if the sources or the commit differ.
+set(build_name ${CMAKE_CURRENT_BINARY_DIR}/build_name.cc)
+add_custom_target(tallyfold_build_name BYPRODUCTS ${build_name}
+  COMMAND ${CMAKE_COMMAND} -DROOT=${PROJECT_SOURCE_DIR} -DRELEASE=${PROJECT_VERSION}
+          -DOUTPUT=${build_name} -P ${PROJECT_SOURCE_DIR}/cmake/BuildName.cmake
+  COMMENT "Naming the build" VERBATIM)
+target_sources(tallyfold_cli PRIVATE ${build_name})
 # The sanitizers bring an allocator of their own. program.cc says why this one is used.
 if(NOT TALLYFOLD_SANITIZE)
   pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)

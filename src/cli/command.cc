@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/build_name.h"
 
 namespace tallyfold {
 namespace {
@@ -106,7 +107,7 @@ Option Command::AddFlag(const std::string& name, bool& value, const std::string&
 int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& declare) {
   CLI::App app("Tallyfold: a replicated settlement ledger that proves every answer.", "tallyfold");
   app.require_subcommand(1);
-  app.set_version_flag("--version", "tallyfold " TALLYFOLD_VERSION);
+  app.set_version_flag("--version", DescribeBuild());
   Command::Action chosen;
   declare(Command(app, chosen));
   if (argc < 2) {

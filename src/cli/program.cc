@@ -8,9 +8,12 @@
 
 // Settings for jemalloc. Blocks are allocated on one thread and freed on another, and an allocator
 // that gives each thread an arena strands so much memory that the process passes its bound. So
-// there are few arenas, and free pages go back to the kernel within a second.
+// there are few arenas, and free pages go back to the kernel within a second. Only allocations
+// drive that, so an idle process needs the background thread for it.
 extern "C" {
-const char* malloc_conf = "narenas:4,dirty_decay_ms:1000,muzzy_decay_ms:0,lg_tcache_max:12";
+const char* malloc_conf =
+    "narenas:4,dirty_decay_ms:1000,muzzy_decay_ms:0,lg_tcache_max:12,"
+    "background_thread:true,max_background_threads:1";
 }
 
 namespace tallyfold {

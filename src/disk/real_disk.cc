@@ -20,9 +20,9 @@
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
+#include "disk/batch_reader.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
-#include "disk/ring_pool.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
@@ -292,13 +292,13 @@ class RealDisk final : public Disk {
   }
 
   Status ReadMany(std::span<ReadRequest> requests) override {
-    std::vector<RingPool::Transfer> transfers;
+    std::vector<QueuedRead> transfers;
     transfers.reserve(requests.size());
     for (const ReadRequest& request : requests) {
       transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
                            request.buffer.data(), request.buffer.size()});
     }
-    rings_.Read(transfers);
+    batch_reader_.Read(transfers);
 
     Status first;
     for (std::size_t i = 0; i < requests.size(); ++i) {
@@ -329,7 +329,7 @@ class RealDisk final : public Disk {
   }
 
   IoCounters counters_;
-  RingPool rings_;
+  BatchReader batch_reader_;
   std::mutex mutex_;
   std::map<dev_t, std::size_t> sector_bytes_;  // Guarded by mutex_.
 };

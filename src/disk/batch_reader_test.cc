@@ -1,0 +1,116 @@
+// Batches of reads in a sandbox that refuses io_uring, or every way to overlap reads.
+
+#include "disk/batch_reader.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <fstream>
+#include <thread>
+
+#include "base/aligned_buffer.h"
+#include "disk/files.h"
+#include "support/expect.h"
+#include "support/temporary_directory.h"
+
+namespace tallyfold {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::size_t kPages = 3 * kReadsInFlight;
+
+// The filter binds only the calling thread, and ends with it.
+bool Refuse(std::uint32_t system_call) {
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  });
+  const sock_fprog program{steps.size(), steps.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+class Sandboxed : public testing::Test {
+ protected:
+  void SetUp() override {
+    bool possible = false;
+    std::thread([&] { possible = Refuse(SYS_io_uring_setup) && OpenAioQueue().queue; }).join();
+    if (!possible) GTEST_SKIP() << "no seccomp filters, or no Linux AIO";
+    std::ofstream file(path);
+    for (std::size_t page = 0; page < kPages; ++page) file << Contents(page);
+  }
+
+  static std::string Contents(std::size_t page) { return fmt::format("{:>{}}", page, kPageBytes); }
+  std::span<char> Page(std::size_t page) const {
+    return buffer.span().subspan(page * kPageBytes, kPageBytes);
+  }
+  void ExpectRead(std::size_t page) const {
+    EXPECT_EQ(std::string_view(Page(page).data(), kPageBytes), Contents(page));
+  }
+
+  void Without(std::initializer_list<std::uint32_t> system_calls, std::function<void()> body) {
+    std::thread([&] {
+      for (const std::uint32_t system_call : system_calls) ASSERT_TRUE(Refuse(system_call));
+      LogHowReadsAreBatched(
+          *NewRealRuntime([&](Severity, std::string_view line) { log.emplace_back(line); }));
+      body();
+    }).join();
+  }
+
+  const TemporaryDirectory directory;
+  const std::string path = JoinPath(directory.path(), "pages");
+  const AlignedBuffer buffer{kPages * kPageBytes};
+  std::vector<std::string> log;
+};
+
+TEST_F(Sandboxed, WithoutIoUringABatchIsStillQueuedAndOneBadReadCostsOnlyItself) {
+  constexpr std::size_t kRejected = 7;
+  constexpr std::size_t kPastTheEnd = kPages - 1;
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  ASSERT_GE(descriptor, 0);
+  std::vector<QueuedRead> reads;
+  reads.reserve(kPages);
+  for (std::size_t page = 0; page < kPages; ++page) {
+    reads.push_back({descriptor, page * kPageBytes, Page(page).data(), kPageBytes});
+  }
+  reads[kRejected].descriptor = -1;
+  reads[kPastTheEnd].offset += kPageBytes;
+  Without({SYS_io_uring_setup}, [&] { BatchReader().Read(reads); });
+  close(descriptor);
+
+  for (std::size_t page = 0; page < kPages; ++page) {
+    const bool bad = page == kRejected || page == kPastTheEnd;
+    EXPECT_EQ(reads[page].outcome, bad ? 0 : kPageBytes);
+    if (!bad) ExpectRead(page);
+  }
+  EXPECT_THAT(log, ElementsAre(HasSubstr("reads use Linux AIO")));
+}
+
+TEST_F(Sandboxed, WithNeitherInterfaceTheDiskStillReadsAndTheLogSaysThatItIsSlow) {
+  Without({SYS_io_uring_setup, SYS_io_setup}, [&] {
+    const std::unique_ptr<Disk> disk = NewRealDisk();
+    const std::unique_ptr<File> file = *disk->Open(path, OpenMode::kRead);
+    std::vector<ReadRequest> requests;
+    requests.reserve(kPages);
+    for (std::size_t page = 0; page < kPages; ++page) {
+      requests.push_back({file.get(), page * kPageBytes, Page(page)});
+    }
+    EXPECT_OK(disk->ReadMany(requests));
+  });
+  for (std::size_t page = 0; page < kPages; ++page) ExpectRead(page);
+  EXPECT_THAT(log, ElementsAre(HasSubstr("one at a time")));
+}
+
+}  // namespace
+}  // namespace tallyfold

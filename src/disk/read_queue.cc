@@ -1,0 +1,135 @@
+#include "disk/read_queue.h"
+
+#include <liburing.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cerrno>
+#include <span>
+
+#include "base/check.h"
+
+namespace tallyfold {
+namespace {
+
+// A request that would block, as behind an append to its file, takes a kernel thread. Without a
+// bound each caller may keep a hundred.
+constexpr unsigned kKernelThreads = 4;
+constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
+
+class UringQueue final : public ReadQueue {
+ public:
+  UringQueue() : error_(-io_uring_queue_init(kReadsInFlight, &ring_, 0)) {
+    // A kernel too old to know this bound runs without it.
+    std::array<unsigned, 2> most = {kKernelThreads, kKernelThreads};
+    if (error_ == 0) io_uring_register_iowq_max_workers(&ring_, most.data());
+  }
+  UringQueue(const UringQueue&) = delete;
+  UringQueue& operator=(const UringQueue&) = delete;
+  ~UringQueue() override {
+    if (error_ == 0) io_uring_queue_exit(&ring_);
+  }
+
+  int error() const { return error_; }
+
+  void Queue(QueuedRead& transfer) override {
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    TF_CHECK(entry != nullptr);
+    const auto length = static_cast<unsigned>(std::min(transfer.length, kLargestTransferBytes));
+    io_uring_prep_read(entry, transfer.descriptor, transfer.bytes, length, transfer.offset);
+    io_uring_sqe_set_data(entry, &transfer);
+  }
+
+  std::size_t Complete(std::size_t wanted) override {
+    const int outcome = io_uring_submit_and_wait(&ring_, static_cast<unsigned>(wanted));
+    // The kernel still owns the buffers, so there is no safe way to give up.
+    TF_CHECK(outcome >= 0 || outcome == -EINTR || outcome == -EAGAIN || outcome == -EBUSY ||
+             outcome == -ENOMEM);
+    std::size_t ended = 0;
+    for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; ++ended) {
+      static_cast<QueuedRead*>(io_uring_cqe_get_data(entry))->outcome = entry->res;
+      io_uring_cqe_seen(&ring_, entry);
+    }
+    return ended;
+  }
+
+ private:
+  io_uring ring_{};
+  const int error_;
+};
+
+// These four system calls are all that libaio wraps, so embedders are spared that library.
+class AioQueue final : public ReadQueue {
+ public:
+  AioQueue() : error_(syscall(SYS_io_setup, kReadsInFlight, &context_) == 0 ? 0 : errno) {}
+  AioQueue(const AioQueue&) = delete;
+  AioQueue& operator=(const AioQueue&) = delete;
+  ~AioQueue() override {
+    if (error_ == 0) syscall(SYS_io_destroy, context_);
+  }
+
+  int error() const { return error_; }
+
+  void Queue(QueuedRead& transfer) override {
+    TF_CHECK(queued_ < kReadsInFlight);
+    iocb& request = requests_[queued_];
+    request = {};
+    request.aio_data = reinterpret_cast<std::uintptr_t>(&transfer);
+    request.aio_lio_opcode = IOCB_CMD_PREAD;
+    request.aio_fildes = transfer.descriptor;
+    request.aio_buf = reinterpret_cast<std::uintptr_t>(transfer.bytes);
+    request.aio_nbytes = std::min(transfer.length, kLargestTransferBytes);
+    request.aio_offset = static_cast<std::int64_t>(transfer.offset);
+    pointers_[queued_++] = &request;
+  }
+
+  std::size_t Complete(std::size_t wanted) override {
+    std::size_t rejected = 0;
+    for (std::size_t next = 0; next < queued_;) {
+      const long taken = syscall(SYS_io_submit, context_, queued_ - next, &pointers_[next]);
+      // A failure is that of the first request alone.
+      if (taken <= 0) ++rejected;
+      next += std::max(taken, 1L);
+    }
+    queued_ = 0;
+
+    const long ended = syscall(SYS_io_getevents, context_, wanted - std::min(wanted, rejected),
+                               events_.size(), events_.data(), nullptr);
+    // The kernel still owns the buffers, so there is no safe way to give up.
+    TF_CHECK(ended >= 0 || errno == EINTR);
+    const std::span events(events_.data(), std::max(ended, 0L));
+    for (const io_event& event : events) {
+      std::bit_cast<QueuedRead*>(event.data)->outcome = event.res;
+    }
+    return rejected + events.size();
+  }
+
+ private:
+  aio_context_t context_ = 0;
+  const int error_;
+  // The kernel copies a request when it takes it.
+  std::array<iocb, kReadsInFlight> requests_{};
+  std::array<iocb*, kReadsInFlight> pointers_{};
+  std::size_t queued_ = 0;
+  std::array<io_event, kReadsInFlight> events_{};
+};
+
+template <typename Queue>
+OpenedQueue Open() {
+  auto queue = std::make_unique<Queue>();
+  if (queue->error() != 0) return {.error = queue->error()};
+  return {std::move(queue)};
+}
+
+}  // namespace
+
+bool OpenedQueue::refused() const { return error == ENOSYS || error == EPERM || error == EACCES; }
+
+OpenedQueue OpenUringQueue() { return Open<UringQueue>(); }
+OpenedQueue OpenAioQueue() { return Open<AioQueue>(); }
+
+}  // namespace tallyfold
