@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMostStrands = 16;
 // On a shorter path one connection keeps up, and compressing would be the slower part.
 constexpr Duration kFarRoundTrip = 4ms;
+// The least round trip takes minutes to show that a path has become longer. The smoothed one shows
+// it at once, but reaches several milliseconds on any busy machine.
+constexpr Duration kSlowRoundTrip = 30ms;
 constexpr Duration kReviewInterval = 50ms;
 constexpr Duration kLongestHandshake = 30s;
 // A strand that can send no more must leave the next piece to the others.
@@ -186,10 +189,10 @@ bool Link::Produce(Strand& strand, std::string& output) {
 
 bool Link::IsFar(LaneState& state) {
   if (const Time now = shared_.loop.Now(); now > state.measured + kReviewInterval) {
-    state.round_trip = state.strands.front()->socket().Measure().round_trip;
+    state.path = state.strands.front()->socket().Measure();
     state.measured = now;
   }
-  return state.round_trip >= kFarRoundTrip;
+  return state.path.least_round_trip >= kFarRoundTrip || state.path.round_trip >= kSlowRoundTrip;
 }
 
 void Link::Widen(Lane lane, std::size_t strands) {
@@ -220,7 +223,7 @@ void Link::Review() {
     if (state.strands.size() < state.wanted_strands) {
       if (address_ && !DialStrands(lane).ok()) ReviewSoon();
     } else if (!state.writer.empty() && IsFar(state) &&
-               shared_.loop.Now() - state.writer.oldest() > state.round_trip / 2) {
+               shared_.loop.Now() - state.writer.oldest() > state.path.round_trip / 2) {
       // Each step takes a handshake, and without BBR most of the steps will be needed.
       Widen(lane, (has_bbr_ ? 2 : 4) * state.strands.size());
     }

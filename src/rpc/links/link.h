@@ -85,7 +85,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     std::vector<std::shared_ptr<Strand>> joining;  // Dialled, and not yet welcome.
     std::size_t wanted_strands = 0;
     std::size_t turn = 0;  // Spreads pieces over the strands.
-    Duration round_trip{};
+    SocketFacts path;
     Time measured;
   };
 

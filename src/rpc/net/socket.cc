@@ -1,8 +1,8 @@
 #include "rpc/net/socket.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
@@ -169,7 +169,8 @@ SocketFacts Socket::Measure() const {
   int unacknowledged = 0;
   getsockopt(number(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   ioctl(number(), SIOCOUTQ, &unacknowledged);
-  return {std::chrono::microseconds(facts.tcpi_rtt), static_cast<std::uint64_t>(unacknowledged)};
+  return {std::chrono::microseconds(facts.tcpi_rtt), std::chrono::microseconds(facts.tcpi_min_rtt),
+          static_cast<std::uint64_t>(unacknowledged)};
 }
 
 // These only tune a connection, so one that the kernel refuses is no reason to end it.

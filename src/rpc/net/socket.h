@@ -38,7 +38,8 @@ class TlsContext {
 
 // What the kernel knows of a TCP connection.
 struct SocketFacts {
-  Duration round_trip{};
+  Duration round_trip{};        // Smoothed. It includes the other end's delay in acknowledging.
+  Duration least_round_trip{};  // Of the last five minutes.
   std::uint64_t unacknowledged_bytes = 0;
 };
 
