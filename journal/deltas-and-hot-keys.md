@@ -70,9 +70,9 @@ the slots. A cell is at most 8 bits deep, so it can tell whether those 16 are un
 **Heat is in the chain.** It then travels through entries, deltas and tombstones with no code of its
 own. Slots keep a warmth that does not change with time, so eviction samples 64 slots and reads no bucket.
 
-**Keys stay in the base and the log.** A proof of a present key takes the key from its caller. Export
-pays one random read for each changed key, as it did before for these names. Looking in the base first
-would make that sequential, and is not built.
+**Keys stay in the base and the log.** A proof of a present key takes the key from its caller. A key
+never changes, so export reads it from the base, in runs, whatever has happened to its value. Only a key
+that is newer than the base takes a read of the log.
 
 **Recent versions keep their page's address** and a snapshot of the open files. The other way, undoing
 later versions over the tip's bucket, needs rules for inserts and splits.

@@ -154,5 +154,28 @@ TEST_F(HotKeys, NeedNoReadsAndFewPagesEvenAfterARestart) {
   });
 }
 
+TEST_F(HotKeys, AnExportFindsChangedKeysInTheBase) {
+  constexpr std::size_t kKeys = 32'000;
+  KeyValues genesis;
+  for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
+  Run(genesis, {.open = OpenPagedState, .draft_format = true}, [&] {
+    Hash root;
+    for (std::size_t first = 0; first < 100; ++first) {
+      std::vector<std::string> keys{Address(kKeys + first)};
+      for (std::size_t i = first; i < kKeys; i += 100) keys.push_back(Address(i));
+      std::vector<Write> writes;
+      writes.reserve(keys.size());
+      for (const std::string& key : keys) writes.push_back({key, "changed!"});
+      root = *driver_->Apply(BlockOf(writes));
+      ASSERT_OK(driver_->Commit(driver_->tip()));
+    }
+    ASSERT_NO_FATAL_FAILURE(CutPower());
+    const std::uint64_t before = disk_->counters().reads;
+    const auto chunk = driver_->state().Export(driver_->tip(), Prefix::Nth(3, 4), kNoLimit);
+    EXPECT_OK(VerifyChunk(root, chunk->value()));
+    EXPECT_LT(disk_->counters().reads - before, chunk->value().entries.size() / 20);
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold

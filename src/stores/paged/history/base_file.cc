@@ -148,6 +148,16 @@ Status Base::RewriteBlock(std::size_t index, const EntryList& entries) const {
 }
 
 Status Base::Find(std::span<const Hash> key_hashes, const Found& found) const {
+  std::size_t count = 0;
+  TF_TRY(FindAny(key_hashes, [&](std::size_t index, std::string_view key, std::string_view value) {
+    ++count;
+    return found(index, key, value);
+  }));
+  if (count == key_hashes.size()) return {};
+  return Error(Code::kCorrupt, "{} lacks a key that it should hold", file_->path());
+}
+
+Status Base::FindAny(std::span<const Hash> key_hashes, const Found& found) const {
   for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
     std::vector<std::size_t> indexes;
     for (std::size_t bytes = 0; end < key_hashes.size() && bytes < kFindBytes; ++end) {
@@ -165,9 +175,7 @@ Status Base::Find(std::span<const Hash> key_hashes, const Found& found) const {
     for (std::size_t i = begin; i < end; ++i) {
       const std::size_t at =
           std::ranges::lower_bound(entries.key_hashes, key_hashes[i]) - entries.key_hashes.begin();
-      if (at == entries.size() || entries.key_hashes[at] != key_hashes[i]) {
-        return Error(Code::kCorrupt, "{} lacks a key that it should hold", file_->path());
-      }
+      if (at == entries.size() || entries.key_hashes[at] != key_hashes[i]) continue;
       TF_TRY(found(i, entries.keys[at], entries.values[at]));
     }
   }

@@ -61,6 +61,8 @@ class Base {
   // Calls `found` with the index of each hash, which must all be in the base, and in order.
   using Found = std::function<Status(std::size_t, std::string_view key, std::string_view value)>;
   Status Find(std::span<const Hash> key_hashes, const Found& found) const;
+  // The same for hashes that need not be in the base. It passes over those.
+  Status FindAny(std::span<const Hash> key_hashes, const Found& found) const;
 
   // Reads about `limit_bytes` of blocks from `next_block`, and moves that past them.
   Result<EntryList> Read(std::size_t& next_block, std::size_t limit_bytes) const;

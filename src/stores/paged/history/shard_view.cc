@@ -228,6 +228,20 @@ Status ShardView::Fetch(std::span<Entry* const> entries) {
   return {};
 }
 
+Status ShardView::TakeKeysFromBase(std::span<Entry> entries) {
+  std::vector<Entry*> keyless;
+  std::vector<Hash> hashes;
+  for (Entry& entry : entries) {
+    if (entry.form != Entry::Form::kKeyless) continue;
+    keyless.push_back(&entry);
+    hashes.push_back(entry.key_hash);
+  }
+  return base_->FindAny(hashes, [&](std::size_t index, std::string_view key, std::string_view) {
+    Adopt(*keyless[index], key, keyless[index]->value);
+    return Status();
+  });
+}
+
 Status ShardView::FetchInParts(std::span<const Entry> entries,
                                const std::function<Status(std::span<const Entry>)>& visit) {
   if (std::ranges::none_of(entries, &Entry::lacks_bytes))
@@ -241,6 +255,7 @@ Status ShardView::FetchInParts(std::span<const Entry> entries,
       bytes += part.back().size_bytes;
     }
     entries = entries.subspan(part.size());
+    TF_TRY(TakeKeysFromBase(part));
     TF_TRY(Fetch(PointersTo(std::span(part))));
     TF_TRY(visit(part));
     bytes_.resize(kept);

@@ -97,6 +97,9 @@ class ShardView {
   Status Seek(std::span<const std::string_view> chains, const RecordVisitor& visit);
   // Visits the key and value that each entry's position points to.
   Status ReadValues(std::span<Entry* const> entries, const ValueVisitor& visit);
+  // Makes those ascending keyless entries inline whose keys the base has. A key never changes, and
+  // the base is read in runs, where the log would take a read for each.
+  Status TakeKeysFromBase(std::span<Entry> entries);
   void Adopt(Entry& entry, std::string_view key, std::string_view value);
   Result<Buckets> ReadBuckets(std::span<OldPiece* const> pieces);
   Status ResolveTiers(std::span<OldPiece* const> pieces);
