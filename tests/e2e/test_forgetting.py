@@ -94,6 +94,20 @@ def test_empty_disks_wait_for_permits_and_go_on_from_a_restored_one(make_cluster
     wait_for(lambda: not list(cluster.directory.glob("*/data/permit")), "the permits to go")
 
 
+def test_no_permit_gives_up_a_version_that_a_running_member_holds(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.converge()
+    cluster.stop("v0")
+    empty(cluster, "v0")
+    wait_for(lambda: status_of(cluster, "f0").get("stall"), "the follower to see the stall")
+    permit = ("permit", "--config", cluster.directory / "v0/node.toml", "--version")
+    assert "f0 holds version 1" in tallyfold(*permit, 0, code=harness.DENIED).stderr
+    tallyfold(*permit, 1)
+    cluster.up()
+    assert cluster.balance("alice", "--node", "v0") == 100
+
+
 def test_an_operators_validator_starts_a_ledger_only_when_told_to(make_cluster):
     cluster = make_cluster(validators=1)
     cluster.stop("v0")

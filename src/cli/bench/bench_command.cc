@@ -13,6 +13,7 @@
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
+#include "disk/batch_reader.h"
 #include "rpc/node_status.h"
 #include "settlement/opening_state.h"
 
@@ -92,6 +93,7 @@ class Benchmark {
   ~Benchmark() { network_.Disconnect(); }
 
   Result<Json> Run(const ProgramContext& context) {
+    LogHowReadsAreBatched(*runtime_);
     const Time start = runtime_->Now();
     TF_TRY(StartReplica(context));
     const Duration startup = runtime_->Now() - start;

@@ -3,14 +3,17 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/check.h"
+#include "cli/cluster/outlook.h"
 #include "cli/cluster/survey.h"
 #include "cli/config/member_setup.h"
 #include "cli/console.h"
 #include "replica/permit.h"
+#include "replica/status.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -42,6 +45,34 @@ Result<CommitPoint> HeldBy(const Path& directory, const Sighting& node) {
   return found->committed ? CommitPoint(found->committed->header.version) : CommitPoint();
 }
 
+// A ledger that is already going on again needs no such care, and is always ahead.
+Status CheckNoneIsAhead(std::span<const Sighting> members, Version version) {
+  const Sighting* ahead = nullptr;
+  for (const Sighting& sighting : members) {
+    const v1::NodeStatus& status = sighting.status;
+    if (sighting.member->role == Role::kStub) continue;
+    if (sighting.state == StateName(ReplicaState::kServing) && status.stall().empty()) return {};
+    if (status.version() > (ahead ? ahead->status.version() : Number(version))) ahead = &sighting;
+  }
+  if (ahead == nullptr) return {};
+  return Error(Code::kDenied,
+               "{} holds version {}, which going on from {} would give up. Give the permit for "
+               "that version",
+               ahead->member->endpoint.name, ahead->status.version(), Number(version));
+}
+
+Status GivePermit(const Path& config_path, Version version) {
+  TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
+  if (setup.member().role != Role::kValidator) {
+    return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
+                 RoleName(setup.member().role));
+  }
+  TF_TRY(replica::WritePermit(*NewRealDisk(), setup.config.data_dir, version));
+  PrintLine(fmt::format("If its disk is blank, {} may go on once it holds version {}",
+                        setup.config.name, Number(version)));
+  return {};
+}
+
 }  // namespace
 
 Status DeclareNewLedger(const Path& data_dir) {
@@ -55,15 +86,9 @@ Status DeclareNewLedger(const Path& data_dir) {
 }
 
 Status PermitValidator(const Path& config_path, Version version) {
-  TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
-  if (setup.member().role != Role::kValidator) {
-    return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
-                 RoleName(setup.member().role));
-  }
-  TF_TRY(replica::WritePermit(*NewRealDisk(), setup.config.data_dir, version));
-  PrintLine(fmt::format("If its disk is blank, {} may go on once it holds version {}",
-                        setup.config.name, Number(version)));
-  return {};
+  TF_ASSIGN(const Target target, ResolveMember({.config = config_path}));
+  TF_TRY(CheckNoneIsAhead(SurveyNetwork(target), version));
+  return GivePermit(config_path, version);
 }
 
 Status PermitCluster(const Path& directory, const Network& network) {
@@ -90,7 +115,7 @@ Status PermitCluster(const Path& directory, const Network& network) {
   for (const Sighting& node : nodes) {
     if (node.member->role != Role::kValidator) continue;
     if (node.local) {
-      TF_TRY(PermitValidator(ConfigOf(directory, *node.member), *highest));
+      TF_TRY(GivePermit(ConfigOf(directory, *node.member), *highest));
     } else {
       fmt::print(stderr, "{} runs on another host: give it its permit there\n",
                  node.member->endpoint.name);
