@@ -1,11 +1,13 @@
 #include "cli/process.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/control_group.h"
 
 namespace tallyfold {
 namespace {
@@ -43,10 +45,27 @@ Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys) {
                FormatSize(process_bytes), keys, (least_bytes >> 20) + 1);
 }
 
+Status CheckControlGroup(std::uint64_t process_bytes) {
+  const std::optional<std::uint64_t> allowed = ReadControlGroupLimits().memory_bytes;
+  // The kernel rounds a limit down to whole pages.
+  if (!allowed || process_bytes < *allowed + static_cast<std::uint64_t>(getpagesize())) return {};
+  return Error(Code::kInvalid,
+               "the bound on memory is {}, but the control group allows only {}: lower the bound, "
+               "or raise the group's limit",
+               FormatSize(process_bytes), FormatSize(*allowed));
+}
+
+std::uint64_t DefaultMemory() {
+  constexpr std::uint64_t kUsualBytes = std::uint64_t{1} << 30;
+  return std::min(kUsualBytes, ReadControlGroupLimits().memory_bytes.value_or(kUsualBytes));
+}
+
 std::size_t DefaultThreads() {
+  const std::size_t most =
+      std::min<std::size_t>(ReadControlGroupLimits().processors.value_or(kShardCount), kShardCount);
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return kShardCount;
-  return std::min<std::size_t>(CPU_COUNT(&cores), kShardCount);
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return most;
+  return std::min<std::size_t>(CPU_COUNT(&cores), most);
 }
 
 std::size_t DefaultThreads(std::uint64_t process_bytes) {

@@ -19,7 +19,12 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks = 
 // The state's tree stays in memory. kInvalid if that of so many keys cannot fit the bound.
 Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys);
 
-// One for each core that the process may use, up to one for each shard.
+// kInvalid if the process's control group would end it before it reached this bound.
+Status CheckControlGroup(std::uint64_t process_bytes);
+// The bound of a command that is given none: 1 GiB, or its control group's limit if that is lower.
+std::uint64_t DefaultMemory();
+
+// One for each core that the process and its control group may use, up to one for each shard.
 std::size_t DefaultThreads();
 // The same, but fewer under a small bound on the process, since each thread has buffers.
 std::size_t DefaultThreads(std::uint64_t process_bytes);

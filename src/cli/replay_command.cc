@@ -25,13 +25,14 @@ namespace {
 struct ReplayOptions {
   std::string directory;
   std::string file;
-  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::uint64_t memory_bytes = DefaultMemory();
 };
 
 // Until it is committed, a block is held several times over, as records and as store frames, and
-// each transaction keeps the buckets of the state that it replaced.
+// each key keeps the bucket of the state that it replaced.
 std::size_t HeldBytes(const Block& block) {
-  return 8 * block.transactions.bytes().size() + 3072 * block.transactions.size();
+  const BlockCost cost = CostOf(block.transactions);
+  return cost.memory_bytes + 1024 * cost.keys;
 }
 
 // Signs, commits and prints each block that it is given. One thread at a time may call it.
@@ -160,12 +161,14 @@ Result<Header> ReadHeader(Engine& engine, Version version, RepairSource& source)
 // The blocks of a file, numbered and chained.
 class FileBlocks {
  public:
-  explicit FileBlocks(std::istream& input) : reader_(input) {}
+  FileBlocks(std::istream& input, BlockLimit limit)
+      : reader_(input, limit.most_keys()), limit_(limit) {}
 
   // Null at the end of the file.
   Result<BlockPointer> Next() {
     TF_ASSIGN(std::optional<ByteList> transactions, reader_.Next());
     if (!transactions) return BlockPointer();
+    TF_TRY(limit_.Check(CostOf(*transactions)).During(fmt::format("line {}", line_number())));
     version_ = tallyfold::Next(version_);
     BlockPointer block = MakeBlock(version_, parent_, *std::move(transactions));
     parent_ = block->hash;
@@ -177,6 +180,7 @@ class FileBlocks {
 
  private:
   BlockFileReader reader_;
+  const BlockLimit limit_;
   Version version_{};
   Hash parent_;
 };
@@ -248,6 +252,7 @@ Result<std::unique_ptr<Engine>> OpenEngine(EngineOptions options, Disk& disk, Ru
 Status Replay(const ReplayOptions& options, const ProgramContext& context) {
   TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(options.file));
   TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options.memory_bytes));
+  TF_TRY(CheckControlGroup(options.memory_bytes));
   // The key is the same everywhere, so that one file gives the same accumulator in any directory.
   const SigningKey key = SigningKey::Insecure("replay");
   const Genesis genesis{.ledger_id = std::string(kDefaultLedgerId),
@@ -269,7 +274,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
   }
   if (engine->phase() == Phase::kEmpty) TF_TRY(engine->Initialize(opening).status());
 
-  FileBlocks blocks(*input);
+  FileBlocks blocks(*input, BlockLimit(options.memory_bytes));
   TF_TRY(CheckStored(blocks, *engine, source).During(options.file));
   Committer committer(*engine, *runtime, key, options.memory_bytes / 8);
   const Status pushed = PushRest(blocks, committer);

@@ -102,6 +102,8 @@ Status Init(const MemberArguments& arguments) {
 
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
+  TF_TRY(BlockLimitOf(setup).status());
+  TF_TRY(setup.network.long_lists.Check(setup.network.opening));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   for (const Member& member : setup.network.members) {
     TF_TRY(CheckMemberCertificate(member.endpoint.certificate).During(member.endpoint.name));

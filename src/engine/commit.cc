@@ -94,6 +94,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
   std::vector<Hash> state_roots;
   std::vector<std::vector<Hash>> leaves(blocks.size());
   std::vector<BlockRecords> records(blocks.size());
+  std::vector<std::optional<RecordFrames>> packed(blocks.size());
   WorkerPool& workers = *site_.workers;
   // Step 0 is the state's, and each later one is a block's.
   const auto step = [&](std::size_t index) -> Status {
@@ -103,6 +104,8 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
     }
     const ExecutedBlock& block = *blocks[index];
     leaves[index] = VersionLeafHashes(Header{}, block, &workers);
+    packed[index] = stores_.ledger().PackIfLarge(block);
+    if (packed[index]) return {};
     records[index] = {*block.transactions, *block.outcomes, *block.events, *block.write_sets};
     return {};
   };
@@ -115,7 +118,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
         Extend(blocks[i]->block_hash, state_roots[i], std::move(leaves[i]), std::move(records[i])));
     headers.push_back(*tip_);
   }
-  Stage(std::move(versions));
+  Stage(std::move(versions), std::move(packed));
   return headers;
 }
 
@@ -152,14 +155,19 @@ void Committer::PrepareFirst(LedgerVersion version, Frontier frontier) {
   frontier_ = std::move(frontier);
   std::vector<LedgerVersion> versions;
   versions.push_back(std::move(version));
-  Stage(std::move(versions));
+  Stage(std::move(versions), {std::nullopt});
 }
 
-void Committer::Stage(std::vector<LedgerVersion> versions) {
+void Committer::Stage(std::vector<LedgerVersion> versions,
+                      std::vector<std::optional<RecordFrames>> packed) {
   std::vector<Header> headers;
-  for (LedgerVersion& version : versions) {
-    headers.push_back(version.summary.header);
-    stores_.ledger().Stage(std::move(version));
+  for (std::size_t i = 0; i < versions.size(); ++i) {
+    headers.push_back(versions[i].summary.header);
+    if (packed[i]) {
+      stores_.ledger().StagePacked(versions[i], *std::move(packed[i]));
+    } else {
+      stores_.ledger().Stage(std::move(versions[i]));
+    }
   }
   {
     const std::lock_guard lock(mutex_);

@@ -73,7 +73,8 @@ class Committer {
   // Extends the accumulator, and gives the ledger's part of the version after the tip.
   LedgerVersion Extend(const Hash& block_hash, const Hash& state_root, std::vector<Hash> leaves,
                        BlockRecords records);
-  void Stage(std::vector<LedgerVersion> versions);
+  // `packed` has an item for each version, which is set if that holds its records.
+  void Stage(std::vector<LedgerVersion> versions, std::vector<std::optional<RecordFrames>> packed);
   void RunRounds();
   // Forgets the prepared headers up to this one, and gives the proof that the stores have it.
   Result<StoresSynced> TakePrepared(const Header& header);

@@ -30,6 +30,14 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     return;
   }
   ++stream->expected;
+  const BlockCost cost = CostOf(offer.transactions);
+  // Its replica has checked it too, but perhaps against another genesis file.
+  if (!context_.genesis.block_limit.Check(cost).ok()) {
+    stream->placements.push_back({.number = offer.number, .over_limit = true});
+    ++stream->unreported;
+    has_news_ = true;
+    return;
+  }
   const Original::Waiter waiter{{from, offer.stream.id}, offer.number};
   if (const std::shared_ptr<Original> original = originals_.Find(offer)) {
     ++context_.status.retries_shared;
@@ -39,7 +47,8 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     return;
   }
   transactions_ += offer.transactions.size();
-  queue_.push_back(std::make_shared<Original>(Original{std::move(offer), {waiter}}));
+  queue_.push_back(
+      std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));
   bytes_ += SizeOf(*queue_.back());
   originals_.Add(queue_.back());
 }
@@ -55,14 +64,16 @@ bool Intake::HasFullBlock() const {
          (!empty() && front().whole_block_after);
 }
 
-std::pair<BlockPointer, Origin> Intake::Cut(const wire::BlockId& parent) {
+Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   const bool whole = front().whole_block_after.has_value();
   ByteList transactions;
+  std::uint64_t cost_bytes = 0;
   const auto next_fits = [&] {
     return !whole && !empty() && !front().whole_block_after &&
            transactions.size() + front().transactions.size() <=
                context_.options.block_transactions &&
-           ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes;
+           ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes &&
+           cost_bytes + front_cost_bytes() <= context_.genesis.block_limit.shared_cost_bytes();
   };
   std::vector<std::shared_ptr<Original>> taken;
   Origin origin{term_, Next(parent.version)};
@@ -70,6 +81,7 @@ std::pair<BlockPointer, Origin> Intake::Cut(const wire::BlockId& parent) {
     Original& original = *taken.emplace_back(Pop());
     original.first_index = static_cast<std::uint32_t>(transactions.size());
     transactions.Append(original.offer.transactions);
+    cost_bytes += original.cost_bytes;
     origin.parts.push_back({original.first_index, original.offer.request});
   } while (next_fits());
 
@@ -78,7 +90,7 @@ std::pair<BlockPointer, Origin> Intake::Cut(const wire::BlockId& parent) {
     Place(*original, wire::IdOf(*block), /*is_new=*/true);
     remembered_.push_back(original);
   }
-  return {std::move(block), std::move(origin)};
+  return {std::move(block), std::move(origin), cost_bytes};
 }
 
 void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block, /*is_new=*/false); }

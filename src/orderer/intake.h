@@ -22,17 +22,23 @@ class Intake {
   Intake(StubContext& context, Term term) : context_(context), term_(term) {}
 
   // Takes only the next offer of its stream, and only while there is room. The replica sends the
-  // others again when it has recalled.
+  // others again when it has recalled. An offer that is over the network's limit is refused.
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
 
   bool empty() const { return queue_.empty(); }
   std::size_t transactions() const { return transactions_; }
   const wire::Offer& front() const { return queue_.front()->offer; }
+  std::uint64_t front_cost_bytes() const { return queue_.front()->cost_bytes; }
   bool HasFullBlock() const;
 
+  struct NewBlock {
+    BlockPointer block;
+    Origin origin;
+    std::uint64_t cost_bytes = 0;
+  };
   // Takes a whole block if that is first, and otherwise as many offers as fill a block.
-  std::pair<BlockPointer, Origin> Cut(const wire::BlockId& parent);
+  NewBlock Cut(const wire::BlockId& parent);
   // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
   void PlaceFront(const wire::BlockId& block);
 

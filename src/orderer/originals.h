@@ -31,6 +31,7 @@ struct Original {
 
   wire::Offer offer;
   std::vector<Waiter> waiters;
+  std::uint64_t cost_bytes = 0;
   std::optional<wire::BlockId> block;  // Once it has been placed.
   std::uint32_t first_index = 0;
 };

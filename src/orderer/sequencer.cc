@@ -93,7 +93,10 @@ void Sequencer::OnSupply(const wire::Supply& supply) {
   for (auto block = supply.blocks.rbegin(); block != supply.blocks.rend(); ++block) {
     if (inherited_.empty() || wire::IdOf(**block) != inherited_.front().block) continue;
     if ((*block)->parent != head_.hash) return;
-    Order(*block, {term_, (*block)->version, inherited_.front().term}, now);
+    Order({*block,
+           {term_, (*block)->version, inherited_.front().term},
+           CostOf((*block)->transactions).memory_bytes},
+          now);
     inherited_.pop_front();
     want_at_ = supplied_at_ = now;
   }
@@ -135,6 +138,12 @@ bool Sequencer::WindowHasRoom(Time now) {
       window_bytes_ >= kWindowBytes) {
     return false;
   }
+  // A validator may have to hold all of the window at once, so a dear block has it to itself.
+  const std::uint64_t shared_bytes = context_.genesis.block_limit.shared_cost_bytes();
+  if (window_cost_bytes_ > 0 &&
+      std::max(window_cost_bytes_, intake_.front_cost_bytes()) > shared_bytes) {
+    return false;
+  }
   // Behind a slow commit more blocks would only queue, and most of a block's cost is fixed.
   const Slot* const oldest = SlotAt(Next(acknowledged_));
   return oldest == nullptr || oldest == &slots_.back() ||
@@ -169,8 +178,7 @@ void Sequencer::FetchInherited(Time now) {
 void Sequencer::CutBlocks(Time now) {
   while (!intake_.empty() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
-    auto [block, origin] = intake_.Cut(head_);
-    Order(std::move(block), std::move(origin), now);
+    Order(intake_.Cut(head_), now);
     cut_at_ = now + BlockInterval();
   }
 }
@@ -195,13 +203,17 @@ bool Sequencer::AnswerRepeatedBlock() {
   return false;
 }
 
-void Sequencer::Order(BlockPointer block, Origin origin, Time now) {
+void Sequencer::Order(Intake::NewBlock next, Time now) {
+  auto& [block, origin, cost_bytes] = next;
   head_ = wire::IdOf(*block);
   slot_bytes_ += BlockBytes(*block);
-  if (head_.version > acknowledged_) window_bytes_ += BlockBytes(*block);
+  if (head_.version > acknowledged_) {
+    window_bytes_ += BlockBytes(*block);
+    window_cost_bytes_ += cost_bytes;
+  }
   ++context_.status.blocks_ordered;
   context_.status.transactions_ordered += block->transactions.size();
-  slots_.push_back({block, now, {context_.genesis, term_, context_.workers}});
+  slots_.push_back({block, cost_bytes, now, {context_.genesis, term_, context_.workers}});
   if (!origin.inherited_from) slots_.back().request = origin.parts.front().request;
   Broadcast({.block = std::move(block), .origins = {{std::move(origin)}}}, now);
 }
@@ -245,6 +257,7 @@ void Sequencer::Acknowledge(Time now) {
     const Slot* const slot = SlotAt(version);
     if (slot == nullptr) break;
     window_bytes_ -= BlockBytes(*slot->block);
+    window_cost_bytes_ -= slot->cost_bytes;
     context_.status.ordered_to_acknowledged.Add(now - slot->ordered_at);
     slowest = now - slot->ordered_at;
   }

@@ -43,6 +43,7 @@ class Sequencer {
  private:
   struct Slot {
     BlockPointer block;
+    std::uint64_t cost_bytes = 0;
     Time ordered_at;
     Tally tally;
     std::optional<RequestId> request;  // The first that it was cut from, unless it is inherited.
@@ -58,7 +59,7 @@ class Sequencer {
   void FetchInherited(Time now);
   void CutBlocks(Time now);
   bool AnswerRepeatedBlock();
-  void Order(BlockPointer block, Origin origin, Time now);
+  void Order(Intake::NewBlock next, Time now);
   Time NextCut() const;
   Duration BlockInterval() const;
 
@@ -88,7 +89,8 @@ class Sequencer {
   wire::BlockId head_;
   std::deque<Slot> slots_;  // The newest blocks, up to the head.
   std::size_t slot_bytes_ = 0;
-  std::size_t window_bytes_ = 0;  // Of those above the acknowledged version.
+  std::size_t window_bytes_ = 0;         // Of those above the acknowledged version.
+  std::uint64_t window_cost_bytes_ = 0;  // Of the same.
   std::optional<Certificate> certificate_;
   Version acknowledged_{};
   bool has_ballots_ = false;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kMostProofs = 2 * kWindowVersions;
 // An executed transfer holds 3 to 14 KB until it commits, mostly in the buckets that it replaced.
-constexpr std::uint64_t kMemoryPerTransactionBytes = 32 << 10;
+constexpr std::uint64_t kMemoryPerKeyBytes = 10 << 10;
 
 }  // namespace
 
@@ -61,6 +61,7 @@ void Committer::Attach(Engine& engine) {
 std::shared_ptr<Pipeline> Committer::Detach() {
   chain_.ForgetExecution();
   pushed_ = synced_ = marking_ = Version{0};
+  costs_.clear();
   missing_.reset();
   failure_ = {};
   outdated_ = false;
@@ -130,6 +131,14 @@ bool Committer::CanDrain() const {
     return chain_.At(proof.first)->block->hash == proof.second.header.block;
   };
   return std::any_of(proofs_.begin(), proofs_.upper_bound(chain_.tip().version), is_of_a_link);
+}
+
+bool Committer::HoldsDearBlock() const {
+  // One that an earlier term left behind may stay until a new block replaces it.
+  if (order_.head.version <= chain_.base().version) return false;
+  return std::any_of(costs_.upper_bound(chain_.base().version), costs_.end(), [this](auto& block) {
+    return block.second.memory_bytes > context_.genesis.block_limit.shared_cost_bytes();
+  });
 }
 
 std::shared_ptr<const Certificate> Committer::CheckedNewest() {
@@ -244,17 +253,21 @@ void Committer::FollowStub(const BlockId& head) {
 
 void Committer::FeedPipeline() {
   if (pushed_ == chain_.tip().version) return;
-  std::uint64_t uncommitted = 0;
-  for (Version version = pushed_; version > chain_.base().version; version = Previous(version)) {
-    uncommitted += chain_.At(version)->block->transactions.size();
-  }
-  const std::uint64_t limit = context_.options.engine.memory_bytes / kMemoryPerTransactionBytes;
+  costs_.erase(costs_.begin(), costs_.upper_bound(chain_.base().version));
+  BlockCost held;
+  for (const auto& [version, cost] : costs_) held += cost;
+  const std::uint64_t most_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
+  const std::uint64_t shared_bytes = context_.genesis.block_limit.shared_cost_bytes();
   // Nothing commits, and so no memory is freed, until the first certified version has executed.
   const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;
-  while (pushed_ < chain_.tip().version && (uncommitted <= limit || pushed_ < needed)) {
+  while (pushed_ < chain_.tip().version) {
+    const BlockPointer& block = chain_.At(Next(pushed_))->block;
+    const bool must_go = costs_.empty() || pushed_ < needed;
+    if (!must_go && (held.keys > most_keys || held.memory_bytes > shared_bytes)) return;
+    const BlockCost cost = CostOf(block->transactions);
+    if (!must_go && cost.memory_bytes > shared_bytes) return;
     pushed_ = Next(pushed_);
-    const BlockPointer& block = chain_.At(pushed_)->block;
-    uncommitted += block->transactions.size();
+    held += costs_[pushed_] = cost;
     pipeline_->Push(block);
   }
 }

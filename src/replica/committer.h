@@ -69,6 +69,8 @@ class Committer {
   // Whether a certificate covers one of the chain's blocks. Until one does, nothing can commit, so
   // even a full chain must grow.
   bool CanDrain() const;
+  // Whether a block that must go through the pipeline alone is in it, and may soon commit.
+  bool HoldsDearBlock() const;
   const LatencyHistogram& latency() const { return latency_; }
 
   // What the lifecycle must act on. Detach clears the last three.
@@ -113,6 +115,7 @@ class Committer {
   std::shared_ptr<Pipeline> pipeline_;
   std::uint64_t pipelines_ = 0;  // Tells the current pipeline's reports from an earlier one's.
   Version pushed_{};
+  std::map<Version, BlockCost> costs_;  // Of the uncommitted blocks that were pushed.
   Version synced_{};
   Version marking_{};
 

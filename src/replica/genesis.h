@@ -6,6 +6,7 @@
 
 #include "base/transport.h"
 #include "replica/signing.h"
+#include "settlement/block_limit.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -19,6 +20,8 @@ struct Genesis {
   std::vector<PublicKey> stubs;  // The first is the one that orders, while it can.
   // Read only by a node that builds version 0. See MakeGenesisState.
   GenesisState state;
+  // Checked before ordering. It is no part of version 0.
+  BlockLimit block_limit;
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;

@@ -115,6 +115,8 @@ class ThreadedReplica final : public Replica {
       return done(Error(Code::kInvalid, "the submission has no transactions"));
     }
     if (Status checked = CheckBlock(submission.transactions); !checked.ok()) return done(checked);
+    const Status fits = context_.genesis.block_limit.Check(CostOf(submission.transactions));
+    if (!fits.ok()) return done(fits);
     const bool safe_to_repeat = IsSafeToRepeat(submission);
     const auto request = std::make_shared<replica::Submitter::Request>(replica::Submitter::Request{
         std::move(submission), safe_to_repeat, DeadlineOf(timeout), done});

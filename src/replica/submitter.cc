@@ -76,7 +76,12 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
     if (index >= offered_.size() || std::exchange(offered_[index].placed, true)) continue;
     const EntryPointer& entry = offered_[index].entry;
     if (!entry->open()) continue;
-    if (placement.block.version == Version{0}) {
+    if (placement.over_limit) {
+      --entry->offers;
+      Finish(entry, Error(Code::kInvalid,
+                          "the ordering stub holds blocks to a lower limit than this node: split "
+                          "the transactions, and give every member the same least_memory"));
+    } else if (placement.block.version == Version{0}) {
       entry->offer_at = now + context_.timing.retry;
       Requeue(entry);
     } else {
@@ -196,7 +201,7 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     if (now < entry->offer_at || SearchHistoryFirst(entry, engine)) return;
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
-    entry->was_offered = true;
+    ++entry->offers;
     newest_offered_ = std::max(newest_offered_, entry->serial);
     if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
     offered_.push_back({entry, now});
@@ -222,7 +227,10 @@ bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engi
 }
 
 void Submitter::SendOffer(std::uint64_t number) {
-  const Submission& submission = offered_[number - first_unplaced_].entry->request.submission;
+  const Entry& entry = *offered_[number - first_unplaced_].entry;
+  // The stub would only make it wait, and this node needs the memory. A recall sends it later.
+  if (entry.bytes > kOfferedBytes && committer_.HoldsDearBlock()) return;
+  const Submission& submission = entry.request.submission;
   context_.messenger.Send(stub_, wire::Offer{stream(), number, submission.whole_block_after,
                                              submission.transactions, submission.request});
 }
@@ -394,7 +402,7 @@ void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result
   entry->stage = Entry::Stage::kDecided;
   unsent_.erase(entry->serial);
   (IsLarge(entry->bytes) ? large_bytes_ : live_bytes_) -= entry->bytes;
-  if (entry->was_offered && OrderedNothing(result.status().code())) {
+  if (entry->offers > 0 && OrderedNothing(result.status().code())) {
     result = Status(Code::kUnavailable, result.status().message());
   }
   if (result.ok()) ++context_.counters.submissions_acknowledged;

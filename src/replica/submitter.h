@@ -62,9 +62,9 @@ class Submitter {
     std::size_t bytes = 0;
     bool anonymous = false;  // Its sender gave no request id.
     enum class Stage : std::uint8_t { kUnsent, kOffered, kPlaced, kDecided } stage = Stage::kUnsent;
-    bool was_offered = false;
-    bool with_clerk = false;  // Or being traced.
-    bool searched = false;    // For a whole block: its history was searched a moment ago.
+    std::uint32_t offers = 0;  // Those that a stub may have ordered.
+    bool with_clerk = false;   // Or being traced.
+    bool searched = false;     // For a whole block: its history was searched a moment ago.
     Time offer_at = Time::min();
 
     bool open() const { return stage != Stage::kDecided; }

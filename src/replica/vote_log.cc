@@ -10,6 +10,7 @@
 #include "disk/files.h"
 #include "disk/salvaging_disk.h"
 #include "log/log_files.h"
+#include "replica/window.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -99,7 +100,11 @@ void VoteRecord::Merge(const VoteRecord& later) {
 }
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
+  // A string that grew past a large block would be held twice while it moved.
+  std::size_t block_bytes = 0;
+  for (const auto& [version, vote] : record.voted) block_bytes += BlockBytes(*vote.block);
   std::string out;
+  out.reserve(block_bytes + block_bytes / 16);
   PutByte(out, 0);
   PutByte(out, kFormat);
   PutVarint(out, Number(record.term));

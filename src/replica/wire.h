@@ -175,7 +175,8 @@ struct Placements {
     // Version 0 refuses a whole block, because the stub cannot tell whether it is a retry.
     BlockId block;
     std::uint32_t first_index = 0;
-    bool shared = false;  // An earlier offer took this place.
+    bool shared = false;      // An earlier offer took this place.
+    bool over_limit = false;  // It is refused for good, since it costs more than a block may.
   };
   Term term{};
   std::uint64_t stream_id = 0;

@@ -103,10 +103,13 @@ class LedgerService final : public StatusService {
         replica_(*context.replica),
         reads_(RoomForReads(context.memory_bytes)),
         streams_(RoomForStreams(context.memory_bytes)) {
-    AddCall<v1::SubmitRequest, v1::SubmitReply>({.path = "/tallyfold.v1.Ledger/Submit",
-                                                 .right = Right::kSubmit,
-                                                 .kind = RequestKind::kSubmission},
-                                                std::bind_front(&LedgerService::Submit, this));
+    AddCall<v1::SubmitRequest, v1::SubmitReply>(
+        {.path = "/tallyfold.v1.Ledger/Submit",
+         .right = Right::kSubmit,
+         .kind = RequestKind::kSubmission,
+         .most_bytes = context.block_limit.most_bytes(),
+         .most_items = context.block_limit.most_keys() + kMaxBlockTransactions},
+        std::bind_front(&LedgerService::Submit, this));
     AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
     AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);

@@ -17,6 +17,7 @@ namespace tallyfold {
 struct ServiceContext {
   Replica* replica = nullptr;      // Null on an ordering stub, which has no ledger to answer from.
   std::uint64_t memory_bytes = 0;  // The bound on the whole process.
+  BlockLimit block_limit;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   // Empty unless the operator has allowed faults.

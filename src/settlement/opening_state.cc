@@ -28,11 +28,18 @@ constexpr std::uint64_t kBytesPerEntry = 160;
 // the first byte of each one's hash is kept, and the few that match a prefix are hashed again.
 class OpeningReader {
  public:
-  OpeningReader(std::string_view ledger_id, const OpeningState& opening) : opening_(opening) {
-    List(std::string(kLedgerKey), std::string(ledger_id));
+  OpeningReader(std::string_view ledger_id, const OpeningState& opening)
+      : opening_{.generated_accounts = opening.generated_accounts,
+                 .generated_balance = opening.generated_balance,
+                 .generated_records = opening.generated_records,
+                 .generated_record_bytes = opening.generated_record_bytes,
+                 .generated_names = opening.generated_names} {
+    listed_.reserve(1 + opening.accounts.size() + opening.records.size());
+    List(kLedgerKey, ledger_id);
     for (const auto& [name, balance] : opening.accounts)
       List(AccountKey(name), EncodeNumber(balance));
     for (const auto& [key, value] : opening.records) List(RecordKey(key), EncodeRecord(value));
+    std::ranges::sort(listed_, {}, &Listed::key_hash);
   }
 
   EntryList Read(const Prefix& prefix) {
@@ -41,10 +48,10 @@ class OpeningReader {
     std::ranges::sort(generated, {}, &Generated::key_hash);
 
     EntryList entries;
-    auto listed = listed_.lower_bound(prefix.bits);
+    auto listed = std::ranges::lower_bound(listed_, prefix.bits, {}, &Listed::key_hash);
     const auto add_listed_while = [&](const auto& wanted) {
-      for (; listed != listed_.end() && wanted(listed->first); ++listed) {
-        entries.Add(listed->first, listed->second.key, listed->second.value);
+      for (; listed != listed_.end() && wanted(listed->key_hash); ++listed) {
+        entries.Add(listed->key_hash, texts_[listed->text], texts_[listed->text + 1]);
       }
     };
     for (const Generated& entry : generated) {
@@ -59,17 +66,18 @@ class OpeningReader {
 
  private:
   struct Listed {
-    std::string key;
-    std::string value;
+    Hash key_hash;
+    std::size_t text = 0;  // Its key's place in texts_. Its value follows.
   };
   struct Generated {
     Hash key_hash;
     std::uint64_t number = 0;
   };
 
-  void List(std::string key, std::string value) {
-    const Hash key_hash = Sha256(key);
-    listed_[key_hash] = {std::move(key), std::move(value)};
+  void List(std::string_view key, std::string_view value) {
+    listed_.push_back({Sha256(key), texts_.size()});
+    texts_.Add(key);
+    texts_.Add(value);
   }
 
   void AddKey(ByteList& keys, std::uint64_t number) const {
@@ -130,8 +138,9 @@ class OpeningReader {
     return found;
   }
 
-  const OpeningState opening_;
-  std::map<Hash, Listed> listed_;
+  const OpeningState opening_;  // Without its lists.
+  std::vector<Listed> listed_;  // In order of hash.
+  ByteList texts_;
   std::once_flag indexed_;
   std::string first_bytes_;  // Written once, under indexed_.
 };
@@ -186,16 +195,19 @@ std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
   return value;
 }
 
-Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening) {
-  TF_TRY(CheckOpening(ledger_id, opening).During("the opening state"));
+std::size_t PrefixLengthOf(const OpeningState& opening, std::uint64_t more_accounts) {
   const std::uint64_t entry_bytes = kBytesPerEntry + opening.generated_names.digits;
   const std::uint64_t total_bytes =
-      (opening.generated_accounts + opening.accounts.size()) * entry_bytes +
+      (opening.generated_accounts + opening.accounts.size() + more_accounts) * entry_bytes +
       opening.generated_records * (entry_bytes + opening.generated_record_bytes);
+  return std::max<std::size_t>(kShardBits, std::bit_width(total_bytes / kPrefixBytes));
+}
+
+Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening) {
+  TF_TRY(CheckOpening(ledger_id, opening).During("the opening state"));
   auto reader = std::make_shared<OpeningReader>(ledger_id, opening);
   return GenesisState{
-      .prefix_length =
-          std::max<std::size_t>(kShardBits, std::bit_width(total_bytes / kPrefixBytes)),
+      .prefix_length = PrefixLengthOf(opening),
       .read = [reader](const Prefix& prefix) -> Result<EntryList> { return reader->Read(prefix); }};
 }
 

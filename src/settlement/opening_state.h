@@ -33,6 +33,9 @@ struct OpeningState {
 // Bytes that depend only on the seed, and do not compress.
 std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes);
 
+// The length of the prefixes that the state is read by, if it lists this many more accounts.
+std::size_t PrefixLengthOf(const OpeningState& opening, std::uint64_t more_accounts = 0);
+
 // Checks the limits, and that no listed name is also a generated one. It does little work until
 // the state is first read, and then takes one byte of memory for each generated key.
 Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening);

@@ -100,13 +100,14 @@ def test_far_too_many_items_are_refused_before_they_are_parsed(node):
         ("Ledger/GetBatch", pb.GetBatchRequest(keys=[{"account": "a"}])),
         ("Ledger/Submit", pb.SubmitRequest(transactions=[{"open": {"account": "a"}}])),
     ]:
-        error = refusal(node.channel, method, one.SerializeToString() * 5_000_000)
+        error = refusal(node.channel, method, one.SerializeToString() * 3_000_000)
         assert error.details().startswith("invalid: a request holds at most")
     node.check_peak()
 
 
 @pytest.mark.parametrize("connections", [1, 4])
-def test_every_one_of_the_largest_requests_gets_its_turn(node, connections):
+def test_every_one_of_the_largest_requests_gets_its_turn(make_cluster, connections):
+    node = Connection(make_cluster("--memory", 2 * BOUND, validators=1))
     batch = pb.GetBatchRequest(keys=[{"account": "a" * 4096}] * 10_000).SerializeToString()
 
     def send(client, channel):

@@ -36,9 +36,9 @@ Status VisitPiece(std::string_view piece, const BlockSpool::Visitor& visit) {
 
 }  // namespace
 
-Result<BlockSpool> BlockSpool::Read(const std::string& path) {
+Result<BlockSpool> BlockSpool::Read(const std::string& path, std::size_t max_line_keys) {
   TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(path));
-  BlockFileReader reader(*input);
+  BlockFileReader reader(*input, max_line_keys);
   BlockSpool spool;
   Sha256Stream hash;
   for (;;) {

@@ -16,7 +16,7 @@ namespace tallyfold {
 // thread at a time may use it.
 class BlockSpool {
  public:
-  static Result<BlockSpool> Read(const std::string& path);
+  static Result<BlockSpool> Read(const std::string& path, std::size_t max_line_keys);
 
   // SHA-256 of the transactions, however they were spelled or split into lines.
   const Hash& hash() const { return hash_; }

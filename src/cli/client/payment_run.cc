@@ -25,9 +25,11 @@ Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).val
 
 }  // namespace
 
-PaymentRun::PaymentRun(ClientOptions options, ProvedLedger& ledger, Start start)
+PaymentRun::PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockLimit& limit,
+                       Start start)
     : client_(std::move(options)),
       ledger_(ledger),
+      batch_cost_bytes_(limit.shared_cost_bytes()),
       start_(std::move(start)),
       newest_block_(start_.version) {}
 
@@ -43,6 +45,9 @@ Status PaymentRun::SendBlock(const ByteList& transactions) {
 }
 
 Status PaymentRun::Add(std::string_view transaction) {
+  const std::uint64_t cost_bytes = CostOf(transaction).memory_bytes;
+  if (!waiting_.empty() && waiting_cost_bytes_ + cost_bytes > batch_cost_bytes_) TF_TRY(Finish());
+  waiting_cost_bytes_ += cost_bytes;
   waiting_.Add(transaction);
   const bool is_full =
       waiting_.size() >= kBatchTransactions || waiting_.bytes().size() >= kBatchBytes;
@@ -51,6 +56,7 @@ Status PaymentRun::Add(std::string_view transaction) {
 
 Status PaymentRun::Finish() {
   const ByteList transactions = std::exchange(waiting_, {});
+  waiting_cost_bytes_ = 0;
   TF_ASSIGN(const std::vector<bool> used, AreUsed(transactions));
   Status status;
   for (std::size_t index = 0; index < transactions.size() && status.ok();) {

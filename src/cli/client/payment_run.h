@@ -25,7 +25,7 @@ class PaymentRun {
     std::string client;      // The name that the run numbers under.
     std::uint64_t used = 0;  // Its last sequence at that version. They were used for this content.
   };
-  PaymentRun(ClientOptions options, ProvedLedger& ledger, Start start);
+  PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockLimit& limit, Start start);
 
   // Makes them exactly one version.
   Status SendBlock(const ByteList& transactions);
@@ -50,9 +50,11 @@ class PaymentRun {
 
   Client client_;
   ProvedLedger& ledger_;
+  const std::uint64_t batch_cost_bytes_;
   const Start start_;
   Version newest_block_;
   std::uint64_t first_held_ = 1;  // Of the run's own numbers.
+  std::uint64_t waiting_cost_bytes_ = 0;
   ByteList waiting_;
   std::string lines_;  // Reported, and not yet printed.
   Tally tally_;

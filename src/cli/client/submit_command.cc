@@ -44,7 +44,8 @@ Status ForEachNumbered(BlockSpool& spool, std::string_view client,
 }
 
 // Returns how many transactions will be numbered under the client's name.
-Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client) {
+Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
+                                     const BlockLimit& limit) {
   std::uint64_t count = 0;
   bool numbered_by_hand = false;
   const auto check = [&](std::string_view bytes) -> Status {
@@ -55,6 +56,7 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client)
     } else if (transaction.sender->client == client) {
       numbered_by_hand = true;
     }
+    TF_TRY(limit.Check(CostOf(EncodeTransaction(transaction))));
     if (!numbered_by_hand || count == 0) return {};
     return Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
                  Quote(client));
@@ -93,20 +95,24 @@ Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun
   });
 }
 
-Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger) {
+Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
+                    const BlockLimit& limit) {
+  TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
+    return limit.Check(CostOf(block)).During(fmt::format("line {}", line_number));
+  }));
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
-  PaymentRun run(nodes, ledger, {.version = newest.version});
+  PaymentRun run(nodes, ledger, limit, {.version = newest.version});
   return spool.ForEach([&](const ByteList& block, std::size_t line_number) {
     return run.SendBlock(block).During(fmt::format("line {}", line_number));
   });
 }
 
 Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
-                      const ClientOptions& nodes, ProvedLedger& ledger) {
+                      const ClientOptions& nodes, ProvedLedger& ledger, const BlockLimit& limit) {
   const bool is_default_name = arguments.client.empty();
   const std::string name = is_default_name ? ToHex(spool.hash()) : arguments.client;
   TF_TRY(CheckName("client", name));
-  const Result<std::uint64_t> count = CheckNumbering(spool, name);
+  const Result<std::uint64_t> count = CheckNumbering(spool, name, limit);
   TF_TRY(count.status().During(arguments.file));
 
   const std::string_view view = name;
@@ -120,7 +126,7 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
   // The default name fixes the content.
   if (start.used > 0 && !is_default_name) TF_TRY(CheckEarlierUse(spool, ledger, start));
 
-  PaymentRun run(nodes, ledger, start);
+  PaymentRun run(nodes, ledger, limit, start);
   Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
   if (status.ok()) status = run.Finish();
   const PaymentRun::Tally& tally = run.tally();
@@ -144,18 +150,21 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
 
 Status Submit(const SubmitArguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file));
+  const BlockLimit limit = target.network.block_limit();
+  // Without --as-blocks a line may be sent in parts, so a small network does not shorten it.
+  const std::uint64_t line_keys = std::max(limit.most_keys(), BlockLimit().most_keys());
+  TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file, line_keys));
   target.client.patience = arguments.target.timeout;
   target.client.outlast_outages = true;
   target.client.hedge = true;
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
-  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger);
+  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger, limit);
   if (!arguments.client.empty()) {
     fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
   }
-  return SubmitBlocks(spool, nodes, ledger);
+  return SubmitBlocks(spool, nodes, ledger, limit);
 }
 
 }  // namespace

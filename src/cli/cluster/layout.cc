@@ -145,6 +145,7 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   Network network;
   if (!shape.ledger_id.empty()) network.ledger_id = shape.ledger_id;
   TF_TRY(CheckName("ledger", network.ledger_id));
+  network.least_memory_bytes = shape.memory_bytes == 0 ? kDefaultMemoryBytes : shape.memory_bytes;
   network.opening.generated_accounts = shape.accounts.value_or(0);
   network.opening.generated_records = shape.records.value_or(0);
   network.opening.generated_names.digits = shape.name_digits;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "cli/config/storage_checks.h"
 #include "cli/process.h"
 
@@ -91,6 +92,18 @@ Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
   // The last part is for replies and pending submissions, whose limits grow with the bound.
   const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections + share / 12;
   return std::max(share - std::min(share, serving), kLeastEngineBytes);
+}
+
+Result<BlockLimit> BlockLimitOf(const MemberSetup& setup) {
+  const std::uint64_t own_bytes = setup.config.memory_bytes;
+  const BlockLimit limit = setup.network.block_limit();
+  if (own_bytes >= limit.least_memory_bytes()) return limit;
+  if (!setup.network.least_memory_bytes) return BlockLimit(own_bytes);
+  return Error(Code::kInvalid,
+               "{} of memory is too little for this network's blocks: {} needs {} or more, which "
+               "is least_memory in {}",
+               FormatSize(own_bytes), setup.config.name, FormatSize(limit.least_memory_bytes()),
+               setup.config.genesis.string());
 }
 
 Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {

@@ -27,4 +27,8 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
 // What is left for the engine of a process that also serves its peers and clients.
 Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup);
 
+// The limit that this member holds blocks to. kInvalid if it has less memory than the genesis asks
+// for. Where the genesis is silent, a small member takes no block that it could not commit itself.
+Result<BlockLimit> BlockLimitOf(const MemberSetup& setup);
+
 }  // namespace tallyfold

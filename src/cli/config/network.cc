@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/config/toml_file.h"
+#include "cli/process.h"
 #include "rpc/identity.h"
 #include "settlement/transaction.h"
 
@@ -85,21 +86,7 @@ OpeningState ReadOpening(TomlTable table) {
   table.Read("generated_records", opening.generated_records);
   table.ReadSize("generated_record_size", opening.generated_record_bytes);
   table.Read("generated_name_digits", opening.generated_names.digits);
-
-  TomlTable accounts = table.Table("accounts");
-  for (const std::string& name : accounts.Keys()) {
-    accounts.Check(name, CheckName("account", name));
-    accounts.Read(name, opening.accounts[name]);
-  }
-  TomlTable records = table.Table("records");
-  for (const std::string& key : records.Keys()) {
-    records.Check(key, CheckName("key", key));
-    std::string base64;
-    records.Read(key, base64);
-    const Result<std::string> value = FromBase64(base64);
-    records.Check(key, value.status());
-    if (value.ok()) opening.records[key] = *value;
-  }
+  ReadOpeningLists(table, opening);
   return opening;
 }
 
@@ -137,23 +124,33 @@ std::size_t Network::Count(Role role) const {
   return static_cast<std::size_t>(std::ranges::count(members, role, &Member::role));
 }
 
+BlockLimit Network::block_limit() const {
+  return BlockLimit(least_memory_bytes.value_or(BlockLimit::kUsualMemoryBytes));
+}
+
 Result<Genesis> Network::ToGenesis() const {
-  Genesis genesis{.ledger_id = ledger_id};
+  Genesis genesis{.ledger_id = ledger_id, .block_limit = block_limit()};
   for (const Member& member : members) {
     if (member.role == Role::kValidator) genesis.validators.push_back(*member.key);
     if (member.role == Role::kStub) genesis.stubs.push_back(*member.key);
   }
   TF_TRY(CheckGenesis(genesis));
-  TF_ASSIGN(genesis.state, MakeGenesisState(ledger_id, opening));
+  TF_ASSIGN(genesis.state, long_lists.MakeState(ledger_id, opening));
   return genesis;
 }
 
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
   Network network;
   MemberReader reader(network.members);
-  TF_ASSIGN(TomlTable genesis_file, TomlTable::Load(genesis));
+  TF_ASSIGN(std::string text, ReadLocalFile(genesis));
+  network.long_lists = LongLists(genesis, text);
+  TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
   genesis_file.Read("ledger", network.ledger_id);
   genesis_file.Check("ledger", CheckName("ledger", network.ledger_id));
+  if (genesis_file.Has("least_memory")) {
+    genesis_file.ReadSize("least_memory", network.least_memory_bytes.emplace());
+    genesis_file.Check("least_memory", EngineMemory(*network.least_memory_bytes).status());
+  }
   network.opening = ReadOpening(genesis_file.Table("opening"));
   reader.ReadAll(genesis_file, Role::kValidator);
   reader.ReadAll(genesis_file, Role::kStub);
@@ -182,6 +179,8 @@ std::string FormatGenesis(const Network& network) {
       R"(# What every member and client of this ledger trusts. The ledger id, the opening state, and the
 # validators' public keys and their order are fixed for good. Addresses and certificates may change.
 ledger = {}
+# No member starts with less memory, and no block is ordered that needs more. It may change.
+least_memory = {}
 
 [opening]
 # Accounts and records for load tests. With no digits they are named n0000000000 and up.
@@ -191,8 +190,9 @@ generated_records = {}
 generated_record_size = {}
 generated_name_digits = {}
 {}{})",
-      TomlString(network.ledger_id), opening.generated_accounts, opening.generated_balance,
-      opening.generated_records, opening.generated_record_bytes, opening.generated_names.digits,
+      TomlString(network.ledger_id), SizeText(network.block_limit().least_memory_bytes()),
+      opening.generated_accounts, opening.generated_balance, opening.generated_records,
+      opening.generated_record_bytes, opening.generated_names.digits,
       FormatMembers(network, Role::kValidator), FormatMembers(network, Role::kStub));
 }
 

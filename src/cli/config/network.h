@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/config/opening_lists.h"
 #include "cli/local_files.h"
 #include "replica/genesis.h"
 #include "rpc/membership.h"
@@ -21,11 +22,15 @@ std::string_view RoleName(Role role);
 struct Network {
   std::string ledger_id{kDefaultLedgerId};
   OpeningState opening;
+  LongLists long_lists;  // The rest of the opening state.
+  // What every member must have, which sets the limit on a block. A genesis need not say.
+  std::optional<std::uint64_t> least_memory_bytes;
   std::vector<Member> members;  // Indexed by NodeId.
 
   Result<NodeId> Find(std::string_view name) const;
   std::vector<Endpoint> Endpoints() const;
   std::size_t Count(Role role) const;
+  BlockLimit block_limit() const;
   Result<Genesis> ToGenesis() const;
 };
 

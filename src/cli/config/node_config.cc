@@ -136,12 +136,6 @@ std::string Text(const std::vector<Path>& paths) {
 }
 
 // Exact, where FormatSize would round.
-std::string SizeText(std::uint64_t bytes) {
-  if (bytes % (1 << 30) == 0) return fmt::format("\"{}GiB\"", bytes >> 30);
-  if (bytes % (1 << 20) == 0) return fmt::format("\"{}MiB\"", bytes >> 20);
-  return std::to_string(bytes);
-}
-
 // A key that is not set appears as a comment, with an example.
 std::string Line(std::string_view key, bool set, const std::string& value,
                  std::string_view example) {

@@ -215,6 +215,12 @@ Status TomlTable::Finish() const {
   return file.missing_key;
 }
 
+std::string SizeText(std::uint64_t bytes) {
+  if (bytes % (1 << 30) == 0) return fmt::format("\"{}GiB\"", bytes >> 30);
+  if (bytes % (1 << 20) == 0) return fmt::format("\"{}MiB\"", bytes >> 20);
+  return std::to_string(bytes);
+}
+
 std::string TomlString(std::string_view text) {
   std::ostringstream out;
   out << toml::toml_formatter(toml::value<std::string>(std::string(text)),

@@ -64,5 +64,7 @@ class TomlTable {
 
 // The text as a TOML string, quotes included.
 std::string TomlString(std::string_view text);
+// The size as a TOML value that ReadSize reads back exactly.
+std::string SizeText(std::uint64_t bytes);
 
 }  // namespace tallyfold

@@ -74,10 +74,20 @@ class MemberProcess {
       runtime_.Log(Severity::kError,
                    dates.During("members and clients will refuse this one").message());
     }
-    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer() : StartReplica());
+    TF_ASSIGN(Genesis genesis, setup_.network.ToGenesis());
+    TF_ASSIGN(const BlockLimit limit, BlockLimitOf(setup_));
+    if (limit.least_memory_bytes() < genesis.block_limit.least_memory_bytes()) {
+      runtime_.Log(Severity::kWarning,
+                   "members with more memory may take blocks that this one cannot commit: set "
+                   "least_memory in every genesis file");
+    }
+    genesis.block_limit = limit;
+    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis))
+                                               : StartReplica(std::move(genesis)));
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
+                           .block_limit = limit,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); }};
     if (faults_) {
@@ -124,10 +134,10 @@ class MemberProcess {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
   }
 
-  Status StartReplica() {
+  Status StartReplica(Genesis genesis) {
     const NodeConfig& config = setup_.config;
     ReplicaOptions options;
-    TF_ASSIGN(options.genesis, setup_.network.ToGenesis());
+    options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
@@ -142,10 +152,10 @@ class MemberProcess {
     return {};
   }
 
-  Status StartOrderer() {
+  Status StartOrderer(Genesis genesis) {
     const NodeConfig& config = setup_.config;
     OrdererOptions options;
-    TF_ASSIGN(options.genesis, setup_.network.ToGenesis());
+    options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.timing = config.timing;
@@ -156,7 +166,7 @@ class MemberProcess {
     for (std::uint32_t index = 0; index < members.size(); ++index) {
       if (!members[index].PassesOnSubmissions()) options.barred_from_offers.insert(NodeId{index});
     }
-    options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 8);
+    options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
     return {};
@@ -213,6 +223,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t signals = BlockSignals();
   TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
+  TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
   const LogSink log = NewMemberLog(setup.config.log_level,
                                    options.json_logs ? LogFormat::kJson : setup.config.log_format);

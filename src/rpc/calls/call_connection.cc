@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "base/text.h"
 #include "rpc/calls/grpc_text.h"
 #include "rpc/errors.h"
 
@@ -259,6 +260,13 @@ void CallConnection::OnPrefix(Stream& stream) {
     return Finish(stream.id, {grpc::UNIMPLEMENTED, "requests must not be compressed"});
   }
   stream.missing_bytes = reader.ReadFixed32();
+  if (const std::size_t most = stream.route->method.most_bytes; stream.missing_bytes > most) {
+    return Refuse(
+        stream,
+        Error(Code::kInvalid,
+              "the request is larger than {}, the most that this network's least memory allows",
+              FormatSize(most)));
+  }
   const RequestKind kind =
       stream.route->method.right == Right::kNone ? RequestKind::kPublic : stream.route->method.kind;
   auto arrival =

@@ -15,7 +15,6 @@ using google::protobuf::FieldDescriptor;
 
 // Above every legal request. No request's messages nest within themselves, so the depth is bounded.
 constexpr std::size_t kMostOuterItems = kMaxBlockTransactions;
-constexpr std::size_t kMostItems = 8'000'000;
 
 struct Items {
   std::size_t outer = 0;  // In the request's own lists.
@@ -50,22 +49,23 @@ bool CountItems(std::string_view bytes, const Descriptor& type, bool is_outer, I
   return true;
 }
 
-Status CheckItems(std::string_view bytes, const Descriptor& type) {
+Status CheckItems(std::string_view bytes, const Descriptor& type, std::size_t most_items) {
   Items items;
   if (bytes.size() <= kSmallRequestBytes) return {};
   if (!CountItems(bytes, type, true, items)) {
     return Error(Code::kInternal, "the request cannot be parsed");
   }
-  if (items.outer <= kMostOuterItems && items.all <= kMostItems) return {};
+  if (items.outer <= kMostOuterItems && items.all <= most_items) return {};
   return Error(Code::kInvalid, "a request holds at most {} items in a list, and {} in all",
-               kMostOuterItems, kMostItems);
+               kMostOuterItems, most_items);
 }
 
 }  // namespace
 
-Status ParseRequest(std::string& bytes, google::protobuf::Message& request) {
+Status ParseRequest(std::string& bytes, google::protobuf::Message& request,
+                    std::size_t most_items) {
   const std::string taken = std::exchange(bytes, {});
-  TF_TRY(CheckItems(taken, *request.GetDescriptor()));
+  TF_TRY(CheckItems(taken, *request.GetDescriptor(), most_items));
   if (request.ParseFromString(taken)) return {};
   return Error(Code::kInternal, "the request cannot be parsed");
 }

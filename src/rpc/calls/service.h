@@ -14,9 +14,13 @@
 
 namespace tallyfold {
 
+// Above every legal read.
+inline constexpr std::size_t kMostRequestItems = 500'000;
+
 // Empties `bytes`. A small entry of a list grows tenfold when it is parsed, so a request with far
 // too many is refused before that.
-Status ParseRequest(std::string& bytes, google::protobuf::Message& request);
+Status ParseRequest(std::string& bytes, google::protobuf::Message& request,
+                    std::size_t most_items = kMostRequestItems);
 
 // The replies of most calls are messages. A handler that must keep a claim until its reply has left
 // fills in an OutgoingMessage itself.
@@ -32,6 +36,9 @@ class Service {
     const char* path = nullptr;
     Right right = Right::kRead;  // Checked before any of the request is read.
     RequestKind kind = RequestKind::kQuestion;
+    // Beyond these a request is refused unread, or unparsed. Its kind has a limit on bytes too.
+    std::size_t most_bytes = SIZE_MAX;
+    std::size_t most_items = kMostRequestItems;
   };
 
   enum class Manner : std::uint8_t {
@@ -74,9 +81,10 @@ class Service {
   template <typename Request>
   void Add(const Method& method, Manner manner,
            std::function<void(const std::shared_ptr<ServerCall>&, Request&)> handle) {
-    const auto serve = [handle](const std::shared_ptr<ServerCall>& call, std::string& bytes) {
+    const auto serve = [handle, method](const std::shared_ptr<ServerCall>& call,
+                                        std::string& bytes) {
       Request request;
-      const Status parsed = ParseRequest(bytes, request);
+      const Status parsed = ParseRequest(bytes, request, method.most_items);
       if (!parsed.ok()) return call->Finish(parsed);
       handle(call, request);
     };

@@ -11,6 +11,8 @@ namespace {
 
 // The start of a frame is read once and kept, since it holds the index, or all of a small frame.
 constexpr std::uint64_t kFirstReadBytes = 8 << 10;
+// Below this the copy costs little, and lets the stores' own threads do the compressing.
+constexpr std::size_t kLeastPackedBytes = 4 << 20;
 
 }  // namespace
 
@@ -44,6 +46,25 @@ void Ledger::Stage(LedgerVersion version) {
                       [this, part, shared] { return shared->EncodeFrame(part, codec_); });
   }
   cache_.Add(shared);
+}
+
+std::optional<RecordFrames> Ledger::PackIfLarge(const ExecutedBlock& block) {
+  const std::size_t bytes = block.transactions->bytes().size() + block.events->bytes().size() +
+                            block.write_sets->bytes().size();
+  if (bytes <= std::max<std::size_t>(options_.cache_bytes, kLeastPackedBytes)) return std::nullopt;
+  return RecordFrames{codec_.Encode(std::array{block.transactions}),
+                      codec_.Encode(std::array{block.outcomes, block.events}),
+                      codec_.Encode(std::array{block.write_sets})};
+}
+
+void Ledger::StagePacked(const LedgerVersion& version, RecordFrames frames) {
+  for (const LedgerPart part : kLedgerParts) {
+    std::string frame = IndexOf(part) < frames.size() ? std::move(frames[IndexOf(part)])
+                                                      : version.EncodeFrame(part, codec_);
+    store(part).Stage(version.summary.header.version,
+                      [frame = std::move(frame)]() mutable { return std::move(frame); });
+  }
+  cache_.Skip(version.summary);
 }
 
 Result<VersionSummary> Ledger::Summary(Version version) {

@@ -55,6 +55,11 @@ class Ledger {
   Result<Frontier> Resume(const Header& header);
   // Stages the next version in all five stores.
   void Stage(LedgerVersion version);
+  // A block too large for the cache is compressed straight from its owner's lists, which spares a
+  // copy of them. Gives nothing for any other. Any thread may call it.
+  std::optional<RecordFrames> PackIfLarge(const ExecutedBlock& block);
+  // The same as Stage for a version whose records are in `frames` instead.
+  void StagePacked(const LedgerVersion& version, RecordFrames frames);
 
   Result<VersionSummary> Summary(Version version);
   Result<Hash> StateRoot(Version version);

@@ -21,6 +21,13 @@ void LedgerCache::Add(std::shared_ptr<const LedgerVersion> version) {
   }
 }
 
+void LedgerCache::Skip(const VersionSummary& summary) {
+  AddSummary(summary);
+  const std::lock_guard lock(mutex_);
+  newest_.clear();
+  newest_bytes_ = 0;
+}
+
 std::shared_ptr<const LedgerVersion> LedgerCache::Find(Version version) const {
   const std::lock_guard lock(mutex_);
   if (newest_.empty()) return nullptr;

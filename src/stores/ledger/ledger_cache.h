@@ -19,6 +19,8 @@ class LedgerCache {
 
   // Takes the version after the last one added.
   void Add(std::shared_ptr<const LedgerVersion> version);
+  // Stands in for Add of a version that is too large to keep. The older ones go too.
+  void Skip(const VersionSummary& summary);
   std::shared_ptr<const LedgerVersion> Find(Version version) const;
 
   void AddSummary(const VersionSummary& summary);

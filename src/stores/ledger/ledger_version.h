@@ -34,6 +34,9 @@ auto ListsOf(LedgerPart part, Records& records) {
   return Lists{part == LedgerPart::kTransactions ? &records.transactions : &records.write_sets};
 }
 
+// The frames of the record stores, in the order of kRecordParts.
+using RecordFrames = std::array<std::string, kRecordParts.size()>;
+
 // All that the five stores hold for one version, before compression.
 struct LedgerVersion {
   VersionSummary summary;

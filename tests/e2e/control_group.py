@@ -1,0 +1,65 @@
+"""Real control groups, made inside the one that the tests run in."""
+
+import contextlib
+import subprocess
+import uuid
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE_SECONDS, wait_for
+
+MOUNT = Path("/sys/fs/cgroup")
+
+
+def own_group(controller):
+    """Gives the directory, and whether it is of the kernel's first interface."""
+    lines = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines()]
+    for _, controllers, path in lines:
+        if controller in controllers.split(","):
+            return MOUNT / controllers / path.lstrip("/"), True
+    return MOUNT / lines[-1][2].lstrip("/"), False
+
+
+class ControlGroup:
+    def __init__(self, directory):
+        self.directory = directory
+
+    def run(self, *arguments, code=0, input=""):
+        """Runs the program in the group, where whatever it starts stays."""
+        join = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.directory / "cgroup.procs"]
+        result = subprocess.run(
+            [*join, BINARY, *map(str, arguments)],
+            input=input,
+            capture_output=True,
+            text=True,
+            timeout=2 * PATIENCE_SECONDS,
+        )
+        assert result.returncode == code, (arguments, result.returncode, result.stderr)
+        return result
+
+    def remove(self):
+        wait_for(lambda: not (self.directory / "cgroup.procs").read_text(), "the group to empty")
+        self.directory.rmdir()
+
+
+@contextlib.contextmanager
+def memory_group(limit_bytes):
+    """Skips the test where no such group can be made."""
+    if b"libjemalloc" not in BINARY.read_bytes():
+        pytest.skip("a sanitizer adds memory")
+    parent, is_first = own_group("memory")
+    group = ControlGroup(parent / f"tallyfold-{uuid.uuid4().hex}")
+    limit, swap = ("limit_in_bytes", "swappiness") if is_first else ("max", "swap.max")
+    try:
+        group.directory.mkdir()
+    except OSError as error:
+        pytest.skip(f"cannot make a control group: {error}")
+    try:
+        if not (group.directory / f"memory.{limit}").exists():
+            pytest.skip("a new control group has no memory controller")
+        (group.directory / f"memory.{limit}").write_text(str(limit_bytes))
+        with contextlib.suppress(OSError):
+            (group.directory / f"memory.{swap}").write_text("0")
+        yield group
+    finally:
+        group.remove()

@@ -1,0 +1,181 @@
+"""Blocks above the network's limit are refused, and those below it commit within the bound."""
+
+import random
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+from control_group import memory_group
+from harness import INVALID, block_lines, open_account, tallyfold
+from tallyfold.v1 import ledger_pb2 as pb
+from test_readers import MIB, Connection, insist
+
+BOUND = 512 * MIB
+
+
+def tiny_puts(count, prefix=""):
+    return [
+        pb.Transaction(write={"puts": [{"key": f"{prefix}{i:x}"} for i in range(first, end)]})
+        for first in range(0, count, 100_000)
+        for end in [min(first + 100_000, count)]
+    ]
+
+
+def largest_values(prefix):
+    rng = random.Random(prefix)
+    return [
+        pb.Transaction(
+            write={"puts": [{"key": f"{prefix}{i}", "value": rng.randbytes(4 * MIB - 8)}]}
+        )
+        for i in range(16)
+    ]
+
+
+def longest_keys(prefix):
+    rng = random.Random(prefix)
+    return [
+        pb.Transaction(write={"puts": [{"key": rng.randbytes(2048).hex()} for _ in range(1000)]})
+        for _ in range(10)
+    ]
+
+
+def refusal(node, transactions):
+    with pytest.raises(grpc.RpcError) as raised:
+        node.call("Submit", transactions=transactions)
+    assert raised.value.details().startswith("invalid: ")
+    return raised.value.details()
+
+
+def set_least_memory(genesis, line):
+    genesis.write_text(re.sub(r"(?m)^least_memory = .*", line, genesis.read_text()))
+
+
+@pytest.fixture
+def confine(cleanup):
+    """Starts members again, each in a control group of the bound. Gives a check that none died."""
+
+    def confine(cluster, names):
+        for name in names:
+            cluster.stop(name)
+            group = cleanup.enter_context(memory_group(BOUND))
+            cleanup.callback(cluster.manage, "stop", name, code=None)
+            group.run("cluster", "start", "--dir", cluster.directory, name)
+        cluster.converge()
+        pids = [cluster.pid(name) for name in names]
+
+        def check():
+            assert [cluster.pid(name) for name in names] == pids
+            for name, pid in zip(names, pids, strict=True):
+                with open(f"/proc/{pid}/status") as status:
+                    print(name, int(status.read().split("VmHWM:")[1].split()[0]) >> 10, "MiB")
+
+        return check
+
+    return confine
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        largest_values,
+        longest_keys,
+        pytest.param(lambda prefix: tiny_puts(740_000, prefix), id="tiny_puts"),
+    ],
+)
+def test_the_dearest_blocks_commit_within_the_bound_when_sent_at_once(make_cluster, confine, make):
+    cluster = make_cluster("--memory", BOUND, validators=1)
+    check = confine(cluster, ["v0", "stub0", "stub1"])
+
+    def send(prefix):
+        node, block = Connection(cluster), make(prefix)
+        fields = {"as_block": True, "after_version": 0, "request_id": ord(prefix)}
+        return insist(lambda: node.call("Submit", transactions=block, **fields)).version
+
+    with ThreadPoolExecutor(3) as threads:
+        assert sorted(threads.map(send, "abc")) == [1, 2, 3]
+    check()
+
+
+def test_millions_of_tiny_puts_are_refused_within_the_bound(make_cluster, confine):
+    cluster = make_cluster("--memory", BOUND, validators=1)
+    check = confine(cluster, ["v0"])
+    node = Connection(cluster)
+    assert "holds at most" in refusal(node, tiny_puts(100_000) * 60)
+    assert "over the limit of 512.0 MiB" in refusal(node, tiny_puts(100_000) * 9)
+    assert node.put("after", b"v").version == 1
+    check()
+
+
+def test_a_member_with_too_little_memory_says_how_much_it_needs(make_cluster):
+    cluster = make_cluster("--memory", "256MiB", validators=1)
+    cluster.down()
+    for name in ("v0", "stub0"):
+        config = cluster.directory / name / "node.toml"
+        refused = tallyfold("node", "--config", config, "--memory", "255MiB", code=INVALID)
+        assert "needs 256.0 MiB or more" in refused.stderr
+
+
+def test_a_genesis_that_names_no_memory_still_runs_small_members(make_cluster):
+    cluster = make_cluster("--memory", "128MiB", validators=1)
+    cluster.submit([[open_account("alice", 7)]])
+    root = cluster.converge()["state_root"]
+    cluster.down()
+    set_least_memory(cluster.directory / "genesis.toml", "")
+    cluster.up()
+    assert cluster.converge()["state_root"] == root
+    assert "over the limit of 128.0 MiB" in refusal(Connection(cluster), tiny_puts(150_000))
+
+
+def test_the_stub_refuses_what_a_node_with_another_genesis_passes_on(make_cluster):
+    cluster = make_cluster(validators=1)
+    set_least_memory(cluster.directory / "genesis.toml", 'least_memory = "128MiB"')
+    for stub in ("stub0", "stub1"):
+        cluster.stop(stub)
+    for stub in ("stub0", "stub1"):
+        cluster.start(stub)
+    cluster.submit([[open_account("before", 1)]])
+    node = Connection(cluster)
+    version = cluster.converge()["version"]
+    assert "ordering stub" in refusal(node, tiny_puts(150_000))
+    assert node.put("after", b"v").version == version + 1
+
+
+def test_blocks_above_a_lowered_limit_still_replay(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    assert Connection(cluster).call("Submit", transactions=tiny_puts(150_000)).version == 1
+    set_least_memory(cluster.directory / "genesis.toml", 'least_memory = "128MiB"')
+    cluster.start("f0")
+    assert cluster.converge()["version"] == 1
+
+
+def test_a_bound_above_the_control_groups_is_refused(make_cluster):
+    cluster = make_cluster(validators=1)
+    cluster.down()
+    with memory_group(256 * MIB) as group:
+        refused = group.run("node", "--config", cluster.directory / "v0/node.toml", code=INVALID)
+    assert "allows only 256.0 MiB" in refused.stderr
+
+
+def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path, base_port, adopt):
+    shape = ("--validators", 1, "--hosts", "127.0.0.1", "--base-port", base_port)
+    cluster = adopt(tallyfold("cluster", "plan", "--dir", tmp_path, *shape).stdout.strip())
+    genesis = cluster.directory / "genesis.toml"
+    accounts = "".join(f"holder-{i} = {i}\n" for i in range(300_000))
+    whole = f"{genesis.read_text()}[opening.accounts]\n{accounts}"
+    check = ("config", "check", "--config", cluster.directory / "v0/node.toml")
+    for mistake in ("holder-7 = 1", "late = -1"):
+        genesis.write_text(f"{whole}{mistake}\n")
+        assert f"line {len(whole.splitlines()) + 1}: " in tallyfold(*check, code=INVALID).stderr
+    genesis.write_text(whole)
+    cluster.up()
+    assert [cluster.balance(f"holder-{i}") for i in (0, 150_000, 299_999)] == [0, 150_000, 299_999]
+    with memory_group(64 * MIB) as group:
+        group.run(
+            "submit",
+            "--cluster",
+            cluster.directory,
+            "-",
+            input=block_lines([[open_account("a", 1)]]),
+        )
