@@ -60,7 +60,8 @@ class Service {
 
  protected:
   template <typename Request, typename Reply>
-  void AddCall(const Method& method, std::function<Status(ServerCall&, Request&, Reply&)> handle,
+  void AddCall(const Method& method,
+               const std::function<Status(ServerCall&, Request&, Reply&)>& handle,
                Manner manner = Manner::kBlocking) {
     Add<Request>(method, manner, [handle](const auto& call, Request& request) {
       Reply reply;
@@ -71,7 +72,7 @@ class Service {
 
   // The handler sends its replies with ServerCall::Write.
   template <typename Request>
-  void AddStream(const char* path, std::function<Status(ServerCall&, Request&)> handle) {
+  void AddStream(const char* path, const std::function<Status(ServerCall&, Request&)>& handle) {
     Add<Request>(
         {path, Right::kRead, RequestKind::kSubscription}, Manner::kBlocking,
         [handle](const auto& call, Request& request) { call->Finish(handle(*call, request)); });
@@ -80,7 +81,7 @@ class Service {
   // The handler finishes the call, then or later.
   template <typename Request>
   void Add(const Method& method, Manner manner,
-           std::function<void(const std::shared_ptr<ServerCall>&, Request&)> handle) {
+           const std::function<void(const std::shared_ptr<ServerCall>&, Request&)>& handle) {
     const auto serve = [handle, method](const std::shared_ptr<ServerCall>& call,
                                         std::string& bytes) {
       Request request;
