@@ -220,7 +220,7 @@ class MemoryDisk final : public Disk {
 
  private:
   static Status Missing(const std::string& path) {
-    return Error(Code::kNotFound, "{} does not exist", path);
+    return Error(Code::kNotFound, "{} does not exist", path).At({.file = path});
   }
 
   Result<std::shared_ptr<Inode>> Lookup(const std::string& path, bool directory) const {

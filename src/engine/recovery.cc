@@ -39,7 +39,13 @@ class Recovery {
       TF_ASSIGN(marker(), ChooseMarker());
     }
     if (marker().phase != Phase::kEmpty) TF_TRY(CheckIdentity());
-    TF_TRY(marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted());
+    const Status recovered = marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted();
+    // The volumes were there, so someone has just removed this, and the next try will make it
+    // again.
+    if (recovered.code() == Code::kNotFound && !recovered.location().file.empty()) {
+      return Status(Code::kIo, recovered.message()).At(recovered.location());
+    }
+    TF_TRY(recovered);
 
     RecoveryReport& report = result_.report;
     report.marker_copy_lost = result_.marker_files.copy_lost();

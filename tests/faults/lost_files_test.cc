@@ -106,6 +106,20 @@ TEST(LostFiles, NothingIsWrittenUnderTheMountPointOfAVolumeThatHasGone) {
   });
 }
 
+TEST(LostFiles, AFolderThatGoesDuringARepairIsNoLostVolume) {
+  CrashRig::Run(kDamaging, [](CrashRig& rig) {
+    ASSERT_OK(Booted(2)(rig));
+    const auto remove = [&] { ASSERT_OK(RemoveAll(rig.files(), PathOf("metadata"))); };
+    remove();
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation == Operations::kCreate && path.starts_with(PathOf("metadata/"))) remove();
+    };
+    EXPECT_TRUE(HasCode(rig.engine().Abort(), Code::kIo));
+    rig.observe = nullptr;
+    rig.RecoverAndCheck();
+  });
+}
+
 // A file of holes frees as little as one whose blocks a copy shares.
 TEST(LostFiles, AReserveThatWouldFreeNothingIsMadeAgain) {
   CrashRig::Run({}, [](CrashRig& rig) {
