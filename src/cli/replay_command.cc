@@ -11,6 +11,7 @@
 #include "cli/input.h"
 #include "cli/process.h"
 #include "cli/program.h"
+#include "disk/batch_reader.h"
 #include "replica/certificate.h"
 #include "replica/pipeline.h"
 #include "replica/window.h"
@@ -260,6 +261,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
 
   const auto runtime = NewRealRuntime(NewLogSink(Severity::kWarning));
   const auto disk = NewRealDisk();
+  LogHowReadsAreBatched(*runtime);
   TF_ASSIGN(const GenesisState opening, MakeGenesisState(genesis.ledger_id, {}));
   GenesisSource source(opening);
   TF_ASSIGN(const auto engine, OpenEngine({.directory = options.directory,

@@ -186,6 +186,25 @@ TEST(Restore, ShortOfTheNewestItNamesThatUnlessToldToGoBack) {
   });
 }
 
+TEST(Restore, ItAsksAboutWhatNoWholeBackupHoldsBeforeItDiscardsThat) {
+  Simulate(1, [&](Runtime& runtime) {
+    Chain chain(runtime);
+    TestNode node(runtime, 2);
+    ASSERT_OK(chain.CopyTo(node));
+    ASSERT_OK(Restore(node));
+    const auto before = Contents(node.disk(), "/data");
+    RestoreOptions options = RestoreOptionsOf(node, Version{3}, /*overwrite=*/true);
+    options.check_unsaved = [](const Unsaved& unsaved) {
+      return Error(Code::kDenied, "{} to {}", Number(unsaved.first), Number(unsaved.last));
+    };
+    ASSERT_OK(node.disk().FlipStoredBit("0006/history-"));
+    EXPECT_THAT(RestoreBackup(ContextOf(node), options).status().message(), HasSubstr("5 to 6"));
+    EXPECT_EQ(Contents(node.disk(), "/data"), before);
+    ASSERT_OK(chain.CopyTo(node));
+    EXPECT_OK(RestoreBackup(ContextOf(node), options));
+  });
+}
+
 class RestoreSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(RestoreSweep);
 
