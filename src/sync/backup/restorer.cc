@@ -182,7 +182,10 @@ class Restorer {
     if (start > data.floor) lose(data.floor, std::min(held, Previous(start)));
     lose(std::max(data.floor, Next(version_)), held);
     if (lost.empty()) return text;
-    return fmt::format("{}. It does not bring back versions {}", text, fmt::join(lost, " and "));
+    return fmt::format(
+        "{}. It does not bring back versions {}, which are lost unless another node or backup "
+        "holds them",
+        text, fmt::join(lost, " and "));
   }
 
   Result<Header> BuildUntilWhole() {
