@@ -81,3 +81,26 @@ def test_a_halt_record_still_halts_a_node(saved, make_cluster):
     cluster.wait_for_state("v2", "halted")
     shown = json.loads(cluster.run("halt", "show", "--node", "v2", "--json").stdout)
     assert shown.items() >= json.loads((saved / "halt/shown.json").read_text()).items()
+
+
+def test_only_a_new_directory_that_asks_is_in_the_draft_format(tmp_path):
+    def bench(data, *options):
+        size = ("--accounts", 5000, "--name-digits", 64, "--block", 100, "--seconds", 0.1)
+        tallyfold("bench", "--data", data, *size, *options)
+        tallyfold("verify", "--data", data)
+        return formats_of(data)
+
+    assert bench(tmp_path / "released") == [2, 2]
+    assert bench(tmp_path / "released", "--draft-format") == [2, 2]
+    assert bench(tmp_path / "draft", "--draft-format") == [3001, 3001]
+    assert bench(tmp_path / "draft") == [3001, 3001]
+
+
+def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
+    cluster = make_cluster("--draft-format", "--accounts", 5000, "--name-digits", 64)
+    cluster.run("load", "--seconds", 1, "--rate", 2000, "--read-rate", 1000)
+    cluster.run("get", "--prove", "account", "nobody")
+    data = cluster.directory / "v0/data"
+    cluster.down()
+    assert formats_of(data) == [3001, 3001]
+    tallyfold("verify", "--data", data)
