@@ -12,6 +12,7 @@
 #include "cli/host/fault_seams.h"
 #include "cli/host/log_writer.h"
 #include "cli/process.h"
+#include "disk/batch_reader.h"
 #include "rpc/grpc_library.h"
 #include "rpc/node_status.h"
 #include "rpc/services.h"
@@ -135,6 +136,7 @@ class MemberProcess {
   }
 
   Status StartReplica(Genesis genesis) {
+    LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
     ReplicaOptions options;
     options.genesis = std::move(genesis);
