@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import re
+import select
 import shutil
 import signal
 from pathlib import Path
@@ -12,7 +13,7 @@ from tallyfold.v1.status_pb2 import NodeStatus
 
 from .api import Connection
 from .program import Exit, Program, Result
-from .verdicts import PATIENCE_SECONDS, require, wait_for
+from .verdicts import PATIENCE_SECONDS, require
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
 FOLLOWER = "f0"
@@ -97,11 +98,16 @@ class Cluster:
                 os.kill(pid, number)
 
     def kill(self, *members: str) -> None:
-        self.send(signal.SIGKILL, *members)
-        self.wait_until_gone(*members)
-
-    def wait_until_gone(self, *members: str) -> None:
-        wait_for(lambda: not any(map(self.pid, members)), f"{members} to end")
+        """Returns once they have ended, which is a moment after they let go of their pid files."""
+        processes = []
+        for pid in filter(None, map(self.pid, members)):
+            with contextlib.suppress(ProcessLookupError):
+                processes.append(os.pidfd_open(pid))
+                signal.pidfd_send_signal(processes[-1], signal.SIGKILL)
+        for process in processes:
+            ended, _, _ = select.select([process], [], [], PATIENCE_SECONDS)
+            os.close(process)
+            require(ended, "progress", f"one of {members} does not end")
 
     def fault(self, member: str, command: str) -> None:
         self._program.insist("fault", *self.at(member), *command.split()).expect(Exit.OK)
