@@ -31,7 +31,7 @@ Result<bool> IsDirectory(Disk& disk, const std::string& path) {
 std::optional<std::string> NeededFor(const EngineOptions& options, Disk& disk,
                                      const std::optional<OverallMarker>& found,
                                      const std::string& name) {
-  const std::string folder = StoreFolderOf(options, name);
+  std::string folder = StoreFolderOf(options, name);
   if (found && found->store_directories.contains(name)) return folder;
   if (const auto facts = disk.Stat(folder); facts.ok() && facts->kind == PathFacts::Kind::kLink) {
     return folder;
