@@ -57,6 +57,9 @@ TEST_F(RealFiles, HolesAreNotOwned) {
 TEST_F(RealFiles, ALackOfDescriptorsIsAShortage) {
   const std::string path = PathOf("file");
   ASSERT_OK(WriteRawFile(*disk, path, "x"));
+  // The undefined-behaviour sanitizer needs a pipe the first time that it checks an object of each
+  // class, so an open fails once while there are descriptors to be had.
+  ASSERT_TRUE(HasCode(disk->Open(PathOf("absent"), OpenMode::kRead).status(), Code::kNotFound));
   rlimit usual{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
   const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};

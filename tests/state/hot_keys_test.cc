@@ -111,6 +111,7 @@ TEST_F(HotKeys, NeedNoReadsAndFewPagesEvenAfterARestart) {
     std::uint64_t reads = 0;
     for (std::size_t first = 0; first < kHotKeys; first += kHotKeysPerBlock) {
       std::vector<std::string> keys;
+      keys.reserve(kHotKeysPerBlock + cold_keys_per_block);
       for (std::size_t i = 0; i < kHotKeysPerBlock + cold_keys_per_block; ++i) {
         keys.push_back(Address(i < kHotKeysPerBlock ? first + i : next_cold++));
       }

@@ -77,7 +77,7 @@ class Cell {
 
   // The first cell of a bucket that is not bare.
   explicit Cell(const Bucket& bucket)
-      : next_(bucket.cells().data()), entries_(bucket.body().data(), 0) {
+      : next_(bucket.cells().data()), entries_(bucket.body().substr(0, 0)) {
     Read();
   }
 
