@@ -180,6 +180,9 @@ class Engine {
   virtual EngineStatistics statistics() const = 0;
   // Loads what a later block will touch. The hashes are ascending and distinct.
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
+  // Says that a later block will take about this much memory. If that is much, the caches of a live
+  // engine are emptied for it.
+  virtual Status MakeRoom(std::uint64_t bytes) = 0;
   // The engine's threads, which the caller may share for execution.
   virtual WorkerPool& workers() = 0;
 

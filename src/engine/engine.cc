@@ -44,6 +44,11 @@ class LocalEngine final : public Engine {
     return pass->stores->Watch(pass->stores->state().Prefetch(key_hashes));
   }
 
+  Status MakeRoom(std::uint64_t bytes) override {
+    TF_ASSIGN(const Gate::Pass pass, gate().Enter());
+    return pass->stores->state().MakeRoom(bytes);
+  }
+
   Result<Header> Initialize(const GenesisState& genesis) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
     TF_TRY(session->committer->error());

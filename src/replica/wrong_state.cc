@@ -32,6 +32,7 @@ class MisreadingState final : public State {
     return real_->LoadChunk(prefix, entries);
   }
   Result<Hash> FinishLoad() override { return real_->FinishLoad(); }
+  Status MakeRoom(std::uint64_t bytes) override { return real_->MakeRoom(bytes); }
   Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
     return real_->Prefetch(key_hashes);
   }

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "settlement/block_limit.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
@@ -306,6 +307,13 @@ Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, R
                        .write_sets = &execution.write_sets,
                        .updates = std::move(execution.updates)};
   return pending;
+}
+
+Status MakeRoomFor(Engine& engine, const Block& block) {
+  // Even if it is all keys, a block this small is not worth decoding once more.
+  constexpr std::size_t kSmallBlockBytes = 256 << 10;
+  if (block.transactions.bytes().size() <= kSmallBlockBytes) return {};
+  return engine.MakeRoom(CostOf(block.transactions).memory_bytes);
 }
 
 Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,

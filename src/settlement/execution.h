@@ -103,6 +103,9 @@ class Executor {
   std::deque<Written> recent_;
 };
 
+// Tells the engine what the block will cost. Call it before planning the block.
+Status MakeRoomFor(Engine& engine, const Block& block);
+
 // Prepares the next blocks as one run. See Engine::PrepareRun.
 Result<std::vector<AppliedBlock>> PrepareBlocks(
     Engine& engine, std::span<const PendingBlock* const> pending,

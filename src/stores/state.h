@@ -81,6 +81,8 @@ class State {
   // call. Hashes are ascending and distinct.
 
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
+  // As Engine::MakeRoom.
+  virtual Status MakeRoom(std::uint64_t /*bytes*/) { return {}; }
   virtual Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) = 0;
   // Stages the next version in all 17 stores and returns its root. It must not wait for a
   // version to be committed.

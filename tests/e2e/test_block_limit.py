@@ -1,5 +1,6 @@
 """Blocks above the network's limit are refused, and those below it commit within the bound."""
 
+import os
 import random
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +39,18 @@ def longest_keys(prefix):
         pb.Transaction(write={"puts": [{"key": rng.randbytes(2048).hex()} for _ in range(1000)]})
         for _ in range(10)
     ]
+
+
+def account_name(index, digits):
+    """As the genesis generates them."""
+    name, word, mask = "", index, (1 << 64) - 1
+    while len(name) < digits:
+        word = (word + 0x9E3779B97F4A7C15) & mask
+        word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9 & mask
+        word = (word ^ word >> 27) * 0x94D049BB133111EB & mask
+        word ^= word >> 31
+        name += f"{word:016x}"
+    return name or f"n{index:010}"
 
 
 def refusal(node, transactions):
@@ -179,3 +192,31 @@ def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path
             "-",
             input=block_lines([[open_account("a", 1)]]),
         )
+
+
+@pytest.mark.parametrize("digits", [0, 64])
+def test_the_most_transfers_commit_within_the_bound_over_a_large_state(
+    make_cluster, confine, digits
+):
+    accounts = int(os.environ.get("TALLYFOLD_LARGE_ACCOUNTS", 4_000_000))
+    named = ("--name-digits", digits) if digits else ()
+    cluster = make_cluster("--memory", BOUND, "--accounts", accounts, *named, validators=1)
+    check = confine(cluster, ["v0", "stub0", "stub1"])
+    node, rng = Connection(cluster), random.Random(1)
+    # Ordinary traffic fills the cache first.
+    cluster.run("load", "--seconds", 5, "--skew", "uniform", "--quiet")
+    for _ in range(2):
+        names = [account_name(rng.randrange(accounts), digits) for _ in range(200_000)]
+        block = [
+            {
+                "transfer": {"from": source, "to": target, "amount": 1},
+                "client": source,
+                "sequence": 1,
+            }
+            for source, target in zip(names[::2], names[1::2], strict=True)
+        ]
+        receipts = node.call("Submit", transactions=block, as_block=True).receipts
+        assert sum(receipt.outcome == pb.OUTCOME_OK for receipt in receipts) > 90_000
+    cluster.run("load", "--seconds", 3, "--skew", "uniform", "--quiet")
+    assert len(node.call("Submit", transactions=largest_values("v"), as_block=True).receipts) == 16
+    check()

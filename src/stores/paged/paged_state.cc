@@ -27,6 +27,15 @@ namespace {
 // Waking a worker costs about as much as this many keys do.
 constexpr std::size_t kUpdatesPerTask = 48;
 constexpr std::size_t kLookupsPerTask = 256;
+constexpr std::size_t kKeysPerTipRead = 1024;
+constexpr std::size_t kWideReadTasks = 4;
+// What a block holds in buckets for each key that it touches, or if it touches them all, for each
+// key of the state.
+constexpr std::uint64_t kBytesPerTouchedKey = 6 << 10;
+constexpr std::uint64_t kBytesPerRewrittenKey = 256;
+// A process has about this much beside its state for blocks, and at least the second.
+constexpr std::uint64_t kMemoryPerSpareByte = 3;
+constexpr std::uint64_t kLeastRoomBytes = 48 << 20;
 constexpr std::size_t kRecentCrowns = 64;
 constexpr std::uint64_t kMemoryPerMemoByte = 128;
 constexpr std::size_t kProofMemoBytes = 256 << 10;
@@ -102,6 +111,7 @@ class PagedState final : public State {
 
   Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
     auto pin = std::make_unique<PrefetchPin>();
+    if (IsTooWide(key_hashes.size())) return pin;
     const auto starts = ShardStarts(key_hashes, std::identity());
     TF_TRY(EachShard(
         [&](std::size_t index) {
@@ -122,17 +132,33 @@ class PagedState final : public State {
     return pin;
   }
 
+  Status MakeRoom(std::uint64_t bytes) override {
+    if (bytes <= std::max(options_.memory_bytes / kMemoryPerSpareByte, kLeastRoomBytes)) return {};
+    if (checkpointer_ == nullptr) return {};
+    // A state that is small beside the memory leaves room as it is.
+    std::uint64_t held_bytes = 0;
+    for (const auto& shard : shards_) held_bytes += shard->tree().summary().cached_bytes;
+    if (held_bytes + bytes <= options_.memory_bytes) return {};
+    return EachShard([this](std::size_t index) { return Evacuate(index); });
+  }
+
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
     std::vector<Value> values(key_hashes.size());
+    const bool too_wide = IsTooWide(key_hashes.size());
     const auto starts = ShardStarts(key_hashes, std::identity());
     TF_TRY(EachShard(
         [&](std::size_t index) {
-          return Settled(tip_, nullptr, nullptr, [&](StateView& view) {
-            return view.ReadTip(ShardPart(key_hashes, starts, index),
-                                ShardPart(std::span(values), starts, index));
-          });
+          for (std::size_t at = starts[index]; at < starts[index + 1]; at += kKeysPerTipRead) {
+            const std::size_t count = std::min(kKeysPerTipRead, starts[index + 1] - at);
+            TF_TRY(Settled(tip_, nullptr, nullptr, [&](StateView& view) {
+              return view.ReadTip(key_hashes.subspan(at, count),
+                                  std::span(values).subspan(at, count));
+            }));
+          }
+          if (too_wide) shards_[index]->tree().EmptyCache();
+          return Status();
         },
-        key_hashes.size() / kLookupsPerTask));
+        too_wide ? kWideReadTasks : key_hashes.size() / kLookupsPerTask));
     return values;
   }
 
@@ -150,10 +176,17 @@ class PagedState final : public State {
     TF_TRY(checkpointer_->WaitForRoom());
     std::vector<std::array<std::size_t, kShardCount + 1>> starts;
     std::size_t update_count = 0;
+    std::size_t widest = 0;
     for (const std::span<const Update> updates : run) {
       starts.push_back(ShardStarts(updates, &Update::key_hash));
       update_count += updates.size();
+      widest = std::max(widest, updates.size());
     }
+    // A block whose buckets do not fit goes through a few shards at a time, and leaves none behind.
+    const bool too_wide = IsTooWide(widest);
+    const std::size_t threads = too_wide ? options_.memory_bytes / kMemoryPerSpareByte /
+                                               (widest / kShardCount * kBytesPerTouchedKey)
+                                         : update_count / kUpdatesPerTask;
     std::vector<std::array<Subtree, kShardCount>> shard_roots(run.size());
     const Version end{Number(first) + run.size()};
     std::atomic_flag room_made;
@@ -167,10 +200,11 @@ class PagedState final : public State {
         if (!root.ok()) return Fail(shard.Blame(root.status()));
         shard_roots[i][*index] = *root;
       }
+      if (const Status room = too_wide ? Evacuate(*index) : Status(); !room.ok()) return Fail(room);
       shard_turns_->Pass(*index, end);
-      if (!room_made.test_and_set()) on_room();
+      if (!too_wide && !room_made.test_and_set()) on_room();
     };
-    options_.workers->ForEach(kShardCount, apply_to_a_shard, update_count / kUpdatesPerTask);
+    options_.workers->ForEach(kShardCount, apply_to_a_shard, threads);
     TF_TRY(shard_turns_->error());
 
     TF_ASSIGN(const std::size_t lane, crown_turns_->Take(first));
@@ -329,6 +363,19 @@ class PagedState final : public State {
   }
 
  private:
+  // Whether the buckets of so many keys, old and new, would take too much of the memory.
+  bool IsTooWide(std::size_t keys) const {
+    const std::uint64_t bytes =
+        std::min(keys * kBytesPerTouchedKey, key_count() * kBytesPerRewrittenKey);
+    return bytes > std::max(options_.memory_bytes / 2, kLeastRoomBytes);
+  }
+
+  Status Evacuate(std::size_t index) {
+    TF_TRY(checkpointer_->WriteDirty(index));
+    shards_[index]->tree().EmptyCache();
+    return {};
+  }
+
   // Some shards may now be ahead of others, so nothing more can be applied.
   void Fail(const Status& error) {
     shard_turns_->Fail(error);

@@ -9,9 +9,13 @@
 #include "base/check.h"
 #include "stores/paged/tree/prefetch.h"
 
+// Null unless the program uses jemalloc, which keeps freed pages for a while.
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, std::size_t*, void*, std::size_t);
+
 namespace tallyfold::paged {
 namespace {
 
+constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 constexpr std::size_t kHugePageBytes = 2 << 20;
 // Below this, partly used regions and slabs would be too much of the memory.
 constexpr std::size_t kLeastPooledBytes = 12 << 20;
@@ -70,6 +74,16 @@ void BlockPool::AddRegion() {
   for (std::size_t end = size_bytes; end > 0; end -= kSlabBytes) {
     empty_slabs_.push_back(static_cast<char*>(start) + end - kSlabBytes);
   }
+}
+
+void BlockPool::ReleaseEmpty() {
+  const std::lock_guard lock(mutex_);
+  // The kernel would otherwise fill the gaps again, to make huge pages of them.
+  for (const std::span<char> region : regions_)
+    madvise(region.data(), region.size(), MADV_NOHUGEPAGE);
+  for (void* const slab : empty_slabs_) madvise(slab, kSlabBytes, MADV_DONTNEED);
+  // Large blocks, and all of a small pool's, came from the general allocator.
+  if (mallctl != nullptr) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
 
 BlockPool::Slab* BlockPool::TakeEmptySlab() {

@@ -35,6 +35,8 @@ class BlockPool {
   }
   // Whether moving this pooled block elsewhere would help to empty a slab.
   bool IsStray(const void* block, std::size_t size_bytes);
+  // Gives the memory of the empty slabs back to the kernel.
+  void ReleaseEmpty();
   // What the slabs that are in use take up beside their blocks.
   std::size_t hole_bytes() const { return hole_bytes_.load(std::memory_order_relaxed); }
   // What partly used slabs and pages take up beside the blocks.

@@ -117,6 +117,22 @@ Status Checkpointer::Request(std::size_t shard, Version version) {
   return error_;
 }
 
+Status Checkpointer::WriteDirty(std::size_t shard) {
+  Standing& standing = standings_[shard];
+  std::unique_lock lock(mutex_);
+  progressed_->Wait(lock, [&] { return !standing.busy || standing.awaits_commit; });
+  if (standing.busy || !error_.ok()) return error_;
+  standing.busy = true;
+  lock.unlock();
+  const Status outcome = shards_[shard]->checkpoints().WriteAllEarly();
+  lock.lock();
+  if (error_.ok()) error_ = shards_[shard]->Blame(outcome).During("checkpointing");
+  standing.busy = false;
+  if (HasWork()) work_offered_->NotifyOne();
+  progressed_->NotifyAll();
+  return error_;
+}
+
 void Checkpointer::Work() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -130,7 +146,7 @@ void Checkpointer::Work() {
     if (HasWork()) work_offered_->NotifyOne();
     lock.unlock();
     Shard& shard = *shards_[index];
-    const Status outcome = due ? Checkpoint(shard) : shard.checkpoints().WriteEarly();
+    const Status outcome = due ? Checkpoint(index) : shard.checkpoints().WriteEarly();
     lock.lock();
     if (error_.ok()) error_ = shard.Blame(outcome).During("checkpointing");
     standings_[index].busy = false;
@@ -140,13 +156,16 @@ void Checkpointer::Work() {
   }
 }
 
-Status Checkpointer::Checkpoint(Shard& shard) {
+Status Checkpointer::Checkpoint(std::size_t index) {
+  Shard& shard = *shards_[index];
   TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write());
   const Version version = draft.capture.tip.version;
   std::unique_lock lock(mutex_);
   awaited_.push_back(version);
+  standings_[index].awaits_commit = true;
   progressed_->NotifyAll();
   version_committed_->Wait(lock, [&] { return stopping_ || committed_ >= version; });
+  standings_[index].awaits_commit = false;
   awaited_.erase(std::ranges::find(awaited_, version));
   if (stopping_) return {};
   lock.unlock();

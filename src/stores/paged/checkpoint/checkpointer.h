@@ -32,6 +32,9 @@ class Checkpointer {
   // Asks for a checkpoint of this committed version or a later one, and waits a little for it.
   // Returns the error that has stopped checkpoints, if any.
   Status Request(std::size_t shard, Version version);
+  // Writes the shard's dirty buckets early, on this thread, unless its checkpoint is waiting for a
+  // commit. That one has just written them.
+  Status WriteDirty(std::size_t shard);
 
  private:
   struct Standing {
@@ -39,10 +42,11 @@ class Checkpointer {
     bool requested = false;
     bool crowded = false;  // Its pages should be written early.
     bool busy = false;
+    bool awaits_commit = false;
   };
 
   void Work();
-  Status Checkpoint(Shard& shard);
+  Status Checkpoint(std::size_t index);
   // These need mutex_.
   void Assess(std::size_t shard);
   std::optional<std::size_t> Choose() const;

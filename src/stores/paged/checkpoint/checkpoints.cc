@@ -169,6 +169,14 @@ Status Checkpoints::WriteEarly() {
   return WritePages(dirty).status();
 }
 
+Status Checkpoints::WriteAllEarly() {
+  for (std::size_t next = 0;;) {
+    std::vector<Packing> dirty = tree_.TakeAnyDirty(next, kPagesPerRound);
+    if (dirty.empty()) return {};
+    TF_TRY(WritePages(dirty).status());
+  }
+}
+
 Result<Checkpoints::Draft> Checkpoints::Write() {
   // The first checkpoint has no earlier files to lean on.
   return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_);

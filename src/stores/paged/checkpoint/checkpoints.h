@@ -61,6 +61,7 @@ class Checkpoints {
   bool ShouldWriteEarly(const Tree::Summary& tree) const;
   // After an error the shard must be opened again.
   Status WriteEarly();
+  Status WriteAllEarly();
 
   // Where recovery would start to replay.
   Tip durable() const;

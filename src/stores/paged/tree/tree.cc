@@ -35,6 +35,7 @@ Tree::Summary Tree::summary() const {
       .changed_bytes = changed_bytes_,
       .dirty_bytes = dirty_bytes_,
       .untaken_bytes = changed_bytes_ / (changed_.size() + 1) * (changed_.size() - taken_nodes_),
+      .cached_bytes = cache_.memory_bytes(),
       .cache_limit_bytes = CacheLimit(),
       .cache_outgrown = cache_.outgrown(),
       .hot_key_room = cache_.HotKeyRoom(CacheLimit())};

@@ -135,6 +135,7 @@ class Tree {
     std::size_t changed_bytes = 0;
     std::size_t dirty_bytes = 0;    // Of the buckets that have no page.
     std::size_t untaken_bytes = 0;  // About how much TakeDirty has yet to give.
+    std::size_t cached_bytes = 0;
     std::size_t cache_limit_bytes = 0;
     bool cache_outgrown = false;
     std::size_t hot_key_room = 0;  // About how many more keys thin buckets could hold.
@@ -142,6 +143,9 @@ class Tree {
   Summary summary() const;
   // Takes memory that the shard holds elsewhere out of the cache's share.
   void SetAside(std::size_t bytes);
+  // Drops the recent versions and every clean bucket, and gives their memory back to the kernel.
+  // Dropping only some would leave a few in every slab.
+  void EmptyCache();
 
   // Whether every bucket is in memory, with room to spare.
   bool WhollyCached() const;
@@ -209,6 +213,8 @@ class Tree {
   // Up to `limit` dirty buckets that are not hot, in the order that they first changed. Between two
   // checkpoints it gives each only once, so one that keeps changing is not written again and again.
   std::vector<Packing> TakeDirty(std::size_t limit);
+  // The same without sparing hot buckets, or those that were taken before. `next` starts at zero.
+  std::vector<Packing> TakeAnyDirty(std::size_t& next, std::size_t limit);
   // Marks as clean each bucket that has not changed again.
   void Written(std::span<const Packing> buckets, std::span<const PageAddress> pages);
   // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.

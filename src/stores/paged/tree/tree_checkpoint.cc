@@ -76,6 +76,16 @@ std::vector<Packing> Tree::TakeDirty(std::size_t limit) {
   return taken;
 }
 
+std::vector<Packing> Tree::TakeAnyDirty(std::size_t& next, std::size_t limit) {
+  std::vector<Packing> taken;
+  const std::lock_guard lock(mutex_);
+  for (; next < changed_.size() && taken.size() < limit; ++next) {
+    const Node& node = nodes_[changed_[next]];
+    if (node.dirty()) taken.push_back({changed_[next], cache_.Find(node)});
+  }
+  return taken;
+}
+
 void Tree::Written(std::span<const Packing> buckets, std::span<const PageAddress> pages) {
   const std::lock_guard lock(mutex_);
   BucketCache::Budget budget = CacheBudget();

@@ -100,6 +100,19 @@ void Tree::Trim(std::unique_lock<std::mutex> lock) {
   }
 }
 
+void Tree::EmptyCache() {
+  ForgetRecent();
+  std::unique_lock lock(mutex_);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    // Only a bucket that is all in its page can simply be read again.
+    const Node& node = nodes_[id];
+    if (node.inner() || node.dirty() || !cache_.Find(node).delta().empty()) continue;
+    cache_.Remove(id);
+  }
+  Trim(std::move(lock));
+  pool_.ReleaseEmpty();
+}
+
 bool Tree::PackSome(std::unique_lock<std::mutex>& lock) {
   std::vector<Packing> chosen = cache_.Shrink(CacheBudget());
   if (chosen.empty()) return false;
