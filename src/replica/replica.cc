@@ -110,6 +110,11 @@ class ThreadedReplica final : public Replica {
 
   const Engine* engine() const override { return storage_.engine(); }
 
+  Status MakeRoom(std::uint64_t bytes) override {
+    TF_TRY(Refusal());
+    return storage_.engine()->MakeRoom(bytes);
+  }
+
   void Submit(Submission submission, Duration timeout, SubmitCallback done) override {
     if (submission.transactions.empty() && !submission.whole_block_after) {
       return done(Error(Code::kInvalid, "the submission has no transactions"));

@@ -108,6 +108,9 @@ class Replica : public Receiver {
   // For statistics and reports, not for answering clients. Null until it is open.
   virtual const Engine* engine() const = 0;
 
+  // As Engine::MakeRoom, for a submission that is about to be built. It may wait for the disk.
+  virtual Status MakeRoom(std::uint64_t bytes) = 0;
+
   // After an error that OrderedNothing does not list, the transactions may yet commit, and only
   // numbered ones and whole blocks are safe to send again.
   // kPruned means that this node's history no longer shows what became of an earlier attempt.

@@ -127,6 +127,7 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
   if (relay_.news() && relay_.news()->term > term_) {
     BeginStream(relay_.news()->term, relay_.news()->stub);
   }
+  if (large_bytes_ > 0) ShareBlocks();
   if (engine != nullptr) {
     const Version committed = committer_.chain().base().version;
     lag_.Update(now, committed, acknowledged_);
@@ -221,9 +222,21 @@ bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engi
     entry->searched = !anothers;
   };
   AskClerk({.entry = entry, .otherwise = search_on}, [&engine, entry, after, committed] {
-    return FindWholeBlock(engine, entry->request.submission.transactions, *after, committed);
+    return FindWholeBlock(engine, entry->transactions(), *after, committed);
   });
   return true;
+}
+
+// A large submission that has become a block need not be held twice while that commits.
+void Submitter::ShareBlocks() {
+  for (const auto& [version, placed] : placed_) {
+    Entry& entry = *placed.entry;
+    if (!IsLarge(entry.bytes) || entry.block || entry.with_clerk || !entry.open()) continue;
+    const BlockPointer block = committer_.chain().Find(placed.placement.block);
+    if (block == nullptr || block->transactions != entry.transactions()) continue;
+    entry.block = block;
+    const ByteList freed = std::move(entry.request.submission.transactions);
+  }
 }
 
 void Submitter::SendOffer(std::uint64_t number) {
@@ -232,7 +245,7 @@ void Submitter::SendOffer(std::uint64_t number) {
   if (entry.bytes > kOfferedBytes && committer_.HoldsDearBlock()) return;
   const Submission& submission = entry.request.submission;
   context_.messenger.Send(stub_, wire::Offer{stream(), number, submission.whole_block_after,
-                                             submission.transactions, submission.request});
+                                             entry.transactions(), submission.request});
 }
 
 void Submitter::Requeue(const EntryPointer& entry) {
@@ -252,7 +265,7 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
                         "place ahead of later ones"));
   };
   const Submission& submission = entry->request.submission;
-  const std::size_t count = submission.transactions.size();
+  const std::size_t count = entry->transactions().size();
   const bool as_written = submission.whole_block_after.has_value();
 
   Candidate candidate{entry, placement.shared ? std::nullopt : std::optional(term), displaced};
@@ -268,27 +281,26 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
     }
     known = *std::move(receipts);
   }
-  AskClerk(
-      std::move(candidate),
-      [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
-        if (!known) {
-          Found stored =
-              ReadReceipts(engine, placed.placement.block, placed.placement.first_index, count);
-          // To a client, "pruned" says that its transactions ran. Here that is not known, because
-          // another block may have taken the version.
-          if (stored.status().code() == Code::kPruned) {
-            return Error(Code::kUnavailable,
-                         "this node no longer holds version {}, so it cannot tell whether the "
-                         "transactions were committed",
-                         Number(placed.placement.block.version));
-          }
-          TF_ASSIGN(known, std::move(stored));
-        }
-        if (known && !as_written) {
-          TF_TRY(RestoreOriginals(engine, placed.entry->request.submission.transactions, *known));
-        }
-        return std::move(known);
-      });
+  AskClerk(std::move(candidate),
+           [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
+             if (!known) {
+               Found stored = ReadReceipts(engine, placed.placement.block,
+                                           placed.placement.first_index, count);
+               // To a client, "pruned" says that its transactions ran. Here that is not known,
+               // because another block may have taken the version.
+               if (stored.status().code() == Code::kPruned) {
+                 return Error(Code::kUnavailable,
+                              "this node no longer holds version {}, so it cannot tell whether the "
+                              "transactions were committed",
+                              Number(placed.placement.block.version));
+               }
+               TF_ASSIGN(known, std::move(stored));
+             }
+             if (known && !as_written) {
+               TF_TRY(RestoreOriginals(engine, placed.entry->transactions(), *known));
+             }
+             return std::move(known);
+           });
 }
 
 void Submitter::AskClerk(Candidate candidate, std::function<Found()> search) {

@@ -66,7 +66,11 @@ class Submitter {
     bool with_clerk = false;   // Or being traced.
     bool searched = false;     // For a whole block: its history was searched a moment ago.
     Time offer_at = Time::min();
+    BlockPointer block = nullptr;  // If set, it holds the transactions in the request's stead.
 
+    const ByteList& transactions() const {
+      return block ? block->transactions : request.submission.transactions;
+    }
     bool open() const { return stage != Stage::kDecided; }
   };
   using EntryPointer = std::shared_ptr<Entry>;
@@ -98,6 +102,7 @@ class Submitter {
   bool MayComeBack(const Entry& entry) const;
   void OfferUnsent(Time now, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
+  void ShareBlocks();
   void SendOffer(std::uint64_t number);
   wire::Stream stream() const { return {term_, stream_id_, first_unplaced_}; }
   void Requeue(const EntryPointer& entry);

@@ -108,7 +108,8 @@ class LedgerService final : public StatusService {
          .right = Right::kSubmit,
          .kind = RequestKind::kSubmission,
          .most_bytes = context.block_limit.most_bytes(),
-         .most_items = context.block_limit.most_keys() + kMaxBlockTransactions},
+         .most_items = context.block_limit.most_keys() + kMaxBlockTransactions,
+         .before_parsing = std::bind_front(&LedgerService::MakeRoom, this)},
         std::bind_front(&LedgerService::Submit, this));
     AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
@@ -151,7 +152,7 @@ class LedgerService final : public StatusService {
     const auto read = [this, answer](ServerCall& context, const Request& request,
                                      OutgoingMessage& out) -> Status {
       const auto held = std::make_shared<HeldReply>(context, reads_, strangers_);
-      if (const Status allowed = context.caller().Require(Right::kRead); !allowed.ok()) {
+      if (Status allowed = context.caller().Require(Right::kRead); !allowed.ok()) {
         if (!kIsHeader || VersionOf(request) != Version{0}) return allowed;
         TF_TRY(held->as_stranger.Take(1));
       }
@@ -262,6 +263,11 @@ class LedgerService final : public StatusService {
     TF_TRY(claim.Enter());
     claim.SetPatience(QueueingTime(context));
     return StreamVersions(replica_, request, claim);
+  }
+
+  // Whatever keeps the node from this will fail the submission too, with the right code.
+  void MakeRoom(std::size_t items, std::size_t bytes) {
+    static_cast<void>(replica_.MakeRoom(RoughCostBytes(items, bytes)));
   }
 
   Status Submit(const ServerCall& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {

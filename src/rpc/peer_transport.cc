@@ -15,7 +15,8 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
       context_{.links = {.loop = loop_,
                          .tls = {TlsContext::Side::kDialling, options_.identity,
                                  std::array{links::kProtocol}},
-                         .max_record_bytes = wire::kMaxMessageBytes},
+                         .max_record_bytes = wire::kMaxMessageBytes,
+                         .arriving = &arriving_},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes} {
   context_.threads.emplace(runtime);

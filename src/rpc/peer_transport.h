@@ -26,6 +26,8 @@ struct PeerTransportOptions {
   TlsIdentity identity;
   // What may wait for one peer in one lane. One message may always wait, whatever its size.
   std::size_t queue_bytes = std::size_t{16} << 20;
+  // Large messages that are on their way in, from all peers together. One alone may be larger.
+  std::size_t arriving_bytes = std::size_t{128} << 20;
 };
 
 // One thread starts and stops it. Any thread may call the rest.
@@ -53,6 +55,7 @@ class PeerTransport final : public Transport {
 
  private:
   const PeerTransportOptions options_;
+  Turnstile arriving_{"bytes of large messages", options_.arriving_bytes};
   IoLoop loop_;
   links::PeerContext context_;
   std::vector<std::unique_ptr<links::Peer>> peers_;  // Indexed by NodeId.

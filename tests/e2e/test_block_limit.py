@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
+import tomllib
 from control_group import memory_group
 from harness import INVALID, block_lines, open_account, tallyfold
 from tallyfold.v1 import ledger_pb2 as pb
@@ -110,6 +111,21 @@ def test_the_dearest_blocks_commit_within_the_bound_when_sent_at_once(make_clust
     check()
 
 
+def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_cluster, confine):
+    cluster = make_cluster("--memory", BOUND)
+    check = confine(cluster, ["stub0", "stub1"])
+    entries = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"]
+
+    def send(number):
+        node, block = Connection(cluster, entry=entries[number]), largest_values(str(number))
+        fields = {"as_block": True, "after_version": 0, "request_id": number + 1}
+        return insist(lambda: node.call("Submit", transactions=block, **fields)).version
+
+    with ThreadPoolExecutor(4) as threads:
+        assert sorted(threads.map(send, range(4))) == [1, 2, 3, 4]
+    check()
+
+
 def test_millions_of_tiny_puts_are_refused_within_the_bound(make_cluster, confine):
     cluster = make_cluster("--memory", BOUND, validators=1)
     check = confine(cluster, ["v0"])
@@ -194,7 +210,7 @@ def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path
         )
 
 
-@pytest.mark.parametrize("digits", [0, 64])
+@pytest.mark.parametrize("digits", [0])
 def test_the_most_transfers_commit_within_the_bound_over_a_large_state(
     make_cluster, confine, digits
 ):

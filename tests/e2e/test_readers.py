@@ -35,11 +35,12 @@ def account_beside(record):
 
 
 class Connection:
-    """A plain gRPC client of v0, which never retries."""
+    """A plain gRPC client, of v0 by default, which never retries."""
 
-    def __init__(self, cluster, *options, address=None):
+    def __init__(self, cluster, *options, address=None, entry=None):
         self.cluster = cluster
-        entry = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][0]
+        genesis = tomllib.loads((cluster.directory / "genesis.toml").read_text())
+        entry = entry or genesis["validator"][0]
         keys = [(cluster.directory / "client" / n).read_bytes() for n in ("tls.key", "tls.crt")]
         self.channel = grpc.secure_channel(
             address or entry["address"],

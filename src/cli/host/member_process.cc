@@ -227,6 +227,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
+  setup.server.peers.arriving_bytes = setup.config.memory_bytes / 8;
   const LogSink log = NewMemberLog(setup.config.log_level,
                                    options.json_logs ? LogFormat::kJson : setup.config.log_format);
   ConfigureGrpc();

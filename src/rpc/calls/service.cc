@@ -49,23 +49,27 @@ bool CountItems(std::string_view bytes, const Descriptor& type, bool is_outer, I
   return true;
 }
 
-Status CheckItems(std::string_view bytes, const Descriptor& type, std::size_t most_items) {
+Status CheckItems(std::string_view bytes, const Descriptor& type, std::size_t most_items,
+                  const BeforeParsing& before) {
   Items items;
   if (bytes.size() <= kSmallRequestBytes) return {};
   if (!CountItems(bytes, type, true, items)) {
     return Error(Code::kInternal, "the request cannot be parsed");
   }
-  if (items.outer <= kMostOuterItems && items.all <= most_items) return {};
+  if (items.outer <= kMostOuterItems && items.all <= most_items) {
+    if (before) before(items.all, bytes.size());
+    return {};
+  }
   return Error(Code::kInvalid, "a request holds at most {} items in a list, and {} in all",
                kMostOuterItems, most_items);
 }
 
 }  // namespace
 
-Status ParseRequest(std::string& bytes, google::protobuf::Message& request,
-                    std::size_t most_items) {
+Status ParseRequest(std::string& bytes, google::protobuf::Message& request, std::size_t most_items,
+                    const BeforeParsing& before) {
   const std::string taken = std::exchange(bytes, {});
-  TF_TRY(CheckItems(taken, *request.GetDescriptor(), most_items));
+  TF_TRY(CheckItems(taken, *request.GetDescriptor(), most_items, before));
   if (request.ParseFromString(taken)) return {};
   return Error(Code::kInternal, "the request cannot be parsed");
 }

@@ -17,10 +17,14 @@ namespace tallyfold {
 // Above every legal read.
 inline constexpr std::size_t kMostRequestItems = 500'000;
 
+// Hears of a large request once it is known to be within its limits, and before it is parsed.
+using BeforeParsing = std::function<void(std::size_t items, std::size_t bytes)>;
+
 // Empties `bytes`. A small entry of a list grows tenfold when it is parsed, so a request with far
 // too many is refused before that.
 Status ParseRequest(std::string& bytes, google::protobuf::Message& request,
-                    std::size_t most_items = kMostRequestItems);
+                    std::size_t most_items = kMostRequestItems,
+                    const BeforeParsing& before = nullptr);
 
 // The replies of most calls are messages. A handler that must keep a claim until its reply has left
 // fills in an OutgoingMessage itself.
@@ -39,6 +43,7 @@ class Service {
     // Beyond these a request is refused unread, or unparsed. Its kind has a limit on bytes too.
     std::size_t most_bytes = SIZE_MAX;
     std::size_t most_items = kMostRequestItems;
+    BeforeParsing before_parsing = nullptr;
   };
 
   enum class Manner : std::uint8_t {
@@ -85,7 +90,7 @@ class Service {
     const auto serve = [handle, method](const std::shared_ptr<ServerCall>& call,
                                         std::string& bytes) {
       Request request;
-      const Status parsed = ParseRequest(bytes, request, method.most_items);
+      const Status parsed = ParseRequest(bytes, request, method.most_items, method.before_parsing);
       if (!parsed.ok()) return call->Finish(parsed);
       handle(call, request);
     };

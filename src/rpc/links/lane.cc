@@ -15,6 +15,8 @@ constexpr std::size_t kHeaderBytes = 17;
 // What a record or a piece costs beyond its bytes while it waits, so that tiny ones are bounded
 // too.
 constexpr std::size_t kOverheadBytes = 128;
+// Above the blocks that a stub joins from submissions.
+constexpr std::size_t kLargeMessageBytes = 4 << 20;
 constexpr std::size_t kLeastCompressedBytes = 512;
 // The lowest level that has an entropy coder, which is what halves hex digits.
 constexpr int kCompressionLevel = 1;
@@ -111,6 +113,16 @@ Result<bool> LaneReader::Add(std::string_view piece, PieceCodec& codec, const De
   return true;
 }
 
+bool LaneReader::ClaimRoom(RecordHeader::Kind kind) {
+  if (arriving_ == nullptr || kind != RecordHeader::Kind::kMessage ||
+      missing_bytes_ <= kLargeMessageBytes) {
+    return true;
+  }
+  if (room_.emplace(*arriving_).Take(missing_bytes_).ok()) return true;
+  room_.reset();
+  return false;
+}
+
 Status LaneReader::Unpack(std::string_view contents, PieceCodec& codec, const Deliver& deliver) {
   ++next_number_;
   Reader reader(contents);
@@ -127,12 +139,15 @@ Status LaneReader::Unpack(std::string_view contents, PieceCodec& codec, const De
           missing_bytes_ > max_record_bytes_) {
         return Error(Code::kCorrupt, "a record is malformed, or too large");
       }
-      body_.reserve(missing_bytes_);
+      if (ClaimRoom(kind)) body_.emplace().reserve(missing_bytes_);
     }
     const std::string_view part = reader.ReadRaw(std::min(missing_bytes_, reader.rest().size()));
-    body_.append(part);
+    if (body_) body_->append(part);
     missing_bytes_ -= part.size();
-    if (missing_bytes_ == 0) deliver(*std::exchange(header_, {}), std::exchange(body_, {}));
+    if (missing_bytes_ > 0) continue;
+    const RecordHeader header = *std::exchange(header_, {});
+    room_.reset();
+    if (body_) deliver(header, *std::exchange(body_, {}));
   }
   return reader.Finish("a piece");
 }

@@ -16,6 +16,7 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/turnstile.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
 
@@ -87,7 +88,10 @@ class LaneReader {
  public:
   using Deliver = std::function<void(const RecordHeader&, std::string body)>;
 
-  explicit LaneReader(std::size_t max_record_bytes) : max_record_bytes_(max_record_bytes) {}
+  // A large message that finds no room in `arriving`, which lanes may share, is thrown away as it
+  // comes. Like any lost message, it is then sent or asked for again.
+  explicit LaneReader(std::size_t max_record_bytes, Turnstile* arriving = nullptr)
+      : max_record_bytes_(max_record_bytes), arriving_(arriving) {}
 
   // Delivers the records that this piece completes. Gives false if it came early, and is held.
   Result<bool> Add(std::string_view piece, PieceCodec& codec, const Deliver& deliver);
@@ -96,15 +100,18 @@ class LaneReader {
 
  private:
   Status Unpack(std::string_view contents, PieceCodec& codec, const Deliver& deliver);
+  bool ClaimRoom(RecordHeader::Kind kind);
 
   const std::size_t max_record_bytes_;
+  Turnstile* const arriving_;
   std::uint64_t next_number_ = 0;
   std::map<std::uint64_t, std::string> early_;
   std::size_t held_bytes_ = 0;
   // The record that is arriving. A header never spans two pieces.
   std::optional<RecordHeader> header_;
   std::size_t missing_bytes_ = 0;
-  std::string body_;
+  std::optional<std::string> body_;  // Empty if the record is being thrown away.
+  std::optional<Turnstile::Pass> room_;
 };
 
 }  // namespace tallyfold::links

@@ -96,5 +96,28 @@ TEST_F(LaneTest, APieceCannotExpandBeyondTheLimit) {
   EXPECT_TRUE(HasCode(Read(std::string("\0\1", 2) + packed), Code::kCorrupt));
 }
 
+TEST_F(LaneTest, ALargeMessageIsThrownAwayWhileAnotherHasTheRoom) {
+  Add(std::string(5 << 20, 'x'));
+  Add("small");
+  const std::vector<std::string> pieces = Cut(nullptr);
+  Turnstile room("bytes", 8 << 20);
+  const auto sizes_from = [&](LaneReader& reader, std::size_t first, std::size_t end) {
+    std::vector<std::size_t> sizes;
+    const auto deliver = [&](const RecordHeader&, const std::string& body) {
+      sizes.push_back(body.size());
+    };
+    for (std::size_t i = first; i < end; ++i)
+      EXPECT_TRUE(reader.Add(pieces[i], codec_, deliver).ok());
+    return sizes;
+  };
+  LaneReader slow(8 << 20, &room);
+  LaneReader crowded_out(8 << 20, &room);
+  LaneReader later(8 << 20, &room);
+  EXPECT_THAT(sizes_from(slow, 0, 1), testing::IsEmpty());
+  EXPECT_THAT(sizes_from(crowded_out, 0, pieces.size()), testing::ElementsAre(5));
+  EXPECT_THAT(sizes_from(slow, 1, pieces.size()), testing::ElementsAre(5 << 20, 5));
+  EXPECT_THAT(sizes_from(later, 0, pieces.size()), testing::ElementsAre(5 << 20, 5));
+}
+
 }  // namespace
 }  // namespace tallyfold::links

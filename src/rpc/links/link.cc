@@ -52,9 +52,9 @@ Link::Link(Shared& shared, Peer& peer, std::uint64_t id)
     : shared_(shared),
       peer_(peer),
       id_(id),
-      lanes_{{{LaneReader(shared.max_record_bytes)},
-              {LaneReader(shared.max_record_bytes)},
-              {LaneReader(shared.max_record_bytes)}}} {
+      lanes_{{{LaneReader(shared.max_record_bytes, shared.arriving)},
+              {LaneReader(shared.max_record_bytes, shared.arriving)},
+              {LaneReader(shared.max_record_bytes, shared.arriving)}}} {
   lanes_[Index(Lane::kVotes)].wanted_strands = 1;
 }
 

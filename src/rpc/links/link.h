@@ -61,6 +61,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     IoLoop& loop;
     TlsContext tls;
     std::size_t max_record_bytes = 0;
+    Turnstile* arriving = nullptr;  // Room for large messages. It outlives every link.
     PieceCodec codec;
   };
 
