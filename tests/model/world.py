@@ -77,10 +77,10 @@ class World:
         self.holdings.observe(node, status.storage.floor, status.version, later)
 
     def _replace_if_stranded(self, node: str, status: NodeStatus) -> bool:
-        """A node may wait for its operator if no peer holds the version that it needs next."""
+        """A node may wait for its operator if no peer that is well can go on from its version."""
         if status.state != "stranded":
             return False
-        peers = [self.cluster.status(peer) for peer in NODES if peer != node]
+        peers = [self.cluster.status(peer) for peer in self.well() if peer != node]
         if any(peer.storage.floor <= status.version for peer in peers):
             return False
         self._check_status(node, status)
