@@ -36,7 +36,7 @@ struct Arguments {
   TargetArguments target;
   std::string data;
   std::string genesis;
-  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::uint64_t memory_bytes = DefaultMemory();
   std::optional<std::uint64_t> version;
   bool full = false;
   bool quick = false;

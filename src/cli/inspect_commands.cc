@@ -12,7 +12,7 @@ namespace {
 
 struct DirectoryOptions {
   std::string directory;
-  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::uint64_t memory_bytes = DefaultMemory();
   bool json = false;
 };
 

@@ -179,6 +179,20 @@ def test_blocks_above_a_lowered_limit_still_replay(make_cluster):
     assert cluster.converge()["version"] == 1
 
 
+def test_replay_and_submit_name_a_line_that_is_over_the_limit(make_cluster, tmp_path):
+    deletes = [{"write": {"deletes": [f"{n}-{i}" for i in range(1000)]}} for n in range(128)]
+    text = block_lines([[open_account("a", 1)], deletes])
+    replay = ("replay", "--data", tmp_path / "data", "-", "--memory")
+    assert "line 2: " in tallyfold(*replay, "128MiB", input=text, code=INVALID).stderr
+    assert '"version":2' in tallyfold(*replay, "256MiB", input=text).stdout
+
+    cluster = make_cluster("--memory", "128MiB", validators=1)
+    assert "line 2: " in cluster.run("submit", "-", "--as-blocks", input=text, code=INVALID).stderr
+    assert cluster.converge()["version"] == 0
+    # Numbered transactions are sent in as many requests as the limit needs.
+    assert len(cluster.submit([deletes])) == len(deletes)
+
+
 def test_a_bound_above_the_control_groups_is_refused(make_cluster):
     cluster = make_cluster(validators=1)
     cluster.down()
@@ -193,10 +207,13 @@ def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path
     genesis = cluster.directory / "genesis.toml"
     accounts = "".join(f"holder-{i} = {i}\n" for i in range(300_000))
     whole = f"{genesis.read_text()}[opening.accounts]\n{accounts}"
-    check = ("config", "check", "--config", cluster.directory / "v0/node.toml")
-    for mistake in ("holder-7 = 1", "late = -1"):
+    config = ("--config", cluster.directory / "v0/node.toml")
+    for command, mistake in [(("config", "check"), "holder-7 = 1"), (("node",), "late = -1")]:
         genesis.write_text(f"{whole}{mistake}\n")
-        assert f"line {len(whole.splitlines()) + 1}: " in tallyfold(*check, code=INVALID).stderr
+        assert (
+            f"line {len(whole.splitlines()) + 1}: "
+            in tallyfold(*command, *config, code=INVALID).stderr
+        )
     genesis.write_text(whole)
     cluster.up()
     assert [cluster.balance(f"holder-{i}") for i in (0, 150_000, 299_999)] == [0, 150_000, 299_999]
@@ -210,7 +227,7 @@ def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path
         )
 
 
-@pytest.mark.parametrize("digits", [0])
+@pytest.mark.parametrize("digits", [0, 64])
 def test_the_most_transfers_commit_within_the_bound_over_a_large_state(
     make_cluster, confine, digits
 ):

@@ -239,9 +239,16 @@ def test_a_records_statement_has_whole_pages_though_it_is_read_in_lots(node):
 
 
 def test_the_largest_requests_succeed_on_a_node_too_small_for_them(make_cluster):
-    node = Connection(make_cluster("--memory", "64MiB", validators=1))
+    cluster = make_cluster("--memory", "256MiB", validators=1)
     puts = [{"key": key, "value": value_at(1)} for key in "abc"]
-    node.call("Submit", transactions=[{"write": {"puts": puts}}] * 2)
+    Connection(cluster).call("Submit", transactions=[{"write": {"puts": puts}}] * 2)
+    cluster.stop("v0")
+    for file in (cluster.directory / "genesis.toml", cluster.directory / "v0/node.toml"):
+        file.write_text(file.read_text().replace('memory = "256MiB"', 'memory = "64MiB"'))
+    cluster.start("v0")
+    cluster.converge()
+    node = Connection(cluster)
+    assert node.call("GetStatus").process.memory_limit_bytes == 64 * MIB
     assert len(node.call("GetBatch", keys=[{"record": "a"}] * 7, prove=True).entries) == 7
     whole = list(node.subscribe(from_version=1, to_version=1, whole_transactions=True))
     assert [part.last for part in whole] == [False, True]

@@ -102,6 +102,8 @@ def test_far_too_many_items_are_refused_before_they_are_parsed(node):
     ]:
         error = refusal(node.channel, method, one.SerializeToString() * 3_000_000)
         assert error.details().startswith("invalid: a request holds at most")
+        error = refusal(node.channel, method, one.SerializeToString() * 5_000_000)
+        assert error.details().startswith("invalid: ")
     node.check_peak()
 
 

@@ -16,6 +16,7 @@
 #include "rpc/grpc_library.h"
 #include "rpc/node_status.h"
 #include "rpc/services.h"
+#include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {
@@ -138,6 +139,11 @@ class MemberProcess {
   Status StartReplica(Genesis genesis) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
+    // A mistake that was met only while building version 0 would halt the node.
+    if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
+        identity.ok() && !*identity) {
+      TF_TRY(setup_.network.long_lists.Check(setup_.network.opening));
+    }
     ReplicaOptions options;
     options.genesis = std::move(genesis);
     options.self = setup_.self;

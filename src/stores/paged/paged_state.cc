@@ -28,7 +28,7 @@ namespace {
 constexpr std::size_t kUpdatesPerTask = 48;
 constexpr std::size_t kLookupsPerTask = 256;
 constexpr std::size_t kKeysPerTipRead = 1024;
-constexpr std::size_t kWideReadTasks = 4;
+constexpr std::size_t kWideTasks = 4;
 // What a block holds in buckets for each key that it touches, or if it touches them all, for each
 // key of the state.
 constexpr std::uint64_t kBytesPerTouchedKey = 6 << 10;
@@ -135,11 +135,13 @@ class PagedState final : public State {
   Status MakeRoom(std::uint64_t bytes) override {
     if (bytes <= std::max(options_.memory_bytes / kMemoryPerSpareByte, kLeastRoomBytes)) return {};
     if (checkpointer_ == nullptr) return {};
-    // A state that is small beside the memory leaves room as it is.
+    // A small state leaves room as it is. With its holes, a cache may take twice what it holds.
     std::uint64_t held_bytes = 0;
     for (const auto& shard : shards_) held_bytes += shard->tree().summary().cached_bytes;
-    if (held_bytes + bytes <= options_.memory_bytes) return {};
-    return EachShard([this](std::size_t index) { return Evacuate(index); });
+    if (2 * held_bytes + bytes <= options_.memory_bytes) return {};
+    // Writing takes memory too, so the clean buckets go first.
+    for (const auto& shard : shards_) shard->tree().EmptyCache();
+    return EachShard([this](std::size_t index) { return Evacuate(index); }, kWideTasks);
   }
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
@@ -158,7 +160,7 @@ class PagedState final : public State {
           if (too_wide) shards_[index]->tree().EmptyCache();
           return Status();
         },
-        too_wide ? kWideReadTasks : key_hashes.size() / kLookupsPerTask));
+        too_wide ? kWideTasks : key_hashes.size() / kLookupsPerTask));
     return values;
   }
 
@@ -195,8 +197,9 @@ class PagedState final : public State {
       if (!index.ok()) return;
       Shard& shard = *shards_[*index];
       for (std::size_t i = 0; i < run.size(); ++i) {
-        const Result<Subtree> root = shard.Apply(Version{Number(first) + i},
-                                                 ShardPart(run[i], starts[i], *index), committed_);
+        const Result<Subtree> root = shard.Apply(
+            Version{Number(first) + i}, ShardPart(run[i], starts[i], *index), committed_,
+            too_wide ? Shard::OldBuckets::kDropped : Shard::OldBuckets::kKept);
         if (!root.ok()) return Fail(shard.Blame(root.status()));
         shard_roots[i][*index] = *root;
       }

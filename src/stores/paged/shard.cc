@@ -32,6 +32,30 @@ FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_
           std::string(options.ledger.view()) + NameOf(index)};
 }
 
+// Loads and rewrites the buckets a lot at a time. Unless a split will need the old bucket, its
+// handle is left with the new one.
+Result<Rewritten> RewriteInLots(Disk& disk, const RewriteJob& job, Located& located,
+                                std::size_t bucket_keys) {
+  constexpr std::size_t kBucketsPerLot = 1024;
+  Rewritten all;
+  for (std::size_t begin = 0; begin < located.handles.size(); begin += kBucketsPerLot) {
+    const std::size_t count = std::min(kBucketsPerLot, located.handles.size() - begin);
+    const auto handles = std::span(located.handles).subspan(begin, count);
+    const auto starts = std::span(located.starts).subspan(begin, count + 1);
+    TF_TRY(LoadBuckets(disk, handles, {.cache = false}));
+    TF_ASSIGN(Rewritten lot, RewriteBuckets(job, {{handles.begin(), handles.end()},
+                                                  {starts.begin(), starts.end()},
+                                                  located.delta_limit_bytes}));
+    for (std::size_t i = 0; i < count; ++i) {
+      const BucketRef& made = lot.buckets[i].bucket;
+      if (made->entry_count <= bucket_keys) handles[i].bucket = made;
+      all.buckets.push_back(std::move(lot.buckets[i]));
+    }
+    all.added_keys += lot.added_keys;
+  }
+  return all;
+}
+
 }  // namespace
 
 Shard::Shard(const StateOptions& options, std::size_t index)
@@ -90,7 +114,8 @@ Shard::Pressure Shard::pressure() const {
   return {backlog, checkpoints_.ShouldWriteEarly(tree)};
 }
 
-Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed) {
+Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed,
+                             OldBuckets old_buckets) {
   std::vector<std::uint64_t> tops;
   tops.reserve(updates.size());
   std::size_t update_bytes = 0;
@@ -103,13 +128,16 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
     update_bytes += size_bytes + kLogBytesPerUpdate;
   }
   Located located = tree_.Locate(tops);
-  TF_TRY(LoadBuckets(disk(), located.handles, {}));
+  const bool keeps_old = old_buckets == OldBuckets::kKept;
+  if (keeps_old) TF_TRY(LoadBuckets(disk(), located.handles, {}));
 
   const std::uint64_t horizon = base()->log_position();
   FrameWriter frame(version, log().next_payload_position(), horizon);
   frame.Reserve(update_bytes);
+  const RewriteJob job{.updates = updates, .frame = &frame, .horizon = horizon};
   TF_ASSIGN(Rewritten rewritten,
-            RewriteBuckets({.updates = updates, .frame = &frame, .horizon = horizon}, located));
+            keeps_old ? RewriteBuckets(job, located)
+                      : RewriteInLots(disk(), job, located, options_.tuning.bucket_keys));
 
   std::vector<Revision::Split> splits;
   for (std::size_t i = 0; i < located.handles.size(); ++i) {
@@ -127,6 +155,7 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
 
   Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
   revision.splits = std::move(splits);
+  revision.can_undo = keeps_old;
   revision.added_keys = rewritten.added_keys;
   for (Revision::Tier& tier : revision.tiers) frame.AddTier(tier.place, tier.before, tier.chain);
   const Subtree root = revision.root;

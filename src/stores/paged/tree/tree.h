@@ -82,6 +82,7 @@ struct Revision {
   std::vector<Split> splits;
   std::int64_t added_keys = 0;
   Subtree root;
+  bool can_undo = true;  // Otherwise the edits' old buckets only stand in for the real ones.
 };
 
 // Part of the tree as it was at an old version. Exactly one of the last three applies.

@@ -154,6 +154,7 @@ void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
   recent_bytes_ += undo.memory_bytes;
   recent_.push_back(std::move(undo));
   const auto oldest_must_go = [&] {
+    if (!revision.can_undo) return true;
     // The version before the committed one stays too, for readers that began just before a commit.
     if (recent_.front().version >= committed) {
       return recent_.size() > 1 && recent_bytes_ > memory_bytes_ / kMemoryPerUncommittedByte;

@@ -1,0 +1,39 @@
+#include "settlement/block_limit.h"
+
+#include <gmock/gmock.h>
+
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+namespace {
+
+BlockCost Repeated(std::size_t count, const Transaction& transaction) {
+  ByteList block;
+  const std::string bytes = EncodeTransaction(transaction);
+  while (block.size() < count) block.Add(bytes);
+  return CostOf(block);
+}
+
+TEST(BlockLimit, TheUsualMemoryTakesTheMostTransfersAndTheMostBytes) {
+  const std::string name(64, 'n');
+  const BlockCost transfers =
+      Repeated(kMaxBlockTransactions, {Transfer{name, name, 1}, Sender{name, 1}});
+  EXPECT_EQ(transfers.keys, 3 * kMaxBlockTransactions);
+  EXPECT_TRUE(BlockLimit().Check(transfers).ok());
+
+  const std::string value(kMaxValueBytes - 1, 'v');
+  EXPECT_TRUE(BlockLimit().Check(Repeated(16, {WriteRecords{.puts = {{"k", value}}}})).ok());
+}
+
+TEST(BlockLimit, ARefusalNamesEnoughMemory) {
+  const BlockCost deletes =
+      Repeated(1000, {WriteRecords{.deletes = std::vector<std::string_view>(1000, "k")}});
+  const Status refusal = BlockLimit().Check(deletes);
+  EXPECT_EQ(refusal.code(), Code::kInvalid);
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("needs 594MiB"));
+  EXPECT_TRUE(BlockLimit(594 << 20).Check(deletes).ok());
+  EXPECT_FALSE(BlockLimit(593 << 20).Check(deletes).ok());
+}
+
+}  // namespace
+}  // namespace tallyfold
