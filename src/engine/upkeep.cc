@@ -107,7 +107,10 @@ Time Upkeep::Watch() {
 Time Upkeep::Prune() {
   const Time began = site_.runtime.Now();
   if (!committer_.error().ok()) return kNever;
-  if (began < rest_until_) return rest_until_;
+  // The floor costs only one write of the marker, so a long rest does not hold it back.
+  const bool resting = began < rest_until_;
+  if (resting && began < floor_rest_until_) return std::min(rest_until_, floor_rest_until_);
+  floor_rest_until_ = began + kRetryPause;
 
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const std::uint64_t held = Number(marker->version()) - Number(marker->floor) + 1;
@@ -118,12 +121,13 @@ Time Upkeep::Prune() {
   if (!due && !files_to_drop_) return kNever;
 
   Status status = due ? RaiseFloor(Version{Number(marker->floor) + held - retained}) : Status();
+  if (status.ok() && resting) return std::min(rest_until_, floor_rest_until_);
   if (status.ok() && files_to_drop_) status = DropFiles();
   const Time ended = site_.runtime.Now();
   if (!status.ok()) {
     Report("pruning", status);
     if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
-    return rest_until_ = ended + kRetryPause;
+    return floor_rest_until_ = rest_until_ = ended + kRetryPause;
   }
   // Short steps take at most a quarter of the time, which leaves the disk to commits. A long one
   // has either written a large base, which the state does seldom, or waited for a sick disk.

@@ -60,6 +60,7 @@ class Upkeep {
   bool freeing_space_ = false;  // That has raised the floor, and its files go without a rest.
   bool files_to_drop_;
   Time rest_until_{};
+  Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;
   std::uint64_t pass_bytes_ = 0;
   bool partial_pass_ = false;

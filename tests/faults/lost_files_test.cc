@@ -365,6 +365,9 @@ TEST(Retention, KeepsItsWindowAfterASlowStepAndWhileBasesAreSlow) {
     EXPECT_LE(most_held_over(5), 2 * kRetained);
     Inject(rig, "slow delay=300ms path=base_ op=sync");
     EXPECT_LE(most_held_over(15), 2 * kRetained);
+    // The floor waits for a step of two seconds, but not for the rest that follows it.
+    Inject(rig, "slow delay=700ms path=base_ op=sync");
+    EXPECT_LE(most_held_over(20), 2 * kRetained);
   });
 }
 
