@@ -44,6 +44,10 @@ four rounds of handshakes. Multiplying by four where BBR is refused gave 1,274 m
 local cluster opened nine connections for each link and compressed everything, and its flat-out rate was 4 to 14% below 0.2.0's. The kernel's least
 round trip has no such noise, but takes five minutes to show that a path has become longer. So a path is long by either: 4 ms of the one, or 30 of the other.
 
+**Clients that ask a second node.** Once clients did that, six runs on a machine with a load average of 95 to 145 held the rate but had a p99 of 3.7 to 8 s.
+Where the seconds were logged, all of it came in the first eight. A profile of the load generator showed over a third of its time in OpenSSL: each second attempt made a new
+connection, and dropped it if it lost. A client now keeps four. The next two comparisons did not collapse with either build, so the gain is not measured.
+
 ## Partitions
 
 TCP doubles its wait after each loss, so a connection that outlives a long cut sleeps through its end. A link is ended after 2 s without an

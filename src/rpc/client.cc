@@ -87,8 +87,7 @@ Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
 class Client::Tour {
  public:
   Tour(Client& client, const Errand& errand)
-      : client_(client), options_(client.options_), errand_(errand) {
-    channels_[client.current_] = client.channel_;
+      : client_(client), options_(client.options_), errand_(errand), channels_(client.channels_) {
     BeginRound();
   }
 
@@ -166,7 +165,6 @@ class Client::Tour {
   bool Accept(const Attempts::Ended& ended, Answer& answer) {
     const Clock::time_point now = Clock::now();
     client_.current_ = ended.node;
-    client_.channel_ = channels_[ended.node];
     if (const Status checked = errand_.check(ended.node); !checked.ok()) {
       answer.status = AsFailedCheck(checked)
                           .During("checking its reply")
@@ -188,7 +186,6 @@ class Client::Tour {
     if (!IsAboutTheLedger(code)) options_.ranking->NoteSlow(options_.nodes[ended.node], now);
     // A new connection is tried at once, where an old one would wait before it reconnects.
     channels_.erase(ended.node);
-    if (ended.node == client_.current_) client_.channel_.reset();
     if (now - ended.began > timeout_ * 3 / 4) timeout_ = std::min<Duration>(2 * timeout_, 30s);
     worth_waiting_ = worth_waiting_ || ProspectOf(code) == Prospect::kLater;
     if (std::exchange(round_is_new_, false) || Weight(answer) >= Weight(failure_)) {
@@ -207,6 +204,7 @@ class Client::Tour {
   Client& client_;
   const ClientOptions& options_;
   const Errand& errand_;
+  std::map<std::size_t, Channel>& channels_;
   const Clock::time_point began_ = Clock::now();
   const Clock::time_point give_up_at_ = began_ + options_.patience;
   Clock::time_point start_at_ = began_;  // Of the next attempt.
@@ -221,7 +219,6 @@ class Client::Tour {
   bool worth_waiting_ = false;
   Answer failure_;  // The error that says the most.
 
-  std::map<std::size_t, Channel> channels_;
   Attempts attempts_;
 };
 
@@ -230,10 +227,14 @@ Client::Client(ClientOptions options) : options_(std::move(options)) {
   current_ = options_.first_node % options_.nodes.size();
 }
 
-void Client::MoveTo(std::size_t node) {
-  if (std::exchange(current_, node) != node) channel_.reset();
-}
+void Client::MoveTo(std::size_t node) { current_ = node; }
 
-Client::Verdict Client::FailOver(const Errand& errand) { return Tour(*this, errand).Run(); }
+Client::Verdict Client::FailOver(const Errand& errand) {
+  Verdict verdict = Tour(*this, errand).Run();
+  for (auto next = channels_.begin(); channels_.size() > kMostAttemptsAtOnce;) {
+    next = next->first == current_ ? std::next(next) : channels_.erase(next);
+  }
+  return verdict;
+}
 
 }  // namespace tallyfold

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -109,7 +110,9 @@ class Client {
 
   const ClientOptions options_;
   std::size_t current_;
-  Channel channel_;                // To the current node, or null.
+  // To the current node and a few others. A handshake costs more than hundreds of requests, so a
+  // client that is late because its machine is busy must not make one for each second attempt.
+  std::map<std::size_t, Channel> channels_;
   std::optional<Duration> usual_;  // How long answers take, smoothed.
   std::uint64_t retries_ = 0;
 };
