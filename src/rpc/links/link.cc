@@ -33,6 +33,14 @@ bool Remove(std::vector<std::shared_ptr<Strand>>& strands, const Strand& strand)
   return std::erase_if(strands, [&](const auto& one) { return one.get() == &strand; }) > 0;
 }
 
+// A quiet connection's smoothed round trip includes up to 40 ms for which the other end holds its
+// acknowledgements back. Only an excess beyond that says something of the path.
+Duration RoundTripToShow(const SocketFacts& path) {
+  return path.round_trip > path.least_round_trip + 40ms
+             ? path.round_trip
+             : std::min(path.round_trip, path.least_round_trip);
+}
+
 Lane ReadLane(Reader& reader) {
   const auto lane = static_cast<Lane>(reader.ReadByte());
   if (lane > Lane::kCalls) reader.Fail();
@@ -256,8 +264,7 @@ LinkFacts Link::Measure() const {
       const SocketFacts path = strand->socket().Measure();
       ++facts.connections;
       facts.backlog_bytes += path.unacknowledged_bytes;
-      // A quiet connection's estimate includes the other end's delay in acknowledging.
-      facts.round_trip = std::min(facts.round_trip, path.round_trip);
+      facts.round_trip = std::min(facts.round_trip, RoundTripToShow(path));
     }
   }
   return facts;
