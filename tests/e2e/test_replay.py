@@ -214,5 +214,5 @@ def test_bench_checks_its_answers_and_reuses_its_directory(tmp_path, work):
     second = json.loads(tallyfold(*command, "--accounts", 5000, "--rate", 2000).stdout)
     assert 0 < first["version"] < second["version"] == inspect(tmp_path)["version"]
     assert 0 < second["txns_per_second"] <= 2000 and 0 < second["p50_ms"] <= second["p99_ms"]
-    assert "another ledger" in tallyfold(*command, "--accounts", 6000, code=INVALID).stderr
+    assert "another ledger" in tallyfold(*command, "--accounts", 6000, code=MISMATCH).stderr
     tallyfold("verify", "--data", tmp_path)
