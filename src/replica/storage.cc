@@ -22,6 +22,7 @@ namespace {
 constexpr int kBackfillRest = 10;
 constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
+constexpr int kLockPatience = 5;
 
 constexpr std::string_view kNoSource =
     "no peer held them when it filled in its history. If one does now, a resync fetches them";
@@ -76,6 +77,13 @@ void Storage::Cancel(bool for_good) {
 
 Status Storage::Open() {
   if (engine() == nullptr) {
+    // A killed node keeps the directory's lock until the kernel has closed all its files, which can
+    // be after it is seen to have gone.
+    const Time deadline = context_.runtime.Now() + kLockPatience * context_.timing.takeover;
+    while (context_.disk.Lock(options_.directory).status().code() == Code::kLocked &&
+           context_.runtime.Now() < deadline) {
+      context_.runtime.Sleep(context_.timing.heartbeat);
+    }
     TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
     SyncServerOptions server;

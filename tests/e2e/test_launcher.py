@@ -1,9 +1,11 @@
 """How `cluster` keeps track of the processes that it starts."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
+import time
 
 from harness import BINARY, PATIENCE_SECONDS
 
@@ -20,3 +22,14 @@ def test_a_node_keeps_its_lock_if_its_starter_had_the_pid_file_open(make_cluster
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal.SIGTERM)
     assert (started.returncode, holder) == (0, pid)
+
+
+def test_a_node_outwaits_the_lock_of_a_process_that_is_dying(make_cluster):
+    cluster = make_cluster(validators=1)
+    cluster.stop("v0")
+    dying = os.open(cluster.directory / "v0" / "data", os.O_RDONLY)
+    fcntl.flock(dying, fcntl.LOCK_EX)
+    cluster.manage("start", "v0")
+    time.sleep(0.5)
+    os.close(dying)
+    cluster.wait_for_state("v0", "serving")
