@@ -85,8 +85,8 @@ A backup from a node that has pruned version 0 cannot prove the opening state. `
 accepted other opening balances without a word. It now says so too. The test had demanded a refusal. It now accepts that
 statement instead, but only from a source that may have pruned version 0.
 
-A start that follows `kill -9` at once can find the data directory still locked, because a dying process lets go of its pid
-file first. That happened once in some 900 steps. The test now waits for the process to end, as chaos runs do.
+A node that was started at once after `kill -9` found its data directory still locked, and exited, because a dying process lets go
+of its pid file first. That happened once. A starting node now outwaits that lock. The test also waits for the process to end, as chaos runs do.
 
 A validator whose old image was one version below every peer's floor was `stranded`, since a peer supplies only the blocks
 above its floor. The test had waited for it, counting a paused follower as a holder. It now replaces that disk, as the manual says.
