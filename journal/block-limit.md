@@ -29,6 +29,9 @@ I first used the checkpointer's own early writes. Those spare hot buckets and an
 survivors keep a whole slab. The three changes of the second row were made together, so their shares are unknown. Shrinking
 the cache by a part was not tried, for the same reason: evicting at random empties almost no slab.
 
+Twenty million accounts of 64 digits were still killed, by one shard's old and new buckets together. Dropping the old
+ones as they are rewritten brought that to 500 MiB. Ordinary load alone takes such a node to between 450 and 490.
+
 The price is time. The block of transfers took about 8 s and 13 s, and leaves the cache cold.
 
 **The stub** held an offer from every node at once. Large messages now share an eighth of the memory as they arrive, and one that finds no room

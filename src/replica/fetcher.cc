@@ -77,10 +77,11 @@ class Fetcher::HistoryFetch {
 
   Status HandOver(HistoryBatch batch) {
     std::unique_lock lock(mutex_);
-    taken_->Wait(lock, [this] { return cancelled_ || !ready_; });
-    if (cancelled_) return Error(Code::kCancelled, "the catch-up is no longer needed");
-    ready_ = std::move(batch);
+    if (!cancelled_) ready_ = std::move(batch);
     WakeLoop();
+    // Until it is taken, the next huge batch must not be fetched.
+    taken_->Wait(lock, [this] { return !ready_; });
+    if (cancelled_) return Error(Code::kCancelled, "the catch-up is no longer needed");
     return {};
   }
 

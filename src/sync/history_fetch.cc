@@ -46,7 +46,9 @@ class HistoryFetchers {
     for (std::uint64_t done = 0; done < total;) {
       TF_ASSIGN(HistoryBatch batch, TakeNext());
       const std::size_t count = batch.versions.size();
+      const Version last = batch.last().header.version;
       TF_TRY(consume(std::move(batch)));
+      NoteConsumed(last);
       done += count;
       session_.meter().Update(count, done, total);
     }
@@ -57,10 +59,14 @@ class HistoryFetchers {
     std::unique_lock lock(mutex_);
     changed_->Wait(lock, [this] { return !stop_.ok() || ready_.contains(consumed_); });
     if (!stop_.ok()) return stop_;
-    HistoryBatch batch = std::move(ready_.extract(consumed_).mapped());
-    consumed_ = batch.last().header.version;
     changed_->NotifyAll();
-    return batch;
+    return std::move(ready_.extract(consumed_).mapped());
+  }
+
+  void NoteConsumed(Version last) {
+    const std::lock_guard lock(mutex_);
+    consumed_ = last;
+    changed_->NotifyAll();
   }
 
   Status Fetch() {
@@ -91,7 +97,8 @@ class HistoryFetchers {
   Status WaitForRoom(Version after) {
     std::unique_lock lock(mutex_);
     changed_->Wait(lock, [&] {
-      return !stop_.ok() || after == consumed_ || ready_.size() < session_.requests();
+      return !stop_.ok() || after == consumed_ ||
+             (reads_ahead_ && ready_.size() < session_.requests());
     });
     return stop_;
   }
@@ -113,6 +120,9 @@ class HistoryFetchers {
     const std::lock_guard lock(mutex_);
     span_ = std::clamp<std::uint64_t>(cut_short ? count : std::min(fitting, 2 * span_), 1,
                                       kMaxBatchVersions);
+    // A batch holds at least one block. Where those are huge, several do not fit in memory.
+    constexpr std::size_t kHugeBatchBytes = 8 << 20;
+    reads_ahead_ = batch.bytes() <= std::max(kHugeBatchBytes, 2 * session_.piece_bytes());
     const Version after = batch.parent.version;
     ready_.emplace(after, std::move(batch));
     changed_->NotifyAll();
@@ -133,6 +143,7 @@ class HistoryFetchers {
   Version claimed_;
   Version consumed_;
   std::uint64_t span_ = kFirstSpan;
+  bool reads_ahead_ = true;
   std::map<Version, HistoryBatch> ready_;  // By the parent's version.
   Status stop_;
 };

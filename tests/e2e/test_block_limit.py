@@ -126,6 +126,16 @@ def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_clus
     check()
 
 
+def test_a_node_catches_up_on_the_dearest_blocks_within_the_bound(make_cluster, confine):
+    cluster = make_cluster("--memory", BOUND, validators=1, followers=1)
+    cluster.stop("f0")
+    node = Connection(cluster)
+    for block in (tiny_puts(740_000, "a"), tiny_puts(740_000, "b"), *map(largest_values, "cde")):
+        node.call("Submit", transactions=block, as_block=True)
+    confine(cluster, ["f0"])()
+    assert cluster.converge()["version"] == 5
+
+
 def test_millions_of_tiny_puts_are_refused_within_the_bound(make_cluster, confine):
     cluster = make_cluster("--memory", BOUND, validators=1)
     check = confine(cluster, ["v0"])
