@@ -20,7 +20,6 @@ constexpr std::size_t kLongestWholeDeltaBytes = 192;
 
 // Evicting makes more holes before it empties a slab, so only so many are paid for that way.
 std::size_t Tree::HoleBytes() const {
-  if (format_ == Format::kReleased) return 0;
   return std::min(pool_.hole_bytes(), memory_bytes_ / kMemoryPerHoleByte);
 }
 
