@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "orderer/campaign.h"
+#include "orderer/handover.h"
 #include "orderer/sequencer.h"
 #include "replica/event_loop.h"
 #include "settlement/transaction.h"
@@ -54,6 +55,10 @@ class ThreadedOrderer final : public Orderer {
     loop_.Offer(bytes->size(), [this, from, message = *std::move(message)]() mutable {
       if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
         OnBulletin(*bulletin);
+      } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
+        handover_.OnEcho(from, *echo);
+      } else if (const auto* pace = std::get_if<wire::Pace>(&message)) {
+        handover_.OnPace(from, *pace, context_.runtime.Now());
       } else if (sequencer_) {
         PassToSequencer(from, message);
       } else {
@@ -94,9 +99,9 @@ class ThreadedOrderer final : public Orderer {
     if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
       sequencer_->OnBallot(from, *ballot);
     } else if (auto* offer = std::get_if<wire::Offer>(&message)) {
-      sequencer_->intake().OnOffer(from, std::move(*offer));
+      sequencer_->OnOffer(from, std::move(*offer));
     } else if (const auto* recall = std::get_if<wire::Recall>(&message)) {
-      sequencer_->intake().OnRecall(from, *recall);
+      sequencer_->OnRecall(from, *recall);
     } else if (const auto* want = std::get_if<wire::Want>(&message)) {
       sequencer_->OnWant(from, *want);
     } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
@@ -125,7 +130,11 @@ class ThreadedOrderer final : public Orderer {
         BeginTerm(*std::move(won));
       }
     }
-    if (sequencer_) next = sequencer_->Drive(now);
+    if (sequencer_) {
+      next = sequencer_->Drive(now);
+    } else {
+      handover_.DriveStandingBy(now);
+    }
 
     const std::lock_guard lock(mutex_);
     published_ = context_.status;
@@ -140,7 +149,7 @@ class ThreadedOrderer final : public Orderer {
     context_.status.term = inheritance.term;
     ++context_.status.terms_taken;
     campaign_.reset();
-    sequencer_.emplace(context_, std::move(inheritance));
+    sequencer_.emplace(context_, handover_, std::move(inheritance));
   }
 
   void EndTerm(const std::string& reason) {
@@ -148,11 +157,15 @@ class ThreadedOrderer final : public Orderer {
     context_.status.ordering = false;
     context_.status.queued_transactions = context_.status.validators_heard = 0;
     sequencer_.reset();
-    campaign_.emplace(context_, context_.runtime.Now());
+    // One that gave way must not win the term back before the standby has begun its own.
+    const Time now = context_.runtime.Now();
+    campaign_.emplace(context_, handover_.gives_way() ? now + 2 * context_.timing.takeover : now);
+    handover_.OnTermEnded(now);
   }
 
   // Only the loop uses these.
   orderer::StubContext context_;
+  orderer::Handover handover_{context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.

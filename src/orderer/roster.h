@@ -22,6 +22,7 @@ class Roster {
   // Those that granted the term are known to be up, so they relay first.
   Roster(const StubContext& context, std::span<const NodeId> granters, Time now);
 
+  void NoteHeard(NodeId validator, Time now) { members_[Number(validator)].heard = now; }
   // `committed` is empty unless it was reported in this term (A6).
   void NoteBallot(NodeId validator, CommitPoint committed, Time now);
   // `delay` is from the block's cutting until its vote came.

@@ -21,6 +21,8 @@ constexpr int kBlocksUnderWay = 6;
 constexpr int kLongestMemory = 15;
 // On a fast one, only for this many versions, since a node that prunes must still hold the place.
 constexpr std::uint64_t kLateCopyVersions = 16;
+// How long a term lasts with no progress while offers show a busy link, in takeover times.
+constexpr int kLongestCrawl = 10;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
 // That keeps weak machines from filling their cores with blocks, and costs fast ones little.
 constexpr std::size_t kSmallBlockTransactions = 1000;
@@ -34,8 +36,9 @@ void Smooth(Duration& average, Duration sample, Duration longest) {
 
 }  // namespace
 
-Sequencer::Sequencer(StubContext& context, Inheritance inheritance)
+Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inheritance)
     : context_(context),
+      handover_(handover),
       term_(inheritance.term),
       began_(context.runtime.Now()),
       inherited_version_(inheritance.base().version),
@@ -43,6 +46,7 @@ Sequencer::Sequencer(StubContext& context, Inheritance inheritance)
       intake_(context, term_),
       inherited_(inheritance.blocks.begin(), inheritance.blocks.end()),
       supplied_at_(began_),
+      progressed_at_(began_),
       head_(inheritance.base()),
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
@@ -73,6 +77,27 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
         CheckCertificate(context_.genesis, *offered, &context_.workers).ok()) {
       Publish(*offered, now);
     }
+  }
+}
+
+void Sequencer::OnOffer(NodeId from, wire::Offer offer) {
+  offered_at_ = context_.runtime.Now();
+  NoteClients(from);
+  intake_.OnOffer(from, std::move(offer));
+}
+
+void Sequencer::OnRecall(NodeId from, const wire::Recall& recall) {
+  NoteClients(from);
+  intake_.OnRecall(from, recall);
+}
+
+// On a thin link ballots stop while a block crawls out. A new term would only add to the load,
+// since every waiting submission is then offered again.
+void Sequencer::NoteClients(NodeId from) {
+  const Time now = context_.runtime.Now();
+  if (context_.genesis.IsValidator(from) &&
+      now < progressed_at_ + kLongestCrawl * context_.timing.takeover) {
+    roster_.NoteHeard(from, now);
   }
 }
 
@@ -115,6 +140,9 @@ Time Sequencer::Drive(Time now) {
   intake_.Report(acknowledged_);
   intake_.ForgetThrough(Answered(now));
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
+  const Slot* const oldest = SlotAt(Next(acknowledged_));
+  handover_.DriveOrdering(Fed(),
+                          kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0), now);
   if (now >= review_at_) Review(now);
 
   OrdererStatus& status = context_.status;
@@ -162,7 +190,9 @@ BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Tim
 }
 
 void Sequencer::FetchInherited(Time now) {
-  if (now > supplied_at_ + 2 * context_.timing.takeover) {
+  const Duration takeover = context_.timing.takeover;
+  if (now > std::max(supplied_at_, offered_at_) + 2 * takeover ||
+      now > supplied_at_ + kLongestCrawl * takeover) {
     ended_ = "no validator supplied a block that must be ordered again";
   }
   if (now < want_at_) return;
@@ -172,7 +202,8 @@ void Sequencer::FetchInherited(Time now) {
     context_.messenger.Send(holder, wire::Want{voted->block, head_.version});
     if (inherited_.size() == 1) break;
   }
-  want_at_ = now + std::max(context_.timing.retry, (now - supplied_at_) / 2);
+  // Each answer may be large, and on a thin link more of them only hold each other up.
+  want_at_ = now + std::max(context_.timing.heartbeat, 2 * (now - supplied_at_));
 }
 
 void Sequencer::CutBlocks(Time now) {
@@ -263,6 +294,7 @@ void Sequencer::Acknowledge(Time now) {
   }
   if (slowest) Smooth(time_to_acknowledge_, *slowest, 3 * context_.timing.takeover);
   acknowledged_ = reached;
+  progressed_at_ = now;
 
   while (!slots_.empty() && slots_.front().block->version <= std::min(reached, certified()) &&
          (slots_.size() > 2 * kWindowVersions || slot_bytes_ > 2 * kWindowBytes)) {
@@ -318,7 +350,7 @@ void Sequencer::Review(Time now) {
         roster_.HeardSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
     for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
       if (i == context_.rank()) continue;
-      if (deaf) {
+      if (deaf || handover_.gives_way()) {
         context_.messenger.Send(context_.genesis.Stub(i), wire::Appeal{term_});
       } else {
         recipients.push_back(context_.genesis.Stub(i));
@@ -328,6 +360,11 @@ void Sequencer::Review(Time now) {
   if (recipients.empty()) return;
   const wire::Bytes reminder = Sign({.head = overdue});
   for (const NodeId recipient : recipients) context_.messenger.Send(recipient, reminder);
+}
+
+std::span<const NodeId> Sequencer::Fed() const {
+  const std::span route = roster_.route();
+  return route.first(std::min(context_.options.fan_out, route.size()));
 }
 
 wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
@@ -340,13 +377,11 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
 }
 
 void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
-  const std::vector<NodeId>& route = roster_.route();
-  const std::size_t fan_out = std::min(context_.options.fan_out, route.size());
   bulletin.head = head_;
-  bulletin.route = route;
-  bulletin.fan_out = static_cast<std::uint32_t>(fan_out);
+  bulletin.route = roster_.route();
+  bulletin.fan_out = static_cast<std::uint32_t>(Fed().size());
   const wire::Bytes bytes = Sign(std::move(bulletin));
-  for (std::size_t i = 0; i < fan_out; ++i) context_.messenger.Send(route[i], bytes);
+  for (const NodeId validator : Fed()) context_.messenger.Send(validator, bytes);
   heartbeat_at_ = now + context_.timing.heartbeat;
 }
 

@@ -6,16 +6,18 @@
 // - It orders one block for each version, each on the one before.
 // - It stays within a window of the acknowledged version, which pushes overload back to clients.
 // - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
-//   that, it appeals to the standbys.
+//   that, or while it gives way to a faster one, it appeals to the standbys.
 
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "orderer/campaign.h"
+#include "orderer/handover.h"
 #include "orderer/intake.h"
 #include "orderer/roster.h"
 #include "orderer/stub_context.h"
@@ -26,12 +28,13 @@ namespace tallyfold::orderer {
 // Runs on the stub's loop.
 class Sequencer {
  public:
-  Sequencer(StubContext& context, Inheritance inheritance);
+  Sequencer(StubContext& context, Handover& handover, Inheritance inheritance);
 
   void OnBallot(NodeId from, const wire::Ballot& ballot);
+  void OnOffer(NodeId from, wire::Offer offer);
+  void OnRecall(NodeId from, const wire::Recall& recall);
   void OnWant(NodeId from, const wire::Want& want);
   void OnSupply(const wire::Supply& supply);
-  Intake& intake() { return intake_; }
 
   // Returns when it next needs to run.
   Time Drive(Time now);
@@ -55,6 +58,7 @@ class Sequencer {
   Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
   bool WindowHasRoom(Time now);
 
+  void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void FetchInherited(Time now);
   void CutBlocks(Time now);
@@ -70,11 +74,14 @@ class Sequencer {
   Version Answered(Time now);
   void Review(Time now);
 
+  // The validators that it sends each bulletin to.
+  std::span<const NodeId> Fed() const;
   wire::Bytes Sign(wire::Bulletin bulletin);
   void Broadcast(wire::Bulletin bulletin, Time now);
   std::vector<Certificate> Dissent();
 
   StubContext& context_;
+  Handover& handover_;
   const Term term_;
   const Time began_;
   const Version inherited_version_;
@@ -85,6 +92,8 @@ class Sequencer {
   std::deque<Inheritance::Voted> inherited_;  // Not yet ordered again.
   Time want_at_ = Time::min();
   Time supplied_at_;
+  Time offered_at_ = Time::min();
+  Time progressed_at_;  // When it began, or last acknowledged a version.
 
   wire::BlockId head_;
   std::deque<Slot> slots_;  // The newest blocks, up to the head.

@@ -60,6 +60,8 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     submitter_.OnTrace(from, *trace);
   } else if (const auto* traced = std::get_if<wire::Traced>(&message)) {
     submitter_.OnTraced(from, *traced);
+  } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
+    context_.messenger.Send(from, wire::Echo{probe->nonce});
   } else if (std::holds_alternative<wire::Subscribe>(message)) {
     relay_.OnSubscribe(from);
   }

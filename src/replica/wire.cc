@@ -34,6 +34,9 @@ void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving);
 void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
 void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
 void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
+void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce); }
+void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
+void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted);
@@ -206,7 +209,7 @@ bool IsPrompt(std::string_view bytes) {
   return std::visit(
       []<typename Kind>(const Kind&) {
         return !(Is<Kind, Bulletin> || Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> ||
-                 Is<Kind, Subscribe>);
+                 Is<Kind, Subscribe> || Is<Kind, Probe>);
       },
       EmptyMessage(*kind));
 }

@@ -11,7 +11,9 @@
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
 //   replica -> stub          Offer       answered by Placements: transactions to order
 //   replica -> stub          Recall      answered by Placements, again
-//   stub -> standby          Appeal      it hears no quorum, so one that does should take over
+//   stub -> standby          Appeal      it hears no quorum or is slow, so a standby should take
+//   over stub -> validator        Probe       answered by Echo: it times the way that blocks take
+//   standby -> stub          Pace        how long its probes take
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //   replica -> validator     Trace       answered by Traced: whose requests a version holds
 //
@@ -213,8 +215,21 @@ struct Traced {
   OriginFacts facts;
 };
 
-using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced>;
+struct Probe {
+  std::uint64_t nonce = 0;
+};
+
+struct Echo {
+  std::uint64_t nonce = 0;
+};
+
+struct Pace {
+  std::uint32_t round_trip_ms = 0;  // To a quorum, as the standby expects it to be if it orders.
+};
+
+using Message =
+    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -45,6 +45,9 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Inventory{true, 1, {}, Hash{}, holding, {{{NodeId{2}, 1500, holding}}}},
       Trace{Version{4}},
       Traced{{{{Term{2}, Version{4}, Term{1}, {{0, RequestId{8}}}}}, {{Term{2}, Version{4}}}}},
+      Probe{5},
+      Echo{5},
+      Pace{80},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {

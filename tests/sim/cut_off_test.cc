@@ -8,7 +8,7 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Network::Weather kThreeSites{.sites = 3, .site_delay = milliseconds(40)};
+const Network::Weather kThreeSites{.sites = 3, .site_delay = milliseconds(40)};
 
 Duration TimeToPay(Scenario& s, NodeId at) {
   const Time began = s.runtime().Now();

@@ -189,12 +189,15 @@ bool Nemesis::EndTermEarly() {
 }
 
 bool Nemesis::ChangeWeather() {
-  cluster_.network().SetWeather({.delay = microseconds(50 + Below(2000)),
-                                 .jitter = milliseconds(Below(2) * Below(60)),
-                                 .loss = static_cast<double>(Below(2) * Below(25)) / 100,
-                                 .repeats = static_cast<double>(Below(2) * Below(20)) / 100,
-                                 .sites = 1 + Below(3),
-                                 .site_delay = milliseconds(Below(40))});
+  const NodeId late = AnyOf(Below(2) == 0 ? cluster_.stubs() : cluster_.replicas());
+  cluster_.network().SetWeather(
+      {.delay = microseconds(50 + Below(2000)),
+       .jitter = milliseconds(Below(2) * Below(60)),
+       .loss = static_cast<double>(Below(2) * Below(25)) / 100,
+       .repeats = static_cast<double>(Below(2) * Below(20)) / 100,
+       .sites = 1 + Below(3),
+       .site_delay = milliseconds(Below(40)),
+       .uplinks = {{late, {.delay = milliseconds(Below(2) * Below(500))}}}});
   return true;
 }
 

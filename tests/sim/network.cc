@@ -176,7 +176,18 @@ Duration Network::DelayOf(NodeId from, NodeId to) {
 }
 
 void Network::Enqueue(const Parcel& parcel) {
-  const auto queued = in_flight_.emplace(runtime_.Now() + DelayOf(parcel.from, parcel.to), parcel);
+  Time leaves = runtime_.Now();
+  if (const auto uplink = weather_.uplinks.find(parcel.from); uplink != weather_.uplinks.end()) {
+    if (!wire::IsPrompt(*parcel.bytes)) {
+      Time& until = members_.at(Number(parcel.from))
+                        .sending_until.try_emplace(parcel.to, leaves)
+                        .first->second;
+      leaves = until =
+          std::max(until, leaves) + uplink->second.time_per_byte * parcel.bytes->size();
+    }
+    leaves += uplink->second.delay;
+  }
+  const auto queued = in_flight_.emplace(leaves + DelayOf(parcel.from, parcel.to), parcel);
   if (queued == in_flight_.begin()) posted_->NotifyOne();
 }
 

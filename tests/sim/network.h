@@ -20,6 +20,12 @@ namespace tallyfold::sim {
 // Any thread may call it.
 class Network {
  public:
+  // What holds up everything that one member sends.
+  struct Uplink {
+    Duration delay{};
+    // As on a real link, blocks queue for each receiver, and prompt messages pass them.
+    Duration time_per_byte{};
+  };
   struct Weather {
     Duration delay = std::chrono::microseconds(200);
     // A random extra, which lets messages overtake each other.
@@ -29,6 +35,7 @@ class Network {
     // Members are dealt to this many sites in turn, with `site_delay` more between sites.
     std::size_t sites = 1;
     Duration site_delay{};
+    std::map<NodeId, Uplink> uplinks;
   };
   // Decides, with the network's lock held, whether a message gets through. For a Call the message
   // is null.
@@ -63,6 +70,7 @@ class Network {
     bool plugged_in = false;
     Receiver* receiver = nullptr;
     std::size_t inside = 0;
+    std::map<NodeId, Time> sending_until;
   };
   using Decoded = std::pair<wire::Bytes, std::shared_ptr<const wire::Message>>;
   struct Parcel {

@@ -1,0 +1,110 @@
+#include "orderer/handover.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallyfold::orderer {
+namespace {
+
+using std::chrono::milliseconds;
+
+// These count heartbeats.
+constexpr int kProbeGap = 2;
+constexpr int kBeatenEnough = 15;
+constexpr int kThinRoundTrip = 50;
+constexpr int kMemory = 6000;
+
+}  // namespace
+
+void Handover::OnEcho(NodeId from, const wire::Echo& echo) {
+  if (probe_) probe_->Add(from, echo);
+}
+
+void Handover::OnPace(NodeId from, const wire::Pace& pace, Time now) {
+  if (context_.genesis.IsStub(from)) standbys_[from] = {milliseconds(pace.round_trip_ms), now};
+}
+
+void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Time now) {
+  const Timing& timing = context_.timing;
+  DriveProbe(fed, now);
+  std::erase_if(standbys_,
+                [&](const auto& entry) { return now > entry.second.heard + timing.takeover; });
+  Duration bar = Duration::max();
+  for (const auto& [standby, report] : standbys_) {
+    bar = std::min(bar, 2 * report.round_trip + timing.heartbeat);
+  }
+  const bool beaten = RoundTrip(now) - allowance > bar;
+  // A thin link drains now and then, so a good moment takes back only its own length.
+  const Duration step = now - std::max(std::exchange(judged_at_, now), now - timing.heartbeat);
+  const Duration enough = kBeatenEnough * timing.heartbeat;
+  beaten_for_ = std::clamp(beaten_for_ + (beaten ? step : -step), Duration{}, enough);
+  const bool is_due = gives_way() ? beaten_for_ > Duration{} : beaten_for_ == enough;
+  if (is_due && !gives_way()) {
+    missed_bar_ = bar;
+    context_.Log(Severity::kWarning,
+                 "asks a standby to take over: it needs {} ms to reach a quorum",
+                 RoundTrip(now) / milliseconds(1));
+  }
+  phase_ = is_due ? Phase::kGivingWay : Phase::kSteady;
+}
+
+void Handover::DriveStandingBy(Time now) {
+  if (DriveProbe({}, now)) {
+    if (phase_ == Phase::kDraining) {
+      // The links beyond the quorum's may not have drained yet.
+      weigh_at_ = now + context_.timing.takeover;
+      phase_ = Phase::kWeighing;
+    } else if (phase_ == Phase::kWeighing && probed_at_ >= weigh_at_) {
+      if (*round_trip_ > missed_bar_) thin_until_ = now;
+      phase_ = Phase::kSteady;
+    }
+  }
+  if (!round_trip_ || now < report_at_) return;
+  const Duration heartbeat = context_.timing.heartbeat;
+  report_at_ = now + heartbeat;
+  const Duration expected =
+      std::max(RoundTrip(now), now < thin_until_ ? kThinRoundTrip * heartbeat : Duration{});
+  const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
+  for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
+    if (i != context_.rank()) context_.messenger.Send(context_.genesis.Stub(i), pace);
+  }
+}
+
+void Handover::OnTermEnded(Time now) {
+  if (!gives_way()) return;
+  phase_ = Phase::kDraining;
+  beaten_for_ = {};
+  // The probe under way is ahead of some blocks, so its return would not show that they have left.
+  probe_.reset();
+  probed_at_ = Time::min();
+  thin_until_ = now + kMemory * context_.timing.heartbeat;
+}
+
+bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {
+  const Genesis& genesis = context_.genesis;
+  const Duration gap = kProbeGap * context_.timing.heartbeat;
+  if (!probe_) {
+    if (genesis.stubs.size() == 1 || now < probed_at_ + gap) return false;
+    probe_.emplace(genesis, context_.options.self, wire::Probe{context_.runtime.Random()}, gap,
+                   gap);
+    probed_at_ = now;
+  }
+  // In a large network a quorum can answer over links that carry no blocks.
+  const auto& echoes = probe_->replies();
+  const std::size_t fed_echoes =
+      std::ranges::count_if(fed, [&](NodeId validator) { return echoes.contains(validator); });
+  if (echoes.size() < genesis.quorum() || 2 * fed_echoes < fed.size()) {
+    probe_->Drive(context_.messenger, now);
+    return false;
+  }
+  round_trip_ = now - probed_at_;
+  probe_.reset();
+  return true;
+}
+
+Duration Handover::RoundTrip(Time now) const {
+  return std::max(round_trip_.value_or(Duration{}), probe_ ? now - probed_at_ : Duration{});
+}
+
+}  // namespace tallyfold::orderer

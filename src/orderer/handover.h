@@ -1,0 +1,75 @@
+#pragma once
+
+// Decides when the stub that orders should give way to a standby with a much better link. It
+// changes only who asks for the next term, so safety does not depend on it.
+//
+// Every stub keeps timing a probe to a quorum. A probe queues behind blocks, so it shows a thin
+// link as well as a late one. Standbys report their times, and the stub that orders compares them
+// with its own. Slow validators, and a network that is slow everywhere, slow all stubs alike.
+//
+// A standby's link is idle, so it may prove just as thin. A stub that has given way therefore
+// reports a very long time for some minutes, unless its link is late even without the blocks.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "orderer/stub_context.h"
+#include "replica/canvass.h"
+
+namespace tallyfold::orderer {
+
+// Runs on the stub's loop.
+class Handover {
+ public:
+  explicit Handover(StubContext& context) : context_(context) {}
+
+  void OnEcho(NodeId from, const wire::Echo& echo);
+  void OnPace(NodeId from, const wire::Pace& pace, Time now);
+
+  // `fed` are the validators that the stub sends blocks to, and `allowance` is the time that one
+  // block may take on a good link.
+  void DriveOrdering(std::span<const NodeId> fed, Duration allowance, Time now);
+  void DriveStandingBy(Time now);
+  void OnTermEnded(Time now);
+
+  // Whether this stub orders, and a standby has been much faster for a while.
+  bool gives_way() const { return phase_ == Phase::kGivingWay; }
+
+ private:
+  enum class Phase : std::uint8_t {
+    kSteady,
+    kGivingWay,
+    kDraining,  // It gave way, and its probe still waits behind its last blocks.
+    kWeighing,  // Its probe shows the same link without them.
+  };
+  struct Report {
+    Duration round_trip{};
+    Time heard;
+  };
+
+  // Returns whether a probe has just come back.
+  bool DriveProbe(std::span<const NodeId> fed, Time now);
+  // Of the last probe, or of the one under way if that has taken longer.
+  Duration RoundTrip(Time now) const;
+
+  StubContext& context_;
+  Phase phase_ = Phase::kSteady;
+
+  std::optional<Canvass<wire::Echo>> probe_;
+  Time probed_at_ = Time::min();
+  std::optional<Duration> round_trip_;
+
+  std::map<NodeId, Report> standbys_;
+  Time judged_at_ = Time::min();
+  Duration beaten_for_{};
+
+  Time report_at_ = Time::min();
+  // These are of when it last gave way.
+  Duration missed_bar_{};
+  Time weigh_at_;
+  Time thin_until_ = Time::min();
+};
+
+}  // namespace tallyfold::orderer
