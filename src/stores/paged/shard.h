@@ -27,6 +27,7 @@
 #include "stores/paged/checkpoint/checkpoints.h"
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/log_store.h"
+#include "stores/paged/format/record.h"
 #include "stores/paged/history/base_file.h"
 #include "stores/paged/tree/tree.h"
 #include "stores/state.h"
@@ -105,9 +106,16 @@ class Shard final : public LogStore {
   std::size_t AffordableBuckets() const;
   Status Replay(Version version);
   Status WriteCheckpoint();
-  Status ShedDirtyBuckets();
-  // Does nothing, and returns false, if several frames touch more buckets than fit in memory.
-  Result<bool> ReplayFrames(std::span<const Frame> frames);
+  Result<bool> MustShedDirtyBuckets() const;
+  enum class Replayed : std::uint8_t {
+    kNone,  // There are several frames, and they touch more buckets than fit in memory.
+    kInMemory,
+    kWithEarlyPages,
+  };
+  Result<Replayed> ReplayFrames(std::span<const Frame> frames);
+  // Where the lot of these ascending tops that starts at `begin` ends. It divides no bucket.
+  std::size_t EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin);
+  Status ReplaySplit(const Record& split);
   // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();
   Status MendPages();

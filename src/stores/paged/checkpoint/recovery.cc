@@ -24,6 +24,7 @@ constexpr std::size_t kMemoryPerReplayedByte = 32;
 // A batch rewrites buckets of about 2 KB each, and the new ones may take a quarter of the cache.
 constexpr std::size_t kCacheBytesPerReplayedBucket = 8 << 10;
 constexpr std::size_t kLeastReplayedBuckets = 256;
+constexpr std::size_t kMostLotKeys = 512;
 constexpr std::size_t kLeastShedBytes = 512 << 10;
 constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 
@@ -255,28 +256,30 @@ Status Shard::Replay(Version version) {
   const auto replay = [&](std::span<const Frame> rest) -> Status {
     while (!rest.empty()) {
       const std::span<const Frame> part = rest.first(std::min(rest.size(), most_frames));
-      TF_ASSIGN(const bool replayed, ReplayFrames(part));
-      if (!replayed) {
+      TF_ASSIGN(const Replayed replayed, ReplayFrames(part));
+      if (replayed == Replayed::kNone) {
         most_frames = part.size() / 2;
         continue;
       }
       rest = rest.subspan(part.size());
-      if (part.back().info.version() < version) TF_TRY(ShedDirtyBuckets());
+      if (part.back().info.version() == version) break;
+      // Only a checkpoint frees the pages that those written early have replaced.
+      TF_ASSIGN(const bool crowded, MustShedDirtyBuckets());
+      if (crowded || replayed == Replayed::kWithEarlyPages) TF_TRY(WriteCheckpoint());
     }
     return {};
   };
   return ScanFrames(log(), tree_.summary().tip, version, ReplayBatchBytes(), replay);
 }
 
-// Only a rebuild, or a start with less memory, has more dirty buckets than fit. Even that goes on
-// in memory if the disk is full (C6).
-Status Shard::ShedDirtyBuckets() {
+// Only a rebuild, a start with less memory, or a very wide block has more dirty buckets than fit.
+// Even that goes on in memory if the disk is full (C6).
+Result<bool> Shard::MustShedDirtyBuckets() const {
   const Tree::Summary tree = tree_.summary();
   const std::size_t limit_bytes = std::max(tree.cache_limit_bytes / 4 * 3, kLeastShedBytes);
-  if (options_.read_only || tree.dirty_bytes <= limit_bytes) return {};
+  if (options_.read_only || tree.dirty_bytes <= limit_bytes) return false;
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
-  if (free_bytes < 4 * kShardCount * tree.dirty_bytes) return {};
-  return WriteCheckpoint();
+  return free_bytes >= 4 * kShardCount * tree.dirty_bytes;
 }
 
 Status Shard::WriteCheckpoint() {
@@ -284,44 +287,76 @@ Status Shard::WriteCheckpoint() {
   return checkpoints_.Publish(draft);
 }
 
-// Many versions collapse into one rewrite, so a bucket is hashed once however often it changed.
-Result<bool> Shard::ReplayFrames(std::span<const Frame> frames) {
+// Many versions collapse into one rewrite, so a bucket is hashed once however often it changed. A
+// version by itself may touch more buckets than fit, so it goes in lots, and pages may be
+// written between them.
+Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
   TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
-  if (!batch.tops.empty() &&
-      !(place_.Contains(batch.tops.front()) && place_.Contains(batch.tops.back()))) {
+  const std::span<const std::uint64_t> tops = batch.tops;
+  if (!tops.empty() && !(place_.Contains(tops.front()) && place_.Contains(tops.back()))) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
-  Located located = tree_.Locate(batch.tops);
-  if (frames.size() > 1 && located.handles.size() > AffordableBuckets()) return false;
-  TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
   const std::uint64_t horizon = base()->log_position();
-  TF_ASSIGN(Rewritten rewritten,
-            RewriteBuckets({.updates = batch.updates, .logged = batch.logged, .horizon = horizon},
-                           located));
-  Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
-  const Progress& end = frames.back().info.progress;
-  if (revision.root != batch.root) {
-    return Error(Code::kCorrupt, "replay gives another root at version {}", Number(end.version));
-  }
-  revision.tiers.clear();
-  revision.added_keys = rewritten.added_keys;
-  tree_.Publish(std::move(revision), {end.version, end.end_position}, end.version);
-  tree_.ForgetRecent();
-
-  for (const Record& split : batch.splits) {
-    BucketHandle target = tree_.WholeBucketOf(split.place.bits);
-    if (target.place != split.place) {
-      return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
+  const Progress& progress = frames.back().info.progress;
+  const Tip start = tree_.summary().tip;
+  Replayed replayed = Replayed::kInMemory;
+  auto split = batch.splits.begin();
+  for (std::size_t begin = 0;;) {
+    const std::size_t end = frames.size() > 1 ? tops.size() : EndOfLot(tops, begin);
+    const bool last = end == tops.size();
+    Located located = tree_.Locate(tops.subspan(begin, end - begin));
+    if (frames.size() > 1 && located.handles.size() > AffordableBuckets()) return Replayed::kNone;
+    TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
+    const RewriteJob job{.updates = std::span(batch.updates).subspan(begin),
+                         .logged = std::span(batch.logged).subspan(begin),
+                         .horizon = horizon};
+    TF_ASSIGN(Rewritten rewritten, RewriteBuckets(job, located));
+    Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
+    if (last && revision.root != batch.root) {
+      return Error(Code::kCorrupt, "replay gives another root at version {}",
+                   Number(progress.version));
     }
-    TF_TRY(LoadBuckets(disk(), std::span(&target, 1), {}));
-    TF_ASSIGN(std::vector<PlacedBucket> parts,
-              SplitBucket(*target.bucket, split.place, split.outline, tree_.pool()));
-    tree_.Split({split.place, split.position, std::move(parts)});
+    revision.tiers.clear();
+    revision.added_keys = rewritten.added_keys;
+    revision.can_undo = false;
+    const Tip tip = last ? Tip{progress.version, progress.end_position} : start;
+    tree_.Publish(std::move(revision), tip, tip.version);
+
+    // A bucket that has yet to split may be too long for a page. A frame lists them in order.
+    for (; split != batch.splits.end() && (last || split->place.last() < tops[end]); ++split) {
+      TF_TRY(ReplaySplit(*split));
+    }
+    if (last) break;
+    begin = end;
+    TF_ASSIGN(const bool crowded, MustShedDirtyBuckets());
+    if (!crowded) continue;
+    TF_TRY(checkpoints_.WriteAllEarly());
+    tree_.EmptyCache();
+    replayed = Replayed::kWithEarlyPages;
   }
   for (const ReplayBatch::TierMark& tier : batch.tiers) {
     TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, horizon));
   }
-  return true;
+  return replayed;
+}
+
+std::size_t Shard::EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin) {
+  const std::size_t least_end = begin + std::min(AffordableBuckets(), kMostLotKeys);
+  if (least_end >= tops.size()) return tops.size();
+  const Place place = tree_.WholeBucketOf(tops[least_end - 1]).place;
+  return std::ranges::upper_bound(tops, place.last()) - tops.begin();
+}
+
+Status Shard::ReplaySplit(const Record& split) {
+  BucketHandle target = tree_.WholeBucketOf(split.place.bits);
+  if (target.place != split.place) {
+    return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
+  }
+  TF_TRY(LoadBuckets(disk(), std::span(&target, 1), {}));
+  TF_ASSIGN(std::vector<PlacedBucket> parts,
+            SplitBucket(*target.bucket, split.place, split.outline, tree_.pool()));
+  tree_.Split({split.place, split.position, std::move(parts)});
+  return {};
 }
 
 }  // namespace tallyfold::paged
