@@ -85,6 +85,9 @@ much as the cache holds.
 - That a block's memory is what it asks for. Buckets change size at every change, and the first run
   peaked at 1,200 MiB of 1,024. Charging holes to the cache was not enough by itself, since evicting makes holes.
   Charging them in the released format too took a 512 MiB validator on 64-digit names from 478 MiB to 458.
+- That a peak of 1,020 MiB in one run meant that the bound held. In a control group of 1 GiB both formats were
+  killed under uniform traffic, at 1,031 and 1,058 MiB: four prefetches each held 18 MB of pages. Rounds of
+  reads are now half as large, and the state leaves 80 MiB for buffers where it left 32.
 - That the warmer could load pages like any reader and let eviction sort it out. It hashed all two
   million buckets, and ran for over 20 s.
 - That the mean heat of evicted buckets shows what a cold key is worth. Buckets are seen because of their hot

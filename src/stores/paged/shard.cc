@@ -20,7 +20,7 @@ constexpr std::size_t kLogBytesPerUpdate = 96;
 // The rest covers the logs' frames, buffers for I/O, and the buckets that are being read, changed
 // or written.
 std::size_t TreeBytesOf(std::uint64_t state_bytes) {
-  const std::uint64_t buffer_bytes = std::min<std::uint64_t>(state_bytes / 6, 32 << 20);
+  const std::uint64_t buffer_bytes = std::min<std::uint64_t>(state_bytes / 6, 80 << 20);
   return (state_bytes - state_bytes / 12 - buffer_bytes) / kShardCount;
 }
 

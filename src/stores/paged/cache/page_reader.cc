@@ -14,7 +14,7 @@ namespace {
 // These bound the memory of one round of reads.
 constexpr std::size_t kLeastPagesPerRound = 256;
 constexpr std::size_t kMostPagesPerRound = 4096;
-constexpr std::size_t kShardMemoryPerPage = 16 << 10;
+constexpr std::size_t kShardMemoryPerPage = 32 << 10;
 constexpr std::size_t kGapBytesPerRound = 4 << 20;
 constexpr std::size_t kPagesPerTask = 64;
 constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
