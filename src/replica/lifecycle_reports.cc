@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view kWaysToGiveUp =
     "To give up what it holds instead, back it up and run `tallyfold resync --last-copy`, or set "
-    "storage.retain_versions";
+    "storage.retain_versions so low that none of it would be kept";
 
 }  // namespace
 
@@ -41,7 +41,8 @@ Lifecycle::Standing Lifecycle::Activity() const {
   if (Is<state::Serving>()) return {ReplicaState::kServing};
   if (Is<state::Stranded>()) {
     return {ReplicaState::kStranded,
-            fmt::format("its peers have pruned version {}, and a snapshot would replace the {} "
+            fmt::format("its peers have pruned too much to replay version {}, and a snapshot would "
+                        "replace the {} "
                         "that it holds. Start a member that still has that version, or restore a "
                         "backup that has. {}",
                         Number(Next(committed)), RangeText(*HeldVersions()), kWaysToGiveUp)};

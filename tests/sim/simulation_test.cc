@@ -7,8 +7,7 @@ namespace {
 
 class Seeded : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Simulation, Seeded, testing::Range(1, 101));
-// In the first, a node syncs past the version that it was promised for a submission, which another
-// block took. In the second, an old image brings back a halt that has lost its evidence.
+// Seeds that once failed. What a seed plays changes whenever the protocol or the faults do.
 INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(603135, 1000722));
 
 TEST_P(Seeded, KeepsEveryPromiseAndConverges) {
