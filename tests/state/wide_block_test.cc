@@ -1,5 +1,7 @@
 // A block that touches more buckets than fit, beside the same block with ample memory.
 
+#include <deque>
+
 #include "state/model_checks.h"
 #include "stores/paged/paged_state.h"
 
@@ -12,9 +14,13 @@ std::string KeyAt(std::size_t index) { return "a/" + std::to_string(index); }
 
 // Changes, deletes and inserts, spread over the whole state.
 TestBlock WideBlock(std::size_t round) {
+  // A write only points at its key and its value.
+  const std::string value = std::to_string(round);
+  std::deque<std::string> keys;
   std::vector<Write> writes;
   for (std::size_t index = round; index < kKeys + kKeys / 4; index += 22) {
-    writes.push_back({KeyAt(index), index % 7 == 0 ? Value() : Value(std::to_string(round))});
+    writes.push_back({keys.emplace_back(KeyAt(index)), value});
+    if (index % 7 == 0) writes.back().value.reset();
   }
   return BlockOf(writes);
 }
