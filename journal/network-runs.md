@@ -199,3 +199,79 @@ power 4 s before the next load began, and ten disks were emptied 2 s before the 
 |---|---|---|---|---|
 | Three sites, while 39 are down and come back | 14,981 | 146 ms | 9.1 s, 14.9 s | 122, 244 ms |
 | Ten sync from empty disks | 14,969 | 60 ms | 8.5 s, 13.9 s | 43, 2,317 ms, counting the ten that were catching up |
+
+## Ordinary links and sick machines
+
+Three networks of 15 validators ran side by side on their own machines, so each row's three figures are in the same order of machines.
+[The manual](../docs/network-runs.md#ordinary-links-and-sick-machines) has the set-up. Build A is f64d90c, B is a draft of
+[the stub's handover](stub-handover.md), and C is the handover as it was committed. Times are in milliseconds. Faults began about 5 s into a run.
+
+| Run | Build | tx/s | Median | p99 | Longest wait | Longest pause |
+|---|---|---|---|---|---|---|
+| One site, healthy | A | 14,965; 14,970; 14,973 | 48; 46; 48 | 74; 72; 83 | 103; 97; 144 | 31; 30; 33 |
+| The same | C | 14,962; 14,959; 14,970 | 51; 54; 50 | 82; 105; 82 | 130; 172; 154 | 43; 38; 42 |
+| One slow disk | A | 14,960; 14,969; 14,965 | 47; 50; 51 | 72; 80; 84 | 391; 380; 295 | 50; 30; 39 |
+| Three | C | 14,961; 14,964; 14,956 | 67; 66; 56 | 113; 120; 96 | 459; 458; 364 | 66; 51; 49 |
+| Four | A | 14,958; 14,960; 14,963 | 111; 83; 55 | 401; 278; 92 | 537; 392; 501 | 183; 119; 51 |
+| Four silent for 15 s | A | 14,977; 14,972; 14,982 | 80; 62; 60 | 286; 121; 116 | 380; 404; 345 | 164; 70; 84 |
+| Four lose power for 8 s | A | 14,981; 14,977; 14,981 | 56; 50; 53 | 226; 118; 115 | 309; 289; 263 | 149; 75; 118 |
+| One keeps crashing | C | 14,963; 14,963; 14,958 | 57; 56; 60 | 170; 179; 156 | 240; 308; 299 | 132; 74; 86 |
+| Late stub | B | 14,959; 14,964; 14,977 | 87; 50; 50 | 2,192; 1,637; 1,793 | 2,674; 1,955; 1,986 | 835; 778; 780 |
+| The same | C | 14,957; 14,962; 14,965 | 50; 56; 49 | 1,833; 1,721; 1,734 | 1,971; 1,870; 1,898 | 739; 747; 691 |
+| Thin stub | B | 14,966; 14,969; 14,969 | 76; 56; 48 | 4,333; 4,158; 2,028 | 4,358; 4,194; 2,295 | 3,110; 1,407; 1,059 |
+| The same | C | 14,971; 14,972; 14,960 | 52; 57; 49 | 1,529; 2,175; 1,874 | 1,650; 2,630; 2,045 | 453; 1,296; 904 |
+| Three sites, 0.1% | A | 14,722; 14,782; 14,818 | 321; 326; 322 | 631; 942; 852 | 826; 1,222; 1,026 | 108; 224; 227 |
+| The same | C | 14,726; 14,831; 14,833 | 327; 327; 322 | 759; 764; 647 | 1,143; 964; 857 | 223; 105; 61 |
+| BBR refused\* | A | 14,827; 14,830; 14,853 | 320; 327; 319 | 619; 676; 736 | 886; 989; 1,388 | 82; 108; 230 |
+| The same | C | 14,845; 14,830; 14,681 | 322; 322; 321 | 832; 778; 675 | 1,173; 1,096; 922 | 135; 196; 277 |
+| 1%\* | A | 14,484; 14,532; 14,733 | 441; 468; 467 | 916; 1,103; 988 | 1,616; 1,688; 1,446 | 151; 240; 200 |
+| The same | C | 14,779; 14,579; 14,775 | 474; 466; 441 | 902; 902; 795 | 2,086; 1,954; 1,242 | 143; 209; 158 |
+| 1%, BBR refused\* | A | 14,583; 14,745; 14,593 | 608; 622; 639 | 1,616; 1,937; 1,911 | 2,323; 3,512; 2,109 | 370; 593; 407 |
+| The same | C | 14,574; 14,584; 14,615 | 626; 625; 640 | 1,678; 1,626; 1,854 | 2,519; 3,322; 2,228 | 406; 271; 293 |
+| Three sites, late stub | B | 14,745; 14,752; 14,591 | 377; 377; 343 | 3,893; 3,665; 3,108 | 4,258; 3,769; 3,809 | 1,428; 996; 752 |
+| The same, two runs | C | 14,464; 14,681 | 361; 394 | 3,664; 3,131 | 3,976; 3,395 | 772; 725 |
+| Three sites, thin stub | B | 14,578; 14,791; 14,832 | 768; 334; 860 | 7,733; 3,124; 7,694 | 8,284; 3,381; 7,861 | 1,568; 1,036; 4,318 |
+| The same | C | 14,645; 14,743; 14,737 | 346; 366; 375 | 4,348; 3,832; 3,055 | 4,619; 4,236; 3,267 | 2,453; 1,213; 907 |
+| A site cut off for 150.0 s, give or take 0.4 | A | | | | | 152,196; 151,239; 151,180 |
+| Numbered names, six faults and the checker | C | 14,300; 14,178; 14,227 | 339; 344; 339 | 8,596; 8,627; 8,745 | 8,997; 9,107; 9,342 | 8,289; 8,374; 8,705 |
+
+The rates include the wait for the last answer. The last row's pauses are its partition of 7 s. "Normal again" is read from `load`'s medians for each second, so it is
+good to about a second. The third run of C's late stub does not count, since the other stub was ordering.
+
+\* **A mistake in the harness.** The audit reads one client at a time, which takes up to 30 s across sites. I replaced these ledgers with empty ones
+meanwhile, and eight audits rightly failed with "version 0 holds 0". Build C's runs were left to finish, and passed.
+
+With four of 15 out, every commit needs all the other 11, so the slowest machine sets the p99. The same machines were as slow with the four silent, so I do not
+blame the disks.
+
+A follower with four cores fetched 330 MB from four peers in 24.1, 21.1 and 23.1 s, of which the last 5 or 6 s used no network. It received 140 to 230 Mbit/s, where four plain
+BBR streams gave about 700. Catching up moved 53 to 56 MB in 13.5, 12.0 and 11.8 s. Neither was profiled, so whether the link, the peers or the follower is the limit is not known.
+
+### Two thin stubs
+
+Both stubs were held to 60 Mbit/s each way, in one site, which allows 4,900 tx/s.
+
+| Build | Result |
+|---|---|
+| With no handover, two runs | About 4,800 tx/s over 25 s, and 2,500 over 14 s with a pause of 6 s. The term changed hands twice in each |
+| B | 11 to 16 terms, and pauses of 23 to 36 s |
+| With more patience for inherited blocks, two runs | About 2,500 and 1,300 tx/s over 25 s |
+| C | 4,200, 3,700 and 4,000 tx/s over 26 s, with 1, 3 and 1 changes of stub, and pauses of 7.5, 5.4 and 3.9 s |
+
+### 120 validators over lossy sites
+
+Three sites, 0.1% lost, BBR granted. A second run began while the first one's audit was still reading.
+
+| Build | Seconds | tx/s | Median | p99 | Longest pause | Changes of stub |
+|---|---|---|---|---|---|---|
+| C, first | 30 | 14,812 | 486 | 1,782 | 370 | 0 |
+| C, second | 30 | 7,323 | 17,681 | 30,468 | 2,582 | 1 |
+| No handover, first | 25 | 14,709 | 629 | 1,727 | 376 | 0 |
+| No handover, second | 25 | 12,388 | 6,591 | 11,102 | 3,670 | 0 |
+| C, a new ledger | 60 | 11,811 | 20,801 | 28,831 | 7,635 | 3 |
+
+A third run of C overlapped the second's backlog, and does not count. I first blamed the handover, but the build without it fell behind too. I then blamed the audit, but
+the last run had none beside it. C's bad runs are the worse ones, so changing stubs may deepen a backlog: these runs are too few to say.
+
+The ordering stub sent 43 to 50 MB/s before compression, where its 11 copies are 23, with 5,500 to 15,000 reminders a run. So the lead is to have late validators
+fetch from each other, and to allow for the second hop before a reminder. That has not been tried.

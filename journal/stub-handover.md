@@ -23,7 +23,8 @@ The bar is twice the standby's time plus 100 ms. Across sites 80 ms apart that i
   and any other counts as very slow for ten minutes.
 - I took one try by a thin standby to be harmless. [Between machines](network-runs.md#two-thin-stubs) it was not. Every waiting submission is offered again in a new term,
   the inherited blocks queued behind those offers, and the stub gave up after 2 s, which began it all again: commits stopped for up to 36 s.
-  So a stub now waits longer while offers show that its link is busy, and repeats its requests for blocks less often.
+  So a stub now waits longer while offers show that its link is busy, and repeats its requests for blocks less often. It also counts a validator's offers as hearing from it, for up to 10 s without a commit.
 
 **What remains.** When both stubs' links carry a third of the load, blocks grow until one fills the link for seconds. Commits then come in bursts, and the
-term still changes hands, as it did before this change. The cure is to bound blocks and repeated offers by the link's rate.
+term still changes hands, as it did before this change. The likely cure is to bound blocks and repeated offers by the link's rate. A stub that is slow because the whole network
+is backed up also gives its standby one try, which [may deepen the backlog](network-runs.md#120-validators-over-lossy-sites).
