@@ -153,3 +153,79 @@ during the large comparison and 111 s during the cached one. No run was repeated
 | RocksDB layout | 92, 86, 90 | 775, 793, 602 |
 | `first-cluster` | 85, 85, out of time | 414, 401 |
 | NOMT | 18, 16, 19 | 148, 162, 144 |
+
+## What release 0.2.0 published, on numbered names
+
+Virtual machines with an AMD EPYC, held to 16 cores, on ext4 over a virtual disk. *Cached* is 10 million
+accounts in 8 GiB, and *large* is 100 million in 1 GiB. The memory is a control group's limit. Traffic
+is Zipf transfers in blocks of 2,000, unless said. Each figure is the median of three runs, with the
+worst in brackets. The state is loaded once and ages from run to run.
+
+*One node* and *Against other stores* are at commit bcb5eb4, each on its own Zen 3 machine, which has no AVX-512. Their
+hosts had other tenants, who took processor time during the main number's runs and the comparison.
+
+The benchmark signs for the 80 absent validators by a shortcut. The signatures are valid, and cost the
+node as much to check as any.
+
+### One node
+
+`bench/goals`. Large runs last 30 s after 12 to 20 s of warm-up, and cached ones 20 s after 3.
+**`fio` gave 141,000 to 185,000 random reads of 4 KiB a second on this disk.**
+
+| Measure | Goal | Measured | |
+|---|---|---|---|
+| **Large, p99 within 100 ms** | 150,000 tx/s | **125,000 tx/s** at p99 98 (98) ms | missed |
+| Large, offered 150,000 tx/s | | Rate held, at p99 164 (1,065) ms | |
+| The same on a third such machine, whose host was quiet, at 49397e7 | | Rate held, at p99 98 (110) ms and 0.32 reads. 0.1.0, taking turns, managed 113,000 (106,000) | met by the median only |
+| Large, offered 100,000 tx/s | | Rate held, at p99 79 (84) ms | |
+| Disk reads for a transfer, at 125,000 | 0.7 | 0.35 (0.35) | met |
+| Large, aged by two minutes of uniform traffic, flat out | | 146,000 (144,000) tx/s at p99 224 (224) ms, 0.43 reads | |
+| Large, uniform, one proof read a transaction | 30,000 tx/s | Rate held, at p99 117 (122) ms | rate met, 100 ms missed |
+| Cached, blocks of 20,000, flat out | 1,000,000 tx/s | 1,184,000 (1,055,000) tx/s at p99 177 (179) ms | met |
+| Cached, offered 500,000 tx/s | | Rate held, at p99 48 (56) ms | |
+| Large, 15,000 tx/s in blocks of 150 | p99 20 ms, 2 cores | 27 (29) ms, 2.5 (2.7) cores | missed |
+| Lasting disk growth for a transfer, large | 500 bytes | 251 (252) bytes | met |
+| The same in blocks of 150 | | 641 (655) bytes | |
+| Large, uniform, flat out for 10 s | | 66,100 (64,400) tx/s | |
+| Disk reads for an account update in those runs | 1.2 | 0.61 (0.61) | met |
+| Proof at the newest version, large, p99 | 2 ms | 0.22 (0.33) ms | met |
+| Proof at an older version, large, p99 | 250 ms | 24 (32) ms | met |
+| Opening after a clean stop, large | | 1.1 (1.3) s | |
+| Peak memory, large, the worst of these runs | 1,024 MiB | 962 MiB | met |
+
+The goals through gRPC are in [network-runs.md](../docs/network-runs.md#four-validators).
+
+| Miss | What limits it |
+|---|---|
+| The main number | The processor. At 150,000 tx/s nearly 13 of 16 cores are busy, and the disk gives a third of its reads, so any pause leaves a backlog that clears slowly |
+| Uniform traffic's p99 | The median block already takes 87 ms. It and its proofs need 3,300 reads, which all come at once |
+| Blocks of 150 | The cost of each block: checking 81 signatures is 23% of the processor's time, and the 22 syncs are 20% |
+
+The large case depends on how well [pages pack](../docs/state-layout.md), and the benchmark's numbered account
+names pack well. Random names need more reads.
+
+### Against other stores
+
+`bench/compare`, with the systems taking turns, on a disk that gave 127,000 to 154,000 reads a second.
+The peers do less: they keep only the state, and no old versions. In the large case they get more
+memory, 7 GiB for Commonware and 1.75 GiB for NOMT. [bench/README.md](../bench/README.md) lists the
+differences. Flat out:
+
+| System | Cached tx/s | p99 ms | Ours ÷ it | Large tx/s | p99 ms | Ours ÷ it | Goal |
+|---|---|---|---|---|---|---|---|
+| Tallyfold | 558,000 (530,000) | 115 | | 173,000 (90,000) | 189 | | |
+| RocksDB layout | 90,200 (85,600) | 775 | 6.2 | 23,300 (11,100) | 1,216 | 7.4 | 5 cached, 3 large |
+| `first-cluster` † | 85,400 (84,900) | 414 | 6.5 | 19,600 (15,600) | 1,373 | 8.8 | 5 cached, 3 large |
+| Commonware QMDB | 191,000 (180,000) | 16 | 2.9 | 75,900 (66,900) | 37 | 2.3 | 2 |
+| NOMT | 17,600 (15,900) | 148 | 32 | 14,100 (9,500) | 168 | 12 | 2 |
+
+† The better and the worse of two runs. A third was killed at the memory limit in the large case, and
+ran out of time in the cached one.
+
+- **The large case's lead over Commonware is not a safe 2.** Round by round it was 1.9, 2.5 and 1.3. Every
+  system's worst large run is from the third round, when the host was busy.
+- Commonware has the lower latency, and uses 2 cores where Tallyfold uses 13 or 14.
+- Flat out, `bench` keeps 24 blocks in flight in the cached case, in both layouts. That is worth about
+  27% over the 12 of `first-cluster`, and lengthens the p99. The peers overlap at most a sync.
+- Tallyfold ran for 15 s cached and 30 s large, and the others for 8 s and 10 s, all after 2 s and 10 s
+  of warm-up.

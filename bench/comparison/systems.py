@@ -11,6 +11,8 @@ PEERS_BUILD = Path(os.environ.get("CARGO_TARGET_DIR", BUILD / "peers"))
 MIB = 1 << 20
 # The peers are given keys of 32 random bytes, which is what ledgers use. These names hold the same.
 NAME_DIGITS = 64
+# The draft format learns its hot keys from traffic, which a freshly loaded state has not seen.
+LEARNING_SECONDS = 90
 
 
 @dataclass(frozen=True)
@@ -19,6 +21,10 @@ class Case:
     memory_bytes: int
     record_bytes: int | None = None  # Records are overwritten. Without them, accounts transfer.
     aging_seconds: int = 0  # Of uniform traffic after the load, as fast as ample memory allows.
+
+    def is_cached(self) -> bool:
+        """By the rule with which `tallyfold bench` reads a state before the run."""
+        return self.keys * (256 + (self.record_bytes or 0)) <= self.memory_bytes
 
 
 CASES = {
@@ -35,6 +41,7 @@ class System:
     name: str
     program: Path
     is_peer: bool = False
+    is_draft: bool = False
     # The memory that a peer needs beside its caches.
     fixed_bytes: int = 0
     index_bytes_per_key: int = 0
@@ -42,7 +49,7 @@ class System:
     def runs(self, case: Case) -> bool:
         """Aging goes by time, so it would leave a slower system younger."""
         if case.aging_seconds:
-            return self == TALLYFOLD
+            return self in (TALLYFOLD, DRAFT)
         return case.record_bytes is None or not self.is_peer
 
     def memory_limit_bytes(self, case: Case) -> int:
@@ -56,6 +63,8 @@ class System:
         words += ["--memory", str(case.memory_bytes)]
         if not self.is_peer:
             words += ["--name-digits", str(NAME_DIGITS)]
+        if self.is_draft:
+            words += ["--draft-format"]
         if case.record_bytes is not None:
             words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
         return words
@@ -63,20 +72,24 @@ class System:
     def load_commands(self, case: Case, data: Path) -> list[list[str]]:
         # With no more memory than this, a state is not read into the cache after it is loaded.
         lean = replace(case, memory_bytes=min(case.memory_bytes, 2048 * MIB))
-        load = self.command(lean, data) + ["--seconds", "0"]
-        if not case.aging_seconds:
-            return [load]
-        age = self.command(replace(case, memory_bytes=12288 * MIB), data)
-        age += ["--skew", "uniform", "--block", "20000", "--seconds", str(case.aging_seconds)]
-        # The first start in less memory has more to recover than a later one.
-        return [load, age, self.command(case, data) + ["--seconds", "1"]]
+        commands = [self.command(lean, data) + ["--seconds", "0"]]
+        if case.aging_seconds:
+            age = self.command(replace(case, memory_bytes=12288 * MIB), data)
+            age += ["--skew", "uniform", "--block", "20000", "--seconds", str(case.aging_seconds)]
+            # The first start in less memory has more to recover than a later one.
+            commands += [age, self.command(case, data) + ["--seconds", "1"]]
+        if self.is_draft and not case.is_cached():
+            commands += [self.command(case, data) + ["--seconds", str(LEARNING_SECONDS)]]
+        return commands
 
 
 TALLYFOLD = System("tallyfold", BUILD / "tallyfold")
+DRAFT = System("tallyfold-draft", BUILD / "tallyfold", is_draft=True)
 SYSTEMS = {
     system.name: system
     for system in (
         TALLYFOLD,
+        DRAFT,
         System("tallyfold-rocksdb", BUILD / "tallyfold-rocksdb"),
         System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True, fixed_bytes=768 * MIB),
         System(
