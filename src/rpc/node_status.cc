@@ -81,6 +81,11 @@ void DescribeCounters(const ReplicaCounters& counters, Numbers& out) {
             {"messages_dropped", counters.messages_dropped}});
 }
 
+void DescribeCommitPoint(const Header& header, v1::NodeStatus& out) {
+  out.set_version(Number(header.version));
+  ToMessage(header, *out.mutable_header());
+}
+
 void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
   const EngineStatistics statistics = engine.statistics();
   const RecoveryReport recovery = engine.recovery_report();
@@ -164,10 +169,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   }
   ToMessage(status.history, *out.mutable_history());
   if (status.halt) ToMessage(*status.halt, *out.mutable_halt());
-  if (status.committed) {
-    out.set_version(Number(status.committed->version));
-    ToMessage(*status.committed, *out.mutable_header());
-  }
+  if (status.committed) DescribeCommitPoint(*status.committed, out);
   out.set_ordered(Number(status.ordered));
   out.set_certified(Number(status.certified));
   out.set_acknowledged(Number(status.acknowledged));
@@ -189,7 +191,15 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
                               {"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());
-  if (const Engine* engine = replica.engine()) DescribeEngine(*engine, out);
+  const Engine* const engine = replica.engine();
+  if (engine == nullptr) return;
+  DescribeEngine(*engine, out);
+  // The replica hears of a marker after the engine, which may by then have moved its floor. A floor
+  // beside an older version would show less history than the node keeps.
+  const std::optional<Committed> marked = engine->committed();
+  if (status.committed && marked && marked->header.version > status.committed->version) {
+    DescribeCommitPoint(marked->header, out);
+  }
 }
 
 void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {

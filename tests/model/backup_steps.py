@@ -117,7 +117,7 @@ def create(world: World, node: str | None, *options: object) -> Result:
     result = world.program.insist(*_creating(world, node), *options)
     if result.code == Exit.PRUNED:
         floors = [world.floor(each) for each in ([node] if node else world.well())]
-        require(max(floors) > shelf.newest, "backup", f"the floors are {floors}: {result}")
+        require(max(floors) > shelf.unbroken, "backup", f"the floors are {floors}: {result}")
         shelf.clear()
         return create(world, node, *options)
     if result.code == Exit.OK:

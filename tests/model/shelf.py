@@ -2,6 +2,7 @@
 
 import shutil
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 
@@ -23,6 +24,15 @@ class Shelf:
     @property
     def newest(self) -> int:
         return max((folder.version for folder in self.folders), default=0)
+
+    @property
+    def unbroken(self) -> int:
+        """The version before the first hole among the whole folders, or else their newest."""
+        whole = [folder for folder in self.folders if folder.whole]
+        for folder, following in pairwise(whole):
+            if following.base > folder.version:
+                return folder.version
+        return max((folder.version for folder in whole), default=0)
 
     def note(self, name: str, version: int, snapshot: int | None) -> None:
         """Takes in what `backup create` printed. On an idle ledger it may name an old folder."""
