@@ -13,6 +13,7 @@ class Folder:
     # The version of its snapshot, or else the version that its blocks follow.
     base: int
     has_snapshot: bool
+    follows: int  # The newest version on the shelf when it was made.
     whole: bool = True
 
 
@@ -30,7 +31,7 @@ class Shelf:
         """The version before the first hole among the whole folders, or else their newest."""
         whole = [folder for folder in self.folders if folder.whole]
         for folder, following in pairwise(whole):
-            if following.base > folder.version:
+            if following.follows > folder.version:
                 return folder.version
         return max((folder.version for folder in whole), default=0)
 
@@ -40,7 +41,7 @@ class Shelf:
             return
         self.folders = [folder for folder in self.folders if folder.name != name]
         base = self.newest if snapshot is None else snapshot
-        self.folders.append(Folder(name, version, base, snapshot is not None))
+        self.folders.append(Folder(name, version, base, snapshot is not None, self.newest))
 
     def delete(self, folder: Folder) -> None:
         shutil.rmtree(self.directory / folder.name)
