@@ -94,6 +94,13 @@ much as the cache holds.
   keys, so the mean was too high and the bar kept good keys out.
 - That timings on a busy machine would at least rank options. The same `fio` run gave 84,000 to 144,000 reads a second.
 
+## What it cost
+
+The three cuts to the cache (a twelfth set aside, the larger buffers, and holes charged on top of the fixed
+slack) apply to every name. With 30 million accounts in 384 MiB, numbered names fell from 133,000 tx/s to
+104,000, and the peak from 314 MiB to 281. The cuts were not timed apart. Holes and slack count partly used
+slabs twice, which is the first thing to take back.
+
 ## Left for the format's release
 
 The draft is not a release because history and sync must change the same files, and there should be one
