@@ -145,13 +145,14 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
       checksum != Checksum(bytes.substr(0, length - kChecksumBytes))) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
-  if (format > kDataFormat && format != kDraftDataFormat) {
+  const bool draft = format >= kFirstDraftDataFormat && format <= kDraftDataFormat;
+  if (format > kDataFormat && !draft) {
     return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
                  format, kDataFormat);
   }
   MarkerCopy copy{.sequence = contents.ReadFixed64()};
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
-  copy.marker.draft_format = format == kDraftDataFormat;
+  copy.marker.draft_format = draft;
   return copy;
 }
 

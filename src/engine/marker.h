@@ -28,9 +28,13 @@
 
 namespace tallyfold {
 
-inline constexpr std::uint32_t kDataFormat = 2;
-// The first draft of format 3. Only a new directory that asks for it is written in it.
-inline constexpr std::uint32_t kDraftDataFormat = 3001;
+// The marker's format stands for every file in the directory, a node's vote log included, since it
+// is all that an earlier release looks at before it writes. So a release that changes any of those
+// files must raise both numbers.
+inline constexpr std::uint32_t kDataFormat = 3;
+// The draft formats count from the first. Only a new directory that asks for it is a draft.
+inline constexpr std::uint32_t kFirstDraftDataFormat = 3001;
+inline constexpr std::uint32_t kDraftDataFormat = 3002;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

@@ -51,6 +51,8 @@ TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
   }
   EXPECT_TRUE(
       HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDataFormat + 1)), Code::kNewerFormat));
+  EXPECT_TRUE(
+      HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDraftDataFormat + 1)), Code::kNewerFormat));
 }
 
 // A rewrite takes this many changes at least, and at most.

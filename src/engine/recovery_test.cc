@@ -105,7 +105,7 @@ TEST_F(Opening, RefusesANewerFormatInEitherCopy) {
   StartAndClose();
   ASSERT_OK(WriteRawFile(*ledger.base_disk, ledger.PathOf("marker.1"),
                          EncodeMarkerCopy({}, 1, kDataFormat + 1)));
-  ExpectRefused(Code::kNewerFormat, "format 2");
+  ExpectRefused(Code::kNewerFormat, "format 3");
   EXPECT_TRUE(
       HasCode(DiscardDirectory(ledger.options, *ledger.disk, *ledger.runtime), Code::kNewerFormat));
 }

@@ -2,10 +2,10 @@
 
 import json
 import shutil
-import tarfile
 
 import pytest
-from harness import ROOT, block_lines, json_lines, open_account, tallyfold
+from harness import block_lines, json_lines, open_account, tallyfold
+from saved_data import formats_of, inspect, unpack
 
 
 @pytest.fixture(params=[1, 2], ids="format-{}".format)
@@ -15,18 +15,7 @@ def data_format(request):
 
 @pytest.fixture
 def saved(data_format, tmp_path):
-    with tarfile.open(ROOT / f"tests/fixtures/format-{data_format}.tar.xz") as archive:
-        for member in archive:
-            archive.extract(member, tmp_path, set_attrs=False)
-    return tmp_path
-
-
-def inspect(data):
-    return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
-
-
-def formats_of(data):
-    return [int.from_bytes((data / f"marker.{copy}").read_bytes()[8:12], "big") for copy in (0, 1)]
+    return unpack(f"format-{data_format}", tmp_path)
 
 
 def goes_on(saved, data, name):
@@ -67,7 +56,7 @@ def test_a_validators_vote_log_and_checkpoints_open(saved, data_format):
     assert formats_of(data) == [data_format] * 2
     command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
     assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
-    assert formats_of(data) == [2, 2]
+    assert formats_of(data) == [3, 3]
     tallyfold("verify", "--data", data)
 
 
@@ -90,10 +79,10 @@ def test_only_a_new_directory_that_asks_is_in_the_draft_format(tmp_path):
         tallyfold("verify", "--data", data)
         return formats_of(data)
 
-    assert bench(tmp_path / "released") == [2, 2]
-    assert bench(tmp_path / "released", "--draft-format") == [2, 2]
-    assert bench(tmp_path / "draft", "--draft-format") == [3001, 3001]
-    assert bench(tmp_path / "draft") == [3001, 3001]
+    assert bench(tmp_path / "released") == [3, 3]
+    assert bench(tmp_path / "released", "--draft-format") == [3, 3]
+    assert bench(tmp_path / "draft", "--draft-format") == [3002, 3002]
+    assert bench(tmp_path / "draft") == [3002, 3002]
 
 
 def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
@@ -102,5 +91,5 @@ def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
     cluster.run("get", "--prove", "account", "nobody")
     data = cluster.directory / "v0/data"
     cluster.down()
-    assert formats_of(data) == [3001, 3001]
+    assert formats_of(data) == [3002, 3002]
     tallyfold("verify", "--data", data)

@@ -12,22 +12,17 @@ opens alice and bob, and each later one pays bob 1.
 """
 
 import json
-import re
-import shutil
-import tarfile
 
 import pytest
-from harness import NOT_READY, ROOT, tallyfold, transfer, wait_for
+from harness import NOT_READY, tallyfold, transfer, wait_for
+from saved_data import inspect, install, network_of, unpack
 
 FOLLOWERS = {"f0": "archived", "f1": "pruned", "f2": "syncing", "f3": "repairing"}
 
 
 @pytest.fixture
 def saved(tmp_path):
-    with tarfile.open(ROOT / "tests/fixtures/format-2-states.tar.xz") as archive:
-        for member in archive:
-            archive.extract(member, tmp_path / "saved", set_attrs=False)
-    return tmp_path / "saved"
+    return unpack("format-2-states", tmp_path / "saved")
 
 
 @pytest.fixture
@@ -36,24 +31,8 @@ def ledger(saved):
 
 
 @pytest.fixture
-def network(saved, ledger, make_cluster):
-    """A stopped network with the saved genesis and validator, but new addresses."""
-    cluster = make_cluster("--accounts", 300, "--records", 100, validators=1, followers=4)
-    cluster.down()
-    genesis = cluster.directory / "genesis.toml"
-    key = f'public_key = "{ledger["public_key"]}"'
-    genesis.write_text(re.sub('public_key = ".*"', key, genesis.read_text(), count=1))
-    shutil.copyfile(saved / "signing.key", cluster.directory / "v0/signing.key")
-    return cluster
-
-
-def install(source, cluster, name):
-    shutil.rmtree(cluster.directory / name / "data")
-    return shutil.copytree(source, cluster.directory / name / "data")
-
-
-def inspect(data):
-    return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
+def network(saved, make_cluster):
+    return network_of(saved, make_cluster, len(FOLLOWERS))
 
 
 def test_an_archive_and_a_pruned_base_are_whole(saved, ledger):

@@ -1,0 +1,40 @@
+"""Unpacks the data that earlier releases wrote, and puts it into clusters."""
+
+import json
+import re
+import shutil
+import tarfile
+
+from harness import ROOT, tallyfold
+
+
+def unpack(name, folder):
+    with tarfile.open(ROOT / f"tests/fixtures/{name}.tar.xz") as archive:
+        for member in archive:
+            archive.extract(member, folder, set_attrs=False)
+    return folder
+
+
+def network_of(saved, make_cluster, followers):
+    """A stopped network with the saved genesis and validator, but new addresses."""
+    cluster = make_cluster("--accounts", 300, "--records", 100, validators=1, followers=followers)
+    cluster.down()
+    genesis = cluster.directory / "genesis.toml"
+    ledger = json.loads((saved / "ledger.json").read_text())
+    key = f'public_key = "{ledger["public_key"]}"'
+    genesis.write_text(re.sub('public_key = ".*"', key, genesis.read_text(), count=1))
+    shutil.copyfile(saved / "signing.key", cluster.directory / "v0/signing.key")
+    return cluster
+
+
+def install(source, cluster, name):
+    shutil.rmtree(cluster.directory / name / "data")
+    return shutil.copytree(source, cluster.directory / name / "data")
+
+
+def inspect(data):
+    return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
+
+
+def formats_of(data):
+    return [int.from_bytes((data / f"marker.{copy}").read_bytes()[8:12], "big") for copy in (0, 1)]

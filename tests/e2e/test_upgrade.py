@@ -1,0 +1,56 @@
+"""Directories that 0.3.0 wrote. They must open whole, so never remake them.
+
+All are of one ledger with a single validator, whose throwaway key is saved with them. Version 1
+opens alice and bob, and each later one pays bob 1.
+
+    validator   the validator, with its vote log
+    archived    a follower that synced at version 70, and filled in `archive/`
+    pruned      a follower whose floor is at version 64
+    draft       a follower in the draft format
+    restoring   a restore of `backup` (versions 60 to 70) that was killed
+"""
+
+import json
+
+import pytest
+from harness import tallyfold, transfer
+from saved_data import formats_of, inspect, install, network_of, unpack
+
+MEMBERS = {"v0": "validator", "f0": "archived", "f1": "pruned", "f2": "draft"}
+
+# The marker formats that 0.1.0, 0.2.0 or 0.3.0 takes for its own. Each refuses any other unwritten.
+OPENED_BY_EARLIER_RELEASES = {1, 2, 3001}
+
+
+@pytest.fixture
+def saved(tmp_path):
+    return unpack("format-2-by-0.3.0", tmp_path / "saved")
+
+
+def test_a_network_goes_on_from_each_and_earlier_releases_then_refuse_them(saved, make_cluster):
+    ledger = json.loads((saved / "ledger.json").read_text())
+    network = network_of(saved, make_cluster, followers=3)
+    for name, state in MEMBERS.items():
+        assert ledger["state_root"] in tallyfold("verify", "--data", saved / state).stdout
+        install(saved / state, network, name)
+    network.up()
+    assert network.converge()["state_root"] == ledger["state_root"]
+    assert network.submit([[transfer("alice", "bob", 1)]])[0]["version"] == ledger["version"] + 1
+    for name in MEMBERS:
+        assert network.balance("bob", "--node", name) == ledger["version"]
+        assert "fetching a snapshot of version" not in network.log(name)
+    assert network.balance("bob", "--node", "f0", "--version", 10) == 9
+    network.down()
+    for name in MEMBERS:
+        data = network.directory / name / "data"
+        tallyfold("verify", "--data", data)
+        assert not OPENED_BY_EARLIER_RELEASES.intersection(formats_of(data)), name
+
+
+def test_the_backup_restores_and_the_killed_restore_goes_on(saved):
+    tallyfold("backup", "verify", saved / "backup")
+    assert inspect(saved / "restoring")["version"] is None
+    for data in (saved / "new", saved / "restoring"):
+        tallyfold("restore", "--from", saved / "backup", "--data", data)
+        assert "versions 60 to 70" in tallyfold("verify", "--data", data).stdout
+    assert inspect(saved / "new")["state_root"] == inspect(saved / "restoring")["state_root"]
