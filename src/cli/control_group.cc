@@ -32,6 +32,9 @@ void ReadGroup(const Path& group, ControlGroupLimits& limits) {
       if (bytes < kUnlimitedBytes) Tighten<std::uint64_t>(limits.memory_bytes, bytes);
     }
   }
+  for (const std::int64_t tasks : NumbersIn(group / "pids.max")) {
+    Tighten<std::uint64_t>(limits.tasks, tasks);
+  }
   std::vector<std::int64_t> quota_and_period;
   for (const char* name : {"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"}) {
     std::ranges::copy(NumbersIn(group / name), std::back_inserter(quota_and_period));

@@ -13,6 +13,7 @@ namespace tallyfold {
 struct ControlGroupLimits {
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::size_t> processors;  // The quota of processor time, rounded up.
+  std::optional<std::uint64_t> tasks;
 };
 
 // `membership` lists the process's groups, and `mount` is where the kernel shows them.

@@ -28,6 +28,9 @@ TEST_F(ControlGroupTest, TheTightestGroupOnTheWayUpCounts) {
   Write("slice/cpu.max", "max 100000");
   Write("slice/unit/memory.max", "max");
   Write("slice/unit/cpu.max", "150000 100000");
+  Write("slice/pids.max", "256");
+  Write("slice/unit/pids.max", "max");
+  EXPECT_EQ(Read().tasks, 256);
   EXPECT_EQ(Read().memory_bytes, 1 << 20);
   EXPECT_EQ(Read().processors, 2);
 }

@@ -1,5 +1,7 @@
 #include "rpc/call_threads.h"
 
+#include <pthread.h>
+
 #include <system_error>
 #include <utility>
 
@@ -27,7 +29,8 @@ Status CallThreads::Run(std::function<void()> job) {
   if (jobs_.size() >= idle_) {
     const auto thread = threads_.emplace(threads_.end());
     try {
-      *thread = runtime_.Spawn("call", [this, thread] { Work(thread); });
+      // Runtime::Spawn would wait for a thread, and keep the others from ending meanwhile.
+      *thread = std::jthread([this, thread] { Work(thread); });
     } catch (const std::system_error& error) {
       threads_.erase(thread);
       return Error(Code::kOverloaded, "cannot start a thread: {}", error.what());
@@ -41,6 +44,7 @@ Status CallThreads::Run(std::function<void()> job) {
 }
 
 void CallThreads::Work(Threads::iterator self) {
+  pthread_setname_np(pthread_self(), "call");
   std::unique_lock lock(mutex_);
   for (;;) {
     wake_.wait(lock, [this] { return !jobs_.empty() || stopping_; });
@@ -54,7 +58,7 @@ void CallThreads::Work(Threads::iterator self) {
     if (idle_ >= jobs_.size() + kMostIdle && !stopping_) break;
     ++idle_;
   }
-  const std::unique_ptr<Thread> earlier = std::exchange(last_ended_, std::move(*self));
+  const std::jthread earlier = std::exchange(last_ended_, std::move(*self));
   threads_.erase(self);
   lock.unlock();
 }

@@ -5,10 +5,9 @@
 #include <deque>
 #include <functional>
 #include <list>
-#include <memory>
 #include <mutex>
+#include <thread>
 
-#include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
 
 namespace tallyfold {
@@ -17,26 +16,24 @@ namespace tallyfold {
 // the jobs. Any thread may call it.
 class CallThreads {
  public:
-  explicit CallThreads(Runtime& runtime) : runtime_(runtime) {}
   // Waits for the jobs. None may be added meanwhile.
   ~CallThreads();
 
-  // Fails with kOverloaded, and drops the job, if the system allows no more threads.
+  // Fails at once with kOverloaded, and drops the job, if the system allows no more threads.
   Status Run(std::function<void()> job);
 
  private:
-  using Threads = std::list<std::unique_ptr<Thread>>;
+  using Threads = std::list<std::jthread>;
 
   void Work(Threads::iterator self);
 
-  Runtime& runtime_;
   std::mutex mutex_;  // Guards everything below.
   std::condition_variable wake_;
   std::deque<std::function<void()>> jobs_;
   std::size_t idle_ = 0;
   bool stopping_ = false;
   Threads threads_;
-  std::unique_ptr<Thread> last_ended_;  // A thread cannot join itself, so the next to end does.
+  std::jthread last_ended_;  // A thread cannot join itself, so the next to end does.
 };
 
 }  // namespace tallyfold

@@ -10,12 +10,11 @@ namespace {
 
 TEST(CallThreadsTest, NoJobWaitsForAnotherAndAllEndBeforeItDoes) {
   constexpr int kJobs = 100;
-  const auto runtime = NewRealRuntime();
   std::latch first(kJobs + 1);
   std::latch second(kJobs + 1);
   std::atomic<int> ended = 0;
   {
-    CallThreads threads(*runtime);
+    CallThreads threads;
     // The second round meets threads that are idle, busy or ending.
     for (std::latch* together : {&first, &second}) {
       for (int count = 0; count < kJobs; ++count) {

@@ -26,7 +26,7 @@ Duration TimeLeft(const ServerCall& call) {
 }
 
 Status CheckCaller(const ServerCall& call) {
-  return call.IsCancelled() ? Error(Code::kCancelled, "the caller has gone") : Status();
+  return call.IsCancelled() ? Error(Code::kCancelled, "the caller has gone") : call.CheckRight();
 }
 
 Result<SnapshotPointer> ReadFreshFor(const ServerCall& call, Replica& replica, Duration timeout) {

@@ -15,7 +15,8 @@ using SnapshotPointer = std::shared_ptr<const Snapshot>;
 // A little less than the caller will wait, so that it hears the node's reason for giving up.
 Duration TimeLeft(const ServerCall& call);
 
-// kCancelled once the caller has left, or its deadline has passed. Long work asks between steps.
+// kCancelled once the caller has left or its deadline has passed, and kDenied once its certificate
+// has expired. Long work asks between steps.
 Status CheckCaller(const ServerCall& call);
 
 // As Replica::ReadFresh.

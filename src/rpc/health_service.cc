@@ -54,24 +54,27 @@ class HealthService final : public Service {
 
   void Watch(const std::shared_ptr<ServerCall>& call, const Request& request) {
     if (!IsKnown(request)) return Tell(*call, Response::SERVICE_UNKNOWN);
-    if (watchers_.empty()) LookLater(call->loop());
-    Tell(*call, watchers_.emplace_back(Watcher{call, Health()}).told);
+    std::vector<Watcher>& watchers = call->caller().is_listed() ? listed_ : strangers_;
+    if (watchers.empty()) LookLater(call->loop(), watchers);
+    Tell(*call, watchers.emplace_back(Watcher{call, Health()}).told);
   }
 
-  void LookLater(IoLoop& loop) {
-    loop.After(kWatchInterval, [this, &loop] {
-      std::erase_if(watchers_, [](const Watcher& watcher) { return watcher.call.expired(); });
-      if (watchers_.empty()) return;
+  void LookLater(IoLoop& loop, std::vector<Watcher>& watchers) {
+    loop.After(kWatchInterval, [this, &loop, &watchers] {
+      std::erase_if(watchers, [](const Watcher& watcher) { return watcher.call.expired(); });
+      if (watchers.empty()) return;
       const Response::ServingStatus health = Health();
-      for (Watcher& watcher : watchers_) {
+      for (Watcher& watcher : watchers) {
         if (std::exchange(watcher.told, health) != health) Tell(*watcher.call.lock(), health);
       }
-      LookLater(loop);
+      LookLater(loop, watchers);
     });
   }
 
   const std::function<bool()> ready_;
-  std::vector<Watcher> watchers_;
+  // Each kind of caller has its own loop, which alone uses its list.
+  std::vector<Watcher> listed_;
+  std::vector<Watcher> strangers_;
 };
 
 }  // namespace

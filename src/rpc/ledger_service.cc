@@ -119,7 +119,13 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
     AddRead("/tallyfold.v1.Ledger/GetLeaves", &LedgerService::GetLeaves);
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
-    AddRead("/tallyfold.v1.Ledger/GetHeader", &LedgerService::GetHeader);
+    AddCall<v1::GetHeaderRequest, OutgoingMessage>(
+        {"/tallyfold.v1.Ledger/GetHeader", Right::kNone},
+        [this](ServerCall& context, const auto& request, OutgoingMessage& out) {
+          Status allowed = context.caller().Require(Right::kRead);
+          if (allowed.ok()) return Answer(&LedgerService::GetHeader, context, request, out);
+          return VersionOf(request) == Version{0} ? ShowFirstHeader(out) : allowed;
+        });
     AddRead("/tallyfold.v1.Ledger/GetConsistency", &LedgerService::GetConsistency);
     AddStream<v1::SubscribeRequest>("/tallyfold.v1.Ledger/Subscribe",
                                     std::bind_front(&LedgerService::Subscribe, this));
@@ -134,45 +140,55 @@ class LedgerService final : public StatusService {
 
   // What a read keeps until its reply has left.
   struct HeldReply {
-    HeldReply(ServerCall& answered, ReadRoom& room, Turnstile& strangers)
-        : call(answered.shared_from_this()), claim(room, answered), as_stranger(strangers) {}
+    HeldReply(ServerCall& answered, ReadRoom& room)
+        : call(answered.shared_from_this()), claim(room, answered) {}
 
     std::shared_ptr<ServerCall> call;
     Claim claim;
-    Turnstile::Pass as_stranger;
   };
+
+  template <typename Request, typename Reply>
+  using Answerer = Status (LedgerService::*)(const Read&, const Request&, Reply&);
+
+  template <typename Request, typename Reply>
+  void AddRead(const char* path, Answerer<Request, Reply> answer) {
+    AddCall<Request, OutgoingMessage>(
+        {path, Right::kRead},
+        std::bind_front(&LedgerService::Answer<Request, Reply>, this, answer));
+  }
 
   // Each read pins one version for the whole of `answer`, and names it in the reply.
   template <typename Request, typename Reply>
-  void AddRead(const char* path,
-               Status (LedgerService::*answer)(const Read&, const Request&, Reply&)) {
-    // A client checks its genesis file against version 0's header, at validators that do not know
-    // it.
-    constexpr bool kIsHeader = std::is_same_v<Request, v1::GetHeaderRequest>;
-    const auto read = [this, answer](ServerCall& context, const Request& request,
-                                     OutgoingMessage& out) -> Status {
-      const auto held = std::make_shared<HeldReply>(context, reads_, strangers_);
-      if (Status allowed = context.caller().Require(Right::kRead); !allowed.ok()) {
-        if (!kIsHeader || VersionOf(request) != Version{0}) return allowed;
-        TF_TRY(held->as_stranger.Take(1));
-      }
-      Claim& claim = held->claim;
-      TF_TRY(claim.Enter());
-      TF_ASSIGN(const SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
-      claim.SetPatience(QueueingTime(context));
-      TF_TRY(claim.Build([&]() -> Status {
-        Reply reply;
-        reply.set_version(Number(snapshot->header().version));
-        TF_TRY((this->*answer)({context, *snapshot, claim}, request, reply));
-        out.bytes = reply.SerializeAsString();
-        return {};
-      }));
-      claim.Keep(out.bytes.size());
-      claim.Sending(out.bytes.size());
-      out.hold = held;
+  Status Answer(Answerer<Request, Reply> answer, ServerCall& context, const Request& request,
+                OutgoingMessage& out) {
+    const auto held = std::make_shared<HeldReply>(context, reads_);
+    Claim& claim = held->claim;
+    TF_TRY(claim.Enter());
+    TF_ASSIGN(const SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
+    claim.SetPatience(QueueingTime(context));
+    TF_TRY(claim.Build([&]() -> Status {
+      Reply reply;
+      reply.set_version(Number(snapshot->header().version));
+      TF_TRY((this->*answer)({context, *snapshot, claim}, request, reply));
+      out.bytes = reply.SerializeAsString();
       return {};
-    };
-    AddCall<Request, OutgoingMessage>({path, kIsHeader ? Right::kNone : Right::kRead}, read);
+    }));
+    claim.Keep(out.bytes.size());
+    claim.Sending(out.bytes.size());
+    out.hold = held;
+    return {};
+  }
+
+  // A client checks its genesis file against version 0's header, at validators that do not know it.
+  // A certificate would show it the newest header, and a refusal's own words the floor.
+  Status ShowFirstHeader(OutgoingMessage& out) {
+    TF_ASSIGN(const Turnstile::Pass pass, strangers_.Enter());
+    const Result<SnapshotPointer> first = replica_.ReadAt(Version{0});
+    if (!first.ok()) return Error(first.status().code(), "this node cannot show version 0");
+    v1::GetHeaderReply reply;
+    ToMessage((*first)->header(), *reply.mutable_confirmation()->mutable_header());
+    out = ToOutgoing(reply);
+    return {};
   }
 
   Status GetAccount(const Read& read, const v1::GetAccountRequest& request,

@@ -19,7 +19,7 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                          .arriving = &arriving_},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes} {
-  context_.threads.emplace(runtime);
+  context_.threads.emplace();
   for (std::uint32_t index = 0; index < options_.members.size(); ++index) {
     peers_.push_back(
         std::make_unique<links::Peer>(context_, NodeId{index}, options_.members[index]));

@@ -3,16 +3,9 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "rpc/calls/lobby.h"
 
 namespace tallyfold {
-namespace {
-
-using namespace std::chrono_literals;
-
-// A client has stalled if it takes longer than this over one message.
-Duration TimeToTake(std::size_t bytes) { return 3s + 500ms * static_cast<int>(bytes >> 20); }
-
-}  // namespace
 
 ReadRoom::ReadRoom(const Options& options)
     : calls_(
@@ -28,9 +21,11 @@ Status ReadRoom::Claim::Enter() {
 
 Status ReadRoom::Claim::Await(Budget::Share& share, std::uint64_t amount) {
   const Budget::Clock::time_point start = Budget::Clock::now();
-  return share.Await(amount, [&] {
+  Status served = share.Await(amount, [&] {
     return (!patience_ || Budget::Clock::now() - start < *patience_) && !call_.IsCancelled();
   });
+  if (patience_) *patience_ -= Budget::Clock::now() - start;
+  return served;
 }
 
 Status ReadRoom::Claim::Build(const std::function<Status()>& build) {

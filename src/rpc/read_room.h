@@ -42,7 +42,8 @@ class ReadRoom {
 
     // Comes first, and never waits.
     Status Enter();
-    // From now on each wait ends with kOverloaded after this long, if a time is given.
+    // From now on its waits end with kOverloaded once they come to this long in all, if a time is
+    // given.
     void SetPatience(std::optional<Duration> patience) { patience_ = patience; }
 
     // Calls `build` until it has had all the memory that it asked for. A call that fails must keep

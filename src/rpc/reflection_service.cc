@@ -5,6 +5,7 @@
 #include <google/protobuf/descriptor.pb.h>
 
 #include <array>
+#include <map>
 #include <set>
 #include <string>
 
@@ -36,31 +37,25 @@ void AddWithImports(const FileDescriptor& file, std::set<const FileDescriptor*>&
   }
 }
 
-Response Answer(const Request& request) {
+// The answer to a request for a file, and for each that it imports.
+void DescribeWithImports(const FileDescriptor& file,
+                         std::map<const FileDescriptor*, std::string>& answers) {
+  if (answers.contains(&file)) return;
   Response response;
-  *response.mutable_original_request() = request;
-  const DescriptorPool& pool = *DescriptorPool::generated_pool();
-  const FileDescriptor* file =
-      request.has_file_by_filename()
-          ? pool.FindFileByName(request.file_by_filename())
-          : pool.FindFileContainingSymbol(request.file_containing_symbol());
-  if (request.has_list_services()) {
-    for (const char* name : kServices) {
-      response.mutable_list_services_response()->add_service()->set_name(name);
-    }
-  } else if (file != nullptr) {
-    std::set<const FileDescriptor*> added;
-    AddWithImports(*file, added, response);
-  } else {
-    response.mutable_error_response()->set_error_code(grpc::NOT_FOUND);
-    response.mutable_error_response()->set_error_message("no such file, symbol or extension");
-  }
-  return response;
+  std::set<const FileDescriptor*> added;
+  AddWithImports(file, added, response);
+  answers.emplace(&file, response.SerializeAsString());
+  for (const FileDescriptor* imported : added) DescribeWithImports(*imported, answers);
 }
 
 class ReflectionService final : public Service {
  public:
   ReflectionService() {
+    for (const char* name : kServices) {
+      const FileDescriptor* file = pool_.FindFileContainingSymbol(name);
+      TF_CHECK(file != nullptr);
+      DescribeWithImports(*file, descriptions_);
+    }
     // The two versions have the same messages.
     for (const char* path : {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
                              "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"}) {
@@ -70,16 +65,31 @@ class ReflectionService final : public Service {
   }
 
  private:
-  void Reflect(const std::shared_ptr<ServerCall>& call, const Request& request) {
-    const auto pass = std::make_shared<Turnstile::Pass>(unsent_bytes_);
-    OutgoingMessage reply{Answer(request).SerializeAsString(), pass};
-    const Status room = pass->Take(reply.bytes.size() + kReplyOverheadBytes);
-    if (!room.ok()) return call->Finish(room);
-    call->Send(std::move(reply));
+  // Protobuf joins the fields of messages that follow one another. So a description is encoded only
+  // once, and an answer that waits for its caller takes little more memory than the question.
+  void Reflect(const std::shared_ptr<ServerCall>& call, const Request& request) const {
+    Response response;
+    *response.mutable_original_request() = request;
+    const auto file =
+        descriptions_.find(request.has_file_by_filename()
+                               ? pool_.FindFileByName(request.file_by_filename())
+                               : pool_.FindFileContainingSymbol(request.file_containing_symbol()));
+    std::string_view description;
+    if (request.has_list_services()) {
+      for (const char* name : kServices) {
+        response.mutable_list_services_response()->add_service()->set_name(name);
+      }
+    } else if (file != descriptions_.end()) {
+      description = file->second;
+    } else {
+      response.mutable_error_response()->set_error_code(grpc::NOT_FOUND);
+      response.mutable_error_response()->set_error_message("no such file, symbol or extension");
+    }
+    call->Send({.bytes = response.SerializeAsString(), .constant_tail = description});
   }
 
-  static constexpr std::size_t kReplyOverheadBytes = 256;
-  Turnstile unsent_bytes_{"bytes of reflection", 2 << 20};
+  const DescriptorPool& pool_ = *DescriptorPool::generated_pool();
+  std::map<const FileDescriptor*, std::string> descriptions_;  // Only the constructor changes it.
 };
 
 }  // namespace

@@ -16,6 +16,7 @@ struct ServerOptions {
   Membership membership;
   NodeId self{};
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;  // The bound on the whole process.
+  std::optional<std::uint64_t> tasks;                   // The system's limit on its threads.
 };
 
 // A member's one port, which is always TLS, with its gRPC services and its transport to the other

@@ -147,8 +147,7 @@ class Stream {
       if (parts.done()) unsent_.pop_back();
       if (unsent_.empty()) claim_.Keep(part.size());
       claim_.Sending(part.size());
-      if (!claim_.call().Write(std::move(part)))
-        return Error(Code::kCancelled, "the reader has gone");
+      TF_TRY(claim_.call().Write(std::move(part)));
       claim_.Sent();
     }
     if (unsent_.empty()) claim_.Keep(0);

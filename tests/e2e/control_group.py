@@ -43,23 +43,34 @@ class ControlGroup:
 
 
 @contextlib.contextmanager
-def memory_group(limit_bytes):
-    """Skips the test where no such group can be made."""
-    if b"libjemalloc" not in BINARY.read_bytes():
-        pytest.skip("a sanitizer adds memory")
-    parent, is_first = own_group("memory")
+def limited_group(controller, limit, names):
+    """`names` are those of the limit's file in each interface. Skips the test where it must."""
+    parent, is_first = own_group(controller)
     group = ControlGroup(parent / f"tallyfold-{uuid.uuid4().hex}")
-    limit, swap = ("limit_in_bytes", "swappiness") if is_first else ("max", "swap.max")
     try:
         group.directory.mkdir()
     except OSError as error:
         pytest.skip(f"cannot make a control group: {error}")
     try:
-        if not (group.directory / f"memory.{limit}").exists():
-            pytest.skip("a new control group has no memory controller")
-        (group.directory / f"memory.{limit}").write_text(str(limit_bytes))
-        with contextlib.suppress(OSError):
-            (group.directory / f"memory.{swap}").write_text("0")
+        file = group.directory / names[0 if is_first else 1]
+        if not file.exists():
+            pytest.skip(f"a new control group has no {controller} controller")
+        file.write_text(str(limit))
         yield group
     finally:
         group.remove()
+
+
+def task_group(tasks):
+    return limited_group("pids", tasks, ("pids.max", "pids.max"))
+
+
+@contextlib.contextmanager
+def memory_group(limit_bytes):
+    if b"libjemalloc" not in BINARY.read_bytes():
+        pytest.skip("a sanitizer adds memory")
+    with limited_group("memory", limit_bytes, ("memory.limit_in_bytes", "memory.max")) as group:
+        for swap in ("memory.swappiness", "memory.swap.max"):
+            with contextlib.suppress(OSError):
+                (group.directory / swap).write_text("0")
+        yield group

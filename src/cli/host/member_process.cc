@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/seconds.h"
 #include "cli/config/member_setup.h"
+#include "cli/control_group.h"
 #include "cli/host/fault_seams.h"
 #include "cli/host/log_writer.h"
 #include "cli/process.h"
@@ -233,6 +234,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
+  setup.server.tasks = ReadControlGroupLimits().tasks;
   setup.server.peers.arriving_bytes = setup.config.memory_bytes / 8;
   const LogSink log = NewMemberLog(setup.config.log_level,
                                    options.json_logs ? LogFormat::kJson : setup.config.log_format);

@@ -18,7 +18,13 @@ namespace {
 
 // A flag for compression, and the message's length.
 constexpr std::size_t kPrefixBytes = 5;
-constexpr std::size_t kBytesPerTurn = 64 << 10;
+// This much is encoded at a time, and the kernel keeps twice as much that it cannot send yet.
+constexpr std::size_t kReadersBytesPerTurn = 64 << 10;
+constexpr std::size_t kOthersBytesPerTurn = 4 << 10;
+// Frames that wait for their sockets, in one gallery. Each takes up to half a KiB.
+constexpr std::size_t kMostQueuedFrames = 8'192;
+// Questions of one connection's conversations whose answers have not left.
+constexpr std::size_t kMostQuestions = 32;
 constexpr std::uint32_t kMostStreams = 1'024;
 // Calls that wait for their request, watch the node's health, or are being refused.
 constexpr std::size_t kMostSeats = 4'096;
@@ -90,8 +96,18 @@ struct CallConnection::Callbacks {
     return 0;
   }
 
-  // A client that is still sending a request which has been answered is told to stop.
-  static int Sent(nghttp2_session* session, const nghttp2_frame* frame, void* /*self*/) {
+  static bool Disowns(const nghttp2_frame& frame, CallConnection& self) {
+    if (frame.hd.type == NGHTTP2_GOAWAY) return frame.goaway.last_stream_id < self.last_handled_;
+    const Stream* stream = self.Find(frame.hd.stream_id);
+    return frame.hd.type == NGHTTP2_RST_STREAM &&
+           frame.rst_stream.error_code == NGHTTP2_REFUSED_STREAM && stream != nullptr &&
+           stream->running;
+  }
+
+  // It comes once a frame is encoded, and before Produce is given its bytes.
+  static int Sent(nghttp2_session* session, const nghttp2_frame* frame, void* self) {
+    if (Disowns(*frame, Of(self))) Of(self).disowning_ = true;
+    // A client that is still sending a request which has been answered is told to stop.
     const std::int32_t id = frame->hd.stream_id;
     if (EndsStream(*frame) && nghttp2_session_get_stream_remote_close(session, id) == 0) {
       nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
@@ -118,7 +134,7 @@ struct CallConnection::Callbacks {
 
 CallConnection::CallConnection(CallContext& context, Gallery& gallery, const Caller& caller,
                                Socket socket)
-    : Connection(context.loop, std::move(socket)),
+    : Connection(gallery.loop, std::move(socket)),
       context_(context),
       gallery_(gallery),
       caller_(caller) {
@@ -132,6 +148,8 @@ CallConnection::CallConnection(CallContext& context, Gallery& gallery, const Cal
   nghttp2_session_callbacks_set_on_frame_send_callback(callbacks, Callbacks::Sent);
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, Callbacks::Closed);
   nghttp2_option_set_no_closed_streams(options, 1);
+  // Callers may cancel as often as they like, since the gallery bounds what that leaves behind.
+  nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
   TF_CHECK(nghttp2_session_server_new2(&session_, callbacks, this, options) == 0);
   nghttp2_option_del(options);
   nghttp2_session_callbacks_del(callbacks);
@@ -145,6 +163,8 @@ void CallConnection::OnSecured() {
       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMostStreams}};
   // One who may send only a little keeps HTTP/2's own window of 64 KiB.
   const bool sends_much = caller_.Require(Right::kRead).ok();
+  bytes_per_turn_ = sends_much ? kReadersBytesPerTurn : kOthersBytesPerTurn;
+  socket().LimitUnsent(static_cast<int>(2 * bytes_per_turn_));
   if (sends_much) settings.push_back({NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWindowBytes});
   nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
   if (sends_much) {
@@ -155,30 +175,44 @@ void CallConnection::OnSecured() {
 void CallConnection::OnBytes(std::string_view bytes) {
   const ssize_t used = nghttp2_session_mem_recv(
       session_, reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size());
-  // A client that calls on without reading would pile up refusals, which have no stream to count.
-  if (used < 0 ||
-      nghttp2_session_get_outbound_queue_size(session_) > 2 * std::size_t{kMostStreams}) {
-    Close(Error(Code::kInvalid, "the client breaks the rules of HTTP/2"));
-  }
+  if (used < 0) return Close(Error(Code::kInvalid, "the client breaks the rules of HTTP/2"));
+  CountQueue();
+  ShedQueues();
 }
 
 bool CallConnection::Produce(std::string& output) {
-  while (output.size() < kBytesPerTurn) {
+  ssize_t size = 1;
+  while (size > 0 && output.size() < bytes_per_turn_ && !disowning_) {
     const std::uint8_t* bytes = nullptr;
-    const ssize_t size = nghttp2_session_mem_send(session_, &bytes);
-    if (size > 0) {
-      output.append(Text(bytes, static_cast<std::size_t>(size)));
-      continue;
-    }
-    const bool over = size < 0 || nghttp2_session_want_read(session_) == 0;
-    if (over && output.empty()) Close(Error(Code::kCancelled, "the session has ended"));
-    return over;
+    size = nghttp2_session_mem_send(session_, &bytes);
+    if (size > 0 && !disowning_) output.append(Text(bytes, static_cast<std::size_t>(size)));
   }
-  return true;
+  CountQueue();
+  const bool over =
+      disowning_ || size < 0 || (size == 0 && nghttp2_session_want_read(session_) == 0);
+  if (over && output.empty()) Close(Error(Code::kCancelled, "the session has ended"));
+  return over || size > 0;
 }
 
 void CallConnection::OnClosed(const Status& /*reason*/) {
   while (!streams_.empty()) Forget(streams_.begin()->first);
+  CountQueue();
+}
+
+void CallConnection::CountQueue() {
+  const std::size_t frames = is_open() ? nghttp2_session_get_outbound_queue_size(session_) : 0;
+  gallery_.queued_frames += frames;
+  gallery_.queued_frames -= std::exchange(gallery_.queues[this], frames);
+  if (frames == 0) gallery_.queues.erase(this);
+}
+
+// Clients that call on without reading would pile up refusals, which have no stream to count.
+void CallConnection::ShedQueues() {
+  while (gallery_.queued_frames > kMostQueuedFrames) {
+    const auto longest = std::ranges::max_element(gallery_.queues, {},
+                                                  [](const auto& queue) { return queue.second; });
+    longest->first->Close(Error(Code::kOverloaded, "the client takes no replies"));
+  }
 }
 
 CallConnection::Stream* CallConnection::Find(std::int32_t id) {
@@ -227,9 +261,9 @@ void CallConnection::OnHeader(Stream& stream, const CallContext& context, std::s
 void CallConnection::OnHeaders(Stream& stream) {
   stream.call = std::make_shared<ServerCall>(
       loop(), std::static_pointer_cast<CallConnection>(shared_from_this()), stream.id, caller_,
-      stream.deadline);
+      stream.route == nullptr ? Right::kNone : stream.route->method.right, stream.deadline);
   if (stream.route == nullptr) return Finish(stream.id, {grpc::UNIMPLEMENTED, "no such method"});
-  const Status allowed = caller_.Require(stream.route->method.right);
+  const Status allowed = stream.call->CheckRight();
   if (!allowed.ok()) return Refuse(stream, allowed);
   if (stream.route->manner == Service::Manner::kUnread) OnRequest(stream);
 }
@@ -270,7 +304,7 @@ void CallConnection::OnPrefix(Stream& stream) {
   const RequestKind kind =
       stream.route->method.right == Right::kNone ? RequestKind::kPublic : stream.route->method.kind;
   auto arrival =
-      context_.admission.Admit(kind, stream.missing_bytes, last_heard(),
+      gallery_.admission.Admit(kind, stream.missing_bytes, last_heard(),
                                [this, &stream](const Status& reason) { Refuse(stream, reason); });
   if (!arrival.ok()) return Refuse(stream, arrival.status());
   stream.arrival = *std::move(arrival);
@@ -283,17 +317,28 @@ void CallConnection::OnRequest(Stream& stream) {
   if (stream.arrival) stream.call->request_hold_ = stream.arrival->hold();
   stream.arrival.reset();
   stream.reading = route.manner == Service::Manner::kConversation;
+  if (stream.reading) {
+    if (questions_ >= kMostQuestions) {
+      return Refuse(stream, Error(Code::kOverloaded, "{} answers are untaken", kMostQuestions));
+    }
+    ++questions_;
+    ++stream.questions;
+  }
+  last_handled_ = std::max(last_handled_, stream.id);
   if (route.manner != Service::Manner::kBlocking) return route.serve(stream.call, request);
 
   // The call counts until its handler has returned and its reply has left, whichever is later.
-  const auto running = std::make_shared<Turnstile::Pass>(gallery_.running_calls);
-  Status started = running->Take(1);
+  const auto running = gallery_.LobbyFor(route.method.right).Enter(loop().Now());
+  Status started = running.status();
   if (started.ok()) {
     started = context_.threads->Run([&route, call = stream.call, request = std::move(request),
-                                     running]() mutable { route.serve(call, request); });
+                                     place = *running]() mutable { route.serve(call, request); });
   }
-  if (!started.ok()) return Refuse(stream, started);
-  stream.running = running;
+  if (!started.ok()) {
+    stream.call->request_hold_.reset();
+    return Refuse(stream, started);
+  }
+  stream.running = *running;
   LeaveSeat(stream);
 }
 
@@ -303,7 +348,7 @@ void CallConnection::OnHalfClose(Stream& stream) {
   if (stream.route->manner == Service::Manner::kConversation && is_between_messages) {
     return stream.call->Finish({});
   }
-  Refuse(stream, Error(Code::kInternal, "the call ended before its request"));
+  Refuse(stream, Error(Code::kInvalid, "the call ended before its request"));
 }
 
 void CallConnection::Refuse(Stream& stream, const Status& reason) {
@@ -320,7 +365,7 @@ void CallConnection::Send(std::int32_t id, OutgoingMessage message) {
   Stream* stream = Find(id);
   if (stream == nullptr || stream->ending) return;
   std::string prefix(1, 0);
-  PutFixed32(prefix, static_cast<std::uint32_t>(message.bytes.size()));
+  PutFixed32(prefix, static_cast<std::uint32_t>(message.size()));
   stream->outgoing.push_back({std::move(prefix), nullptr});
   stream->outgoing.push_back(std::move(message));
   Respond(*stream);
@@ -331,7 +376,20 @@ void CallConnection::Finish(std::int32_t id, const grpc::Status& ending) {
   if (stream == nullptr || stream->ending) return;
   StopReading(*stream);
   stream->ending = ending;
+  if (stream->running) AwaitClient(*stream);
   Respond(*stream);
+}
+
+void CallConnection::AwaitClient(Stream& stream) {
+  std::size_t bytes = 0;
+  std::size_t unclaimed_bytes = 0;
+  for (const OutgoingMessage& message : stream.outgoing) {
+    bytes += message.size();
+    if (!message.hold) unclaimed_bytes += message.size();
+  }
+  stream.untaken = gallery_.LobbyFor(stream.route->method.right)
+                       .AwaitClient({loop().Now() + TimeToTake(bytes), unclaimed_bytes,
+                                     [this, id = stream.id] { Cancel(id); }});
 }
 
 void CallConnection::Respond(Stream& stream) {
@@ -352,14 +410,22 @@ std::size_t CallConnection::Fill(Stream& stream, std::span<std::uint8_t> buffer,
                                  std::uint32_t& flags) {
   std::size_t filled = 0;
   while (!stream.outgoing.empty()) {
-    const std::string& bytes = stream.outgoing.front().bytes;
-    const std::size_t size = std::min(bytes.size() - stream.sent_bytes, buffer.size() - filled);
-    std::memcpy(buffer.data() + filled, bytes.data() + stream.sent_bytes, size);
+    const std::string_view rest = stream.outgoing.front().RunAt(stream.sent_bytes);
+    if (rest.empty()) {
+      stream.outgoing.pop_front();
+      stream.sent_bytes = 0;
+      // Each message follows its prefix, so an even number is left once one has gone whole.
+      if (stream.questions > 0 && stream.outgoing.size() % 2 == 0) {
+        --stream.questions;
+        --questions_;
+      }
+      continue;
+    }
+    const std::size_t size = std::min(rest.size(), buffer.size() - filled);
+    if (size == 0) return filled;
+    std::memcpy(buffer.data() + filled, rest.data(), size);
     filled += size;
     stream.sent_bytes += size;
-    if (stream.sent_bytes < bytes.size()) return filled;
-    stream.outgoing.pop_front();
-    stream.sent_bytes = 0;
   }
   if (stream.ending) {
     flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
@@ -375,6 +441,7 @@ void CallConnection::Cancel(std::int32_t id) {
   if (Find(id) == nullptr) return;
   Forget(id);
   nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, id, NGHTTP2_CANCEL);
+  CountQueue();
   Flush();
 }
 
@@ -387,6 +454,8 @@ void CallConnection::Forget(std::int32_t id) {
   if (stream == nullptr) return;
   if (stream->call) stream->call->over_ = true;
   LeaveSeat(*stream);
+  if (stream->untaken) gallery_.LobbyFor(stream->route->method.right).Taken(*stream->untaken);
+  questions_ -= stream->questions;
   streams_.erase(id);
 }
 

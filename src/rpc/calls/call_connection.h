@@ -21,6 +21,10 @@ namespace tallyfold {
 
 // One client's HTTP/2 connection, with a call on each of its streams. Only the loop's thread may
 // call it. A stream that has ended is ignored.
+//
+// gRPC clients send a call again by themselves if a GOAWAY leaves it out, or its stream is refused.
+// So no such frame ever covers a request that has reached a handler. The connection closes instead,
+// which leaves the caller in doubt.
 class CallConnection final : public Connection {
  public:
   CallConnection(CallContext& context, Gallery& gallery, const Caller& caller, Socket socket);
@@ -42,6 +46,8 @@ class CallConnection final : public Connection {
     std::shared_ptr<ServerCall> call;
     std::optional<std::list<std::function<void()>>::iterator> seat;
     std::shared_ptr<void> running;
+    std::optional<Lobby::Untaken> untaken;
+    std::size_t questions = 0;  // Those of a conversation whose answers have not left.
 
     bool reading = true;  // Otherwise whatever comes is thrown away.
     std::string prefix;   // Of the message that is arriving.
@@ -60,6 +66,8 @@ class CallConnection final : public Connection {
   bool Produce(std::string& output) override;
   void OnClosed(const Status& reason) override;
 
+  void CountQueue();
+  void ShedQueues();
   Stream* Find(std::int32_t id);
   void Open(std::int32_t id);
   static void OnHeader(Stream& stream, const CallContext& context, std::string_view name,
@@ -72,6 +80,7 @@ class CallConnection final : public Connection {
   void Evict(std::int32_t id);
   void Refuse(Stream& stream, const Status& reason);
   static void StopReading(Stream& stream);
+  void AwaitClient(Stream& stream);
   void Respond(Stream& stream);
   // Gives the bytes that it filled in, and sets nghttp2's flags.
   std::size_t Fill(Stream& stream, std::span<std::uint8_t> buffer, std::uint32_t& flags);
@@ -83,6 +92,10 @@ class CallConnection final : public Connection {
   const Caller caller_;
   nghttp2_session* session_ = nullptr;
   std::map<std::int32_t, Stream> streams_;
+  std::size_t questions_ = 0;  // Of all its streams.
+  std::size_t bytes_per_turn_ = 0;
+  std::int32_t last_handled_ = 0;  // The highest stream whose request has reached a handler.
+  bool disowning_ = false;         // The next frame would deny that one of those did.
 };
 
 }  // namespace tallyfold

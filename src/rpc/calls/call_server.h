@@ -4,8 +4,9 @@
 //
 // gRPC's own server shows nothing of a message until it holds all of it, whatever its size, and
 // does not let its user accept, count or close connections. So it cannot be kept within a bound by
-// anyone who answers strangers. Here one thread does all the reading and writing, admission.h
-// decides on each request from its length, and handlers that block run on threads of their own.
+// anyone who answers strangers. Here one thread does all the reading and writing for each kind of
+// caller, admission.h decides on each request from its length, and handlers that block run on
+// threads of their own.
 
 #include <cstddef>
 #include <cstdint>
@@ -15,36 +16,62 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "rpc/call_threads.h"
+#include "rpc/calls/lobby.h"
 #include "rpc/calls/service.h"
 #include "rpc/net/connection.h"
 
 namespace tallyfold {
 
-// The callers of one kind, with the bounds that they share. Strangers have their own, so they
-// cannot push out a listed client. Only the loop's thread may use it.
+class CallConnection;
+
+using Routes = std::map<std::string, const Service::Route*, std::less<>>;
+
+// The callers of one kind, with the thread that serves them and the bounds that they share.
+// Strangers have their own, so they can neither push out nor hold up a listed client. Only that
+// thread may use it.
 struct Gallery {
+  struct Options {
+    std::string_view name;
+    std::size_t connections = 0;
+    std::uint64_t memory_bytes = 0;
+    Lobby::Options reads, submissions, administration;
+  };
+
+  Gallery(const Options& options, Runtime& runtime);
+
+  // Each right has its own, so the use of one cannot shut out another.
+  Lobby& LobbyFor(Right right);
+
+  Admission admission;
   Crowd connections;
-  Turnstile running_calls;
+  Lobby reads, submissions, administration;
   // For each call that has no thread, how to end it. Oldest first.
   std::list<std::function<void()>> seats;
+  // The frames that wait for a socket, for each connection that has any, and in all.
+  std::map<CallConnection*, std::size_t> queues;
+  std::size_t queued_frames = 0;
+  IoLoop loop;
 };
 
-// What the connections of one server share.
+// What the connections of one server share. Any thread may use it.
 struct CallContext {
-  IoLoop& loop;
-  Admission admission;
-  std::map<std::string, const Service::Route*, std::less<>> routes;
+  Routes routes;
   std::optional<CallThreads> threads;
 };
 
 // One thread starts and stops it.
 class CallServer {
  public:
-  // `memory_bytes` is the bound on the whole process.
-  CallServer(std::uint64_t memory_bytes, Runtime& runtime);
+  struct Options {
+    std::uint64_t memory_bytes = 0;      // The bound on the whole process.
+    std::optional<std::uint64_t> tasks;  // The system's limit on its threads.
+  };
+
+  CallServer(const Options& options, Runtime& runtime);
   ~CallServer() { Stop(); }
 
   void Start(std::vector<std::unique_ptr<Service>> services);
@@ -55,7 +82,6 @@ class CallServer {
 
  private:
   std::vector<std::unique_ptr<Service>> services_;
-  IoLoop loop_;
   CallContext context_;
   Gallery listed_;
   Gallery strangers_;

@@ -3,17 +3,19 @@
 #include <future>
 #include <utility>
 
+#include "base/check.h"
 #include "rpc/calls/call_connection.h"
 #include "rpc/errors.h"
 
 namespace tallyfold {
 
 ServerCall::ServerCall(IoLoop& loop, std::weak_ptr<CallConnection> connection,
-                       std::int32_t stream_id, const Caller& caller, Deadline deadline)
+                       std::int32_t stream_id, const Caller& caller, Right right, Deadline deadline)
     : loop_(loop),
       connection_(std::move(connection)),
       stream_id_(stream_id),
       caller_(caller),
+      right_(right),
       deadline_(deadline) {}
 
 bool ServerCall::IsCancelled() const { return over_ || Deadline::clock::now() > deadline_; }
@@ -25,13 +27,14 @@ void ServerCall::OnConnection(Action action) {
   });
 }
 
-bool ServerCall::Write(std::string message) {
+Status ServerCall::Write(std::string message) {
+  TF_TRY(CheckRight());
   // Dropping the promise ends the wait.
   auto hold = std::make_shared<std::promise<void>>();
   const std::future<void> dropped = hold->get_future();
   Send({std::move(message), std::move(hold)});
   dropped.wait();
-  return !IsCancelled();
+  return IsCancelled() ? Error(Code::kCancelled, "the reader has gone") : Status();
 }
 
 void ServerCall::Send(OutgoingMessage message) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "rpc/access.h"
 #include "rpc/net/io_loop.h"
@@ -19,6 +20,14 @@ class CallConnection;
 struct OutgoingMessage {
   std::string bytes;
   std::shared_ptr<void> hold;
+  std::string_view constant_tail;  // It follows `bytes`, and lasts as long as the service.
+
+  std::size_t size() const { return bytes.size() + constant_tail.size(); }
+  // The bytes from `offset` on that lie together in memory.
+  std::string_view RunAt(std::size_t offset) const {
+    if (offset < bytes.size()) return std::string_view(bytes).substr(offset);
+    return constant_tail.substr(offset - bytes.size());
+  }
 };
 
 // One gRPC call, as its handler sees it. Any thread may call it.
@@ -27,17 +36,19 @@ class ServerCall : public std::enable_shared_from_this<ServerCall> {
   using Deadline = std::chrono::system_clock::time_point;
 
   ServerCall(IoLoop& loop, std::weak_ptr<CallConnection> connection, std::int32_t stream_id,
-             const Caller& caller, Deadline deadline);
+             const Caller& caller, Right right, Deadline deadline);
 
   const Caller& caller() const { return caller_; }
   Deadline deadline() const { return deadline_; }
   IoLoop& loop() const { return loop_; }
   // Whether the caller has left, its deadline has passed, or the call is over.
   bool IsCancelled() const;
+  // kDenied unless the caller has the right that its method needs. A call may outlast that.
+  Status CheckRight() const { return caller_.Require(right_); }
 
-  // Returns once the message has left the node, and false if the caller has gone. It is not for the
-  // loop's thread.
-  bool Write(std::string message);
+  // Returns once the message has left the node. It fails if the caller has gone, or has lost its
+  // right. It is not for the loop's thread.
+  Status Write(std::string message);
 
   // These do not wait. Only the handler may finish its call.
   void Send(OutgoingMessage message);
@@ -55,6 +66,7 @@ class ServerCall : public std::enable_shared_from_this<ServerCall> {
   const std::weak_ptr<CallConnection> connection_;
   const std::int32_t stream_id_;
   const Caller caller_;
+  const Right right_;
   const Deadline deadline_;
   std::atomic<bool> over_ = false;
   // Keeps the request counted. It is set before the handler runs, and then only Finish uses it.

@@ -54,7 +54,7 @@ Status CheckItems(std::string_view bytes, const Descriptor& type, std::size_t mo
   Items items;
   if (bytes.size() <= kSmallRequestBytes) return {};
   if (!CountItems(bytes, type, true, items)) {
-    return Error(Code::kInternal, "the request cannot be parsed");
+    return Error(Code::kInvalid, "the request cannot be parsed");
   }
   if (items.outer <= kMostOuterItems && items.all <= most_items) {
     if (before) before(items.all, bytes.size());
@@ -71,7 +71,7 @@ Status ParseRequest(std::string& bytes, google::protobuf::Message& request, std:
   const std::string taken = std::exchange(bytes, {});
   TF_TRY(CheckItems(taken, *request.GetDescriptor(), most_items, before));
   if (request.ParseFromString(taken)) return {};
-  return Error(Code::kInternal, "the request cannot be parsed");
+  return Error(Code::kInvalid, "the request cannot be parsed");
 }
 
 }  // namespace tallyfold
