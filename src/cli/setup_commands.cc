@@ -95,7 +95,7 @@ Status Init(const MemberArguments& arguments) {
   if (role == Role::kValidator && !arguments.new_ledger) {
     PrintLine(
         "It will join a ledger that exists. If this one is new, as --new-ledger would have said, "
-        "run `permit --version 0` too.");
+        "start every member and then run `permit --version 0`.");
   }
   return {};
 }
@@ -161,7 +161,9 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
   permit.Add("--version", *version, "The highest version that any node or backup holds")
       .Named("V")
       .Required();
-  permit.Run([path, version] { return PermitValidator(*path, Version{*version}); });
+  const auto without = std::make_shared<Names>();
+  AddWithoutOption(permit, *without);
+  permit.Run([=] { return PermitValidator(*path, Version{*version}, *without); });
 
   Command node = program.Subcommand("node", "Run a validator, a follower or an ordering stub");
   const auto options = std::make_shared<MemberProcessOptions>();

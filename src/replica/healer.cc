@@ -36,7 +36,9 @@ void Healer::OnSupply(const wire::Supply& supply) {
 }
 
 void Healer::Drive(Time now) {
-  if (voter_.boot() != boot_) Begin();
+  if (voter_.boot() != boot_ || (SeeksPermittedVersion() && step_ != Step::kRounds)) {
+    Begin();
+  }
   if (step_ == Step::kRounds) DriveRounds(now);
   if (step_ == Step::kCatchingUp && target_.reached()) {
     adoption_.emplace(context_, committer_, voter_, LatestVotes(*rounds_->second()));
@@ -57,12 +59,16 @@ std::string Healer::obstacle() const {
       return "healing: syncing its vote log";
   }
   const Headcount first(context_.genesis, rounds_->first());
+  if (voter_.lacks_permitted_version()) {
+    const std::string others = first.suffices() ? "start a member that does" : first.Describe();
+    return fmt::format("its permit needs version {}, which it does not hold; {}",
+                       Number(voter_.permit()->version), others);
+  }
   if (first.suffices() && rounds_->second() != nullptr) {
     return "healing, in round two: " + Headcount(context_.genesis, *rounds_->second()).Describe();
   }
-  if (!voter_.blank() || !voter_.permit()) return first.Describe();
-  return fmt::format("its permit needs version {}, which it does not hold; {}",
-                     Number(*voter_.permit()), first.Describe());
+  if (voter_.permit_failure().ok()) return first.Describe();
+  return fmt::format("{}; {}", voter_.permit_failure().message(), first.Describe());
 }
 
 void Healer::Begin() {
@@ -98,9 +104,11 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
 
 void Healer::DriveRounds(Time now) {
   FollowFirstRound();
+  AskFollowers(now);
+  if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
   if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
   AnswerItself();
-  AskFollowers(now);
+  UsePermit();
   if (!rounds_->done()) return;
 
   const Answers& second = *rounds_->second();
@@ -111,8 +119,8 @@ void Healer::DriveRounds(Time now) {
   step_ = Step::kCatchingUp;
 }
 
-// The node need not wait for round two to begin catching up. While too many disks are blank it
-// follows every report, since a permit takes effect only once it holds the version.
+// The node need not wait for round two to begin catching up. While it waits for a permit, or for
+// the version that one names, it follows every report.
 void Healer::FollowFirstRound() {
   const Answers& first = rounds_->first();
   const Headcount count(context_.genesis, first);
@@ -121,10 +129,29 @@ void Healer::FollowFirstRound() {
   }
   const bool hears_more = Highest(first, &wire::Answer::committed) >
                           std::max(target_.version(), CommitPoint(Version{0}));
-  if (count.suffices() ? target_.version().has_value() : !(count.too_blank() && hears_more)) return;
+  const bool waits = count.too_blank() || (count.has_quorum() && SeeksPermittedVersion());
+  if (!(count.suffices() && !target_.version()) && !(waits && hears_more)) return;
   if (const std::optional<NodeId> liar = target_.Raise(first_ask_, first)) {
     rounds_->RejectFirst(*liar);
   }
+}
+
+bool Healer::SeeksPermittedVersion() const {
+  return voter_.lacks_permitted_version() && voter_.permit()->version > target_.version();
+}
+
+// Only where the rules would have it wait for ever, and only once it holds every version that it
+// has heard of.
+void Healer::UsePermit() {
+  if (!voter_.blank() || !voter_.permit() || voter_.founding()) return;
+  const Answers* const second = rounds_->second();
+  const Answers& answers = second != nullptr ? *second : rounds_->first();
+  if (!Headcount(context_.genesis, answers).too_blank() ||
+      std::max(target_.version(), Highest(answers, &wire::Answer::committed)) > voter_.held()) {
+    return;
+  }
+  voter_.UsePermit(Highest(answers, &wire::Answer::term));
+  context_.loop.Post([] {});  // Its own answers have changed.
 }
 
 // It moves past H last, since its own refusal would end the stub's term before the others choose
@@ -133,7 +160,8 @@ void Healer::AnswerItself() {
   const NodeId self = context_.options.self;
   const auto is_outdated = [&](const Answers& answers) {
     const auto own = answers.find(self);
-    return own != answers.end() && own->second.blank != voter_.blank();
+    return own != answers.end() &&
+           (own->second.blank != voter_.blank() || own->second.founding != voter_.founding());
   };
   if (is_outdated(rounds_->first())) rounds_->Add(self, voter_.AnswerOf(first_ask_));
 
@@ -144,9 +172,9 @@ void Healer::AnswerItself() {
   rounds_->Add(self, voter_.AnswerOf(second_ask_));
 }
 
-// A follower may be the only node that still holds the version that a permit names.
+// A follower may be the only node that still holds the version that a permit names, or a later one.
 void Healer::AskFollowers(Time now) {
-  if (!voter_.blank() || voter_.permit() <= target_.version() || now < ask_followers_at_) return;
+  if (!voter_.permit() || voter_.founding() || now < ask_followers_at_) return;
   ask_followers_at_ = now + context_.timing.takeover;
   for (const auto& [member, peer] : context_.peers) {
     if (context_.genesis.IsFollower(member)) context_.messenger.Send(member, first_ask_);

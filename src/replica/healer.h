@@ -4,7 +4,7 @@
 // terms in which it may have made promises, and takes over what a quorum promised in them.
 //
 //   step         it waits for
-//   round one    a quorum's boot ids and highest term, H
+//   round one    a quorum's boot ids and highest term, H, and the version that any permit names
 //   round two    a quorum of the same processes to move past H, and give their vote logs
 //   catching up  its own commit point to reach the highest of theirs
 //   adopting     the block of the highest term at each later version
@@ -41,6 +41,9 @@ class Healer {
   Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
   void DriveRounds(Time now);
   void FollowFirstRound();
+  // Whether its permit names a version that it has heard of from nobody.
+  bool SeeksPermittedVersion() const;
+  void UsePermit();
   void AnswerItself();
   void AskFollowers(Time now);
   void DriveAdoption(Time now);

@@ -1,41 +1,62 @@
 #include "replica/permit_watch.h"
 
-#include "replica/permit.h"
-
 namespace tallyfold::replica {
+namespace {
+
+// What should become of a permit.
+std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::Standing& standing) {
+  if (!permit) return permit;
+  if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
+  if (standing.known <= permit->version) return permit;
+  if (permit->founds()) return std::nullopt;
+  return Permit{standing.known, permit->term};
+}
+
+}  // namespace
 
 PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.runtime) {
   if (context.is_validator()) looker_.Start("permit");
 }
 
 Status PermitWatch::Load() {
-  TF_ASSIGN(version_, Look(/*remove=*/false));
+  TF_ASSIGN(permit_, Look({}));
   return {};
 }
 
-void PermitWatch::Drive(Time now, bool needless) {
-  if (needless && std::exchange(version_, std::nullopt)) look_at_ = now;
+void PermitWatch::Drive(Time now, const Standing& standing) {
+  const std::optional<Permit> revised = Revise(permit_, standing);
+  if (std::exchange(permit_, revised) != revised) look_at_ = now;
   if (looking_ || now < look_at_) return;
   looking_ = true;
-  look_at_ = now + context_.timing.takeover / (needless ? 1 : 4);
-  looker_.Post([this, needless] {
-    context_.loop.Post([this, found = Look(needless)] {
+  look_at_ = now + context_.timing.takeover / (standing.blank ? 4 : 1);
+  looker_.Post([this, standing] {
+    context_.loop.Post([this, found = Look(standing)] {
       looking_ = false;
-      if (found.ok()) version_ = *found;
+      if (found.ok()) permit_ = *found;
+      const Status failure = found.status().During("looking for a permit");
+      if (!failure.ok() && failure_.ok()) context_.Log(Severity::kWarning, "{}", failure.message());
+      failure_ = failure;
     });
   });
 }
 
-Result<std::optional<Version>> PermitWatch::Look(bool remove) const {
+Result<std::optional<Permit>> PermitWatch::Look(const Standing& standing) const {
   const std::string& directory = context_.options.engine.directory;
-  Result<std::optional<Version>> permit = ReadPermit(context_.disk, directory);
-  if (permit.status().code() == Code::kCorrupt) {
-    context_.Log(Severity::kWarning, "removing a damaged permit: {}", permit.status().message());
-  } else if (!permit.ok() || !*permit || !remove) {
-    return permit;
+  const Result<std::optional<Permit>> found = ReadPermit(context_.disk, directory);
+  std::optional<Permit> revised;
+  if (found.status().code() == Code::kCorrupt) {
+    context_.Log(Severity::kWarning, "removing a damaged permit: {}", found.status().message());
+  } else {
+    TF_TRY(found.status());
+    revised = Revise(*found, standing);
+    if (revised == *found) return revised;
   }
-  TF_TRY(ClearPermit(context_.disk, directory));
-  return std::nullopt;
+  if (revised) {
+    TF_TRY(WritePermit(context_.disk, directory, revised->version, revised->term));
+  } else {
+    TF_TRY(ClearPermit(context_.disk, directory));
+  }
+  return revised;
 }
 
 }  // namespace tallyfold::replica

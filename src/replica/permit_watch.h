@@ -1,32 +1,42 @@
 #pragma once
 
-// Looks for a validator's permit while it runs, and removes one that it has no use for, which
-// would otherwise excuse a later loss (A9).
+// Looks for a validator's permit while it runs, and keeps the file true (A9). It removes one that
+// the validator has no use for, which would otherwise excuse a later loss, and raises one that a
+// later version has overtaken, so that a restart does not forget that version.
 
 #include <optional>
 
 #include "replica/context.h"
+#include "replica/permit.h"
 
 namespace tallyfold::replica {
 
 // Runs on the replica's loop, and has a thread of its own for the disk.
 class PermitWatch {
  public:
+  struct Standing {
+    bool blank = true;  // The vote log is, on the disk or in memory.
+    Version held{};
+    Version known{};  // The highest that the ledger has been proved to have reached.
+  };
+
   explicit PermitWatch(Context& context);
   void Stop() { looker_.Stop(); }
 
   // Blocks. It may run on any thread, before the first Drive.
   Status Load();
-  // `needless` says that the vote log on the disk is not blank.
-  void Drive(Time now, bool needless);
+  void Drive(Time now, const Standing& standing);
 
-  const std::optional<Version>& version() const { return version_; }
+  const std::optional<Permit>& permit() const { return permit_; }
+  // Why the last look failed, if it did.
+  const Status& failure() const { return failure_; }
 
  private:
-  Result<std::optional<Version>> Look(bool remove) const;
+  Result<std::optional<Permit>> Look(const Standing& standing) const;
 
   Context& context_;
-  std::optional<Version> version_;
+  std::optional<Permit> permit_;
+  Status failure_;
   bool looking_ = false;
   Time look_at_ = Time::min();
   EventLoop looker_;

@@ -73,7 +73,9 @@ Time Protocol::Drive() {
   committer_.Drive(voter_.term());
   const bool was_attached = committer_.attached();
   lifecycle_.Drive(now);
-  voter_.Drive(lifecycle_.may_vote());
+  const Startup* const startup = lifecycle_.startup();
+  const CommitPoint target = startup != nullptr ? startup->target() : std::nullopt;
+  voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
   fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
@@ -108,7 +110,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.acknowledged = submitter_.acknowledged();
   status.term = voter_.term();
   status.healed = voter_.healed();
-  status.blank = voter_.blank();
+  status.blank = voter_.blank() && !voter_.founding();
   status.stub = relay_.LiveStub(context_.runtime.Now());
   status.pending_submissions = submitter_.pending();
   status.counters = context_.counters;

@@ -24,6 +24,9 @@
 
 namespace tallyfold {
 
+inline bool HasCommitted(const wire::Answer& answer) { return answer.committed > Version{0}; }
+inline bool HasCommitted(const wire::Grant& grant) { return grant.certificate.has_value(); }
+
 // Where one round's answers stand.
 class Headcount {
  public:
@@ -31,9 +34,13 @@ class Headcount {
   Headcount(const Genesis& genesis, const std::map<NodeId, Reply>& replies)
       : quorum_(genesis.quorum()),
         least_not_blank_(genesis.validators.size() - quorum_ + 1),
-        heard_(replies.size()),
-        not_blank_(
-            std::ranges::count_if(replies, [](auto& entry) { return !entry.second.blank; })) {}
+        heard_(replies.size()) {
+    const bool is_new =
+        std::ranges::none_of(replies, [](auto& entry) { return HasCommitted(entry.second); });
+    for (const auto& [validator, reply] : replies) {
+      if (!reply.blank || (reply.founding && is_new)) ++not_blank_;
+    }
+  }
 
   bool has_quorum() const { return heard_ >= quorum_; }
   bool too_blank() const { return has_quorum() && not_blank_ < least_not_blank_; }
@@ -52,7 +59,7 @@ class Headcount {
   std::size_t quorum_;
   std::size_t least_not_blank_;
   std::size_t heard_;
-  std::size_t not_blank_;
+  std::size_t not_blank_ = 0;
 };
 
 // One thread at a time may use it.
@@ -98,6 +105,9 @@ class TwoRounds {
     DriveRound(first_, messenger, now);
     if (second_) DriveRound(*second_, messenger, now);
   }
+
+  // Only repeats the first question, to everyone, since their answers may change.
+  void Poll(Messenger& messenger, Time now) { first_.Drive(messenger, now, Audience::kEveryone); }
 
   const Replies& first() const { return first_.replies(); }
   // Null until the second question has gone out.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replica/era.h"
+
 namespace tallyfold::replica {
 namespace {
 
@@ -53,7 +55,6 @@ void Voter::Open(VoteRecord recovered) {
   must_write_ = context_.is_validator();
   rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
   TrackCommitPoint();
-  UsePermit();
 }
 
 BlockPointer Voter::Find(const BlockId& id) const {
@@ -141,7 +142,11 @@ std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
 
 wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
   TrackCommitPoint();
-  wire::Answer answer{.nonce = ask.nonce, .term = record_.term, .boot = boot_, .blank = blank()};
+  wire::Answer answer{.nonce = ask.nonce,
+                      .term = record_.term,
+                      .boot = boot_,
+                      .blank = blank(),
+                      .founding = founding()};
   if (ask.raise_to) answer.voted = ListVotes();
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
@@ -176,13 +181,12 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   SendBallot(bulletin.stub, std::move(ballot));
 }
 
-void Voter::Drive(bool may_vote) {
+void Voter::Drive(bool may_vote, Version known) {
   if (!open_) return;
   TrackCommitPoint();
   if (!context_.is_validator()) return;
 
-  UsePermit();
-  permit_.Drive(context_.runtime.Now(), /*needless=*/!blank_on_disk_ && !blank());
+  permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
 
   wire::Ballot ballot;
   if (may_vote && healed() && committer_.order().term == record_.term) {
@@ -288,13 +292,9 @@ void Voter::RemoveOldGenerations() {
   });
 }
 
-// The genesis file stands for version 0, so every validator holds that.
-void Voter::UsePermit() {
-  if (!blank() || !permit()) return;
-  if (*permit() > VersionOf(committer_.committed()).value_or(Version{0})) return;
-  if (*permit() != Version{0}) {
-    context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(*permit()));
-  }
+void Voter::UsePermit(Term highest) {
+  context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(held()));
+  RaiseTerm(permit()->term != Term{0} ? permit()->term : NextEra(highest));
   record_.blank = false;
   must_write_ = true;
 }
@@ -305,7 +305,8 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .term = record_.term,
                     .voted = ListVotes(),
                     .boot = boot_,
-                    .blank = blank()};
+                    .blank = blank(),
+                    .founding = founding()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.

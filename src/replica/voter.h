@@ -46,10 +46,17 @@ class Voter {
   wire::BootId boot() const { return boot_; }
   bool healed() const { return health_ == Health::kHealed; }
   bool blank() const { return record_.blank; }
-  // The version that an unused permit names.
-  const std::optional<Version>& permit() const { return permit_.version(); }
+  // One that it has not used.
+  const std::optional<Permit>& permit() const { return permit_.permit(); }
+  const Status& permit_failure() const { return permit_.failure(); }
+  bool founding() const { return blank() && permit() && permit()->founds(); }
+  bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
+  // The genesis file stands for version 0, so every validator holds that.
+  Version held() const { return committer_.chain().base().version; }
 
   void RaiseTerm(Term term);
+  // Clears the blank mark, and begins an era. `highest` is the highest term that it has heard of.
+  void UsePermit(Term highest);
   void BeginHealing() { health_ = Health::kUnhealed; }
   // Logs each block that is of a higher term than its own vote. It has healed once that is durable.
   void FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted);
@@ -62,7 +69,8 @@ class Voter {
   wire::Answer AnswerOf(const wire::Ask& ask);
   // Tells the stub where this node stands, and repeats its votes if it is being reminded.
   void OnBulletin(const wire::Bulletin& bulletin);
-  void Drive(bool may_vote);
+  // `known` is the highest version that the ledger has been proved to have reached.
+  void Drive(bool may_vote, Version known);
 
   // The last write's error, until a write succeeds.
   const Status& failure() const { return failure_; }
@@ -85,7 +93,6 @@ class Voter {
   void QueueBlocks();
   void StartWrite();
   void RemoveOldGenerations();  // Runs on the writer.
-  void UsePermit();
   void SendGrant(std::uint64_t nonce);
   std::vector<wire::Voted> ListVotes() const;
   CommitPoint Report() const;

@@ -39,10 +39,10 @@ void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
 void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
-  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted);
+  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
-  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank);
+  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
@@ -158,9 +158,10 @@ std::string Opening(std::size_t kind) {
 Result<std::uint8_t> ReadKind(Reader& reader) {
   const std::uint8_t first = reader.ReadByte();
   if (reader.ok() && first != kProtocolMark + kProtocol) {
-    const bool is_older = first < kProtocolMark + kProtocol;
+    const std::string_view older =
+        first < kProtocolMark ? "a release before 0.3.0" : "release 0.3.0";
     return Error(Code::kMismatch, "it runs {}, which speaks another protocol",
-                 is_older ? "a release before 0.3.0" : "a later release");
+                 first < kProtocolMark + kProtocol ? older : "a later release");
   }
   const std::uint8_t kind = reader.ReadByte();
   if (kind >= std::variant_size_v<Message>) reader.Fail();

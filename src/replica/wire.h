@@ -37,7 +37,7 @@
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 2;
+inline constexpr std::uint8_t kProtocol = 3;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -117,6 +117,7 @@ struct Answer {
   BootId boot{};
   bool blank = false;        // Its disk is, under A9.
   std::vector<Voted> voted;  // In a second round: its vote log above `committed`, ascending.
+  bool founding = false;     // It is blank, and has been told that the ledger is new.
 };
 
 struct Claim {
@@ -134,6 +135,7 @@ struct Grant {
   std::vector<Voted> voted;                // Its vote log above that, ascending.
   BootId boot{};
   bool blank = false;
+  bool founding = false;
 };
 
 struct Want {

@@ -83,8 +83,10 @@ def test_nodes_restored_to_earlier_versions_wait_for_the_newest(lost, backups):
         empty(lost, name)
         warning = restore(lost, backups, name, "--version", version).stderr
         assert ("the ledger reached version 5" in warning) == (version < 5)
-        # Not even a permit for the node's own version lets it go on from there.
-        tallyfold("permit", "--config", lost.directory / name / "node.toml", "--version", version)
+        # It gets no permit to go on from its own version.
+        permit = ("permit", "--config", lost.directory / name / "node.toml", "--version")
+        tallyfold(*permit, version, code=DENIED if version < 5 else 0)
+        tallyfold(*permit, 5)
     for name in ("v1", "v2", "v3", "stub0"):
         lost.start(name)
 

@@ -336,6 +336,9 @@ TEST(BlankDisks, ThreeFoundNoSecondLedgerAndGoOnOnlyByPermits) {
     Permit(s, {kB, kC, kD}, Next(version));
     ExpectToWait(s, {kB, kC, kD}, "its permit needs version 4");
     Permit(s, {kB}, version);
+    s.AwaitServing({kA, kB}, version);
+    ExpectToWait(s, {kC, kD}, "its permit needs version 4");
+    Permit(s, {kC, kD}, version);
     s.AwaitServing(kValidators, version);
     EXPECT_EQ(s.Pay(kC), Next(version));
   });

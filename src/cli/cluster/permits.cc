@@ -1,17 +1,23 @@
 #include "cli/cluster/permits.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
-#include <string>
-#include <vector>
 
 #include "base/check.h"
+#include "cli/cluster/layout.h"
 #include "cli/cluster/outlook.h"
-#include "cli/cluster/survey.h"
+#include "cli/cluster/reach.h"
 #include "cli/config/member_setup.h"
 #include "cli/console.h"
+#include "replica/era.h"
 #include "replica/permit.h"
 #include "replica/status.h"
 #include "tallyfold/directory.h"
@@ -19,57 +25,104 @@
 namespace tallyfold {
 namespace {
 
-Path ConfigOf(const Path& directory, const Member& member) {
-  return directory / member.endpoint.name / kConfigFile;
+// Gives a member's configuration, if it is on this machine.
+using Locate = std::function<std::optional<Path>(const Member&)>;
+
+std::optional<Path> ConfigIn(const Path& directory, const Member& member) {
+  const Path path = directory / member.endpoint.name / kConfigFile;
+  return Exists(path) ? std::optional(path) : std::nullopt;
 }
 
-Result<CommitPoint> HeldBy(const Path& directory, const Sighting& node) {
-  if (node.status.has_version()) return CommitPoint(Version{node.status.version()});
-  if (!node.local) {
-    if (!node.status.name().empty()) return CommitPoint();
-    return Error(Code::kUnavailable,
-                 "{} does not say what it holds: start it, or name a version with `tallyfold "
-                 "permit` on each validator",
-                 node.member->endpoint.name);
+// What all the nodes hold and know.
+struct Inquiry {
+  bool going_on = false;  // So no permit can give anything up, and the ledger is always ahead.
+  std::vector<std::pair<std::string, Reach>> nodes;
+
+  CommitPoint HighestHeld() const {
+    CommitPoint highest;
+    for (const auto& [name, reach] : nodes) highest = std::max(highest, reach.held);
+    return highest;
   }
-  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(directory, *node.member)));
-  if (!Exists(config.data_dir)) return CommitPoint();
-  TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
-  const Result<Inspection> found = InspectDirectory(options, *NewRealDisk(), *NewRealRuntime());
-  if (found.status().code() == Code::kCorrupt) {
-    fmt::print(stderr, "{} is left out: {}\n", node.member->endpoint.name,
-               found.status().message());
-    return CommitPoint();
+
+  // Past every term that they remember, in case this machine's clock is behind.
+  Term NewEra() const {
+    Term era = EraAt(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+    for (const auto& [name, reach] : nodes) era = std::max(era, NextEra(reach.term));
+    return std::max(era, NextEra(Term{0}));
   }
-  TF_TRY(found.status().During(node.member->endpoint.name));
-  return found->committed ? CommitPoint(found->committed->header.version) : CommitPoint();
+
+  Status CheckNoneIsAhead(Version version) const {
+    const auto ahead =
+        std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.known; });
+    if (going_on || ahead == nodes.end() || ahead->second.known <= version) return {};
+    const auto& [name, reach] = *ahead;
+    if (reach.held == reach.known) {
+      return Error(Code::kDenied,
+                   "{} holds version {}, which going on from {} would give up. Give the permit for "
+                   "that version",
+                   name, Number(reach.known), Number(version));
+    }
+    return Error(Code::kDenied,
+                 "{} knows that the ledger reached version {}, so it cannot go on from {}. Restore "
+                 "that version or start a member that holds it. To give up the later versions, "
+                 "restore every node with --go-back",
+                 name, Number(reach.known), Number(version));
+  }
+};
+
+bool IsGoingOn(const Genesis& genesis, std::span<const Sighting> members) {
+  const auto commits = [](const Sighting& sighting) {
+    return sighting.member->role == Role::kValidator &&
+           sighting.state == StateName(ReplicaState::kServing) && sighting.status.stall().empty();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(members, commits), genesis.quorum());
 }
 
-// A ledger that is already going on again needs no such care, and is always ahead.
-Status CheckNoneIsAhead(std::span<const Sighting> members, Version version) {
-  const Sighting* ahead = nullptr;
+Result<std::set<std::string>> ParseNames(const Network& network, const Names& lists) {
+  std::set<std::string> names;
+  for (const std::string& list : lists) {
+    const Names parts = absl::StrSplit(list, ',', absl::SkipEmpty());
+    names.insert(parts.begin(), parts.end());
+  }
+  for (const std::string& name : names) TF_TRY(network.Find(name).status());
+  return names;
+}
+
+Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> members,
+                        const Locate& locate, const std::set<std::string>& without) {
+  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
+  Inquiry inquiry{.going_on = IsGoingOn(genesis, members)};
+  Names unknown;
+  Status first;
   for (const Sighting& sighting : members) {
-    const v1::NodeStatus& status = sighting.status;
-    if (sighting.member->role == Role::kStub) continue;
-    if (sighting.state == StateName(ReplicaState::kServing) && status.stall().empty()) return {};
-    if (status.version() > (ahead ? ahead->status.version() : Number(version))) ahead = &sighting;
+    const std::string& name = sighting.member->endpoint.name;
+    if (sighting.member->role == Role::kStub || without.contains(name)) continue;
+    const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member));
+    if (reach.ok()) {
+      inquiry.nodes.emplace_back(name, *reach);
+      continue;
+    }
+    unknown.push_back(name);
+    if (first.ok()) first = reach.status().During(name);
   }
-  if (ahead == nullptr) return {};
-  return Error(Code::kDenied,
-               "{} holds version {}, which going on from {} would give up. Give the permit for "
-               "that version",
-               ahead->member->endpoint.name, ahead->status.version(), Number(version));
+  if (unknown.empty() || inquiry.going_on) return inquiry;
+  return Error(first.code(),
+               "no permit was given, since {0} may hold a later version ({1}). Start or mend each, "
+               "or give up whatever only they hold with --without {0}",
+               fmt::format("{}", fmt::join(unknown, ",")), first.message());
 }
 
-Status GivePermit(const Path& config_path, Version version) {
+Result<NodeConfig> LoadValidator(const Path& config_path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
-  if (setup.member().role != Role::kValidator) {
-    return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
-                 RoleName(setup.member().role));
-  }
-  TF_TRY(replica::WritePermit(*NewRealDisk(), setup.config.data_dir, version));
+  if (setup.member().role == Role::kValidator) return setup.config;
+  return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
+               RoleName(setup.member().role));
+}
+
+Status GivePermit(const NodeConfig& validator, Version version, Term era) {
+  TF_TRY(replica::WritePermit(*NewRealDisk(), validator.data_dir, version, era));
   PrintLine(fmt::format("If its disk is blank, {} may go on once it holds version {}",
-                        setup.config.name, Number(version)));
+                        validator.name, Number(version)));
   return {};
 }
 
@@ -85,43 +138,56 @@ Status DeclareNewLedger(const Path& data_dir) {
   return replica::WritePermit(*disk, data_dir, Version{0});
 }
 
-Status PermitValidator(const Path& config_path, Version version) {
+Status PermitValidator(const Path& config_path, Version version, const Names& without) {
+  TF_ASSIGN(const NodeConfig validator, LoadValidator(config_path));
   TF_ASSIGN(const Target target, ResolveMember({.config = config_path}));
-  TF_TRY(CheckNoneIsAhead(SurveyNetwork(target), version));
-  return GivePermit(config_path, version);
+  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, without));
+  // The same list may be given on every machine, but a node cannot go on without itself.
+  left_out.erase(validator.name);
+  const Path around = AbsolutePath(config_path).parent_path().parent_path();
+  const Locate locate = [&](const Member& member) -> std::optional<Path> {
+    if (member.endpoint.name == validator.name) return config_path;
+    return IsCluster(around) ? ConfigIn(around, member) : std::nullopt;
+  };
+  TF_ASSIGN(const Inquiry inquiry,
+            Inquire(target.network, SurveyNetwork(target), locate, left_out));
+  TF_TRY(inquiry.CheckNoneIsAhead(version));
+  return GivePermit(validator, version, inquiry.NewEra());
 }
 
-Status PermitCluster(const Path& directory, const Network& network) {
+Status PermitCluster(const Path& directory, const Network& network, const Names& without) {
+  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, without));
   std::vector<const Member*> members;
   for (const Member& member : network.members) {
     if (member.role != Role::kStub) members.push_back(&member);
   }
-  const std::vector<Sighting> nodes = Survey(directory, members);
-  CommitPoint highest;
-  for (const Sighting& node : nodes) {
-    TF_ASSIGN(const CommitPoint held, HeldBy(directory, node));
-    highest = std::max(highest, held);
-  }
+  const Locate locate = std::bind_front(ConfigIn, directory);
+  TF_ASSIGN(const Inquiry inquiry, Inquire(network, Survey(directory, members), locate, left_out));
+  const CommitPoint highest = inquiry.HighestHeld();
   if (!highest) {
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
+  TF_TRY(inquiry.CheckNoneIsAhead(*highest));
 
-  // One node's knowledge of a later version stops every permit.
-  for (const Sighting& node : nodes) {
-    if (!node.local) continue;
-    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(directory, *node.member)));
-    TF_TRY(replica::CheckPermit(*NewRealDisk(), config.data_dir, *highest));
-  }
-  for (const Sighting& node : nodes) {
-    if (node.member->role != Role::kValidator) continue;
-    if (node.local) {
-      TF_TRY(GivePermit(ConfigOf(directory, *node.member), *highest));
+  // One validator that cannot take its permit stops them all.
+  std::vector<NodeConfig> validators;
+  for (const Member* member : members) {
+    const std::string& name = member->endpoint.name;
+    if (member->role != Role::kValidator || left_out.contains(name)) continue;
+    if (const std::optional<Path> config_path = locate(*member)) {
+      TF_ASSIGN(validators.emplace_back(), LoadValidator(*config_path));
     } else {
-      fmt::print(stderr, "{} runs on another host: give it its permit there\n",
-                 node.member->endpoint.name);
+      fmt::print(stderr, "{} runs on another host: give it its permit there\n", name);
     }
   }
+  const Term era = inquiry.NewEra();
+  for (const NodeConfig& validator : validators) TF_TRY(GivePermit(validator, *highest, era));
   return {};
+}
+
+void AddWithoutOption(Command& command, Names& without) {
+  command.Add("--without", without, "Do not consult these nodes, and give up what only they hold")
+      .Named("NAME,...");
 }
 
 }  // namespace tallyfold

@@ -2,6 +2,10 @@
 
 // Permits, by which an operator lets validators with blank disks go on (A9).
 
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
 #include "cli/config/network.h"
 #include "cli/local_files.h"
 
@@ -10,12 +14,16 @@ namespace tallyfold {
 // Marks a validator's empty data directory as the start of a new ledger.
 Status DeclareNewLedger(const Path& data_dir);
 
-// Each of these works whether or not the validators are running.
+// Each of these works whether or not the validators are running. Unless the ledger is already going
+// on, it writes nothing if some node knows of a later version, or if it cannot find out what some
+// node holds. The nodes that `without` names are not consulted.
 
-// kDenied if a member that answers holds a later version, from which the ledger is not going on.
-Status PermitValidator(const Path& config_path, Version version);
+using Names = std::vector<std::string>;
+Status PermitValidator(const Path& config_path, Version version, const Names& without);
 // Permits the validators in a cluster directory to go on from the highest version that any node
-// holds. It fails if none holds any, or if a node on another host does not say what it holds.
-Status PermitCluster(const Path& directory, const Network& network);
+// holds. It fails if none holds any.
+Status PermitCluster(const Path& directory, const Network& network, const Names& without);
+
+void AddWithoutOption(Command& command, Names& without);
 
 }  // namespace tallyfold

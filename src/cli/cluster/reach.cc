@@ -1,0 +1,86 @@
+#include "cli/cluster/reach.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/check.h"
+#include "cli/config/member_setup.h"
+#include "engine/restore_record.h"
+#include "replica/given_up.h"
+#include "replica/permit.h"
+#include "replica/vote_log.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+// A node that stopped partway through a catch-up holds the certificate of a later version.
+void Note(Reach& reach, const Committed& committed) {
+  reach.known = std::max(reach.known, committed.header.version);
+  const Result<Confirmation> confirmation = DecodeConfirmation(committed.certificate);
+  if (!confirmation.ok()) return;  // Version 0 has none.
+  reach.known = std::max(reach.known, confirmation->certificate.header.version);
+  reach.term = std::max(reach.term, confirmation->certificate.term);
+}
+
+Result<Reach> ReachOfAnswer(const v1::NodeStatus& status) {
+  if (status.name().empty()) return Error(Code::kUnavailable, "it does not answer");
+  Reach reach{.known = Version{std::max(status.version(), status.certified())},
+              .term = Term{status.term()}};
+  const std::string& phase = status.storage().phase();
+  if (status.has_version()) {
+    reach.held = Version{status.version()};
+  } else if (phase != PhaseName(Phase::kEmpty) && phase != PhaseName(Phase::kRestoring)) {
+    return Error(Code::kUnavailable, "it is {}, and has not opened its data", status.state());
+  }
+  return reach;
+}
+
+// What the node keeps beside its stores, which outlasts a resync or a restore.
+Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, Reach& reach) {
+  TF_ASSIGN(const replica::VoteRecord votes,
+            replica::VoteLog(disk, directory, ledger).Recover(Version{UINT64_MAX}));
+  if (votes.committed) Note(reach, *votes.committed);
+  reach.term = std::max(reach.term, votes.term);
+  TF_ASSIGN(const Version reached, replica::ReadReached(disk, directory));
+  TF_ASSIGN(const Version given_up, replica::ReadGivenUp(disk, directory));
+  reach.known = std::max({reach.known, reached, given_up});
+
+  const Result<RestoreRecord> restore = ReadRestoreRecord(disk, directory);
+  if (restore.status().code() == Code::kNotFound) return {};
+  TF_TRY(restore.status());
+  reach.known = std::max(reach.known, restore->target.value_or(restore->snapshot.version));
+  return {};
+}
+
+Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options, Disk& disk) {
+  TF_ASSIGN(const Inspection found, InspectDirectory(options, disk, *NewRealRuntime()));
+  if (found.identity &&
+      *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()}) {
+    return Error(Code::kMismatch, "{} holds another ledger", options.directory);
+  }
+  Reach reach;
+  if (!found.committed) return reach;
+  reach.held = found.committed->header.version;
+  Note(reach, *found.committed);
+  return reach;
+}
+
+}  // namespace
+
+Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
+                        const std::optional<Path>& config_path) {
+  Result<Reach> reach = ReachOfAnswer(sighting.status);
+  if (!config_path) return reach;
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
+  TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  if (!reach.ok()) reach = ReachOfStores(genesis, options, *disk);
+  TF_TRY(reach.status());
+  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), *reach);
+  // A running node may replace its vote log under the reader, and tells its peers what that holds.
+  if (sighting.status.name().empty()) TF_TRY(read);
+  return reach;
+}
+
+}  // namespace tallyfold

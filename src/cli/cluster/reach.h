@@ -1,0 +1,24 @@
+#pragma once
+
+// How far the ledger is known to have got, by one member's answer and by its files. What cannot be
+// found out is an error, and is never taken for an empty disk.
+
+#include <optional>
+
+#include "cli/cluster/survey.h"
+#include "replica/certificate.h"
+#include "replica/genesis.h"
+
+namespace tallyfold {
+
+struct Reach {
+  CommitPoint held;
+  Version known{};  // No lower than `held`. The member may have only a certificate or a note of it.
+  Term term{};      // The highest that it has seen.
+};
+
+// `config_path` is the member's configuration, if that is on this machine.
+Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
+                        const std::optional<Path>& config_path);
+
+}  // namespace tallyfold

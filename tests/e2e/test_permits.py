@@ -1,0 +1,187 @@
+"""Permits give up no version that is within reach, unless the operator names its holder."""
+
+import fcntl
+import os
+import re
+import shutil
+
+import pytest
+from harness import (
+    DENIED,
+    NOT_FOUND,
+    UNAVAILABLE,
+    open_account,
+    tallyfold,
+    wait_for,
+)
+
+VALIDATORS = ("v0", "v1", "v2", "v3")
+STUBS = ("stub0", "stub1")
+
+
+def empty(cluster, *names):
+    for name in names:
+        shutil.rmtree(cluster.directory / name / "data")
+        (cluster.directory / name / "data").mkdir()
+
+
+def start(cluster, *names):
+    for name in names:
+        cluster.start(name)
+
+
+def open_one(cluster, account, *options):
+    return cluster.submit([[open_account(account, 1)]], *options)[0]["version"]
+
+
+def permit(cluster, name, version, *options, **checks):
+    config = cluster.directory / name / "node.toml"
+    return tallyfold("permit", "--config", config, "--version", version, *options, **checks)
+
+
+def permits_in(cluster):
+    return list(cluster.directory.glob("*/data/permit"))
+
+
+def wait_for_reason(cluster, name, reason):
+    wait_for(lambda: reason in cluster.nodes()[name]["reason"], f"{name} to say: {reason}")
+
+
+def set_option(cluster, name, option, value):
+    config = cluster.directory / name / "node.toml"
+    config.write_text(re.sub(f"(?m)^{option} = .*", f'{option} = "{value}"', config.read_text()))
+
+
+@pytest.fixture
+def backups(tmp_path):
+    return tmp_path / "backups"
+
+
+@pytest.fixture
+def network(make_cluster, backups):
+    """Four validators and a follower at version 2, with a backup of version 1."""
+    cluster = make_cluster(followers=1)
+    open_one(cluster, "early")
+    cluster.run("backup", "create", "--to", backups, "--since", 0)
+    open_one(cluster, "later")
+    cluster.converge()
+    wait_for(lambda: not permits_in(cluster), "the new ledger's permits to go")
+    return cluster
+
+
+def restore(cluster, backups, name, *options):
+    cluster.run("restore", "--from", backups, "--node", name, "--yes", *options)
+
+
+def test_a_missing_volume_is_not_an_empty_one(network, backups, tmp_path):
+    network.down()
+    empty(network, *VALIDATORS)
+    restore(network, backups, "v0")
+    set_option(network, "f0", "data_dir", tmp_path / "unmounted")
+    assert "--without f0" in network.manage("permit", code=NOT_FOUND).stderr
+    assert not permits_in(network)
+    assert "holds version 1" in network.manage("permit", "--without", "f0").stdout
+
+
+def test_stopped_members_are_read_and_none_can_be_left_out_of_its_own_permit(network, backups):
+    network.down()
+    empty(network, "v0", "v1", "v2", "f0")
+    restore(network, backups, "v0")
+    assert "v3 holds version 2" in permit(network, "v0", 1, code=DENIED).stderr
+    assert "v3 holds version 2" in permit(network, "v3", 1, "--without", "v3", code=DENIED).stderr
+    assert not permits_in(network)
+    permit(network, "v0", 1, "--without", "v3")
+
+
+def test_a_version_that_only_a_vote_log_knows_of_is_not_given_up(network, backups):
+    network.run("backup", "create", "--to", backups)
+    network.down()
+    empty(network, *VALIDATORS, "f0")
+    restore(network, backups, "v0", "--version", 1)
+    assert "reached version 2" in network.manage("permit", code=DENIED).stderr
+    assert not permits_in(network)
+
+
+def test_a_holder_that_has_not_yet_seen_the_stall_is_not_passed_over(network):
+    network.stop("f0")
+    set_option(network, "f0", "takeover", "60s")
+    network.start("f0")
+    network.wait_for_state("f0", "serving")
+    network.kill(*VALIDATORS)
+    empty(network, *VALIDATORS)
+    assert "f0 holds version 2" in permit(network, "v0", 1, code=DENIED).stderr
+
+
+def plan_two_hosts(directory, base_port, *options):
+    hosts = ("--hosts", "127.0.0.1,127.0.0.2", "--base-port", base_port, "--threads", 2)
+    return tallyfold("cluster", "plan", "--dir", directory, *hosts, *options).stdout.split()
+
+
+def test_a_member_on_another_host_must_say_what_it_holds(tmp_path, base_port, adopt):
+    here, there = map(adopt, plan_two_hosts(tmp_path, base_port, "--validators", 2))
+    assert "v1: it does not answer" in permit(here, "v0", 0, code=UNAVAILABLE).stderr
+
+    holder = os.open(there.directory / "v1/data", os.O_RDONLY)
+    try:
+        # While another process has its lock, the node answers but cannot open its data.
+        set_option(there, "v1", "takeover", "60s")
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        there.start("v1")
+        here.wait_for_state("v1", "starting")
+        assert "has not opened its data" in permit(here, "v0", 0, code=UNAVAILABLE).stderr
+    finally:
+        os.close(holder)
+    permit(here, "v0", 0, "--without", "v1")
+
+
+def test_validators_that_are_not_blank_wait_for_the_version_of_their_permit(network, backups):
+    stale = shutil.copytree(backups, backups.with_name("stale"))
+    network.run("backup", "create", "--to", backups)
+    network.down()
+    empty(network, *VALIDATORS, "f0")
+    restore(network, stale, "v0")
+    network.manage("permit")
+    network.up()
+    network.down()
+
+    restore(network, backups, "v0")
+    network.manage("permit")
+    start(network, "v1", "v2", "v3", *STUBS)
+    for name in VALIDATORS[1:]:
+        wait_for(lambda n=name: network.nodes()[n]["version"] == 1, f"{name} to open")
+        wait_for_reason(network, name, "its permit needs version 2, which it does not hold; start")
+    network.up()
+    assert open_one(network, "new") == 3
+    assert network.balance("later") == 1
+
+
+def test_a_fresh_copy_of_a_planned_host_is_blank(tmp_path, base_port, adopt):
+    shares = plan_two_hosts(tmp_path / "plan", base_port)
+    first, second = (adopt(shutil.copytree(shares[0], tmp_path / n)) for n in ("first", "second"))
+    survivor = adopt(shares[1])
+    first.up("--no-wait")
+    survivor.up()
+    open_one(survivor, "early")
+    survivor.converge()
+    survivor.stop("v3")
+    open_one(survivor, "later")
+    first.down()
+    survivor.down()
+
+    second.up("--no-wait")
+    start(survivor, "v3", "stub1")
+    wait_for_reason(survivor, "v3", "2 of the 3 validators heard have blank disks")
+    wait_for(lambda: not permits_in(second), "the copies of the permits to go")
+    survivor.up()
+    assert survivor.balance("later") == 1
+
+
+def test_a_follower_that_remembers_later_terms_hears_the_revived_network(network):
+    for name in VALIDATORS:
+        network.stop(name)
+        network.up()
+    network.kill(*VALIDATORS, *STUBS)
+    empty(network, *VALIDATORS)
+    network.manage("permit")
+    network.up()
+    assert open_one(network, "new", "--node", "f0") == 3

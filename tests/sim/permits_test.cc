@@ -1,0 +1,76 @@
+// What a validator does with a permit (A9, A10).
+
+#include <gmock/gmock.h>
+
+#include "replica/era.h"
+#include "replica/permit.h"
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+using Ending = Cluster::Ending;
+
+const std::string kData(kDataDirectory);
+
+TEST(Permits, ARunningValidatorStopsVotingUntilItHoldsThePermittedVersion) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    const Version version = s.Pay(kA);
+    for (const NodeId validator : {kC, kD}) {
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Next(version)));
+    }
+    s.Sleep(seconds(3));
+    EXPECT_THAT(s.StatusOf(kC).reason, HasSubstr("its permit needs version 2"));
+    EXPECT_TRUE(HasCode(s.replica(kA)->Submit(s.NextPayment(), seconds(5)), Code::kUnavailable));
+    EXPECT_EQ(s.oracle().certified(), version);
+  });
+}
+
+TEST(Permits, ALaterVersionThatWasOnceHeardOfOutlastsARestart) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD, kStub});
+    const Version version = s.Pay(kA, 3);
+    s.AwaitServing({kA}, version);
+    s.StopAll(Ending::kClean);
+    // Its answers get through, and its blocks do not.
+    s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+      return Is<wire::Ask>(message) || Is<wire::Answer>(message) || Is<wire::Inventory>(message);
+    });
+    for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);
+    for (const NodeId validator : {kA, kB, kC, kD}) s.Start(validator);
+    s.Sleep(seconds(2));
+    for (const NodeId validator : {kB, kC, kD}) {
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
+    }
+    s.Sleep(seconds(2));
+    s.StopAll(Ending::kPowerCut);
+    s.Heal();
+
+    for (const NodeId member : {kB, kC, kD, kStub}) s.Start(member);
+    s.Sleep(seconds(5));
+    EXPECT_THAT(s.StatusOf(kB).reason, HasSubstr("its permit needs version 3"));
+    s.Bring({kA, kB, kC, kD});
+    EXPECT_EQ(s.Pay(kB), Next(version));
+    EXPECT_EQ(EraOf(s.StatusOf(kB).term), 1);
+  });
+}
+
+TEST(Permits, OneThatCannotBeReadIsNamed) {
+  Scenario::Run([](Scenario& s) {
+    for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);
+    for (const NodeId validator : {kB, kC, kD}) s.Start(validator);
+    s.Sleep(seconds(2));
+    ASSERT_OK(replica::WritePermit(s.disk(kB), kData, Version{1}));
+    s.disk(kB).Inject(
+        {.operations = Operations::kRead, .path = "/permit", .times = Fault::kForever});
+    s.Sleep(seconds(1));
+    EXPECT_THAT(s.StatusOf(kB).reason, HasSubstr("looking for a permit"));
+    EXPECT_THAT(s.Log(), HasSubstr("looking for a permit"));
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
