@@ -22,7 +22,9 @@ inline constexpr std::size_t kPageBytes = 4096;
 struct FileId {
   std::uint64_t device = 0;
   std::uint64_t inode = 0;
-  std::uint64_t birth_ns = 0;  // Zero where the file system keeps none.
+  // Zero where the file system keeps none. So it is for a directory, whose time of birth an overlay
+  // changes at the first write, and whose lock keeps its number from being used again.
+  std::uint64_t birth_ns = 0;
   friend bool operator==(const FileId&, const FileId&) = default;
 };
 
@@ -30,6 +32,7 @@ struct PathFacts {
   enum class Kind : std::uint8_t { kFile, kDirectory, kLink };
   Kind kind = Kind::kFile;
   FileId id;  // Of what the path leads to. It is all zeros for a link that leads nowhere.
+  bool is_mount_point = false;  // Also of what it leads to.
 };
 
 class File {
@@ -112,7 +115,7 @@ class Disk {
   virtual Counters counters() const = 0;
 };
 
-// The machine's file system.
+// The machine's file system. What root creates gets the owner of the directory that it is in.
 std::unique_ptr<Disk> NewRealDisk();
 
 }  // namespace tallyfold

@@ -52,6 +52,14 @@ std::string ParentOf(std::string_view path) {
   return std::string(WithoutTrailingSlashes(path.substr(0, slash + 1)));
 }
 
+std::optional<std::string_view> PathBelow(std::string_view directory, std::string_view path) {
+  directory = WithoutTrailingSlashes(directory);
+  if (!path.starts_with(directory)) return std::nullopt;
+  path.remove_prefix(directory.size());
+  if (!path.empty() && !path.starts_with('/') && directory != "/") return std::nullopt;
+  return path.substr(std::min(path.find_first_not_of('/'), path.size()));
+}
+
 // A directory is made only once its parent's name is durable, so at most the last name is in doubt.
 Status CreateDirectories(Disk& disk, const std::string& path) {
   const std::string parent = ParentOf(path);
@@ -59,6 +67,8 @@ Status CreateDirectories(Disk& disk, const std::string& path) {
   const bool missing = listed.code() == Code::kNotFound && parent != path;
   if (missing) TF_TRY(CreateDirectories(disk, parent));
   TF_TRY(missing ? disk.CreateDirectory(path) : listed);
+  // A mount point's name is on another volume, which may be an image that has no sync at all.
+  if (const auto facts = disk.Stat(path); facts.ok() && facts->is_mount_point) return {};
   const Status synced = disk.SyncDirectory(parent);
   // A parent that may not be opened was set up by someone else, and this directory with it.
   return !missing && synced.code() == Code::kDenied ? Status() : synced;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,9 @@ namespace tallyfold {
 
 std::string JoinPath(std::string_view directory, std::string_view name);
 std::string ParentOf(std::string_view path);
+// What follows `directory` in `path`, by their spelling alone. It is empty for the directory
+// itself, and there is none for a path outside it.
+std::optional<std::string_view> PathBelow(std::string_view directory, std::string_view path);
 
 // Makes the directory and any missing parents. On return its name is durable, even if an earlier
 // run made it and crashed before the sync.

@@ -54,11 +54,15 @@ bool Examine(int directory, const char* path, int flags, struct statx& facts) {
 
 FileId IdOf(const struct statx& facts) {
   FileId id{.device = makedev(facts.stx_dev_major, facts.stx_dev_minor), .inode = facts.stx_ino};
-  if ((facts.stx_mask & STATX_BTIME) != 0) {
+  if ((facts.stx_mask & STATX_BTIME) != 0 && !S_ISDIR(facts.stx_mode)) {
     id.birth_ns = static_cast<std::uint64_t>(facts.stx_btime.tv_sec) * 1'000'000'000 +
                   facts.stx_btime.tv_nsec;
   }
   return id;
+}
+
+PathFacts FactsOf(PathFacts::Kind kind, const struct statx& facts) {
+  return {kind, IdOf(facts), (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
 }
 
 // A file system that cannot map extents shares none that it could show.
@@ -199,16 +203,49 @@ class RealFile final : public File {
 };
 
 struct RealLock final : DirectoryLock {
-  explicit RealLock(Descriptor locked) : descriptor(std::move(locked)) {}
-  const Descriptor descriptor;
+  explicit RealLock(std::shared_ptr<const Descriptor> locked) : descriptor(std::move(locked)) {}
+  // A change that is under way may keep the descriptor open for a moment longer.
+  ~RealLock() override { flock(descriptor->number(), LOCK_UN); }
+  const std::shared_ptr<const Descriptor> descriptor;
 };
+
+// A path as the calls that end in "at" take it.
+struct Place {
+  std::shared_ptr<const Descriptor> base;  // Null for the working directory.
+  std::string path;
+
+  int directory() const { return base ? base->number() : AT_FDCWD; }
+};
+
+// A node runs as its own user, and could not use what root's commands had left for it. Where root
+// may not give a file away, it stays root's.
+void GiveToOwnerOfParent(const Place& made) {
+  struct stat parent{};
+  if (geteuid() != 0 || fstatat(made.directory(), ParentOf(made.path).c_str(), &parent, 0) != 0 ||
+      parent.st_uid == 0) {
+    return;
+  }
+  std::ignore = fchownat(made.directory(), made.path.c_str(), parent.st_uid, parent.st_gid,
+                         AT_SYMLINK_NOFOLLOW);
+}
+
+// Returns -1, with errno set, on failure.
+int OpenFile(const Place& place, OpenMode mode) {
+  const auto open_with = [&](int flags) {
+    return openat(place.directory(), place.path.c_str(), O_CLOEXEC | flags, 0644);
+  };
+  if (mode != OpenMode::kCreate) return open_with(mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
+  const int made = open_with(O_RDWR | O_CREAT | O_EXCL);
+  if (made < 0) return errno == EEXIST ? open_with(O_RDWR | O_CREAT) : made;
+  GiveToOwnerOfParent(place);
+  return made;
+}
 
 class RealDisk final : public Disk {
  public:
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
-    const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
-                      (mode == OpenMode::kCreate ? O_CREAT : 0);
-    Descriptor descriptor(open(path.c_str(), flags, 0644));
+    const Place place = mode == OpenMode::kRead ? Place{.path = path} : PlaceOfChange(path);
+    Descriptor descriptor(OpenFile(place, mode));
     struct statx facts{};
     if (descriptor.number() < 0 || !Examine(descriptor.number(), "", AT_EMPTY_PATH, facts)) {
       return SystemError("open", path);
@@ -230,24 +267,37 @@ class RealDisk final : public Disk {
       return SystemError("examine", path);
     }
     if (!S_ISLNK(facts.stx_mode)) {
-      return PathFacts{S_ISDIR(facts.stx_mode) ? Kind::kDirectory : Kind::kFile, IdOf(facts)};
+      return FactsOf(S_ISDIR(facts.stx_mode) ? Kind::kDirectory : Kind::kFile, facts);
     }
-    if (Examine(AT_FDCWD, path.c_str(), 0, facts)) return PathFacts{Kind::kLink, IdOf(facts)};
+    if (Examine(AT_FDCWD, path.c_str(), 0, facts)) return FactsOf(Kind::kLink, facts);
     if (errno == ENOMEM || errno == EIO) return SystemError("examine", path);
     return PathFacts{Kind::kLink};
   }
 
   Status Remove(const std::string& path) override {
-    return std::remove(path.c_str()) == 0 ? Status() : SystemError("remove", path);
+    const Place place = PlaceOfChange(path);
+    const auto remove = [&](int flags) {
+      return unlinkat(place.directory(), place.path.c_str(), flags) == 0;
+    };
+    if (remove(0) || (errno == EISDIR && remove(AT_REMOVEDIR))) return {};
+    return SystemError("remove", path);
   }
 
   Status Rename(const std::string& from, const std::string& to) override {
-    return std::rename(from.c_str(), to.c_str()) == 0 ? Status() : SystemError("rename", from);
+    const Place source = PlaceOfChange(from);
+    const Place target = PlaceOfChange(to);
+    const int outcome =
+        renameat(source.directory(), source.path.c_str(), target.directory(), target.path.c_str());
+    return outcome == 0 ? Status() : SystemError("rename", from);
   }
 
   Status CreateDirectory(const std::string& path) override {
-    if (mkdir(path.c_str(), 0755) == 0) return {};
-    return errno == EEXIST ? OpenDirectory(path).status() : SystemError("create", path);
+    const Place place = PlaceOfChange(path);
+    if (mkdirat(place.directory(), place.path.c_str(), 0755) != 0) {
+      return errno == EEXIST ? OpenDirectory(path).status() : SystemError("create", path);
+    }
+    GiveToOwnerOfParent(place);
+    return {};
   }
 
   Status SyncDirectory(const std::string& path) override {
@@ -271,7 +321,11 @@ class RealDisk final : public Disk {
   Result<std::unique_ptr<DirectoryLock>> Lock(const std::string& path) override {
     TF_ASSIGN(Descriptor directory, OpenDirectory(path));
     if (flock(directory.number(), LOCK_EX | LOCK_NB) == 0) {
-      return std::make_unique<RealLock>(std::move(directory));
+      auto locked = std::make_shared<const Descriptor>(std::move(directory));
+      const std::lock_guard lock(mutex_);
+      std::erase_if(locked_, [](const auto& entry) { return entry.second.expired(); });
+      locked_[path] = locked;
+      return std::make_unique<RealLock>(std::move(locked));
     }
     if (errno == EWOULDBLOCK) return Error(Code::kLocked, "{} is in use by another process", path);
     return SystemError("lock", path);
@@ -317,6 +371,20 @@ class RealDisk final : public Disk {
   Counters counters() const override { return counters_.Get(); }
 
  private:
+  // A change under a locked directory goes to that directory, whatever has been mounted on its path
+  // since. No look at the path beforehand could promise as much.
+  Place PlaceOfChange(const std::string& path) {
+    Place place{.path = path};
+    const std::lock_guard lock(mutex_);
+    // A directory sorts before those within it, so the innermost comes last.
+    for (const auto& [directory, descriptor] : locked_) {
+      const std::optional<std::string_view> below = PathBelow(directory, path);
+      if (!below || below->empty()) continue;
+      if (auto base = descriptor.lock()) place = {std::move(base), std::string(*below)};
+    }
+    return place;
+  }
+
   std::size_t SectorBytesAt(const std::string& path, dev_t device) {
     const std::lock_guard lock(mutex_);
     std::size_t& bytes = sector_bytes_[device];
@@ -330,8 +398,9 @@ class RealDisk final : public Disk {
 
   IoCounters counters_;
   BatchReader batch_reader_;
-  std::mutex mutex_;
-  std::map<dev_t, std::size_t> sector_bytes_;  // Guarded by mutex_.
+  std::mutex mutex_;  // Guards the next two.
+  std::map<dev_t, std::size_t> sector_bytes_;
+  std::map<std::string, std::weak_ptr<const Descriptor>> locked_;
 };
 
 }  // namespace

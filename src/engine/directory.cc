@@ -144,8 +144,7 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
     TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
     TF_TRY(CheckNoUnfinishedRestore(options, disk));
     Result<Verification> verification = Verify(visit);
-    if (verification.ok() ||
-        LockUnlessWithinRestore(options, disk).status().code() != Code::kLocked) {
+    if (verification.ok() || disk.Lock(options.directory).status().code() != Code::kLocked) {
       return verification;
     }
     if (look == kLooks) {
@@ -159,15 +158,16 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
 
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
   TF_TRY(CheckOptions(options));
-  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, LockUnlessWithinRestore(options, disk));
   const Site site(options, disk, runtime);
+  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, site.disk.Hold(options.directory));
   Status discarded = Recover(site, {.discard = true}).status();
   if (discarded.code() == Code::kDiskFull) {
     TF_TRY(Reserve(site).Release());
     discarded = Recover(site, {.discard = true}).status();
   }
+  TF_TRY(site.disk.Check());
   TF_TRY(discarded);
-  return options.within_restore ? Status() : RemoveRestoreRecord(disk, options.directory);
+  return options.within_restore ? Status() : RemoveRestoreRecord(site.disk, options.directory);
 }
 
 }  // namespace tallyfold

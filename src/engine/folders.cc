@@ -1,6 +1,7 @@
 #include "engine/folders.h"
 
 #include "base/check.h"
+#include "base/text.h"
 #include "disk/files.h"
 #include "engine/reserve.h"
 #include "log/log_files.h"
@@ -95,6 +96,16 @@ Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
         .At({.store = name, .file = *needed});
   }
   return {};
+}
+
+Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
+                     const Identity& expected) {
+  const Identity& found = marker.identity;
+  if (marker.phase == Phase::kEmpty || found == expected) return {};
+  const bool same_ledger = found.ledger == expected.ledger;
+  return Error(Code::kMismatch, "{} belongs to another {} ({})", directory,
+               same_ledger ? "validator set" : "ledger",
+               ToHex(same_ledger ? found.validators : found.ledger));
 }
 
 Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk) {

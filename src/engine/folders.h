@@ -29,6 +29,9 @@ bool IsDataFileName(std::string_view name);
 // and its folder is not there. `found` is the directory's marker, if it has one.
 Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
                          const std::optional<OverallMarker>& found);
+// kMismatch if the directory with this marker holds data of another identity.
+Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
+                     const Identity& expected);
 // The names of the stores that have files.
 Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk);
 // For a directory with no marker and no data, where the engine has written nothing yet. kInvalid if

@@ -30,9 +30,7 @@ Status Lifecycle::Open() {
     return Error(Code::kNotFound, "{} is missing: is its volume mounted?", options.directory);
   }
   TF_TRY(CreateDirectories(site_->disk, options.directory));
-  TF_ASSIGN(directory_lock_, LockUnlessWithinRestore(options, site_->disk));
-  TF_ASSIGN(const PathFacts directory, site_->disk.Stat(options.directory));
-  directory_id_ = directory.id;
+  TF_ASSIGN(directory_lock_, site_->disk.Hold(options.directory));
   TF_TRY(CheckNoUnfinishedRestore(options, site_->disk));
   const std::lock_guard restart_lock(restart_mutex_);
   const Status status = Restart({});
@@ -103,16 +101,7 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
 }
 
 // Another directory at the same path is not locked, and may be the bare mount point of the volume.
-Status Lifecycle::CheckSameDirectory() const {
-  const std::string& directory = site_->options.directory;
-  const Result<PathFacts> facts = site_->disk.Stat(directory);
-  if (facts.status().code() != Code::kNotFound) TF_TRY(facts.status());
-  if (facts.ok() && facts->id == directory_id_) return {};
-  return Error(Code::kNotFound,
-               "{} is no longer the directory that was opened: see that its volume is mounted, and "
-               "restart",
-               directory);
-}
+Status Lifecycle::CheckSameDirectory() const { return site_->disk.Check(); }
 
 void Lifecycle::EndSession() {
   std::unique_ptr<Session> session;
@@ -143,7 +132,8 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   }
   TF_TRY(recovered.damage);
 
-  auto session = std::make_unique<Session>(Session{.stores = std::move(recovered.stores)});
+  auto session = std::make_unique<Session>(Session{
+      .folder_locks = std::move(recovered.folder_locks), .stores = std::move(recovered.stores)});
   StoreSet& stores = *session->stores;
   session->committer = std::make_unique<Committer>(
       *site_, stores, *gate_, commit_counters_, std::move(recovered.marker_files),

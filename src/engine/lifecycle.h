@@ -14,6 +14,7 @@ namespace tallyfold {
 
 // All that one recovery makes and the next destroys. A read-only session has only stores.
 struct Session {
+  FolderLocks folder_locks;
   std::unique_ptr<StoreSet> stores;
   std::unique_ptr<Committer> committer;
   std::unique_ptr<Loader> loader;
@@ -70,7 +71,6 @@ class Lifecycle {
   const Access access_;
   const std::shared_ptr<Gate> gate_;
   std::unique_ptr<DirectoryLock> directory_lock_;
-  FileId directory_id_;
   Reserve reserve_;
   CommitCounters commit_counters_;
   ScrubCounters scrub_counters_;

@@ -30,6 +30,8 @@ class Recovery {
   Result<Recovered> Run() && {
     const Time began = site_.runtime.Now();
     TF_TRY(CheckStoreFolders(site_.options, site_.disk, result_.marker_files.found()));
+    TF_ASSIGN(result_.folder_locks,
+              HoldPlacedFolders(site_.options, site_.disk, result_.marker_files.found()));
     if (request_.discard) {
       // Data with no marker is what a discard is for. Anything else in the way stops it too.
       const Status adopted = AdoptMarker(site_, result_.marker_files).status();
@@ -38,7 +40,7 @@ class Recovery {
     } else {
       TF_ASSIGN(marker(), ChooseMarker());
     }
-    if (marker().phase != Phase::kEmpty) TF_TRY(CheckIdentity());
+    TF_TRY(CheckIdentity(site_.options.directory, marker(), site_.identity()));
     const Status recovered = marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted();
     // The volumes were there, so someone has just removed this, and the next try will make it
     // again.
@@ -66,15 +68,6 @@ class Recovery {
                            adopted->phase == Phase::kLive && adopted->version() < known->version();
     if (went_back || adopted.status().code() == Code::kCorrupt) return *known;
     return adopted;
-  }
-
-  Status CheckIdentity() {
-    const Identity& found = marker().identity;
-    if (found == site_.identity()) return {};
-    const bool same_ledger = found.ledger == site_.options.ledger;
-    return Error(Code::kMismatch, "{} belongs to another {} ({})", site_.options.directory,
-                 same_ledger ? "validator set" : "ledger",
-                 ToHex(same_ledger ? found.validators : found.ledger));
   }
 
   // With no commit point, all that the stores hold is left over, but for a restore's chunks.
@@ -155,9 +148,7 @@ class Recovery {
   Status WriteMarker() {
     // Once a marker names a store's directory, a missing folder there means a missing volume.
     if (!std::exchange(folders_made_, true)) {
-      for (const auto& [name, directory] : site_.options.store_directories) {
-        TF_TRY(CreateDirectories(site_.disk, site_.DirectoryOf(name)));
-      }
+      TF_TRY(SignPlacedFolders(site_.options, site_.disk, result_.folder_locks));
     }
     marker().store_directories = site_.options.store_directories;
     return result_.marker_files.Write(marker());

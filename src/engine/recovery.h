@@ -12,7 +12,7 @@
 //   marker      a store is          recovery
 //   none        missing or empty    write an Empty marker
 //   none        not empty           fail, and write nothing
-//   any         another's           fail, and write nothing
+//   any         another's           fail, and write nothing (placed_folders.h)
 //   any         on a lost volume    fail, and write nothing (folders.h)
 //   Empty       anything            cut it to nothing
 //   Restoring   a ledger store      cut it to nothing
@@ -28,6 +28,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/placed_folders.h"
 #include "engine/store_set.h"
 
 namespace tallyfold {
@@ -73,6 +74,7 @@ struct Recovered {
   bool repaired = false;
   // Why there are no stores, when the commit point is known but could not be reached.
   Status damage;
+  FolderLocks folder_locks;  // To be kept for as long as the stores are.
   std::unique_ptr<StoreSet> stores;
   Frontier frontier;                  // When live.
   std::vector<Prefix> loaded_chunks;  // When restoring.

@@ -40,6 +40,13 @@ Result<RestoreRecord> ReadRestoreRecord(Disk& disk, const std::string& directory
   return record;
 }
 
+Status WriteEmptyRestoreRecord(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(PathIn(directory), OpenMode::kCreate));
+  TF_TRY(file->Truncate(0));
+  TF_TRY(file->Sync());
+  return disk.SyncDirectory(directory);
+}
+
 Status WriteRestoreRecord(Disk& disk, const std::string& directory, const Header& snapshot,
                           Version target) {
   std::string bytes(kMagic);
@@ -67,12 +74,6 @@ Status CheckNoUnfinishedRestore(const EngineOptions& options, Disk& disk) {
                "fetch the ledger from peers instead",
                options.directory,
                has_target ? fmt::format(" of version {}", Number(*record->target)) : "");
-}
-
-Result<std::unique_ptr<DirectoryLock>> LockUnlessWithinRestore(const EngineOptions& options,
-                                                               Disk& disk) {
-  if (options.within_restore) return std::unique_ptr<DirectoryLock>();
-  return disk.Lock(options.directory);
 }
 
 }  // namespace tallyfold

@@ -7,7 +7,6 @@
 // has been read back. While the file is there, whatever it holds, the directory has no commit point
 // for anyone but the restore.
 
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -27,16 +26,16 @@ struct RestoreRecord {
 // kNotFound if there is none, and kCorrupt or kNewerFormat if it cannot be understood.
 Result<RestoreRecord> ReadRestoreRecord(Disk& disk, const std::string& directory);
 
-// Both are durable on return. The caller holds the directory's lock.
+// These are durable on return. The caller holds the directory's lock.
+
+// For the time in which a restore discards what was there. The file is empty, so it needs no free
+// block, and no later run takes what it finds beside it for a restore's own work.
+Status WriteEmptyRestoreRecord(Disk& disk, const std::string& directory);
 Status WriteRestoreRecord(Disk& disk, const std::string& directory, const Header& snapshot,
                           Version target);
 Status RemoveRestoreRecord(Disk& disk, const std::string& directory);
 
 // kNotReady, saying what to do, if the directory has a record and the caller is not its restore.
 Status CheckNoUnfinishedRestore(const EngineOptions& options, Disk& disk);
-
-// Takes the directory's lock, or gives null if the caller is a restore, which has it already.
-Result<std::unique_ptr<DirectoryLock>> LockUnlessWithinRestore(const EngineOptions& options,
-                                                               Disk& disk);
 
 }  // namespace tallyfold

@@ -54,7 +54,7 @@ Site::Site(EngineOptions engine_options, Disk& site_disk, Runtime& site_runtime)
 
 Site::Site(EngineOptions engine_options, const Site& parent)
     : options(std::move(engine_options)),
-      disk(parent.disk),
+      disk(static_cast<Disk&>(parent.disk)),
       runtime(parent.runtime),
       watched_disk(disk, IsDataFileName),
       store_disk(watched_disk, LogsBadSectors(runtime)),

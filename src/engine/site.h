@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/worker_pool.h"
+#include "disk/guarded_disk.h"
 #include "disk/salvaging_disk.h"
 #include "disk/watched_disk.h"
 #include "engine/damage_log.h"
@@ -23,7 +24,7 @@ struct Site {
   std::string DirectoryOf(std::string_view store_name) const;
 
   EngineOptions options;
-  Disk& disk;
+  mutable GuardedDisk disk;
   Runtime& runtime;
   // The marker's files go through the first of these, and the stores' files through both.
   mutable WatchedDisk watched_disk;

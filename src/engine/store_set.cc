@@ -80,12 +80,8 @@ Result<std::vector<Store::Found>> StoreSet::Examine() {
 Status StoreSet::Claim() {
   const EngineOptions& options = site_.options;
   for (const std::string& name : StoreNames()) {
-    const std::string directory = site_.DirectoryOf(name);
-    if (!options.store_directories.contains(name)) {
-      TF_TRY(site_.disk.CreateDirectory(directory));
-      continue;
-    }
-    TF_ASSIGN(locks_.emplace_back(), site_.disk.Lock(directory));
+    if (options.store_directories.contains(name)) continue;
+    TF_TRY(site_.disk.CreateDirectory(site_.DirectoryOf(name)));
   }
   return site_.disk.SyncDirectory(options.directory);
 }

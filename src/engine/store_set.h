@@ -47,7 +47,7 @@ class StoreSet {
 
   // Compares every store with the marker. Writes nothing.
   Result<std::vector<Store::Found>> Examine();
-  // Makes the folders in the engine's directory, and locks those elsewhere.
+  // Makes the folders in the engine's directory.
   Status Claim();
   // Rebuilds what is in memory at the marker, and checks both its roots (R4).
   Result<Frontier> Resume();
@@ -79,7 +79,6 @@ class StoreSet {
 
   const Site& site_;
   const OverallMarker opened_at_;
-  std::vector<std::unique_ptr<DirectoryLock>> locks_;
   Ledger ledger_;
   std::unique_ptr<State> state_;
   std::vector<Store*> stores_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "disk/guarded_disk.h"
 #include "replica/event_loop.h"
 #include "replica/messenger.h"
 #include "replica/origins.h"
@@ -32,7 +33,7 @@ class Context {
   const ReplicaOptions options;
   const Genesis& genesis;
   const Timing& timing;
-  Disk& disk;
+  GuardedDisk disk;  // Storage has it guard the data directory.
   Runtime& runtime;
   Messenger messenger;
   EventLoop loop;

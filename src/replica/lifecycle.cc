@@ -195,7 +195,8 @@ void Lifecycle::Restart(std::function<Status()> record, Done done) {
   storage_.Cancel();
   ++jobs_under_way_;
   jobs_.Post([this, record = std::move(record), done = std::move(done)] {
-    const Status status = keeper_.Lift(record);
+    Status status = storage_.CheckDirectoryForCommand();
+    if (status.ok()) status = keeper_.Lift(record);
     const bool posted = context_.loop.Post([this, status, done] {
       --jobs_under_way_;
       if (resync_ && !resync_->check) resync_.reset();
@@ -236,6 +237,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
   TF_ASSIGN(found.halt, RecoverHaltRecord(context_.disk, directory));
   // An operator may be replacing the device, and nothing must be made under its mount point.
   if (halted && !found.halt) return Error(Code::kCancelled, "its halt record is gone");
+  TF_TRY(storage_.CheckDirectory());
   TF_ASSIGN(found.ended.request, ReadResyncRequest(context_.disk, directory));
   TF_TRY(storage_.Open());
   if (!reads_votes) return {};

@@ -31,6 +31,9 @@ struct ReplicaOptions {
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;
+  // If set, says whether the volumes are there. Any thread may call it, before the stores are
+  // opened and before an operator's command is written down.
+  std::function<Status()> check_storage;
   Timing timing;
   // A node that is further behind than this fetches a snapshot instead of replaying, if all that it
   // holds has left its retention window.

@@ -75,6 +75,22 @@ void Storage::Cancel(bool for_good) {
   CancelBackfill();
 }
 
+Status Storage::CheckDirectory() {
+  TF_TRY(context_.disk.Check());
+  if (directory_watch_ == nullptr && context_.disk.Stat(options_.directory).ok()) {
+    TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
+  }
+  return context_.options.check_storage ? context_.options.check_storage() : Status();
+}
+
+Status Storage::CheckDirectoryForCommand() {
+  if (engine() == nullptr) {
+    if (context_.options.check_storage) TF_TRY(context_.options.check_storage());
+    directory_watch_.reset();
+  }
+  return CheckDirectory();
+}
+
 Status Storage::Open() {
   if (engine() == nullptr) {
     // A killed node keeps the directory's lock until the kernel has closed all its files, which can
@@ -86,6 +102,9 @@ Status Storage::Open() {
     }
     TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
+    if (directory_watch_ == nullptr) {
+      TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
+    }
     SyncServerOptions server;
     server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
     server.throttle.commits_are_late = [this] { return late_.load(); };

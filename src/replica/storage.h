@@ -41,6 +41,11 @@ class Storage {
 
   // These block, and one thread at a time may call them.
 
+  // Succeeds if the data directory may be written: its volumes are there, and it is the one that
+  // this node first found at its path (H7).
+  Status CheckDirectory();
+  // The same for an operator's command. Stores that never opened may have been given another disk.
+  Status CheckDirectoryForCommand();
   // A stray store is kMismatch, and so is a whole directory that is another ledger's.
   Status Open();
   bool HoldsAnotherLedger();
@@ -74,6 +79,7 @@ class Storage {
 
   Context& context_;
   const EngineOptions options_;
+  std::unique_ptr<DirectoryLock> directory_watch_;
   std::unique_ptr<Engine> owned_engine_;
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.

@@ -194,3 +194,178 @@ def test_a_full_disk_does_not_block_recovery_after_a_copy_by_reflinks(mount, tmp
     # It has to recover before it can check the block that it holds.
     tallyfold("replay", "--data", data, blocks)
     image.unlink()
+
+
+def files_in(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def place_events(cluster, name, volume):
+    """Moves a stopped node's events to another volume, and starts it."""
+    volume.mkdir()
+    (cluster.directory / name / "data/events").rename(volume / "events")
+    add_below(cluster.directory / name / "node.toml", r"\[storage.paths]", f'events = "{volume}"')
+    cluster.start(name)
+    cluster.converge()
+
+
+def set_data_dir(config, data, to=None):
+    text = re.sub(r"^data_dir = .*", f'data_dir = "{data}"', config.read_text(), flags=re.M)
+    (to or config).write_text(text)
+
+
+@pytest.mark.parametrize("owner", ["running", "stopped", "away"])
+def test_a_restore_drill_spares_the_store_of_the_real_node(make_cluster, tmp_path, owner):
+    cluster = make_cluster(validators=1)
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.stop("v0")
+    place_events(cluster, "v0", tmp_path / "volume")
+    cluster.submit([[open_account("alice", 100)]])
+    data, drill = cluster.directory / "v0/data", cluster.directory / "v0/drill.toml"
+    (tmp_path / "drill").mkdir()
+    set_data_dir(cluster.directory / "v0/node.toml", tmp_path / "drill", to=drill)
+    if owner != "running":
+        cluster.stop("v0")
+    if owner == "away":
+        data.rename(tmp_path / "unmounted")
+    before = files_in(tmp_path / "volume")
+
+    restore = ("restore", "--from", tmp_path / "backups", "--config", drill, "--yes", "--last-copy")
+    tallyfold(*restore, code=harness.LOCKED)
+    assert files_in(tmp_path / "volume") == before
+    assert not list((tmp_path / "drill").iterdir())
+
+
+def test_two_nodes_cannot_share_a_stores_folder_but_one_may_move(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.stop("v0")
+    place_events(cluster, "v0", tmp_path / "volume")
+    cluster.down()
+    config = cluster.directory / "f0/node.toml"
+    add_below(config, r"\[storage.paths]", f'events = "{tmp_path / "volume"}"')
+    before = files_in(tmp_path / "volume")
+    resync = ("resync", "--config", config, "--yes", "--last-copy")
+    for command in (("config", "check", config), resync, ("node", "--config", config)):
+        assert "v0/data" in tallyfold(*command, code=harness.LOCKED).stderr
+    assert files_in(tmp_path / "volume") == before
+
+    (cluster.directory / "v0/data").rename(tmp_path / "moved")
+    set_data_dir(cluster.directory / "v0/node.toml", tmp_path / "moved")
+    for name in ("v0", "stub0"):
+        cluster.start(name)
+    cluster.wait_for_state("v0", "serving")
+    assert cluster.balance("alice", "--node", "v0") == 100
+
+
+def test_no_command_writes_into_another_ledgers_directory(make_cluster):
+    owner = make_cluster("--ledger", "owner", validators=1)
+    other = make_cluster("--ledger", "other", validators=1, followers=1)
+    owner.down()
+    other.down()
+    data, config = owner.directory / "v0/data", other.directory / "v0/node.toml"
+    set_data_dir(config, data)
+    before = files_in(data)
+    for command in (
+        ("config", "check", config),
+        ("resync", "--config", config, "--yes", "--last-copy"),
+        ("halt", "clear", "--config", config, "--yes"),
+        ("permit", "--config", config, "--version", 1),
+    ):
+        tallyfold(*command, code=harness.MISMATCH)
+    assert files_in(data) == before
+
+
+@pytest.mark.parametrize("halts", ["at its start", "while running"])
+def test_a_running_node_obeys_no_command_under_a_bare_mount_point(
+    mount, make_cluster, tmp_path, halts
+):
+    cluster = make_cluster()
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.stop("v3")
+    data, volume = cluster.directory / "v3/data", tmp_path / "volume"
+    data.rename(volume)
+    data.mkdir()
+    mount("--bind", volume, data)
+    if halts == "at its start":
+        add_below(cluster.directory / "v3/node.toml", "data_dir = ", f'volume = "{data}"')
+        for marker in volume.glob("marker.*"):
+            marker.unlink()
+    cluster.start("v3")
+    cluster.wait_for_state("v3", "halted" if halts == "at its start" else "serving")
+    system("umount", "--lazy", data)
+    cluster.submit([[open_account("bob", 5)]])
+    cluster.wait_for_state("v3", "halted")
+
+    for command in (("halt", "clear"), ("resync",)):
+        cluster.run(*command, "--node", "v3", "--yes", code=harness.NOT_FOUND)
+    assert not list(data.iterdir())
+
+    mount("--bind", volume, data)
+    cluster.run("resync", "--node", "v3", "--yes")
+    cluster.converge()
+    cluster.down()
+    system("umount", data)
+
+
+def test_a_store_is_not_rebuilt_under_its_own_mount_point(mount, tmp_path):
+    data, volume, blocks = tmp_path / "data", tmp_path / "volume", tmp_path / "blocks.jsonl"
+    blocks.write_text(block_lines([[open_account("alice", 100)]]))
+    folder = data / "metadata"
+    folder.mkdir(parents=True)
+    volume.mkdir()
+    mount("--bind", volume, folder)
+    tallyfold("replay", "--data", data, blocks)
+    assert system("cp", "-a", data, tmp_path / "copy").returncode == 0
+    tallyfold("replay", "--data", tmp_path / "copy", blocks)
+
+    system("umount", folder)
+    refused = tallyfold("replay", "--data", data, blocks, code=harness.NOT_FOUND)
+    assert not list(folder.iterdir())
+    assert f"delete {data / 'metadata.mounted'}" in refused.stderr
+    (data / "metadata.mounted").unlink()
+    tallyfold("replay", "--data", data, blocks)
+    tallyfold("verify", "--data", data)
+
+
+def test_a_data_directory_from_a_containers_image_is_not_taken_for_another(
+    mount, make_cluster, tmp_path
+):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    cluster.submit([[open_account(str(number), 1)] for number in range(40)], "--as-blocks")
+    for name in ("image/data", "upper", "work", "root"):
+        (tmp_path / name).mkdir(parents=True)
+    layers = f"lowerdir={tmp_path}/image,upperdir={tmp_path}/upper,workdir={tmp_path}/work"
+    mount("-t", "overlay", "overlay", "-o", layers, tmp_path / "root")
+    set_data_dir(cluster.directory / "f0/node.toml", tmp_path / "root/data")
+    cluster.start("f0")
+    wait_for(lambda: cluster.nodes()["f0"]["state"] in ("serving", "halted"), "f0 to settle")
+    assert cluster.balance("39", "--node", "f0") == 1
+
+
+def test_a_volume_may_be_mounted_on_a_read_only_image(mount, tmp_path):
+    for name in ("image/data", "root", "volume"):
+        (tmp_path / name).mkdir(parents=True)
+    if not shutil.which("mksquashfs"):
+        pytest.skip("there is no mksquashfs")
+    assert system("mksquashfs", tmp_path / "image", tmp_path / "image.sq").returncode == 0
+    mount("-o", "loop,ro", tmp_path / "image.sq", tmp_path / "root")
+    mount("--bind", tmp_path / "volume", tmp_path / "root/data")
+    blocks = tmp_path / "blocks.jsonl"
+    blocks.write_text(block_lines([[open_account("alice", 100)]]))
+    tallyfold("replay", "--data", tmp_path / "root/data", blocks)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+def test_what_root_restores_belongs_to_the_nodes_user(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.down()
+    data, nobody = cluster.directory / "v0/data", 65534
+    assert system("chown", "-R", f"{nobody}:{nobody}", data).returncode == 0
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "v0", "--yes", "--last-copy")
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in data.rglob("*")} == {
+        (nobody, nobody)
+    }

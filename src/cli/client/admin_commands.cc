@@ -12,6 +12,7 @@
 #include "cli/config/storage_checks.h"
 #include "cli/host/fault_seams.h"
 #include "cli/program.h"
+#include "disk/guarded_disk.h"
 #include "rpc/node_status.h"
 #include "tallyfold/directory.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
@@ -37,7 +38,7 @@ class AdministeredNode {
     if (node.member().role == Role::kStub) {
       return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
     }
-    NodeConfig config;
+    NodeConfig& config = node.config_;
     if (node.target_.config) {
       TF_ASSIGN(config, LoadNodeConfig(*node.target_.config));
       node.data_dir_ = config.data_dir;
@@ -50,7 +51,7 @@ class AdministeredNode {
     }
     if (node.data_dir_.empty()) return status.status();
     node.stopped_ = true;
-    TF_TRY(CheckStorage(config));
+    TF_TRY(CheckStorage(config, node.network()));
     TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
     if (record) ToMessage(*record, node.halt_.emplace());
     return node;
@@ -100,13 +101,19 @@ class AdministeredNode {
     return StakeOf(found->floor, found->committed);
   }
 
-  // The lock refuses a node that runs but does not answer.
+  // The lock refuses a node that runs but does not answer. The volumes are checked again, since
+  // the operator may have taken any time over the question.
   Status ChangeFiles(const std::function<Status(Disk&, const std::string&)>& change) {
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_->Lock(data_dir_));
-    return change(*disk_, data_dir_);
+    GuardedDisk disk(*disk_);
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Hold(data_dir_));
+    TF_TRY(CheckStorage(config_, network()));
+    Status changed = change(disk, data_dir_);
+    TF_TRY(disk.Check());
+    return changed;
   }
 
   Target target_;
+  NodeConfig config_;
   std::unique_ptr<Disk> disk_ = NewRealDisk();
   std::string data_dir_;  // Empty if it is on another machine.
   bool stopped_ = false;

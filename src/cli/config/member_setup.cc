@@ -76,7 +76,7 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   TF_ASSIGN(setup.network, LoadNetwork(config.genesis, config.followers));
   TF_ASSIGN(setup.self, setup.network.Find(config.name));
   TF_TRY(LoadOwnKeys(setup));
-  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config, setup.network));
   setup.server.listen_address = config.grpc_address;
   setup.server.peers.members = setup.network.Endpoints();
   setup.server.self = setup.self;

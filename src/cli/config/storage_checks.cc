@@ -9,6 +9,7 @@
 #include "cli/config/mounts.h"
 #include "disk/files.h"
 #include "engine/folders.h"
+#include "engine/placed_folders.h"
 
 namespace tallyfold {
 namespace {
@@ -61,8 +62,19 @@ Status CheckStorage(const NodeConfig& config) {
   const std::unique_ptr<Disk> disk = NewRealDisk();
   // A marker that cannot be read is the engine's to report, and perhaps to wait out.
   const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
-  return CheckStoreFolders(StorePlacesOf(config), *disk,
-                           marker.ok() ? marker->found() : std::nullopt);
+  const std::optional<OverallMarker> found = marker.ok() ? marker->found() : std::nullopt;
+  TF_TRY(CheckStoreFolders(StorePlacesOf(config), *disk, found));
+  return CheckFoldersAreOwn(StorePlacesOf(config), *disk, found);
+}
+
+Status CheckStorage(const NodeConfig& config, const Network& network) {
+  TF_TRY(CheckStorage(config));
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
+  if (!marker.ok() || !marker->found()) return {};
+  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
+  return CheckIdentity(config.data_dir, *marker->found(),
+                       {genesis.LedgerHash(), genesis.ValidatorsHash()});
 }
 
 Status CheckStorageIsWritable(const NodeConfig& config) {

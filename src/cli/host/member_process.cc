@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/seconds.h"
 #include "cli/config/member_setup.h"
+#include "cli/config/storage_checks.h"
 #include "cli/control_group.h"
 #include "cli/host/fault_seams.h"
 #include "cli/host/log_writer.h"
@@ -153,6 +154,7 @@ class MemberProcess {
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
+    options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =

@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/guarded_disk.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/reader.h"
 #include "sync/chunk_fetch.h"
@@ -48,7 +49,14 @@ class Writer {
     TF_ASSIGN(newest_, FindNewest(*session_, {.check_certificate = context_.check_certificate,
                                               .minimum_version = options_.minimum_version}));
     TF_TRY(CreateDirectories(disk_, context_.directory));
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(context_.directory));
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(context_.directory));
+    Result<BackupSummary> summary = Save();
+    TF_TRY(disk_.Check());
+    return summary;
+  }
+
+ private:
+  Result<BackupSummary> Save() {
     // After a kill, names that are only in cache must become durable before they are relied on.
     TF_TRY(disk_.SyncDirectory(context_.directory));
     TF_ASSIGN(folders_, ReadFolders(disk_, context_.directory));
@@ -69,7 +77,6 @@ class Writer {
     return summary;
   }
 
- private:
   Version version() const { return newest_.header.version; }
 
   // Checks that the source belongs to the directory, and finishes or drops an interrupted backup.
@@ -316,7 +323,7 @@ class Writer {
   }
 
   const BackupContext& context_;
-  Disk& disk_;
+  GuardedDisk disk_;
   const CreateOptions& options_;
   BackupSession session_;
   Committed newest_;

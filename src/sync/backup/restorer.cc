@@ -3,10 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/guarded_disk.h"
+#include "engine/folders.h"
+#include "engine/placed_folders.h"
+#include "engine/reserve.h"
 #include "engine/restore_record.h"
 #include "sync/backup/reader.h"
 #include "sync/backup/unsaved.h"
@@ -32,6 +37,7 @@ struct OthersData {
   Version floor{};
   bool is_unreadable = false;
   bool is_restore = false;  // An unfinished one, so no node has added to it.
+  bool has_record = false;
 };
 
 OthersData DataIn(const Result<Inspection>& found) {
@@ -61,16 +67,48 @@ class Restorer {
 
   Result<Restored> Run(Restored restored) {
     TF_TRY(SettleIdentity());
-    if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Lock(directory_));
-    TF_TRY(MakeWay());
-    TF_ASSIGN(restored.header, BuildUntilWhole());
-    if (options_.before_finish) TF_TRY(options_.before_finish(restored));
-    TF_TRY(RemoveRestoreRecord(disk_, directory_));
+    TF_TRY(HoldFolders());
+    const Status status = Restore(restored);
+    TF_TRY(disk_.Check());
+    TF_TRY(status);
     return restored;
   }
 
  private:
+  // The engine is opened and closed several times, and must find the same folders each time (H7).
+  Status HoldFolders() {
+    if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
+    TF_ASSIGN(locks_.emplace_back(), disk_.Hold(directory_));
+    // Until now, another ledger could have taken the directory's place.
+    TF_TRY(SettleIdentity());
+    for (const auto& [store, volume] : engine_options_.store_directories) {
+      if (!disk_.List(volume).ok()) continue;
+      TF_ASSIGN(locks_.emplace_back(), disk_.Watch(volume));
+    }
+    // MakeWay reports a marker that cannot be read, and a folder that is missing.
+    const Result<MarkerFiles> marker = MarkerFiles::Read(disk_, directory_);
+    TF_ASSIGN(placed_locks_, HoldPlacedFolders(engine_options_, disk_,
+                                               marker.ok() ? marker->found() : std::nullopt));
+    return WatchStoreFolders();
+  }
+
+  Status WatchStoreFolders() {
+    for (const std::string& store : StoreNames()) {
+      const std::string folder = StoreFolderOf(engine_options_, store);
+      if (store_watches_[store] != nullptr || !disk_.List(folder).ok()) continue;
+      TF_ASSIGN(store_watches_[store], disk_.Watch(folder));
+    }
+    return {};
+  }
+
+  Status Restore(Restored& restored) {
+    TF_TRY(MakeWay());
+    TF_ASSIGN(restored.header, BuildUntilWhole());
+    TF_TRY(disk_.Check());
+    if (options_.before_finish) TF_TRY(options_.before_finish(restored));
+    return RemoveRestoreRecord(disk_, directory_);
+  }
+
   const Header& first_header() const { return route_.snapshot().header; }
 
   // A foreign backup is refused whatever the user agrees to.
@@ -107,6 +145,7 @@ class Restorer {
     if (!own_work) {
       others_ = DataIn(found);
       others_->is_restore = record.ok() && record->target;
+      others_->has_record = record.status().code() != Code::kNotFound;
     }
     const auto can_go_on = [&] {
       return record.ok() && record->snapshot == first_header() && found.ok() &&
@@ -147,12 +186,26 @@ class Restorer {
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_) TF_TRY(CheckUnsaved(*others_));
-    if (others_ && others_->committed && options_.before_discard) {
-      TF_TRY(options_.before_discard(*others_->committed));
-    }
+    TF_TRY(disk_.Check());
+    if (others_) TF_TRY(PrepareToDiscard(*others_));
     TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
     others_.reset();
     return WriteRecord();
+  }
+
+  // The record comes before any change, so that no node starts on what a kill leaves of the data.
+  Status PrepareToDiscard(const OthersData& data) {
+    Status status = data.is_restore ? Status() : WriteEmptyRestoreRecord(disk_, directory_);
+    if (status.code() == Code::kDiskFull) {
+      TF_TRY(RemoveFile(disk_, JoinPath(directory_, kReserveName)));
+      status = WriteEmptyRestoreRecord(disk_, directory_);
+    }
+    if (status.ok() && data.committed && options_.before_discard) {
+      status = options_.before_discard(*data.committed);
+    }
+    // The data is still whole, and may be used again.
+    if (!status.ok() && !data.has_record) std::ignore = RemoveRestoreRecord(disk_, directory_);
+    return status;
   }
 
   Status CheckUnsaved(const OthersData& data) {
@@ -208,6 +261,7 @@ class Restorer {
 
   Status Build() {
     TF_ASSIGN(const std::unique_ptr<Engine> engine, Engine::Open(engine_options_, disk_, runtime_));
+    TF_TRY(WatchStoreFolders());
     if (engine->phase() != Phase::kLive) TF_TRY(LoadSnapshot(*engine));
     for (const Leg& leg : route_.legs) TF_TRY(Replay(*engine, leg));
     return {};
@@ -269,7 +323,7 @@ class Restorer {
   }
 
   const BackupContext& context_;
-  Disk& disk_;
+  GuardedDisk disk_;  // For the data directory.
   Runtime& runtime_;
   const RestoreOptions& options_;
   const std::span<Folder> folders_;
@@ -278,6 +332,9 @@ class Restorer {
   bool route_is_whole_ = false;
   EngineOptions engine_options_;
   const std::string directory_;
+  FolderLocks locks_;
+  FolderLocks placed_locks_;
+  std::map<std::string, std::unique_ptr<DirectoryLock>> store_watches_;
   std::optional<OthersData> others_;
 };
 

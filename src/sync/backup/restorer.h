@@ -7,7 +7,7 @@
 // the end. It is also how a later run tells its own unfinished work from somebody's data.
 //
 //   stopped during            others find       the next run
-//   discarding old data       that, or nothing  asks again
+//   discarding old data       no commit point   asks again, if any of it is left
 //   loading or replaying      no commit point   goes on, or starts over if its work is damaged
 //   reading back              no commit point   reads back again
 //   removing the record       either            reads back again, or finds a ledger like any other

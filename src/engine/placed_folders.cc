@@ -1,0 +1,186 @@
+#include "engine/placed_folders.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "disk/files.h"
+#include "engine/folders.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::uint32_t kOwnerFormat = 1;
+
+struct Owner {
+  std::string directory;
+  bool mounted = false;  // This file is on the volume, and not under its mount point.
+
+  friend bool operator==(const Owner&, const Owner&) = default;
+};
+
+struct Folder {
+  std::string store;
+  std::string path;
+  PathFacts facts;
+  bool placed = false;
+  std::string mount_note;
+  bool was_mounted = false;
+
+  std::string owner_path() const { return JoinPath(path, "owner"); }
+};
+
+Result<std::optional<PathFacts>> FactsOf(Disk& disk, const std::string& path) {
+  const Result<PathFacts> facts = disk.Stat(path);
+  const Code code = facts.status().code();
+  if (code == Code::kNotFound || code == Code::kInvalid) return std::nullopt;
+  TF_TRY(facts.status());
+  if (facts->kind == PathFacts::Kind::kLink && facts->id == FileId{}) return std::nullopt;
+  return *facts;
+}
+
+// The folders that exist, and are placed or were.
+Result<std::vector<Folder>> ListFolders(const EngineOptions& options, Disk& disk) {
+  std::vector<Folder> folders;
+  for (const std::string& store : StoreNames()) {
+    Folder folder{.store = store,
+                  .path = StoreFolderOf(options, store),
+                  .mount_note = JoinPath(options.directory, store + ".mounted")};
+    TF_ASSIGN(const std::optional<PathFacts> facts, FactsOf(disk, folder.path));
+    if (!facts) continue;
+    folder.facts = *facts;
+    folder.placed = options.store_directories.contains(store) || facts->is_mount_point ||
+                    facts->kind == PathFacts::Kind::kLink;
+    TF_ASSIGN(const std::optional<PathFacts> note, FactsOf(disk, folder.mount_note));
+    folder.was_mounted = note.has_value();
+    if (folder.placed || folder.was_mounted) folders.push_back(std::move(folder));
+  }
+  return folders;
+}
+
+// A file that is damaged says no more than one that is missing, and is written again.
+Result<std::optional<Owner>> ReadOwner(Disk& disk, const Folder& folder) {
+  const Result<std::string> bytes = ReadCheckedFile(disk, folder.owner_path());
+  const Code code = bytes.status().code();
+  if (code == Code::kNotFound || code == Code::kCorrupt || code == Code::kIo) return std::nullopt;
+  TF_TRY(bytes.status());
+  Reader reader(*bytes);
+  if (const std::uint32_t format = reader.ReadFixed32(); format > kOwnerFormat) {
+    return Error(Code::kNewerFormat, "{} has format {}, and this release reads {}",
+                 folder.owner_path(), format, kOwnerFormat);
+  }
+  Owner owner{.directory = std::string(reader.ReadBytes()), .mounted = reader.ReadBool()};
+  if (!reader.Finish("a folder's owner").ok()) return std::nullopt;
+  return owner;
+}
+
+Status WriteOwner(Disk& disk, const Folder& folder, const Owner& owner) {
+  std::string bytes;
+  PutFixed32(bytes, kOwnerFormat);
+  PutBytes(bytes, owner.directory);
+  PutByte(bytes, owner.mounted);
+  return WriteCheckedFile(disk, folder.owner_path(), bytes);
+}
+
+bool LeadsTo(Disk& disk, const std::string& path, const FileId& id) {
+  const Result<PathFacts> facts = disk.Stat(path);
+  return facts.ok() && facts->id == id;
+}
+
+// A copy of the volume's files that has taken its place will do as well.
+Status CheckMounted(const Folder& folder, const std::optional<Owner>& owner) {
+  if (!folder.was_mounted || folder.facts.is_mount_point || (owner && owner->mounted)) return {};
+  return Error(Code::kNotFound,
+               "a volume was mounted on {}: is the volume of the {} store mounted? If it is gone "
+               "for good, mount another, or delete {}, and the store is rebuilt there",
+               folder.path, folder.store, folder.mount_note)
+      .At({.store = folder.store, .file = folder.path});
+}
+
+Status CheckOwner(const EngineOptions& options, Disk& disk,
+                  const std::optional<OverallMarker>& found, const Folder& folder,
+                  const std::optional<Owner>& owner) {
+  if (owner) {
+    TF_ASSIGN(const PathFacts own, disk.Stat(options.directory));
+    if (LeadsTo(disk, owner->directory, own.id)) return {};
+    const Result<MarkerFiles> theirs = MarkerFiles::Read(disk, owner->directory);
+    if (theirs.ok() && theirs->found()) {
+      const EngineOptions places{.directory = owner->directory,
+                                 .store_directories = theirs->found()->store_directories};
+      if (!LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id)) return {};
+      return Error(Code::kLocked,
+                   "{} belongs to the data directory {}, so give the {} store of {} another place. "
+                   "If the first is an old copy that will never run again, delete {}",
+                   folder.path, owner->directory, folder.store, options.directory,
+                   folder.owner_path());
+    }
+  }
+  // A store that was moved by hand has no owner yet, and its marker does not know of the move.
+  const bool configured = options.store_directories.contains(folder.store);
+  if (found && (!configured || found->store_directories.contains(folder.store) ||
+                (!owner && found->phase != Phase::kEmpty))) {
+    return {};
+  }
+  TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options, disk));
+  if (std::ranges::find(held, folder.store) == held.end()) return {};
+  return Error(Code::kLocked,
+               "{} holds data of {}, and nothing shows that it is that of {}. Give the {} store "
+               "another place, or empty that folder if no node needs it",
+               folder.path, owner ? "the data directory " + owner->directory : "some node",
+               options.directory, folder.store);
+}
+
+Status Sign(const EngineOptions& options, Disk& disk, const Folder& folder) {
+  const Owner owner{options.directory, folder.facts.is_mount_point};
+  if (!owner.mounted && folder.was_mounted) TF_TRY(RemoveFile(disk, folder.mount_note));
+  if (owner.mounted && !folder.was_mounted) {
+    TF_TRY(disk.Open(folder.mount_note, OpenMode::kCreate).status());
+    TF_TRY(disk.SyncDirectory(options.directory));
+  }
+  if (!folder.placed) return RemoveFile(disk, folder.owner_path());
+  TF_ASSIGN(const std::optional<Owner> written, ReadOwner(disk, folder));
+  return written == owner ? Status() : WriteOwner(disk, folder, owner);
+}
+
+}  // namespace
+
+Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
+                          const std::optional<OverallMarker>& found) {
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  for (const Folder& folder : folders) {
+    TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
+    TF_TRY(CheckMounted(folder, owner));
+    if (folder.placed) TF_TRY(CheckOwner(options, disk, found, folder, owner));
+  }
+  return {};
+}
+
+Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
+                                      const std::optional<OverallMarker>& found) {
+  FolderLocks locks;
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  for (const Folder& folder : folders) {
+    TF_ASSIGN(locks.emplace_back(), disk.Hold(folder.path));
+  }
+  TF_TRY(CheckFoldersAreOwn(options, disk, found));
+  return locks;
+}
+
+Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, FolderLocks& locks) {
+  for (const auto& [store, directory] : options.store_directories) {
+    const std::string path = StoreFolderOf(options, store);
+    TF_ASSIGN(const std::optional<PathFacts> facts, FactsOf(disk, path));
+    TF_TRY(CreateDirectories(disk, path));
+    if (facts) continue;
+    TF_ASSIGN(locks.emplace_back(), disk.Hold(path));
+  }
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  for (const Folder& folder : folders) {
+    // A full disk must not stop recovery (C6), and the next one signs again.
+    const Status status = Sign(options, disk, folder);
+    if (status.code() != Code::kDiskFull) TF_TRY(status);
+  }
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,42 @@
+#pragma once
+
+// Whose a store's folder is, when it is not simply a part of the data directory (H7).
+//
+// A folder is *placed* if it is configured to be elsewhere, or is a link or a mount point. The data
+// directory's lock does not cover it, two directories may name it, and its volume may be away. So
+// a writer locks it too, and leaves two signs:
+//
+//   FOLDER/owner         the path of the data directory that uses it
+//   DIR/STORE.mounted    empty, and there if a volume was mounted on the folder itself
+//
+//   the folder's owner is                       a writer
+//   this directory                              goes on
+//   another, whose marker leads to the folder   fails as kLocked
+//   another, whose marker leads elsewhere       takes it over
+//   unknown, or has no marker                   takes it over if it holds no data, or if its own
+//                                               marker leads there, and otherwise fails as kLocked
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "disk/guarded_disk.h"
+#include "engine/marker.h"
+
+namespace tallyfold {
+
+using FolderLocks = std::vector<std::unique_ptr<DirectoryLock>>;
+
+// `found` is the directory's marker, if it has one. Neither of these writes.
+
+// What every writer checks after CheckStoreFolders. It is kNotFound for a bare mount point.
+Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
+                          const std::optional<OverallMarker>& found);
+// Holds the placed folders that exist, and then makes that check.
+Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
+                                      const std::optional<OverallMarker>& found);
+
+// Makes and holds the configured folders that are missing, and brings the signs up to date.
+Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, FolderLocks& locks);
+
+}  // namespace tallyfold
