@@ -23,8 +23,11 @@ auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
 
 Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
   Inheritance inheritance{term, HighestOf(grants)->second.certificate};
-  for (const auto& [validator, grant] : grants) inheritance.granters.push_back(validator);
-  const std::map<Version, LatestVote> latest = LatestVotes(grants);
+  for (const auto& [validator, grant] : grants) {
+    inheritance.granters.push_back(validator);
+    inheritance.fence = std::max(inheritance.fence, grant.fence);
+  }
+  const std::map<Version, LatestVote> latest = LatestVotes(grants, inheritance.fence);
   for (wire::BlockId parent = inheritance.base();;) {
     const auto next = latest.find(Next(parent.version));
     if (next == latest.end() || next->second.vote.parent != parent.hash) return inheritance;
@@ -64,7 +67,11 @@ void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
 }
 
 void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
-  if (!claiming_ || !claiming_->Add(from, grant) || grant.granted) return;
+  if (!claiming_ || !claiming_->Add(from, grant)) return;
+  fence_ = std::max(fence_, grant.fence);
+  claiming_->RejectIf(
+      [this](NodeId /*from*/, const wire::Grant& one) { return wire::IsGivenUp(one, fence_); });
+  if (grant.granted) return;
   highest_ = std::max(highest_, grant.term);
   BackOff(context_.runtime.Now());
 }

@@ -35,7 +35,10 @@ struct Inheritance {
   std::optional<Certificate> certificate;  // The highest reported. Empty at version 0.
   std::vector<Voted> blocks;               // Above it, in order. Any of them may be certified.
   std::vector<NodeId> granters;
+  Fence fence;  // The newest that they know of.
 
+  // No earlier term can have certified anything above this.
+  Version head() const { return blocks.empty() ? base().version : blocks.back().block.version; }
   wire::BlockId base() const {
     return certificate ? wire::IdOf(certificate->header) : wire::BlockId{};
   }
@@ -82,6 +85,7 @@ class Campaign {
   std::size_t failures_ = 0;
   Term highest_;
   Term claimed_{};
+  Fence fence_;
   std::optional<Canvass<wire::Answer>> asking_;
   std::optional<TwoRounds<wire::Grant>> claiming_;
   std::optional<Hearing> hearing_;

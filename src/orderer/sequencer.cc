@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "replica/era.h"
 #include "replica/window.h"
 
 namespace tallyfold::orderer {
@@ -42,6 +43,8 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
       term_(inheritance.term),
       began_(context.runtime.Now()),
       inherited_version_(inheritance.base().version),
+      inherited_head_(inheritance.head()),
+      fence_(inheritance.fence),
       roster_(context, inheritance.granters, began_),
       intake_(context, term_),
       inherited_(inheritance.blocks.begin(), inheritance.blocks.end()),
@@ -275,6 +278,10 @@ void Sequencer::CertifyHighest(Time now) {
 
 void Sequencer::Publish(Certificate certificate, Time now) {
   SlotAt(certificate.header.version)->certified_at = now;
+  // Until an era has certified something, the versions that it would give up may still return.
+  if (certificate.term == term_ && EraOf(term_) > EraOf(fence_.term)) {
+    fence_ = {term_, inherited_head_};
+  }
   certificate_ = std::move(certificate);
   Broadcast({.certificate = certificate_}, now);
 }
@@ -373,6 +380,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.serial = ++serial_;
   bulletin.certified = certified();
   bulletin.acknowledged = acknowledged_;
+  bulletin.fence = fence_;
   return wire::SignBulletin(bulletin, *context_.options.key);
 }
 

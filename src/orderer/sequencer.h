@@ -85,6 +85,8 @@ class Sequencer {
   const Term term_;
   const Time began_;
   const Version inherited_version_;
+  const Version inherited_head_;
+  Fence fence_;
   Roster roster_;
   Intake intake_;
   std::optional<std::string> ended_;

@@ -56,6 +56,10 @@ class Canvass {
   // The validator will be asked again.
   void Reject(NodeId from) { replies_.erase(from); }
 
+  void RejectIf(const auto& is_void) {
+    std::erase_if(replies_, [&](const auto& entry) { return is_void(entry.first, entry.second); });
+  }
+
   std::uint64_t nonce() const { return nonce_; }
   const std::map<NodeId, Reply>& replies() const { return replies_; }
 

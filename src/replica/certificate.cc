@@ -138,6 +138,13 @@ Result<Confirmation> DecodeConfirmation(std::string_view bytes) {
   return confirmation;
 }
 
+Term TermOf(const Committed& committed) {
+  Reader reader(committed.certificate);
+  reader.ReadRaw(kHeaderBytes);
+  const Term term{reader.ReadFixed64()};
+  return reader.ok() ? term : Term{0};
+}
+
 Committed CommittedOf(const Certificate& certificate) {
   return {certificate.header, EncodeConfirmation(certificate)};
 }

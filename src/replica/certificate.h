@@ -74,6 +74,9 @@ struct Confirmation {
 std::string EncodeConfirmation(const Certificate& certificate, std::span<const Hash> path = {});
 Result<Confirmation> DecodeConfirmation(std::string_view bytes);
 
+// That of its certificate, which is not checked. Version 0 has term 0.
+Term TermOf(const Committed& committed);
+
 // A certified header, ready to commit.
 Committed CommittedOf(const Certificate& certificate);
 // Checks a marker's contents. Version 0 fails, since only the genesis itself vouches for it.

@@ -22,14 +22,20 @@ class CommitTarget {
   // returns that answer's sender.
   std::optional<NodeId> Raise(const wire::Ask& ask, const std::map<NodeId, wire::Answer>& answers);
 
-  // Empty until Raise has succeeded. It never falls.
+  // Empties the target, and returns true, if it turns out to have been given up (A11).
+  bool DropIfVoid();
+
+  // Empty until Raise has succeeded. Nothing else lowers it.
   const CommitPoint& version() const { return version_; }
   bool reached() const;
 
  private:
+  std::optional<NodeId> CheckLower(Version own, const std::map<NodeId, wire::Answer>& answers);
+
   Context& context_;
   Committer& committer_;
   CommitPoint version_;
+  Term certified_in_{};
 };
 
 }  // namespace tallyfold::replica

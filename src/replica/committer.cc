@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "replica/era.h"
 #include "replica/window.h"
 
 namespace tallyfold::replica {
@@ -16,10 +17,13 @@ constexpr std::uint64_t kMemoryPerKeyBytes = 10 << 10;
 
 }  // namespace
 
-Committer::Committer(Context& context)
-    : context_(context), chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
+Committer::Committer(Context& context, const FenceKeeper& fences)
+    : context_(context),
+      fences_(fences),
+      chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
 
 void Committer::Adopt(std::optional<Committed> committed) {
+  if (!committed || !committed_ || committed->header != committed_->header) ForgetDoubt();
   committed_ = std::move(committed);
   chain_.Rebase(committed_ ? wire::IdOf(committed_->header) : BlockId{});
   proofs_.erase(proofs_.begin(), proofs_.upper_bound(chain_.base().version));
@@ -75,6 +79,7 @@ void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
   }
 
   if (bulletin.term < std::max(lowest_term, order_.term)) return;
+  if (bulletin.head == chain_.base()) ForgetDoubt();
   if (bulletin.term > order_.term) order_ = {bulletin.term, bulletin.head};
   order_.head = std::max(order_.head, bulletin.head);
   // Each head is followed as it comes, in case a later one has a gap behind it.
@@ -87,14 +92,17 @@ void Committer::AddBlock(BlockPointer block) {
 
 bool Committer::AddCertificate(Certificate certificate) {
   Proof proof{certificate.header, std::make_shared<Certificate>(std::move(certificate))};
-  if (!Check(proof)) return false;
+  if (fence().Voids(*proof.certificate) || !Check(proof)) return false;
   AddProof(std::move(proof));
   return true;
 }
 
 bool Committer::AddCommitted(const Committed& committed) {
   ++context_.counters.certificates_checked;
-  if (!CheckCommitted(context_.genesis, committed, context_.workers).ok()) return false;
+  if (fence().Voids(committed) ||
+      !CheckCommitted(context_.genesis, committed, context_.workers).ok()) {
+    return false;
+  }
   Confirmation confirmation = *DecodeConfirmation(committed.certificate);
   const auto certificate = std::make_shared<Certificate>(std::move(confirmation.certificate));
   AddProof({committed.header, certificate, std::move(confirmation.path), true});
@@ -102,8 +110,31 @@ bool Committer::AddCommitted(const Committed& committed) {
   return true;
 }
 
+bool Committer::AddAncestor(const Committed& committed) {
+  ForgetDoubt();
+  if (!AddCommitted(committed)) return false;
+  owes_proof_ = doubt_.has_value();
+  return true;
+}
+
+std::optional<Version> Committer::doubted() const {
+  return doubt_ ? std::optional(doubt_->header.version) : std::nullopt;
+}
+
+void Committer::Resolve(const Header& own) {
+  if (doubted() != own.version) return;
+  Compare(own, *doubt_);
+  ForgetDoubt();
+}
+
+void Committer::ForgetDoubt() {
+  doubt_.reset();
+  owes_proof_ = false;
+}
+
 void Committer::AddHistory(const HistoryBatch& batch,
                            const std::shared_ptr<const Certificate>& anchor) {
+  if (fence().Voids(*anchor)) return;
   for (const HistoryVersion& version : batch.versions) {
     if (committed_ && version.header.version == Next(committed_->header.version) &&
         version.block->parent != committed_->header.block) {
@@ -118,6 +149,8 @@ void Committer::AddHistory(const HistoryBatch& batch,
 void Committer::Drive(Term lowest_term) {
   if (!attached()) return;
   missing_.reset();
+  ApplyFence();
+  if (verdict_) return;
   FollowCertificate();
   if (order_.term >= lowest_term) FollowStub(order_.head);
   if (outdated_ || verdict_) return;
@@ -148,7 +181,10 @@ std::shared_ptr<const Certificate> Committer::CheckedNewest() {
 
 void Committer::AddProof(Proof proof) {
   const Version version = proof.header.version;
-  if (proof.certificate->header.version > certified()) newest_ = proof.certificate;
+  if (fence().Voids(version, proof.certificate->term)) return;
+  if (proof.certificate->header.version > certified() && !fence().Voids(*proof.certificate)) {
+    newest_ = proof.certificate;
+  }
   if (version <= chain_.base().version) return CompareWithCommitted(std::move(proof));
 
   const auto known = proofs_.find(version);
@@ -189,9 +225,34 @@ void Committer::CompareWithCommitted(Proof proof) {
   const Chain::Link* const recent = chain_.At(proof.header.version);
   std::optional<Header> own = recent != nullptr ? recent->header : std::nullopt;
   if (proof.header.version == committed_->header.version) own = committed_->header;
-  if (own && *own != proof.header && Check(proof)) {
-    Convict(HaltReason::kContradicted, *own, proof.header, *proof.certificate);
+  if (own) return Compare(*own, proof);
+  if (!owes_proof_) doubt_ = std::move(proof);
+}
+
+// The history of an earlier era has no say against this node's.
+void Committer::Compare(const Header& own, Proof& proof) {
+  if (own == proof.header || EraOf(proof.certificate->term) < EraOf(TermOf(*committed_))) return;
+  if (Check(proof)) Convict(HaltReason::kContradicted, own, proof.header, *proof.certificate);
+}
+
+void Committer::ApplyFence() {
+  const Fence now = fence();
+  if (std::exchange(applied_, now) != now) {
+    std::erase_if(proofs_, [&](const auto& entry) {
+      return now.Voids(entry.first, entry.second.certificate->term);
+    });
+    if (newest_ && now.Voids(*newest_)) {
+      newest_.reset();
+      for (auto& [version, proof] : std::exchange(proofs_, {})) AddProof(std::move(proof));
+      Adopt(committed_);
+    }
   }
+  if (verdict_ || !committed_ || !now.Voids(*committed_)) return;
+  verdict_ = {HaltReason::kContradicted,
+              fmt::format("this node committed version {} of a history that was given up: the "
+                          "network went on from version {} without it",
+                          Number(committed_->header.version), Number(now.version)),
+              committed_->header};
 }
 
 void Committer::CompareWithVotes(const Certificate& votes) {

@@ -5,6 +5,7 @@
 // - A version commits only when a checked certificate confirms the header computed here (A4).
 // - A certificate for the same block with another header, or the votes of more than a third, or a
 //   certificate against a committed version, gives a verdict: the node must halt.
+// - What a fence voids is ignored, and a commit point that it voids gives a verdict too (A11).
 // - A different block, certified or of a later term, only replaces uncommitted work.
 // - One marker is written at a time, for the highest version that is ready. So under backlog most
 //   certificates are never checked.
@@ -17,6 +18,7 @@
 
 #include "replica/chain.h"
 #include "replica/context.h"
+#include "replica/fence_keeper.h"
 #include "replica/pipeline.h"
 #include "sync/source.h"
 
@@ -25,7 +27,7 @@ namespace tallyfold::replica {
 // Runs on the replica's loop.
 class Committer {
  public:
-  explicit Committer(Context& context);
+  Committer(Context& context, const FenceKeeper& fences);
 
   // Takes the engine's commit point, which recovery or a restore may have moved.
   void Adopt(std::optional<Committed> committed);
@@ -42,12 +44,21 @@ class Committer {
   // For a certificate from anyone but a stub. Returns false if it is forged.
   bool AddCertificate(Certificate certificate);
   bool AddCommitted(const Committed& committed);
+  // The same for the commit point of a quorum that is behind this node, which must prove that the
+  // version is its own too before it serves.
+  bool AddAncestor(const Committed& committed);
   // Blocks that have been proved against a checked certificate.
   void AddHistory(const HistoryBatch& batch, const std::shared_ptr<const Certificate>& anchor);
 
   // Blocks of a term below `lowest_term` are followed only once they are certified.
   void Drive(Term lowest_term);
 
+  // A certified version below the commit point, whose own header Resolve is waiting for.
+  std::optional<Version> doubted() const;
+  bool owes_proof() const { return owes_proof_; }
+  void Resolve(const Header& own);
+
+  Fence fence() const { return fences_.fence(); }
   const Chain& chain() const { return chain_; }
   const std::optional<Committed>& committed() const { return committed_; }
   // Whether the marker holds the committed version's own certificate.
@@ -91,6 +102,9 @@ class Committer {
   void DropSpareProof();
   bool Check(Proof& proof);
   void CompareWithCommitted(Proof proof);
+  void Compare(const Header& own, Proof& proof);
+  void ForgetDoubt();
+  void ApplyFence();
   void Convict(HaltReason reason, const Header& own, const Header& signed_header,
                const Certificate& others);
 
@@ -103,11 +117,15 @@ class Committer {
   void OnCommitted(const Committed& committed);
 
   Context& context_;
+  const FenceKeeper& fences_;
+  Fence applied_;
   Chain chain_;
   std::optional<Committed> committed_;
   bool directly_certified_ = true;
   std::map<Version, Proof> proofs_;  // Above the commit point.
   std::shared_ptr<const Certificate> newest_;
+  std::optional<Proof> doubt_;
+  bool owes_proof_ = false;
   Order order_;
   std::optional<BlockId> missing_;
   LatencyHistogram latency_;

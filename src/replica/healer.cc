@@ -36,12 +36,14 @@ void Healer::OnSupply(const wire::Supply& supply) {
 }
 
 void Healer::Drive(Time now) {
-  if (voter_.boot() != boot_ || (SeeksPermittedVersion() && step_ != Step::kRounds)) {
+  if (target_.DropIfVoid() || voter_.boot() != boot_ ||
+      (SeeksPermittedVersion() && step_ != Step::kRounds)) {
     Begin();
   }
   if (step_ == Step::kRounds) DriveRounds(now);
   if (step_ == Step::kCatchingUp && target_.reached()) {
-    adoption_.emplace(context_, committer_, voter_, LatestVotes(*rounds_->second()));
+    adoption_.emplace(context_, committer_, voter_,
+                      LatestVotes(*rounds_->second(), committer_.fence()));
     step_ = Step::kAdopting;
   }
   if (step_ == Step::kAdopting) DriveAdoption(now);
@@ -97,17 +99,24 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
   second_ask_.of_unhealed_too = true;
   // Nobody votes in term 0, so it needs no closing.
   second_ask_.raise_to = highest == Term{0} ? highest : Next(highest);
+  // The fence of a node that goes back is true only of terms that a quorum has closed.
+  second_ask_.raise_to = std::max(*second_ask_.raise_to, committer_.fence().term);
   answered_itself_ = false;
   return {context_.genesis, context_.options.self, second_ask_, context_.timing.retry,
           context_.timing.heartbeat};
 }
 
 void Healer::DriveRounds(Time now) {
+  const auto is_void = [fence = committer_.fence()](NodeId /*from*/, const wire::Answer& answer) {
+    return wire::IsGivenUp(answer, fence);
+  };
+  rounds_->RejectIf(is_void);
   FollowFirstRound();
   AskFollowers(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
   if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
   AnswerItself();
+  rounds_->RejectIf(is_void);
   UsePermit();
   if (!rounds_->done()) return;
 
@@ -116,6 +125,7 @@ void Healer::DriveRounds(Time now) {
     return rounds_->RejectSecond(*liar);
   }
   voter_.RaiseTerm(Highest(second, &wire::Answer::term));
+  voter_.fences().Confirm();
   step_ = Step::kCatchingUp;
 }
 

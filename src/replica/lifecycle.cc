@@ -217,8 +217,7 @@ void Lifecycle::Restart(std::function<Status()> record, Done done) {
 
 void Lifecycle::Do(const action::Open& /*action*/) {
   const auto found = std::make_shared<Found>();
-  const auto open = [this, found, halted = halt().has_value(),
-                     reads_votes = context_.is_validator() && !voter_.open()] {
+  const auto open = [this, found, halted = halt().has_value(), reads_votes = !voter_.open()] {
     event::OpenEnded& ended = found->ended;
     ended.outcome = storage_.engine() != nullptr ? Outcome::kWasOpen : Outcome::kOpened;
     ended.error = OpenFiles(*found, halted, reads_votes);

@@ -18,8 +18,10 @@ Protocol::Protocol(Context& context, Storage& storage)
     : context_(context),
       storage_(storage),
       relay_(context),
-      committer_(context),
-      voter_(context, committer_),
+      fences_(context),
+      committer_(context, fences_),
+      ancestors_(context, storage, committer_),
+      voter_(context, committer_, fences_),
       fetcher_(std::in_place, context, committer_, relay_),
       census_(context, [this] { return lifecycle_.inventory(); }),
       lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
@@ -31,7 +33,9 @@ void Protocol::Stop() {
   const Status stopped = Error(Code::kCancelled, "the node is stopping");
   submitter_.FailAll(stopped);
   reads_.FailAll(stopped);
+  ancestors_.Stop();
   lifecycle_.Stop();
+  fences_.Stop();
   voter_.Stop();
   submitter_.Stop();
   fetcher_.reset();
@@ -76,6 +80,8 @@ Time Protocol::Drive() {
   const Startup* const startup = lifecycle_.startup();
   const CommitPoint target = startup != nullptr ? startup->target() : std::nullopt;
   voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
+  fences_.Drive(now);
+  ancestors_.Drive(now);
   fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
@@ -132,6 +138,8 @@ HistoryStatus Protocol::DescribeHistory() const {
 }
 
 void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
+  fences_.Learn(bulletin.fence);
+  if (bulletin.term < fences_.fence().term) return;
   if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
   // A stub signs only once a quorum has granted its term.
   voter_.RaiseTerm(bulletin.term);
@@ -142,7 +150,8 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
     for (const Certificate& votes : bulletin.dissent) committer_.CompareWithVotes(votes);
   }
   voter_.OnBulletin(bulletin);
-  submitter_.OnBulletin(bulletin);
+  // Until it has read its fence, this may be a stub that acknowledged what was given up.
+  if (voter_.open()) submitter_.OnBulletin(bulletin);
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
@@ -153,8 +162,12 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
 }
 
 void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
+  const bool is_validator = context_.genesis.IsValidator(from);
+  if (is_validator) fences_.Learn(answer.fence);
+  if (is_validator && wire::IsGivenUp(answer, fences_.fence())) fences_.NoteDissent(from);
+  if (wire::IsGivenUp(answer, fences_.fence())) return;
   if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
-  if (!context_.genesis.IsValidator(from)) return;
+  if (!is_validator) return;
   context_.peers[from].committed = answer.committed;
   if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
   reads_.OnAnswer(from, answer);

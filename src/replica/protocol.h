@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "replica/ancestor_check.h"
 #include "replica/committer.h"
 #include "replica/context.h"
 #include "replica/fetcher.h"
@@ -50,7 +51,9 @@ class Protocol {
   Context& context_;
   Storage& storage_;
   Relay relay_;
+  FenceKeeper fences_;
   Committer committer_;
+  AncestorCheck ancestors_;
   Voter voter_;
   std::optional<Fetcher> fetcher_;  // Until Stop.
   Census census_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/restore_record.h"
+#include "replica/fence.h"
 #include "replica/given_up.h"
 #include "replica/halt_record.h"
 #include "replica/permit.h"
@@ -42,7 +43,7 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 }
 
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
-                                       const Restored& restored, bool go_back) {
+                                       const Restored& restored, bool go_back, Term era) {
   // Both were an operator's word about the data that has been replaced.
   TF_TRY(ClearPermit(disk, directory));
   TF_TRY(ClearResyncRequest(disk, directory));
@@ -50,6 +51,14 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   const Header& header = restored.header;
   VoteLog log(disk, directory, header.ledger);
   TF_ASSIGN(VoteRecord record, log.Recover());
+  const Result<FenceRecord> found = ReadFence(disk, directory);
+  if (found.status().code() != Code::kCorrupt) TF_TRY(found.status());
+  FenceRecord fences{found.ok() ? found->agreed : Fence{}};
+  if (go_back) {
+    fences.intended = {std::max(era, NextEra(std::max(record.term, fences.agreed.term))),
+                       header.version};
+  }
+  if (!found.ok() || *found != fences) TF_TRY(WriteFence(disk, directory, fences));
   if (go_back) {
     TF_TRY(ClearGivenUp(disk, directory));
     TF_TRY(ForgetReached(disk, directory));

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "replica/era.h"
 #include "sync/backup/backup.h"
 
 namespace tallyfold::replica {
@@ -18,9 +19,10 @@ namespace tallyfold::replica {
 Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed);
 
 // Readies the node to start on what was restored. Returns the later version that it will first have
-// to fetch from its peers, if there is one.
+// to fetch from its peers, if there is one. Going back fences off the terms before `era` (A11).
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
-                                       const Restored& restored, bool go_back);
+                                       const Restored& restored, bool go_back,
+                                       Term era = PresentEra());
 
 // Release 0.2.0 let a node run on an unfinished restore, and left the record there for good. If the
 // directory shows that this happened, its stores are the node's ledger, so this removes the record.

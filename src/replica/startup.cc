@@ -3,7 +3,7 @@
 namespace tallyfold::replica {
 
 Startup::Startup(Context& context, Committer& committer, Voter& voter)
-    : context_(context), voter_(voter), target_(context, committer) {
+    : context_(context), committer_(committer), voter_(voter), target_(context, committer) {
   if (context.is_validator()) {
     healer_.emplace(context, committer, voter, target_);
     return;
@@ -25,18 +25,32 @@ void Startup::OnSupply(const wire::Supply& supply) {
 
 void Startup::Drive(Time now) {
   if (healer_) return healer_->Drive(now);
-  if (target()) return;
+  if (target() && !target_.DropIfVoid()) return;
   auto& [ask, canvass] = *hearing_;
+  canvass.RejectIf([this](NodeId /*from*/, const wire::Answer& answer) {
+    return wire::IsGivenUp(answer, committer_.fence());
+  });
   if (canvass.replies().size() < context_.genesis.quorum()) {
     canvass.Drive(context_.messenger, now);
   } else if (const std::optional<NodeId> liar = target_.Raise(ask, canvass.replies())) {
     canvass.Reject(*liar);
+  } else {
+    voter_.fences().Defer();
   }
 }
 
 std::string Startup::obstacle() const {
-  if (healer_) return healer_->obstacle();
-  return Headcount(context_.genesis, hearing_->canvass.replies()).Describe() + " that have healed";
+  if (committer_.owes_proof()) {
+    return fmt::format("it is ahead of the quorum, and has yet to show that it shares version {}",
+                       Number(*committer_.doubted()));
+  }
+  std::string obstacle = healer_
+                             ? healer_->obstacle()
+                             : Headcount(context_.genesis, hearing_->canvass.replies()).Describe() +
+                                   " that have healed";
+  if (!voter_.fences().goes_back()) return obstacle;
+  return fmt::format("it went back to version {}, and counts no validator that has not; {}",
+                     Number(committer_.fence().version), obstacle);
 }
 
 }  // namespace tallyfold::replica

@@ -26,7 +26,9 @@ class Startup {
   const CommitPoint& target() const { return target_.version(); }
   // Whether the node may vote and serve, once it has reached the target. A validator that loses its
   // vote log is unfinished again.
-  bool finished() const { return healer_ ? voter_.healed() : target().has_value(); }
+  bool finished() const {
+    return (healer_ ? voter_.healed() : target().has_value()) && !committer_.owes_proof();
+  }
   // Why it has not finished.
   std::string obstacle() const;
 
@@ -37,6 +39,7 @@ class Startup {
   };
 
   Context& context_;
+  const Committer& committer_;
   const Voter& voter_;
   CommitTarget target_;
   // One of these two is set.

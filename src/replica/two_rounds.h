@@ -96,6 +96,10 @@ class TwoRounds {
   // The validator will be asked again.
   void RejectFirst(NodeId from) { first_.Reject(from); }
   void RejectSecond(NodeId from) { second_->Reject(from); }
+  void RejectIf(const auto& is_void) {
+    first_.RejectIf(is_void);
+    if (second_) second_->RejectIf(is_void);
+  }
 
   void Drive(Messenger& messenger, Time now) {
     if (Headcount(genesis_, first()).suffices() && now >= renew_at_ && HasNewcomer()) {
@@ -160,11 +164,13 @@ struct LatestVote {
 };
 
 template <typename Reply>
-std::map<Version, LatestVote> LatestVotes(const std::map<NodeId, Reply>& replies) {
+std::map<Version, LatestVote> LatestVotes(const std::map<NodeId, Reply>& replies,
+                                          const Fence& fence) {
   std::map<Version, LatestVote> latest;
   std::map<wire::BlockId, std::vector<NodeId>> holders;
   for (const auto& [validator, reply] : replies) {
     for (const wire::Voted& vote : reply.voted) {
+      if (fence.Voids(vote.block.version, vote.term)) continue;
       wire::Voted& known = latest.try_emplace(vote.block.version, vote).first->second.vote;
       if (vote.term > known.term) known = vote;
       holders[vote.block].push_back(validator);

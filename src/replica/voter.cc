@@ -21,9 +21,10 @@ Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
 
 }  // namespace
 
-Voter::Voter(Context& context, const Committer& committer)
+Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
     : context_(context),
       committer_(committer),
+      fences_(fences),
       log_(context.disk, context.options.engine.directory, context.genesis.LedgerHash()),
       boot_(wire::BootId{context.runtime.Random()}),
       permit_(context),
@@ -32,6 +33,8 @@ Voter::Voter(Context& context, const Committer& committer)
 }
 
 Result<VoteRecord> Voter::Recover(CommitPoint marked) {
+  TF_TRY(fences_.Load());
+  if (!context_.is_validator()) return VoteRecord{};
   TF_TRY(permit_.Load());
   return log_.Recover(marked);
 }
@@ -43,6 +46,7 @@ void Voter::Stop() {
 }
 
 void Voter::Open(VoteRecord recovered) {
+  fences_.Open();
   recovered.term = std::max(recovered.term, record_.term);
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
@@ -94,6 +98,25 @@ void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
 
 void Voter::OnLogLost() {
   context_.Log(Severity::kWarning, "its vote log has gone, so its disk is blank until it heals");
+  BecomeBlank();
+}
+
+// Once its stores no longer hold a version that was given up, nothing binds it to reach that. The
+// commit point stood for its votes, so without it the disk is blank.
+void Voter::ForgetGivenUp() {
+  const auto is_void = [this](const std::optional<Committed>& committed) {
+    return committed && fences_.agreed().Voids(*committed);
+  };
+  if (!is_void(record_.committed) || is_void(committer_.committed())) return;
+  context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
+               Number(record_.committed->header.version));
+  record_.committed.reset();
+  record_.voted.clear();
+  unwritten_ = {};
+  if (context_.is_validator()) BecomeBlank();
+}
+
+void Voter::BecomeBlank() {
   BeginHealing();
   boot_ = wire::BootId{context_.runtime.Random()};
   promise_.reset();
@@ -110,6 +133,8 @@ bool Voter::SecureCommitPoint() {
 
 void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
+  // A stub would not know to leave out the grants of those that have not gone back.
+  if (fences_.goes_back()) return;
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
   if (!claim.again && claim.term > record_.term) {
     RaiseTerm(claim.term);
@@ -132,6 +157,9 @@ std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
   if (!context_.is_validator())
     return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
   if (!healed() && !ask.of_unhealed_too) return std::nullopt;
+  // One that has not gone back must not heal before it can be told of the fence.
+  if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
+    return std::nullopt;
   if (ask.raise_to > record_.term) {
     if (context_.runtime.Now() < rest_until_) return std::nullopt;
     // This need not be synced. A restart changes the boot id, and then heals past the term.
@@ -146,13 +174,14 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .term = record_.term,
                       .boot = boot_,
                       .blank = blank(),
-                      .founding = founding()};
+                      .founding = founding(),
+                      .fence = fences_.agreed()};
   if (ask.raise_to) answer.voted = ListVotes();
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
   answer.committed = header.version;
-  if (ask.wants_evidence && header.version != Version{0} &&
-      (!ask.own || (header.version >= ask.own->version && header != *ask.own))) {
+  answer.certified_in = TermOf(*record_.committed);
+  if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
     answer.evidence = record_.committed;
   }
   return answer;
@@ -183,6 +212,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
 
 void Voter::Drive(bool may_vote, Version known) {
   if (!open_) return;
+  ForgetGivenUp();
   TrackCommitPoint();
   if (!context_.is_validator()) return;
 
@@ -306,7 +336,8 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .voted = ListVotes(),
                     .boot = boot_,
                     .blank = blank(),
-                    .founding = founding()};
+                    .founding = founding(),
+                    .fence = fences_.agreed()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
@@ -327,6 +358,8 @@ std::vector<wire::Voted> Voter::ListVotes() const {
 
 CommitPoint Voter::Report() const {
   if (!healed() || heard_term_ != record_.term) return std::nullopt;
+  // What is acknowledged in a new era must not be open to the return of an old one.
+  if (!fences_.durable()) return std::nullopt;
   return VersionOf(committer_.committed());
 }
 

@@ -11,7 +11,7 @@
 // - Until it has healed it neither votes, nor reports, nor answers a fresh read. It still grants
 //   terms, and answers stubs and other healers (A8).
 //
-// On a follower it keeps the term in memory, and does nothing else.
+// On a follower it keeps the term in memory, and reads the fence, and does nothing else.
 
 #include <cstdint>
 #include <map>
@@ -29,7 +29,7 @@ namespace tallyfold::replica {
 // Runs on the replica's loop, and has a thread of its own for the log.
 class Voter {
  public:
-  Voter(Context& context, const Committer& committer);
+  Voter(Context& context, const Committer& committer, FenceKeeper& fences);
 
   // Blocks, and may run on any thread. Open then takes what it gives.
   Result<VoteRecord> Recover(CommitPoint marked);
@@ -43,6 +43,7 @@ class Voter {
   BlockPointer Find(const BlockId& id) const;
   std::vector<BlockPointer> LoggedBlocks() const;
 
+  FenceKeeper& fences() const { return fences_; }
   wire::BootId boot() const { return boot_; }
   bool healed() const { return health_ == Health::kHealed; }
   bool blank() const { return record_.blank; }
@@ -88,7 +89,9 @@ class Voter {
   enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
+  void BecomeBlank();
   void OnLogLost();
+  void ForgetGivenUp();
   void TrackCommitPoint();
   void QueueBlocks();
   void StartWrite();
@@ -101,6 +104,7 @@ class Voter {
 
   Context& context_;
   const Committer& committer_;
+  FenceKeeper& fences_;
   VoteLog log_;  // Only the writer uses it, once it is open.
   bool open_ = false;
 

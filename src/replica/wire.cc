@@ -15,6 +15,7 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Expected>;
 
 // clang-format off
 void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
+void Fields(auto& f, Is<Fence> auto& m) { f(m.term, m.version); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate); }
@@ -39,10 +40,11 @@ void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
 void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
-  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding);
+  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
+    m.certified_in, m.fence);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
-  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding);
+  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
@@ -53,7 +55,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // What the stub signs. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.stub, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
-    m.certificate, m.dissent, m.origins);
+    m.certificate, m.dissent, m.origins, m.fence);
 }
 
 template <typename T>

@@ -30,6 +30,7 @@
 #include <vector>
 
 #include "replica/certificate.h"
+#include "replica/fence.h"
 #include "replica/holdings.h"
 #include "replica/origins.h"
 #include "settlement/block.h"
@@ -71,6 +72,7 @@ struct Bulletin {
   std::vector<Certificate> dissent;
   BlockPointer block;   // The head block, or null.
   OriginFacts origins;  // Of that block.
+  Fence fence;
 };
 
 struct Ballot {
@@ -97,8 +99,7 @@ struct Voted {
 
 struct Ask {
   std::uint64_t nonce = 0;
-  // A node that is starting asks for the evidence of any commit point that is above its own header
-  // or contradicts it.
+  // A node that is starting asks for the evidence of any commit point other than its own.
   bool wants_evidence = false;
   std::optional<Header> own;
   // Only a validator that has healed answers, unless the asker is a healer or a stub (A8).
@@ -118,6 +119,8 @@ struct Answer {
   bool blank = false;        // Its disk is, under A9.
   std::vector<Voted> voted;  // In a second round: its vote log above `committed`, ascending.
   bool founding = false;     // It is blank, and has been told that the ledger is new.
+  Term certified_in{};       // The term of the certificate of `committed`.
+  Fence fence;
 };
 
 struct Claim {
@@ -136,7 +139,16 @@ struct Grant {
   BootId boot{};
   bool blank = false;
   bool founding = false;
+  Fence fence;
 };
+
+// Whether its sender holds a version that was given up, so that it counts in no quorum (A11).
+inline bool IsGivenUp(const Answer& answer, const Fence& fence) {
+  return fence.Voids(answer.committed.value_or(Version{0}), answer.certified_in);
+}
+inline bool IsGivenUp(const Grant& grant, const Fence& fence) {
+  return grant.certificate && fence.Voids(*grant.certificate);
+}
 
 struct Want {
   // This block and its ancestors above `above`, if the version is above that.

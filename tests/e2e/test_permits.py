@@ -16,6 +16,7 @@ from harness import (
 )
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
+CORRUPT = 10
 STUBS = ("stub0", "stub1")
 
 
@@ -110,6 +111,36 @@ def test_a_holder_that_has_not_yet_seen_the_stall_is_not_passed_over(network):
     network.kill(*VALIDATORS)
     empty(network, *VALIDATORS)
     assert "f0 holds version 2" in permit(network, "v0", 1, code=DENIED).stderr
+
+
+def test_an_unfinished_restore_is_not_an_empty_disk(network, backups):
+    network.down()
+    empty(network, "f0")
+    restore(network, backups, "f0")
+    tallyfold("backup", "create", "--to", backups, "--data", network.directory / "v0/data")
+    empty(network, *VALIDATORS)
+    [last] = backups.glob("*2/history-*")
+    last.write_bytes(bytes(last.stat().st_size))
+    network.run("restore", "--from", backups, "--node", "v0", code=CORRUPT)
+    assert (
+        "v0 knows that the ledger reached version 2" in network.manage("permit", code=DENIED).stderr
+    )
+
+
+def test_a_survivor_that_was_catching_up_gives_no_permit(make_cluster):
+    cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
+    cluster.stop("f0")
+    put = {"write": {"puts": [{"key": "k", "value": "A" * 80_000}]}}
+    cluster.submit([[put]] * 300, "--as-blocks")
+    cluster.pause("v0")
+    cluster.start("f0")
+    wait_for(lambda: cluster.nodes()["f0"]["version"] == 0, "the follower to open")
+    cluster.fault("f0", "hold path=marker op=sync after=2")
+    cluster.resume("v0")
+    wait_for(lambda: cluster.nodes()["f0"]["version"], "the follower to commit a part")
+    cluster.kill("f0", "v0")
+    empty(cluster, "v0")
+    assert "reached version 300" in cluster.manage("permit", code=DENIED).stderr
 
 
 def plan_two_hosts(directory, base_port, *options):

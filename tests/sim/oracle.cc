@@ -8,11 +8,13 @@ namespace tallyfold::sim {
 
 Oracle::Oracle(const Genesis& genesis, const KeyValues& opening_state)
     : genesis_(genesis),
+      opening_state_(opening_state),
       model_(opening_state, ModelSha256(genesis.ledger_id), genesis.ValidatorsHash()),
       validators_(genesis.validators.size()) {}
 
 void Oracle::Observe(NodeId from, const wire::Message& message) {
   const std::lock_guard lock(mutex_);
+  if (unwatched_.contains(from)) return;
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     ObserveBulletin(*bulletin);
   } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
@@ -59,6 +61,26 @@ void Oracle::Excuse(NodeId validator) {
 void Oracle::NoteWrongExecution(NodeId validator) {
   const std::lock_guard lock(mutex_);
   validators_.at(Number(validator)).wrong = true;
+}
+
+void Oracle::GiveUpAbove(Version version, const std::set<NodeId>& holders) {
+  const std::lock_guard lock(mutex_);
+  LedgerModel kept(opening_state_, ModelSha256(genesis_.ledger_id), genesis_.ValidatorsHash());
+  while (kept.history().tip() < version) {
+    kept.Apply(*blocks_.at(model_.history().header(Next(kept.history().tip())).block));
+  }
+  model_ = std::move(kept);
+  acknowledged_ = std::min(acknowledged_, version);
+  for (auto& [term, certified] : certified_by_term_) certified = std::min(certified, version);
+  // Old images, unlike permits, let terms be used again.
+  orders_.clear();
+  unwatched_ = holders;
+  for (const NodeId holder : holders) {
+    Validator& known = validators_.at(Number(holder));
+    known.excused = true;
+    // Its reports are not seen, so it is taken to hold whatever is acknowledged.
+    known.ever_reported = Version{UINT64_MAX};
+  }
 }
 
 void Oracle::CheckVoteLog(NodeId validator, const replica::VoteRecord& found) {
@@ -207,10 +229,17 @@ void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
                         Number(bulletin.head.version)));
   }
   if (bulletin.certificate) ObserveCertificate(*bulletin.certificate);
+  if (bulletin.fence == Fence{}) return;
+  for (const auto& [term, version] : certified_by_term_) {
+    if (!bulletin.fence.Voids(version, term)) continue;
+    Violate(fmt::format("A11: a fence voids version {} of term {}", Number(version), Number(term)));
+  }
 }
 
 void Oracle::ObserveCertificate(const Certificate& certificate) {
   const Model& history = model_.history();
+  Version& highest = certified_by_term_[certificate.term];
+  highest = std::max(highest, certificate.header.version);
   std::vector<BlockPointer> path;
   for (wire::BlockId id = wire::IdOf(certificate.header); id.version > history.tip();) {
     path.push_back(blocks_.at(id.hash));

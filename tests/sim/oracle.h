@@ -11,6 +11,7 @@
 //   A7  A fresh read is no older than any acknowledgement before it, and equals the model.
 //   A8  A validator votes, reports and answers reads only after a quorum has answered its second
 //       round, and each of those had moved past the term that it named.
+//   A11 No fence voids a certificate of the history that goes on.
 
 #include <cstdint>
 #include <map>
@@ -42,6 +43,9 @@ class Oracle {
   void Excuse(NodeId validator);
   // It executes wrongly from now on, so it may vote again for another header once it is mended.
   void NoteWrongExecution(NodeId validator);
+
+  // The operators give up the later versions. It no longer watches the validators that hold them.
+  void GiveUpAbove(Version version, const std::set<NodeId>& holders);
 
   void CheckVoteLog(NodeId validator, const replica::VoteRecord& found);
   void CheckCommitted(NodeId node, const Header& header);
@@ -98,6 +102,7 @@ class Oracle {
   bool IsOnChain(const Header& header) const;
 
   const Genesis& genesis_;
+  const KeyValues opening_state_;
   mutable std::mutex mutex_;  // Guards everything below.
   LedgerModel model_;
   std::map<Hash, BlockPointer> blocks_;
@@ -108,6 +113,8 @@ class Oracle {
   std::set<std::uint64_t> asked_of_the_healed_;
   std::map<std::string, std::size_t, std::less<>> times_ordered_;
   std::vector<Validator> validators_;
+  std::set<NodeId> unwatched_;
+  std::map<Term, Version> certified_by_term_;  // The highest.
   Term highest_term_{};
   Version acknowledged_{};
   Status verdict_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "disk/files.h"
 #include "replica/era.h"
 #include "replica/permit.h"
 #include "sim/scenario.h"
@@ -55,6 +56,31 @@ TEST(Permits, ALaterVersionThatWasOnceHeardOfOutlastsARestart) {
     s.Bring({kA, kB, kC, kD});
     EXPECT_EQ(s.Pay(kB), Next(version));
     EXPECT_EQ(EraOf(s.StatusOf(kB).term), 1);
+  });
+}
+
+TEST(Permits, AVoteOfTheEraBeforeNeverOutranksALaterOne) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD});
+    s.Stop(kA, Ending::kClean);
+    s.Order(Term{40}, s.BlockAfter(nullptr, "abandoned"), {kD});
+    s.StopAll(Ending::kPowerCut);
+    for (const NodeId validator : {kB, kC}) {
+      s.Wipe(validator);
+      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
+    }
+    s.Bring({kA, kB, kC});
+    const Term term = Next(s.StatusOf(kB).term);
+    EXPECT_GT(term, Term{40});
+    const BlockPointer block = s.BlockAfter(nullptr, "certified");
+    s.Order(term, block, {kA, kB, kC});
+    EXPECT_EQ(s.VotesFor(block, term).votes.size(), 3);
+    s.StopAll(Ending::kPowerCut);
+
+    s.Bring({kB, kC, kD, kStub});
+    s.AwaitServing({kB}, Version{1});
+    EXPECT_EQ(s.StatusOf(kB).committed->block, block->hash);
   });
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -46,9 +45,9 @@ struct Inquiry {
 
   // Past every term that they remember, in case this machine's clock is behind.
   Term NewEra() const {
-    Term era = EraAt(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+    Term era = PresentEra();
     for (const auto& [name, reach] : nodes) era = std::max(era, NextEra(reach.term));
-    return std::max(era, NextEra(Term{0}));
+    return era;
   }
 
   Status CheckNoneIsAhead(Version version) const {
@@ -92,12 +91,19 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
                         const Locate& locate, const std::set<std::string>& without) {
   TF_ASSIGN(const Genesis genesis, network.ToGenesis());
   Inquiry inquiry{.going_on = IsGoingOn(genesis, members)};
+  Fence fence;
+  for (const Sighting& sighting : members) {
+    const std::optional<Path> config_path = locate(*sighting.member);
+    if (config_path && !without.contains(sighting.member->endpoint.name)) {
+      fence = std::max(fence, FindFence(*config_path));
+    }
+  }
   Names unknown;
   Status first;
   for (const Sighting& sighting : members) {
     const std::string& name = sighting.member->endpoint.name;
     if (sighting.member->role == Role::kStub || without.contains(name)) continue;
-    const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member));
+    const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member), fence);
     if (reach.ok()) {
       inquiry.nodes.emplace_back(name, *reach);
       continue;

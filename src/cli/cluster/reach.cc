@@ -15,12 +15,14 @@ namespace tallyfold {
 namespace {
 
 // A node that stopped partway through a catch-up holds the certificate of a later version.
-void Note(Reach& reach, const Committed& committed) {
+void Note(Reach& reach, const Committed& committed, const Fence& fence) {
+  reach.term = std::max({reach.term, TermOf(committed), fence.term});
+  if (fence.Voids(committed)) return;
   reach.known = std::max(reach.known, committed.header.version);
   const Result<Confirmation> confirmation = DecodeConfirmation(committed.certificate);
-  if (!confirmation.ok()) return;  // Version 0 has none.
+  // Version 0 has none.
+  if (!confirmation.ok() || fence.Voids(confirmation->certificate)) return;
   reach.known = std::max(reach.known, confirmation->certificate.header.version);
-  reach.term = std::max(reach.term, confirmation->certificate.term);
 }
 
 Result<Reach> ReachOfAnswer(const v1::NodeStatus& status) {
@@ -37,10 +39,11 @@ Result<Reach> ReachOfAnswer(const v1::NodeStatus& status) {
 }
 
 // What the node keeps beside its stores, which outlasts a resync or a restore.
-Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, Reach& reach) {
+Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, const Fence& fence,
+                 Reach& reach) {
   TF_ASSIGN(const replica::VoteRecord votes,
             replica::VoteLog(disk, directory, ledger).Recover(Version{UINT64_MAX}));
-  if (votes.committed) Note(reach, *votes.committed);
+  if (votes.committed) Note(reach, *votes.committed, fence);
   reach.term = std::max(reach.term, votes.term);
   TF_ASSIGN(const Version reached, replica::ReadReached(disk, directory));
   TF_ASSIGN(const Version given_up, replica::ReadGivenUp(disk, directory));
@@ -48,12 +51,18 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, R
 
   const Result<RestoreRecord> restore = ReadRestoreRecord(disk, directory);
   if (restore.status().code() == Code::kNotFound) return {};
+  // A validator that has had no part in the new era holds nothing that counts beyond the fence.
+  if (restore.status().code() == Code::kCorrupt && !votes.blank && votes.term < fence.term) {
+    reach.known = std::max(reach.known, fence.version);
+    return {};
+  }
   TF_TRY(restore.status());
   reach.known = std::max(reach.known, restore->target.value_or(restore->snapshot.version));
   return {};
 }
 
-Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options, Disk& disk) {
+Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options,
+                            const Fence& fence, Disk& disk) {
   TF_ASSIGN(const Inspection found, InspectDirectory(options, disk, *NewRealRuntime()));
   if (found.identity &&
       *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()}) {
@@ -61,26 +70,35 @@ Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options
   }
   Reach reach;
   if (!found.committed) return reach;
-  reach.held = found.committed->header.version;
-  Note(reach, *found.committed);
+  if (!fence.Voids(*found.committed)) reach.held = found.committed->header.version;
+  Note(reach, *found.committed, fence);
   return reach;
 }
 
 }  // namespace
 
 Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
-                        const std::optional<Path>& config_path) {
+                        const std::optional<Path>& config_path, const Fence& fence) {
   Result<Reach> reach = ReachOfAnswer(sighting.status);
   if (!config_path) return reach;
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
   TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
   const std::unique_ptr<Disk> disk = NewRealDisk();
-  if (!reach.ok()) reach = ReachOfStores(genesis, options, *disk);
+  // An answer does not say which history its version is of.
+  const bool may_be_void = reach.ok() && fence.Voids(reach->known, Term{0});
+  if (!reach.ok() || may_be_void) reach = ReachOfStores(genesis, options, fence, *disk);
   TF_TRY(reach.status());
-  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), *reach);
+  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fence, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.
   if (sighting.status.name().empty()) TF_TRY(read);
   return reach;
+}
+
+Fence FindFence(const Path& config_path) {
+  const Result<NodeConfig> config = LoadNodeConfig(config_path);
+  if (!config.ok() || config->data_dir.empty()) return {};
+  const Result<replica::FenceRecord> record = replica::ReadFence(*NewRealDisk(), config->data_dir);
+  return record.ok() ? std::max(record->agreed, record->intended) : Fence{};
 }
 
 }  // namespace tallyfold

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cli/cluster/survey.h"
-#include "replica/certificate.h"
+#include "replica/fence.h"
 #include "replica/genesis.h"
 
 namespace tallyfold {
@@ -17,8 +17,12 @@ struct Reach {
   Term term{};      // The highest that it has seen.
 };
 
-// `config_path` is the member's configuration, if that is on this machine.
+// `config_path` is the member's configuration, if that is on this machine. What its files
+// hold beyond the fence was given up, and does not count.
 Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
-                        const std::optional<Path>& config_path);
+                        const std::optional<Path>& config_path, const Fence& fence);
+
+// The one that a member on this machine goes by. None if it cannot be read.
+Fence FindFence(const Path& config_path);
 
 }  // namespace tallyfold

@@ -1,0 +1,108 @@
+"""Versions that were given up are not served, do not return, and stop nobody that went on."""
+
+import shutil
+
+import pytest
+from harness import HALTED, open_account, tallyfold, wait_for
+
+WENT_ON = ("v0", "v1", "v2")
+STUBS = ("stub0", "stub1")
+GIVEN_UP = 70  # More versions than a node keeps in memory.
+
+
+def open_one(cluster, account):
+    return cluster.submit([[open_account(account, 1)]])[0]["version"]
+
+
+def start(cluster, *names):
+    for name in names:
+        cluster.start(name)
+
+
+def restore(cluster, backups, name, *options):
+    cluster.run("restore", "--from", backups, "--node", name, "--yes", *options)
+
+
+@pytest.fixture
+def backups(tmp_path):
+    return tmp_path / "backups"
+
+
+@pytest.fixture
+def stopped(make_cluster, backups):
+    """Four validators and a follower, which hold many versions after the backup of version 1."""
+    cluster = make_cluster(followers=1)
+    open_one(cluster, "kept")
+    cluster.run("backup", "create", "--to", backups, "--since", 0)
+    cluster.submit([[open_account(f"old{i}", 1)] for i in range(GIVEN_UP)], "--as-blocks")
+    cluster.converge()
+    cluster.down()
+    return cluster
+
+
+def revive_without_v3_and_f0(cluster, backups):
+    for name in WENT_ON:
+        shutil.rmtree(cluster.directory / name / "data")
+        (cluster.directory / name / "data").mkdir()
+    restore(cluster, backups, "v0")
+    cluster.manage("permit", "--without", "v3,f0")
+    start(cluster, *WENT_ON, *STUBS)
+    assert open_one(cluster, "new") == 2
+
+
+def expect_to_halt(cluster, name):
+    wait_for(lambda: cluster.nodes()[name]["state"] in ("serving", "halted"), f"{name} to settle")
+    assert "given up" in cluster.run("get", "--node", name, "account", "new", code=HALTED).stderr
+
+
+def restart_each_and_commit(cluster):
+    for name in WENT_ON:
+        cluster.stop(name)
+        cluster.start(name)
+        cluster.wait_for_state(name, "serving")
+        open_one(cluster, f"after-{name}")
+
+
+def test_a_returning_follower_is_neither_read_nor_backed_up(stopped, backups):
+    revive_without_v3_and_f0(stopped, backups)
+    stopped.start("f0")
+    expect_to_halt(stopped, "f0")
+    assert "to 2" in stopped.run("backup", "create", "--to", backups).stdout
+
+
+def test_a_returning_validator_halts_alone_and_rejoins_after_a_resync(stopped, backups):
+    revive_without_v3_and_f0(stopped, backups)
+    stopped.start("v3")
+    expect_to_halt(stopped, "v3")
+    restart_each_and_commit(stopped)
+    stopped.run("resync", "--node", "v3", "--last-copy", "--yes")
+    stopped.wait_for_state("v3", "serving")
+    stopped.stop("v0")
+    open_one(stopped, "needs-v3")
+    assert stopped.balance("new", "--node", "v3") == 1
+
+
+def go_back_without_v3(cluster, backups):
+    for name in (*WENT_ON, "f0"):
+        restore(cluster, backups, name, "--go-back", "--version", 1)
+    for name in WENT_ON:
+        tallyfold("permit", "--config", cluster.directory / name / "node.toml", "--version", 1)
+
+
+def test_a_forgotten_validator_does_not_undo_going_back(stopped, backups):
+    go_back_without_v3(stopped, backups)
+    start(stopped, "v3", *STUBS, "f0", *WENT_ON)
+    expect_to_halt(stopped, "v3")
+    assert open_one(stopped, "new") == 2
+    stopped.wait_for_state("f0", "serving")
+    assert stopped.balance("old0", "--node", "f0") is None
+
+
+def test_a_vote_log_that_outlived_going_back_stalls_nobody(stopped, backups):
+    # As a killed restore or a resync leaves it: the stores are gone, and the vote log is not.
+    restore(stopped, backups, "v3", "--last-copy")
+    go_back_without_v3(stopped, backups)
+    start(stopped, "v3", *STUBS, *WENT_ON)
+    assert open_one(stopped, "new") == 2
+    stopped.wait_for_state("v3", "serving")
+    restart_each_and_commit(stopped)
