@@ -48,7 +48,8 @@ struct BackupSummary {
 struct CreateOptions {
   // Leaves a snapshot of the newest version, so that restores replay less.
   bool full = false;
-  // Starts a directory's first backup at this version, and not at the newest.
+  // Starts a directory's first backup at this version, and not at the newest. A later run fills any
+  // gap from this version on, and fails with kPruned if the source cannot.
   std::optional<Version> since;
   // A source that has not reached this version is out of date, and is not backed up.
   Version minimum_version{};
@@ -92,6 +93,9 @@ struct Unsaved {
   Kind kind = Kind::kUnknown;
   Version first{};
   Version last{};
+  // With kVersions, the directory's header of `last`, or of a later version if that is unreadable.
+  // Others hold these versions only if they have this header.
+  Header header;
 };
 
 struct RestoreOptions {

@@ -16,6 +16,7 @@
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
+#include "replica/earlier_versions.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
 #include "rpc/messages.h"
@@ -57,15 +58,6 @@ Status CheckAgainst(const std::optional<Genesis>& genesis, const Committed& comm
                  Quote(genesis->ledger_id));
   }
   return header.version == Version{0} ? Status() : CheckCommitted(*genesis, committed);
-}
-
-Result<std::string> ConfirmEarlier(const Committed& anchor, std::span<const Hash> path) {
-  TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(anchor.certificate));
-  if (!confirmation.path.empty()) {
-    return Error(Code::kNotReady, "the node is still catching up: version {} has no certificate",
-                 Number(anchor.header.version));
-  }
-  return EncodeConfirmation(confirmation.certificate, path);
 }
 
 // With no genesis, any version 0 will do.
@@ -235,6 +227,7 @@ class BackupCommand {
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
         .confirm_earlier = ConfirmEarlier,
+        .has_own_certificate = HasOwnCertificate,
         .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
     return {};
   }
@@ -250,11 +243,10 @@ class BackupCommand {
     TF_TRY(CheckResyncOfHalt(halt, {}));
     Stake stake{Stake::Kind::kUnknown};
     if (unsaved.kind == Unsaved::Kind::kVersions) {
-      stake = {Stake::Kind::kVersions, {unsaved.first, unsaved.last}};
+      stake = {Stake::Kind::kVersions, {unsaved.first, unsaved.last}, unsaved.header};
     }
-    std::vector<NamedHolding> peers;
-    if (target_) peers = HoldingsOf(SurveyNetwork(*target_));
-    return CheckHeldElsewhere(stake, peers).During("the backups do not hold all that is there");
+    const Status held = target_ ? CheckPeersHold(*target_, stake) : CheckHeldElsewhere(stake, {});
+    return held.During("the backups do not hold all that is there");
   }
 
   // A terminal gets a bar that is redrawn, and a log gets a line now and then.
@@ -370,8 +362,7 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   create.Add("--data", creating.data, "Read a stopped node's data").Named("DIR");
   create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
   create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
-  create.Add("--since", creating.version, "Start the first backup here, and not at the newest")
-      .Named("VERSION");
+  create.Add("--since", creating.version, "Keep every version from this one on").Named("VERSION");
   AddProvingOptions(create, creating);
 
   Command list = backup.Subcommand("list", "Show the backups and the versions that they restore");

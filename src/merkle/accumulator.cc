@@ -248,6 +248,26 @@ Result<std::vector<std::vector<Hash>>> ProveFromLastLeaf(const ProvedLeaves& run
   return proofs;
 }
 
+// Below the node where the two leaves' ways part, the older proof has the siblings. At that node
+// and above it, they are on the next leaf's way or beside it.
+Result<std::vector<Hash>> ExtendInclusion(std::uint64_t index, std::span<const Hash> older_proof,
+                                          const NextLeaf& next, std::uint64_t size) {
+  if (index >= next.index || next.index >= size ||
+      older_proof.size() != WalkToLeaf(index, next.index).beside.size() ||
+      next.proof.size() != WalkToLeaf(next.index, size).beside.size()) {
+    return Error(Code::kCorrupt, "the proofs of leaves {} and {} do not fit a tree of {}", index,
+                 next.index, size);
+  }
+  const std::map<Range, Hash> around =
+      NodesAround({Frontier(), {&next.hash, 1}, next.proof}, WalkToLeaf(next.index, size));
+  std::vector<Hash> proof;
+  for (const Range& sibling : WalkToLeaf(index, size).beside) {
+    const auto found = around.find(sibling);
+    proof.push_back(found != around.end() ? found->second : older_proof[proof.size()]);
+  }
+  return proof;
+}
+
 Result<std::vector<Hash>> ProveConsistency(std::uint64_t old_size, std::uint64_t new_size,
                                            const NodeSource& source) {
   if (old_size > new_size) {

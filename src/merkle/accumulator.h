@@ -86,6 +86,17 @@ Result<std::vector<std::vector<Hash>>> ProveFromLastLeaf(const ProvedLeaves& run
                                                          std::span<const std::uint64_t> indexes,
                                                          std::uint64_t size);
 
+// The leaf that came next after some older tree, with its inclusion proof in a later one.
+struct NextLeaf {
+  std::uint64_t index = 0;  // So also the older tree's size.
+  Hash hash;
+  std::span<const Hash> proof;
+};
+// Turns a leaf's proof in the older tree into its proof in the later one, of `size` leaves. It
+// fetches nothing.
+Result<std::vector<Hash>> ExtendInclusion(std::uint64_t index, std::span<const Hash> older_proof,
+                                          const NextLeaf& next, std::uint64_t size);
+
 // kInvalid unless old_size <= new_size. Empty when they are equal or the old one is zero.
 Result<std::vector<Hash>> ProveConsistency(std::uint64_t old_size, std::uint64_t new_size,
                                            const NodeSource& source);

@@ -73,6 +73,20 @@ TEST_F(AccumulatorTest, OneProofGivesThoseOfTheLeavesBeforeIt) {
   }
 }
 
+TEST_F(AccumulatorTest, AProofExtendsToAnyLaterTreeByThatOfTheNextLeaf) {
+  Grow(34);
+  for (std::size_t size = 2; size <= 34; ++size) {
+    for (std::size_t older = 1; older < size; ++older) {
+      const std::vector<Hash> next = *ProveInclusion(older, size, source_);
+      for (std::size_t index = 0; index < older; ++index) {
+        ASSERT_EQ(*ExtendInclusion(index, *ProveInclusion(index, older, source_),
+                                   {older, leaves_[older], next}, size),
+                  *ProveInclusion(index, size, source_));
+      }
+    }
+  }
+}
+
 TEST_F(AccumulatorTest, AnEmptyTreeHasOnlyOneRoot) {
   Grow(1);
   const TreeHead wrong{0, leaves_[0]};

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "replica/context.h"
+#include "replica/header_asker.h"
 #include "replica/holdings.h"
 
 namespace tallyfold::replica {
@@ -43,6 +44,8 @@ class Census {
   const std::map<NodeId, Origin>& origins() const { return origins_; }
   // The member's newest answer, if it is to a question that was sent after `time`.
   std::optional<Holding> AnswerSince(NodeId member, Time time) const;
+  // For which history a member holds, which takes a read of its disk.
+  HeaderAsker& header_asker() { return header_asker_; }
 
  private:
   struct Dated {
@@ -65,6 +68,7 @@ class Census {
   std::map<NodeId, Origin> origins_;
   std::map<NodeId, Dated> answers_;
   std::map<NodeId, Dated> rumours_;
+  HeaderAsker header_asker_{context_};
 };
 
 }  // namespace tallyfold::replica

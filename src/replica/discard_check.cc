@@ -1,5 +1,6 @@
 #include "replica/discard_check.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace tallyfold::replica {
@@ -27,12 +28,16 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
   if (asks) ask_at_ = now + context_.timing.takeover / 4;
 
   std::vector<NamedHolding> peers;
+  std::vector<NodeId> candidates;
   std::size_t validators = context_.is_validator() ? 1 : 0;
   for (const NodeId member : census_.Members()) {
     if (asks) census_.Ask(member);
     const std::optional<Holding> answer = census_.AnswerSince(member, began_);
-    if (answer) peers.push_back({genesis.Describe(member), *answer});
-    if (answer && genesis.IsValidator(member)) ++validators;
+    if (!answer) continue;
+    NamedHolding& peer = peers.emplace_back(NamedHolding{genesis.Describe(member), *answer});
+    if (headers_->contains(member)) peer.header = headers_->at(member);
+    if (IsWorthAsking(stake_, peer)) candidates.push_back(member);
+    if (genesis.IsValidator(member)) ++validators;
   }
   // What unreadable stores may hold is judged by the newest version that a quorum knows of.
   const bool heard_quorum = validators >= genesis.quorum();
@@ -42,8 +47,23 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
       now >= waits_from_ + (at_start ? kStartWait : kCommandWait) * context_.timing.takeover;
   Status verdict = CheckHeldElsewhere(stake_, peers);
   const bool settled = verdict.ok() && (stake_.kind != Stake::Kind::kUnknown || heard_quorum);
-  if (!settled && !waited) return std::nullopt;
-  return verdict;
+  if (settled || waited) return verdict;
+  AskForAHeader(candidates, now);
+  return std::nullopt;
+}
+
+// Each gets its turn before any is asked again.
+void DiscardCheck::AskForAHeader(const std::vector<NodeId>& candidates, Time now) {
+  if (census_.header_asker().busy() || candidates.empty()) return;
+  const auto asked_at = [this](NodeId member) {
+    return header_asked_at_.try_emplace(member, Time::min()).first->second;
+  };
+  const NodeId member = std::ranges::min(candidates, {}, asked_at);
+  if (asked_at(member) > now - context_.timing.takeover / 4) return;
+  header_asked_at_[member] = now;
+  census_.header_asker().Ask(
+      member, stake_.header.version,
+      [headers = headers_, member](const Header& header) { (*headers)[member] = header; });
 }
 
 }  // namespace tallyfold::replica

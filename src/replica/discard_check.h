@@ -3,8 +3,11 @@
 // Rule H1: before a resync deletes anything, a peer must say that it holds all of it and will keep
 // it. The node has already begun to tell its peers that it is discarding, and counts only answers
 // to questions sent since. So of two nodes that are asked at once, neither relies on the other.
+// The peer must then show that it has the same header.
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 
 #include "replica/census.h"
@@ -24,6 +27,8 @@ class DiscardCheck {
   std::optional<Status> Drive(Time now);
 
  private:
+  void AskForAHeader(const std::vector<NodeId>& candidates, Time now);
+
   Context& context_;
   Census& census_;
   const Stake stake_;
@@ -31,6 +36,9 @@ class DiscardCheck {
   const Time began_;
   Time waits_from_;
   Time ask_at_;
+  std::map<NodeId, Time> header_asked_at_;
+  const std::shared_ptr<std::map<NodeId, Header>> headers_ =
+      std::make_shared<std::map<NodeId, Header>>();
 };
 
 }  // namespace tallyfold::replica

@@ -36,7 +36,7 @@ std::string Shortcoming(const Holding& peer, const VersionRange& needed) {
 // the newest few versions are not asked of them.
 VersionRange WholeLedger(std::span<const NamedHolding> peers) {
   std::uint64_t newest = 0;
-  for (const auto& [name, holding] : peers) {
+  for (const auto& [name, holding, header] : peers) {
     if (holding.versions) newest = std::max(newest, Number(holding.versions->last));
   }
   return {Version{0}, Version{newest - std::min<std::uint64_t>(newest, kWindowVersions)}};
@@ -71,7 +71,14 @@ std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version ne
 
 Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed) {
   if (!committed || committed->header.version == Version{0}) return {Stake::Kind::kNothing};
-  return {Stake::Kind::kVersions, {floor.value_or(Version{0}), committed->header.version}};
+  return {Stake::Kind::kVersions,
+          {floor.value_or(Version{0}), committed->header.version},
+          committed->header};
+}
+
+bool IsWorthAsking(const Stake& stake, const NamedHolding& peer) {
+  return stake.kind == Stake::Kind::kVersions && !peer.header &&
+         Shortcoming(peer.holding, stake.versions).empty();
 }
 
 Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers) {
@@ -79,8 +86,13 @@ Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peer
   const bool known = stake.kind == Stake::Kind::kVersions;
   const VersionRange needed = known ? stake.versions : WholeLedger(peers);
   std::vector<std::string> reasons;
-  for (const auto& [name, holding] : peers) {
-    const std::string shortcoming = Shortcoming(holding, needed);
+  for (const auto& [name, holding, header] : peers) {
+    std::string shortcoming = Shortcoming(holding, needed);
+    if (shortcoming.empty() && known && header != stake.header) {
+      shortcoming = fmt::format("{} version {}",
+                                header ? "has another history at" : "did not show its header of",
+                                Number(stake.header.version));
+    }
     if (shortcoming.empty()) return {};
     if (reasons.size() < kPeersNamed) reasons.push_back(fmt::format("{} {}", name, shortcoming));
   }

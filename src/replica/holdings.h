@@ -58,13 +58,19 @@ struct Stake {
   };
   Kind kind = Kind::kUnknown;
   VersionRange versions;
+  // Of the last of them, or of a later version. After a ledger has gone back, the same numbers may
+  // stand for another history, and only the header tells.
+  Header header;
 };
 Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed);
 
 struct NamedHolding {
   std::string name;
   Holding holding;
+  std::optional<Header> header;  // Its own for the version of the stake's, once it has shown that.
 };
+// Whether only its header remains to be asked of a peer.
+bool IsWorthAsking(const Stake& stake, const NamedHolding& peer);
 // Rule H1. Succeeds if one of the peers holds all that is at stake, and will keep it. Otherwise it
 // fails as kDenied, and says what the best of them lacks and what the operator can do.
 Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers);

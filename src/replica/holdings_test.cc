@@ -42,12 +42,25 @@ TEST(Holdings, OnlyAPeerThatKeepsAllOfItAllowsADiscard) {
       {{Range(0, 600), Custody::kHalted}, "north is halted"},
   };
   for (const auto& [holding, reason] : rows) {
-    const Status verdict = CheckHeldElsewhere(stake, std::vector<NamedHolding>{{"north", holding}});
+    const Status verdict =
+        CheckHeldElsewhere(stake, std::vector<NamedHolding>{{"north", holding, stake.header}});
     EXPECT_EQ(verdict.code(), reason.empty() ? Code::kOk : Code::kDenied) << reason;
     EXPECT_THAT(verdict.message(), testing::HasSubstr(reason));
   }
   EXPECT_FALSE(CheckHeldElsewhere(stake, {}).ok());
   EXPECT_TRUE(CheckHeldElsewhere({Stake::Kind::kNothing}, {}).ok());
+}
+
+TEST(Holdings, TheSameNumbersAreNotEnough) {
+  const Header own{.version = Version{500}, .accumulator_size = 900};
+  const Stake stake = StakeOf(Version{10}, Committed{own});
+  std::vector<NamedHolding> peers = {{"north", {Range(0, 600)}}};
+  EXPECT_TRUE(IsWorthAsking(stake, peers[0]));
+  EXPECT_THAT(CheckHeldElsewhere(stake, peers).message(), testing::HasSubstr("did not show"));
+  peers[0].header = Header{.version = Version{500}, .accumulator_size = 901};
+  EXPECT_THAT(CheckHeldElsewhere(stake, peers).message(), testing::HasSubstr("another history"));
+  peers[0].header = own;
+  EXPECT_TRUE(CheckHeldElsewhere(stake, peers).ok());
 }
 
 TEST(Holdings, StoresThatCannotBeReadNeedAPeerWithTheWholeLedger) {

@@ -5,6 +5,7 @@
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "replica/earlier_versions.h"
 #include "replica/permit.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
@@ -317,11 +318,7 @@ BackupContext Cluster::BackupContextOf(Disk& disk) const {
   context.check_certificate = [this](const Committed& committed) {
     return CheckCommitted(genesis_, committed);
   };
-  context.confirm_earlier = [](const Committed& anchor,
-                               std::span<const Hash> path) -> Result<std::string> {
-    TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(anchor.certificate));
-    return EncodeConfirmation(confirmation.certificate, path);
-  };
+  context.confirm_earlier = ConfirmEarlier;
   return context;
 }
 

@@ -25,7 +25,7 @@ TEST(ChangedVolume, ARestoreSparesTheLedgerThatIsMountedOverIt) {
 
     std::map<std::string, std::string> mounted;
     BackupContext context = ContextOf(node);
-    context.confirm_earlier = [&](const Committed&, std::span<const Hash>) {
+    context.confirm_earlier = [&](const Committed&, const Header&, std::span<const Hash>) {
       if (mounted.empty()) {
         Swap(node.disk(), "/data", "/volume");
         mounted = Contents(node.disk(), "/data");
@@ -48,11 +48,13 @@ TEST(ChangedVolume, ABackupWritesNothingUnderABareMountPoint) {
     ASSERT_OK(node.disk().CreateDirectory("/bare"));
 
     BackupContext context = ContextOf(node);
-    context.confirm_earlier = [&](const Committed&, std::span<const Hash>) {
-      if (node.disk().List("/bare").ok()) Swap(node.disk(), kBackups, "/bare");
-      return std::string();
+    const Interceptor unmounts = [&](const wire::Request& request, const Forward& forward) {
+      if (std::holds_alternative<wire::LeaseRequest>(request) && node.disk().List("/bare").ok()) {
+        Swap(node.disk(), kBackups, "/bare");
+      }
+      return forward(request);
     };
-    EXPECT_TRUE(HasCode(CreateBackup(context, ledger.Peers(1), {}), Code::kNotFound));
+    EXPECT_TRUE(HasCode(CreateBackup(context, ledger.Peers(1, unmounts), {}), Code::kNotFound));
     EXPECT_THAT(*node.disk().List(kBackups), testing::IsEmpty());
   });
 }

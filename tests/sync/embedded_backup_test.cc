@@ -70,6 +70,26 @@ TEST(EmbeddedBackup, RestoresEveryVersionWithoutExecutingIt) {
   });
 }
 
+TEST(EmbeddedBackup, WaitsForAFloorThatIsAboutToMove) {
+  Simulate(1, [&](Runtime& runtime) {
+    TestNode node(runtime, 1);
+    node.options().retained_versions = 2;
+    node.Stall("/data/marker", std::chrono::milliseconds(50));
+    ASSERT_OK(node.Open());
+    ASSERT_OK(Grow(node, 1));
+    const auto floor_is_claimed = [&] {
+      const auto oldest = node.engine().ReadAt(*node.engine().floor());
+      return oldest.ok() && (*oldest)->Lease().status().code() == Code::kPruned;
+    };
+    for (int versions = 0; !floor_is_claimed(); ++versions) {
+      ASSERT_LT(versions, 100);
+      ASSERT_OK(Grow(node, 1));
+      runtime.Sleep(std::chrono::milliseconds(10));
+    }
+    EXPECT_OK(CreateBackup(BackupsOn(node), node.engine()));
+  });
+}
+
 TEST(EmbeddedBackup, TrustsOnlyWhatTheCallersCheckAccepts) {
   Simulate(1, [&](Runtime& runtime) {
     TestNode node(runtime, 1);

@@ -82,8 +82,7 @@ class AdministeredNode {
     return ChangeFiles([&](Disk& disk, const std::string& directory) {
       TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
       TF_TRY(CheckResyncOfHalt(halt, request));
-      if (!request.last_copy)
-        TF_TRY(CheckHeldElsewhere(StakeOnDisk(), HoldingsOf(SurveyNetwork(target_))));
+      if (!request.last_copy) TF_TRY(CheckPeersHold(target_, StakeOnDisk()));
       return RequestResync(disk, directory, request);
     });
   }

@@ -2,20 +2,49 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "replica/genesis.h"
 #include "replica/status.h"
+#include "rpc/messages.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
 
-std::vector<Sighting> SurveyNetwork(const Target& target) {
-  TlsIdentity surveyor = target.client.identity;
-  if (target.config) {
-    // Every member lets the others read its status.
-    if (const Result<NodeConfig> config = LoadNodeConfig(*target.config); config.ok()) {
-      Result<TlsIdentity> own = LoadTlsIdentity(config->tls_certificate, config->tls_key);
-      if (own.ok()) surveyor = *std::move(own);
-    }
+namespace {
+
+// Every member lets the others read.
+TlsIdentity SurveyorOf(const Target& target) {
+  if (!target.config) return target.client.identity;
+  const Result<NodeConfig> config = LoadNodeConfig(*target.config);
+  if (!config.ok()) return target.client.identity;
+  Result<TlsIdentity> own = LoadTlsIdentity(config->tls_certificate, config->tls_key);
+  return own.ok() ? *std::move(own) : target.client.identity;
+}
+
+Holding HoldingOf(const v1::NodeStatus& status) {
+  Holding holding{.custody = static_cast<Custody>(status.history().custody())};
+  if (status.history().has_held()) {
+    const v1::VersionRange& held = status.history().held();
+    holding.versions = {Version{held.first()}, Version{held.last()}};
   }
+  return holding;
+}
+
+Result<Header> HeaderOf(const Member& member, Version version, const TlsIdentity& asker) {
+  Client client({.nodes = {member.endpoint},
+                 .identity = asker,
+                 .attempt_timeout = std::chrono::seconds(3),
+                 .patience = Duration::zero()});
+  v1::GetHeaderRequest request;
+  request.set_version(Number(version));
+  TF_ASSIGN(const v1::GetHeaderReply reply, client.Call(&v1::Ledger::Stub::GetHeader, request));
+  return FromMessage(reply.confirmation().header());
+}
+
+}  // namespace
+
+std::vector<Sighting> SurveyNetwork(const Target& target) {
+  const TlsIdentity surveyor = SurveyorOf(target);
   std::vector<const Member*> members;
   members.reserve(target.network.members.size());
   for (const Member& member : target.network.members) members.push_back(&member);
@@ -41,19 +70,19 @@ std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, con
   return std::nullopt;
 }
 
-std::vector<NamedHolding> HoldingsOf(std::span<const Sighting> members) {
-  std::vector<NamedHolding> holdings;
-  for (const Sighting& sighting : members) {
-    const v1::NodeStatus& status = sighting.status;
-    if (!status.has_history()) continue;
-    Holding holding{.custody = static_cast<Custody>(status.history().custody())};
-    if (status.history().has_held()) {
-      const v1::VersionRange& held = status.history().held();
-      holding.versions = {Version{held.first()}, Version{held.last()}};
-    }
-    holdings.push_back({sighting.member->endpoint.name, holding});
+Status CheckPeersHold(const Target& target, const Stake& stake) {
+  std::vector<NamedHolding> peers;
+  for (const Sighting& sighting : SurveyNetwork(target)) {
+    if (!sighting.status.has_history()) continue;
+    NamedHolding& peer = peers.emplace_back(
+        NamedHolding{sighting.member->endpoint.name, HoldingOf(sighting.status)});
+    if (!IsWorthAsking(stake, peer)) continue;
+    const Result<Header> header =
+        HeaderOf(*sighting.member, stake.header.version, SurveyorOf(target));
+    if (header.ok()) peer.header = *header;
+    if (peer.header == stake.header) break;
   }
-  return holdings;
+  return CheckHeldElsewhere(stake, peers);
 }
 
 }  // namespace tallyfold

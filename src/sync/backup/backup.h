@@ -31,9 +31,12 @@ struct BackupContext {
   CertificateCheck check_certificate;
   // If set, succeeds only for the ledger's own version 0, which no certificate vouches for.
   std::function<Status(const Header&)> check_genesis;
-  // Makes the marker's certificate for an earlier version, from its path in a certified one.
-  std::function<Result<std::string>(const Committed& anchor, std::span<const Hash> path)>
+  // Makes the marker's certificate for an earlier version, from its path in a confirmed one.
+  std::function<Result<std::string>(const Committed& anchor, const Header& earlier,
+                                    std::span<const Hash> path)>
       confirm_earlier;
+  // If set, tells a version's own certificate from one that tells of a later version.
+  std::function<bool(const Committed&)> has_own_certificate;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
 };

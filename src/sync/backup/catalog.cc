@@ -20,6 +20,14 @@ bool Extends(const Folder& folder, Version version) {
          version < folder.history_end;
 }
 
+// The oldest backup that does, or null. After a damaged backup, that may be an older one than it.
+template <typename AnyFolder>
+AnyFolder* NextAfter(std::span<AnyFolder> folders, Version version) {
+  auto folder = std::ranges::upper_bound(folders, version, {}, &Folder::version);
+  while (folder != folders.end() && !Extends(*folder, version)) ++folder;
+  return folder == folders.end() ? nullptr : &*folder;
+}
+
 // The last of the folders has blocks and no snapshot, and the backup that they follow is gone.
 Status MissingPredecessor(std::span<const Folder> folders) {
   const Folder& folder = folders.back();
@@ -69,11 +77,11 @@ Result<Route> FindRoute(std::span<Folder> folders, Version version) {
     }
   }
   if (route.start == nullptr) return WhyUnreachable(folders, version);
-  for (Folder& folder : folders) {
+  while (route.version() < version) {
     const Version reached = route.version();
-    if (reached < version && Extends(folder, reached)) {
-      route.legs.push_back({&folder, reached, std::min(version, folder.history_end)});
-    }
+    Folder* const next = NextAfter(folders, reached);
+    if (next == nullptr) break;
+    route.legs.push_back({next, reached, std::min(version, next->history_end)});
   }
   if (route.version() != version) return WhyUnreachable(folders, version);
   return route;
@@ -95,9 +103,7 @@ std::vector<VersionRange> RestorableRanges(std::span<const Folder> folders) {
     }
     Version& reached = ranges.back().last;
     reached = snapshot;
-    for (const Folder& folder : folders) {
-      if (Extends(folder, reached)) reached = folder.history_end;
-    }
+    while (const Folder* const next = NextAfter(folders, reached)) reached = next->history_end;
   }
   return ranges;
 }

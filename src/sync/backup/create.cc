@@ -11,11 +11,13 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/guarded_disk.h"
+#include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/reader.h"
 #include "sync/chunk_fetch.h"
@@ -62,6 +64,10 @@ class Writer {
     TF_ASSIGN(folders_, ReadFolders(disk_, context_.directory));
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
+    if (options_.since) {
+      TF_TRY(BringUpToDate().status());
+      if (!gap_) TF_TRY(FillGapsSince(*options_.since));
+    }
     TF_ASSIGN(const Route route, BringUpToDate());
     session_->ReleaseLease();
     if (gap_) {
@@ -72,7 +78,7 @@ class Writer {
                    Number(version()), context_.directory);
     }
     BackupSummary summary = Summarize(folders_)[&route.end() - folders_.data()];
-    summary.oldest = route.snapshot().header.version;
+    summary.oldest = std::min(route.snapshot().header.version, options_.since.value_or(version()));
     summary.bytes = BytesOf(disk_, route.end());
     return summary;
   }
@@ -123,16 +129,63 @@ class Writer {
         if (base->header == newest_.header) return *best;
         return OtherHistory(version());
       }
-      if (attempts == kMostAttempts) {
-        return failure.ok()
-                   ? Error(Code::kIo, "{} does not keep what is written to it", context_.directory)
-                   : failure;
-      }
-      failure = AddBackup(base);
-      if (failure.ok()) continue;
-      if (!IsWorthAnotherPlan(failure)) return failure;
-      if (!folders_.empty() && !folders_.back().finished) TF_TRY(DropLast());
+      TF_TRY(Attempt(base, attempts, failure));
     }
+  }
+
+  // A backup that takes up from below the lowest gap closes them all.
+  Status FillGapsSince(Version since) {
+    Status failure;
+    for (int attempts = 0;; ++attempts) {
+      const std::optional<Version> missing = LowestMissing(since);
+      if (!missing) return {};
+      TF_ASSIGN(const Version floor, LowestFloor(Version{0}));
+      if (floor > *missing) {
+        return Error(Code::kPruned,
+                     "no backup in {} restores version {}, and the source holds only versions from "
+                     "{} on. Its newest version was saved",
+                     context_.directory, Number(*missing), Number(floor));
+      }
+      std::optional<Base> base;
+      if (*missing > since) {
+        TF_ASSIGN(base, BaseOf(*FindRoute(folders_, Previous(*missing))));
+      }
+      TF_TRY(Attempt(base, attempts, failure));
+    }
+  }
+
+  // The lowest version from `since` on that has no route, once the routes have been read back.
+  std::optional<Version> LowestMissing(Version since) {
+    for (Version next = since; next <= version();) {
+      if (!FindRoute(folders_, next).ok()) return next;
+      // One route serves as far as its blocks reach, or until the next snapshot takes over.
+      Version last = version();
+      for (const VersionRange& range : RestorableRanges(folders_)) {
+        if (range.last >= next) last = std::min(last, range.last);
+      }
+      for (const Folder& folder : folders_) {
+        if (!folder.finished || !folder.snapshot_usable) continue;
+        const Version snapshot = folder.manifest->snapshot->header.version;
+        if (snapshot > next) last = std::min(last, Previous(snapshot));
+      }
+      const Status read = options_.quick ? Status() : ReadBack(*FindRoute(folders_, last));
+      if (!read.ok())
+        context_.runtime->Log(Severity::kWarning, "backup: doing without: " + read.message());
+      next = read.ok() ? Next(last) : since;
+    }
+    return std::nullopt;
+  }
+
+  // Adds a backup. Succeeds also if that fails and another plan may do better, and notes why.
+  Status Attempt(const std::optional<Base>& base, int attempts, Status& failure) {
+    if (attempts == kMostAttempts) {
+      return failure.ok()
+                 ? Error(Code::kIo, "{} does not keep what is written to it", context_.directory)
+                 : failure;
+    }
+    failure = AddBackup(base);
+    if (failure.ok() || !IsWorthAnotherPlan(failure)) return failure;
+    return !folders_.empty() && !folders_.back().finished ? DropLast() : Status();
   }
 
   bool Suffices(const Route& route) const {
@@ -159,9 +212,9 @@ class Writer {
       snapshots_read_.insert(route.start->path);
     }
     for (const Leg& leg : route.legs) {
-      if (blocks_read_.contains({leg.folder->path, leg.after})) continue;
+      if (blocks_read_.contains({leg.folder->path, leg.after, leg.last})) continue;
       TF_TRY(CheckBlocks(context_, leg, Scrutiny::kChecksums));
-      blocks_read_.insert({leg.folder->path, leg.after});
+      blocks_read_.insert({leg.folder->path, leg.after, leg.last});
     }
     return {};
   }
@@ -234,10 +287,13 @@ class Writer {
       if (options_.full) snapshot = version();
     }
 
-    // A restore of any earlier version will need this.
-    if (plan.after < version()) TF_TRY(context_.confirm_earlier(newest_, {}).status());
     if (snapshot) {
       TF_ASSIGN(plan.snapshot, Lease(*snapshot));
+    }
+    // The source has pruned the base, but its oldest header may still name it.
+    if (base && base->header && snapshot == Next(base->version) &&
+        plan.snapshot->header.parent != HeaderHash(*base->header)) {
+      return OtherHistory(base->version);
     }
     if (snapshot && floor == Version{0}) {
       session_->pool().Reconsider();
@@ -280,7 +336,7 @@ class Writer {
     folder = std::move(written);
     folder.finished = true;
     snapshots_read_.insert(folder.path);
-    blocks_read_.insert({folder.path, after});
+    blocks_read_.insert({folder.path, after, folder.version});
     return {};
   }
 
@@ -328,9 +384,9 @@ class Writer {
   BackupSession session_;
   Committed newest_;
   std::vector<Folder> folders_;
-  // What this run has read back, by folder. Blocks count from a version to the folder's end.
+  // What this run has read back, by folder. Blocks count from one version to another.
   std::set<std::string> snapshots_read_;
-  std::set<std::pair<std::string, Version>> blocks_read_;
+  std::set<std::tuple<std::string, Version, Version>> blocks_read_;
   std::optional<VersionRange> gap_;
 };
 

@@ -20,15 +20,19 @@ Result<BackupContext> ContextOf(const Backups& backups) {
       // An engine in this process that cannot answer now will be no better in a moment.
       .sync = {.memory_bytes = backups.memory_bytes, .pool = {.patience = {}}},
       .check_certificate = backups.check_certificate,
-      .confirm_earlier = [](const Committed&, std::span<const Hash>) { return std::string(); }};
+      .confirm_earlier = [](const Committed&, const Header&, std::span<const Hash>) {
+        return std::string();
+      }};
 }
 
 // Keeps the engine from pruning. Null if it has no version.
-Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine) {
+Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine, Runtime& runtime) {
   while (const CommitPoint floor = engine.floor()) {
     const Result<std::shared_ptr<const Snapshot>> oldest = engine.ReadAt(*floor);
     Result<std::unique_ptr<Pin>> lease = oldest.ok() ? (*oldest)->Lease() : oldest.status();
-    if (lease.status().code() != Code::kPruned || engine.floor() == floor) return lease;
+    if (lease.status().code() != Code::kPruned) return lease;
+    // Pruning refuses leases from before it moves the floor, until it has done so or given up.
+    if (engine.floor() == floor) runtime.Sleep(std::chrono::milliseconds(1));
   }
   return std::unique_ptr<Pin>();
 }
@@ -38,7 +42,7 @@ Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine) {
 Result<BackupSummary> CreateBackup(const Backups& backups, const Engine& source,
                                    const CreateOptions& options) {
   TF_ASSIGN(const BackupContext context, ContextOf(backups));
-  TF_ASSIGN(const std::unique_ptr<Pin> history, HoldHistory(source));
+  TF_ASSIGN(const std::unique_ptr<Pin> history, HoldHistory(source, *backups.runtime));
   return CreateBackup(context, OneSource(std::make_unique<EngineSource>("the engine", source)),
                       options);
 }

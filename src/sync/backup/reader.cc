@@ -163,6 +163,10 @@ Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest) {
   return first && context.check_genesis ? context.check_genesis(*first) : Status();
 }
 
+bool HasOwnCertificate(const BackupContext& context, const Manifest& manifest) {
+  return !context.has_own_certificate || context.has_own_certificate(manifest.newest);
+}
+
 Status ReadHistory(const BackupContext& context, const Folder& folder, Version after, Version last,
                    const HistoryConsumer& consume) {
   return ForHistoryFiles(context, folder, after, last, [&](const HistoryFile& file) -> Status {

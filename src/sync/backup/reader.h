@@ -34,6 +34,8 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
 Status CheckManifest(const BackupContext& context, Folder& folder);
 // Asks the context about the version 0 that the manifest shows, if it shows one.
 Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest);
+// Whether the backup's newest version has a certificate that tells of no later one.
+bool HasOwnCertificate(const BackupContext& context, const Manifest& manifest);
 
 // Proves the folder's history files that hold any version after `after`, up to `last`, and gives
 // them to `consume` in order and whole.

@@ -22,7 +22,7 @@ Status CheckCanGoOnFrom(const BackupContext& context, std::span<const Folder> fo
   std::optional<Version> below;
   std::optional<Version> above;
   for (const Folder& folder : folders) {
-    if (!folder.manifest || !context.confirm_earlier(folder.manifest->newest, {}).ok()) continue;
+    if (!folder.manifest || !HasOwnCertificate(context, *folder.manifest)) continue;
     if (folder.version <= version) below = folder.version;
     if (folder.version > version && !above) above = folder.version;
   }

@@ -212,9 +212,15 @@ class Restorer {
     if (!options_.check_unsaved || data.is_restore) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
     if (!data.committed) return {};
+    const auto held = Engine::OpenReadOnly(engine_options_, disk_, runtime_);
+    const auto header_at = [&](Version version) -> Result<Header> {
+      TF_TRY(held.status());
+      return (*held)->HeaderAt(version);
+    };
     TF_ASSIGN(const std::vector<Unsaved> ranges, FindUnsaved(context_, folders_,
                                                              {.floor = data.floor,
                                                               .newest = data.committed->header,
+                                                              .header_at = header_at,
                                                               .snapshot = first_header().version,
                                                               .version = version_,
                                                               .gives_up_later = options_.go_back}));
@@ -285,12 +291,14 @@ class Restorer {
                                     const Folder& folder) const {
     for (const Folder& other :
          std::ranges::equal_range(folders_, header.version, {}, &Folder::version)) {
-      if (other.manifest && other.manifest->newest.header == header) {
+      if (other.manifest && other.manifest->newest.header == header &&
+          HasOwnCertificate(context_, *other.manifest)) {
         return other.manifest->newest.certificate;
       }
     }
+    if (header == folder.manifest->newest.header) return folder.manifest->newest.certificate;
     if (header.version == Version{0}) return std::string();
-    return context_.confirm_earlier(folder.manifest->newest, path);
+    return context_.confirm_earlier(folder.manifest->newest, header, path);
   }
 
   Status LoadSnapshot(Engine& engine) {

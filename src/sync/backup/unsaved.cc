@@ -42,10 +42,22 @@ Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span
   if (replacement.snapshot > first) {
     AddUnsaved(context, folders, first, std::min(last, Previous(replacement.snapshot)), unsaved);
   }
-  // After a ledger has gone back, equal versions need not be the same history.
-  if (const Result<Route> route = FindRoute(folders, held); route.ok() && last == held) {
-    TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), held));
-    if (backed_up != replacement.newest) unsaved = {{Unsaved::Kind::kOtherHistory, first, last}};
+  const auto own_header = [&](Version version) {
+    const Result<Header> header = replacement.header_at(version);
+    return header.ok() ? *header : replacement.newest;
+  };
+  for (Unsaved& range : unsaved) range.header = own_header(range.last);
+
+  // After a ledger has gone back, equal versions need not be the same history. A header stands for
+  // all before it, so it is enough to compare the newest of each stretch that both hold.
+  for (const VersionRange& range : RestorableRanges(folders)) {
+    const Version shared = std::min(range.last, last);
+    if (shared < std::max(range.first, first)) continue;
+    const Header own = own_header(shared);
+    const Result<Route> route = FindRoute(folders, shared);
+    if (own.version != shared || !route.ok()) continue;
+    TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), shared));
+    if (backed_up != own) return std::vector<Unsaved>{{Unsaved::Kind::kOtherHistory, first, last}};
   }
   return unsaved;
 }

@@ -2,6 +2,7 @@
 
 // What a restore would delete from a data directory that the backups do not hold (H1).
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,7 @@ struct Replacement {
   // What the directory holds.
   Version floor{};
   Header newest;
+  std::function<Result<Header>(Version)> header_at;  // It fails where the stores are damaged.
   // What takes its place, from backups that have been proved.
   Version snapshot{};
   Version version{};

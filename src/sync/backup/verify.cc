@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/reader.h"
 
@@ -20,10 +21,18 @@ std::vector<BackupSummary> SummarizeWithSizes(Disk& disk, const std::vector<Fold
 
 // Each backup is proved against its own newest header, so this is what makes them one history.
 Status CheckFollows(const BackupContext& context, const Folder& folder, const Folder& previous) {
-  const Version seam = previous.version;
-  if (!previous.manifest || seam < folder.manifest->after || seam > folder.history_end) return {};
-  TF_ASSIGN(const Header header, BackedUpHeader(context, folder, seam));
-  if (header == previous.manifest->newest.header) return {};
+  if (!previous.manifest) return {};
+  const Manifest& manifest = *folder.manifest;
+  const Header& seam = previous.manifest->newest.header;
+  bool follows = true;
+  if (manifest.after <= seam.version && seam.version <= folder.history_end) {
+    TF_ASSIGN(const Header header, BackedUpHeader(context, folder, seam.version));
+    follows = header == seam;
+  } else if (manifest.after == Next(seam.version)) {
+    TF_ASSIGN(const Header header, BackedUpHeader(context, folder, manifest.after));
+    follows = header.parent == HeaderHash(seam);
+  }
+  if (follows) return {};
   return Error(Code::kMismatch, "{} has another history than {}", folder.path, previous.name());
 }
 
@@ -60,16 +69,18 @@ Result<std::vector<BackupSummary>> ListBackups(const BackupContext& context) {
 
 Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   TF_ASSIGN(auto folders, backup::ReadFolders(*context.disk, context.directory));
-  const backup::Folder* previous = nullptr;
+  std::vector<const backup::Folder*> earlier;
   for (backup::Folder& folder : folders) {
     if (!folder.finished) continue;
     TF_TRY(backup::CheckManifest(context, folder));
-    if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok() && previous) {
-      TF_TRY(backup::CheckFollows(context, folder, *previous));
+    if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok()) {
+      for (const backup::Folder* previous : earlier) {
+        TF_TRY(backup::CheckFollows(context, folder, *previous));
+      }
     }
-    previous = &folder;
+    earlier.push_back(&folder);
   }
-  if (previous == nullptr) {
+  if (earlier.empty()) {
     return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
   }
   auto summaries = backup::SummarizeWithSizes(*context.disk, folders);

@@ -1,0 +1,12 @@
+# A restore missed a route past two damaged backups
+
+**Found by** an independent model tester of the operator's tools, by reading the code.
+
+**How it showed.** In a test, a version whose blocks were all whole was said not to restore.
+
+**Cause.** The search passed over the backups once, oldest first. The blocks that lead past one damaged backup may be
+in a later one that is damaged too, and go on in an earlier one.
+
+**Fix.** Each step takes the oldest backup that has the next block.
+
+**Test.** `BackupHistory.ARouteMayGoFromALaterBackupToAnEarlierOne` in `tests/sync`.

@@ -1,0 +1,98 @@
+// A backup directory holds one history, and all of it that a run has claimed.
+
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "sync/backup/catalog.h"
+#include "sync/backup_rig.h"
+
+namespace tallyfold {
+namespace {
+
+// A source of the ledger that offers nothing below `floor`, as if it had pruned that.
+Sources PrunedTo(ServingLedger& ledger, Version floor) {
+  return ledger.Peers(
+      1, [floor](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+        TF_ASSIGN(std::string reply, forward(request));
+        if (!std::holds_alternative<wire::DescribeRequest>(request)) return reply;
+        TF_ASSIGN(Offer offer, wire::DecodeOffer(reply));
+        offer.floor = floor;
+        return wire::Encode(offer);
+      });
+}
+
+TEST(BackupHistory, AnotherOneIsRefusedWhereItBeginsJustAfterTheLastBackup) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger fork(runtime, {.seed = 2, .accounts = 40, .versions = 4});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    EXPECT_TRUE(
+        HasCode(CreateBackup(ContextOf(node), PrunedTo(fork, Version{3}), {}), Code::kMismatch));
+    ASSERT_OK(VerifyBackups(ContextOf(node)));
+
+    // Earlier releases made such directories.
+    TestNode other(runtime, 2);
+    ASSERT_OK(Create(other, fork, {.since = Version{3}}));
+    ASSERT_OK(CopyAll(other.disk(), kBackups, node.disk(), kBackups));
+    EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kMismatch));
+  });
+}
+
+TEST(BackupHistory, SinceFillsAGapOrFails) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    const CreateOptions everything{.since = Version{0}};
+    ASSERT_OK(Create(node, ledger, everything));
+    ledger.Grow(6);
+    for (int run = 0; run < 2; ++run) {
+      EXPECT_TRUE(HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{6}), everything),
+                          Code::kPruned));
+    }
+    ASSERT_OK(Create(node, ledger, everything));
+    EXPECT_OK(VerifyBackups(ContextOf(node)));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+
+    // The newest version does not need this file.
+    ASSERT_OK(node.disk().FlipStoredBit("0002/history-"));
+    ASSERT_OK(Create(node, ledger, everything));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{2}));
+  });
+}
+
+TEST(BackupHistory, ARouteMayGoFromALaterBackupToAnEarlierOne) {
+  const auto folder = [](std::uint64_t after, std::uint64_t usable, std::uint64_t newest) {
+    return backup::Folder{.version = Version{newest},
+                          .finished = true,
+                          .manifest = backup::Manifest{.after = Version{after}},
+                          .history_end = Version{usable}};
+  };
+  std::vector folders = {folder(0, 2, 5), folder(5, 10, 10), folder(2, 6, 12)};
+  folders[0].manifest->snapshot.emplace();
+  folders[0].snapshot_usable = true;
+  EXPECT_OK(backup::FindRoute(folders, Version{10}));
+  EXPECT_EQ(backup::RestorableRanges(folders).back().last, Version{10});
+}
+
+TEST(BackupHistory, ARestoreSeesAnotherOneThatIsLongerThanTheBackups) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger fork(runtime, {.seed = 2, .accounts = 40, .versions = 4});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, fork, {.since = Version{0}}));
+    ASSERT_OK(Restore(node));
+    ASSERT_OK(RemoveAll(node.disk(), kBackups));
+    ASSERT_OK(Create(node, ledger, {.since = Version{0}}));
+
+    RestoreOptions options = RestoreOptionsOf(node, {}, /*overwrite=*/true);
+    options.check_unsaved = [](const Unsaved& unsaved) {
+      return unsaved.kind == Unsaved::Kind::kOtherHistory ? Error(Code::kDenied, "no") : Status();
+    };
+    EXPECT_TRUE(HasCode(RestoreBackup(ContextOf(node), options), Code::kDenied));
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
