@@ -50,6 +50,9 @@ struct EngineOptions {
   // What happens when a store has lost data that the others cannot rebuild. When false, Open
   // fails with kCorrupt. When true, it gives an engine in Phase::kDamaged that awaits Repair.
   bool await_repair = false;
+  // If set, a repair, in Open or in Repair, asks it often and ends with kCancelled once it is true.
+  // The next one goes on from there. Any thread may call it.
+  std::function<bool()> should_stop;
   Tuning tuning;
   // Makes a new directory in the draft of the next data format. One that exists keeps its format.
   // The draft nearly doubles the rate of a state that is larger than memory, with a quarter of the
@@ -223,7 +226,8 @@ class Engine {
   virtual Status Abort() = 0;
   // As Abort, and also rebuilds what statistics() lists as damaged, from the other stores or from
   // `peers`, which may be null. Old records that they have pruned stay listed. It passes on their
-  // other errors, and may then be tried again. kCorrupt means that only a fresh restore will do.
+  // other errors, and may then be tried again. If it is then not live, kCorrupt means that only a
+  // fresh restore will do.
   virtual Status Repair(RepairSource* peers) = 0;
   // As Abort, but drops every version and the archive, and leaves the engine empty.
   virtual Status Discard() = 0;

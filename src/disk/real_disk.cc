@@ -334,6 +334,9 @@ class RealDisk final : public Disk {
   Result<std::uint64_t> FreeBytes(const std::string& path) override {
     struct statvfs facts{};
     if (statvfs(path.c_str(), &facts) != 0) return SystemError("measure", path);
+    // A file system with no limit, such as ramfs, reports no sizes at all.
+    constexpr std::uint64_t kUnlimitedBytes = std::uint64_t{1} << 60;
+    if (facts.f_blocks == 0) return kUnlimitedBytes;
     // Blocks are counted in f_frsize. f_bsize is only the size of I/O that the file system prefers.
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }

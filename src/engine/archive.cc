@@ -30,6 +30,13 @@ bool ArchiveHoldsData(const Site& archive_site) {
   return !stores.ok() || !stores->empty();
 }
 
+bool ArchiveMayBeAway(const Site& archive_site) {
+  const std::string& directory = archive_site.options.directory;
+  if (archive_site.disk.Stat(directory).status().code() == Code::kNotFound) return false;
+  const Result<MarkerFiles> files = MarkerFiles::Read(archive_site.disk, directory);
+  return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_site);
+}
+
 bool ArchiveIsLost(const Status& status) {
   return status.code() == Code::kCorrupt || status.code() == Code::kMismatch ||
          status.code() == Code::kNotFound;

@@ -19,6 +19,9 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request);
 // False only if none of its stores has a file.
 bool ArchiveHoldsData(const Site& archive_site);
 
+// Whether its name is there with nothing behind it, like a link or a mount point with no volume.
+bool ArchiveMayBeAway(const Site& archive_site);
+
 // Whether an error from those says that the archive is unusable, and not that it might be retried.
 bool ArchiveIsLost(const Status& status);
 

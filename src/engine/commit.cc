@@ -40,6 +40,9 @@ Status CheckBlock(const ExecutedBlock& block) {
       block.updates.end()) {
     return Error(Code::kInvalid, "a block's updates must be in ascending order of key hash");
   }
+  for (const Update& update : block.updates) {
+    TF_TRY(CheckEntrySize(update.key.size() + (update.value ? update.value->size() : 0)));
+  }
   return {};
 }
 

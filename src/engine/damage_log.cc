@@ -22,15 +22,40 @@ Damage Describe(const LedgerDamage& damage) {
                   damage.cause);
 }
 
+// A read knows only the version and a scrub only the position, so some pairs have no order.
+bool IsNoNewer(const LedgerDamage& damage, const LedgerDamage& other) {
+  if (damage.version && other.version) return *damage.version <= *other.version;
+  return damage.part == other.part && damage.position && other.position &&
+         *damage.position <= *other.position;
+}
+
 }  // namespace
+
+bool KnownDamage::Lists(const LedgerDamage& damage) const {
+  return std::ranges::any_of(ledger, [&](const LedgerDamage& other) {
+    return other.part == damage.part && other.version == damage.version &&
+           other.position == damage.position;
+  });
+}
+
+bool KnownDamage::Lists(const Status& state_error) const {
+  return std::ranges::any_of(state, [&](const Status& other) {
+    return other.location().store == state_error.location().store;
+  });
+}
+
+bool KnownDamage::Includes(const KnownDamage& other) const {
+  const auto listed = [this](const auto& damage) { return Lists(damage); };
+  return std::ranges::all_of(other.ledger, listed) && std::ranges::all_of(other.state, listed);
+}
 
 std::vector<Damage> KnownDamage::List() const {
   std::vector<Damage> list;
   std::ranges::transform(ledger, std::back_inserter(list), Describe);
-  if (state) {
-    const Location location = state->location();
+  for (const Status& error : state) {
+    const Location location = error.location();
     list.push_back(
-        DamageAt(location, location.store.empty() ? "state" : location.store, state->message()));
+        DamageAt(location, location.store.empty() ? "state" : location.store, error.message()));
   }
   return list;
 }
@@ -39,11 +64,10 @@ void DamageLog::AddLedger(LedgerDamage damage) {
   const Damage described = Describe(damage);
   {
     const std::lock_guard lock(mutex_);
-    const bool known = std::ranges::any_of(known_.ledger, [&](const LedgerDamage& other) {
-      return other.part == damage.part && other.version == damage.version &&
-             other.position == damage.position;
-    });
-    if (known || known_.ledger.size() == kMaxLedgerDamage) return;
+    const bool hopeless = std::ranges::any_of(
+        left_, [&](const LedgerDamage& other) { return IsNoNewer(damage, other); });
+    const std::size_t room = hopeless ? kMaxLedgerDamage / 2 : kMaxLedgerDamage;
+    if (known_.Lists(damage) || known_.ledger.size() >= room) return;
     known_.ledger.push_back(std::move(damage));
   }
   runtime_.Log(Severity::kError, fmt::format("damage in {}: {}", described.store, described.cause));
@@ -52,8 +76,8 @@ void DamageLog::AddLedger(LedgerDamage damage) {
 void DamageLog::AddState(const Status& error) {
   {
     const std::lock_guard lock(mutex_);
-    if (known_.state) return;
-    known_.state = error;
+    if (known_.Lists(error)) return;
+    known_.state.push_back(error);
   }
   runtime_.Log(Severity::kError, "damage in the state: " + error.message());
 }
@@ -63,9 +87,12 @@ KnownDamage DamageLog::known() const {
   return known_;
 }
 
-void DamageLog::Clear() {
+void DamageLog::Replace(KnownDamage left) {
   const std::lock_guard lock(mutex_);
-  known_ = {};
+  left_ = left.ledger;
+  known_ = std::move(left);
+  if (known_.ledger.size() <= kMaxLedgerDamage / 2) return;
+  known_.ledger.erase(known_.ledger.begin(), known_.ledger.end() - kMaxLedgerDamage / 2);
 }
 
 }  // namespace tallyfold

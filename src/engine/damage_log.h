@@ -12,9 +12,13 @@ namespace tallyfold {
 
 struct KnownDamage {
   std::vector<LedgerDamage> ledger;
-  std::optional<Status> state;  // The first error. The state finds its own bad bytes again.
+  // The first error in each store. The state finds its own bad bytes again.
+  std::vector<Status> state;
 
-  bool empty() const { return ledger.empty() && !state; }
+  bool empty() const { return ledger.empty() && state.empty(); }
+  bool Lists(const LedgerDamage& damage) const;
+  bool Lists(const Status& state_error) const;
+  bool Includes(const KnownDamage& other) const;
   std::vector<Damage> List() const;
 };
 
@@ -27,12 +31,16 @@ class DamageLog {
   void AddLedger(LedgerDamage damage);
   void AddState(const Status& error);
   KnownDamage known() const;
-  void Clear();
+  void Clear() { Replace({}); }
+  // With what a repair had to leave. That, and damage to still older versions, may then take only
+  // half of the room, so that damage that can be mended is always noticed.
+  void Replace(KnownDamage left);
 
  private:
   Runtime& runtime_;
   mutable std::mutex mutex_;
-  KnownDamage known_;  // Guarded by mutex_.
+  KnownDamage known_;               // Guarded by mutex_.
+  std::vector<LedgerDamage> left_;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

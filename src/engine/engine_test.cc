@@ -128,21 +128,25 @@ TEST(Engine, OverlappingRunsGiveTheSameVersions) {
 }
 
 TEST(Engine, ARunThatFailsAfterMakingRoomFailsTheNext) {
-  TestLedger ledger;
+  TestLedger ledger({.key_count = 2000, .genesis_keys = 2000});
   ledger.Start();
+  ledger.Close();
+  ledger.disk->Inject(
+      {.operations = Operations::kRead, .path = "state_15/pages_", .times = Fault::kForever});
+  ledger.Reopen();
   std::string key = "k";
   while (ShardOf(Sha256(key)) != kShardCount - 1) key += "k";
-  BlockBuilder too_large;
-  too_large.AddTransaction("t");
-  ExecutedBlock failing = too_large.Build({});
-  const std::string value(16 << 20, 'v');
-  failing.updates = {{Sha256(key), key, value}};
+  BlockBuilder unreadable;
+  unreadable.AddTransaction("t");
+  ExecutedBlock failing = unreadable.Build({});
+  failing.updates = {{Sha256(key), key, "v"}};
   BlockBuilder empty;
 
   const std::vector<Status> outcomes =
       PrepareOverlapping(ledger, std::array{failing, empty.Build({})});
   ASSERT_EQ(outcomes.size(), 2);
-  for (const Status& outcome : outcomes) EXPECT_EQ(outcome.code(), Code::kInvalid);
+  for (const Status& outcome : outcomes) EXPECT_EQ(outcome.code(), Code::kCorrupt);
+  ledger.disk->ClearFaults();
   ASSERT_OK(ledger.engine->Abort());
   ledger.CommitBlocks(2);
   ledger.ExpectMatchesModel();
@@ -180,6 +184,28 @@ TEST(Engine, RefusesAMalformedBlockAndGoesOn) {
   EXPECT_TRUE(HasCode(ledger.engine->Prepare({}), Code::kInvalid));
   ledger.CommitBlocks(2);
   ledger.ExpectMatchesModel();
+}
+
+TEST(Engine, RefusesAnOversizedValueAndStillCommitsTheVersionBeforeIt) {
+  TestLedger ledger;
+  ledger.Start();
+  const Header good = *ledger.PrepareNext();
+  const std::string value(16 << 20, 'v');
+  TestBlock oversized;
+  oversized.AddTransaction({{"key", value}});
+  EXPECT_TRUE(HasCode(ledger.engine->Prepare(oversized.Executed()), Code::kInvalid));
+  EXPECT_OK(ledger.engine->Commit(good, "certificate"));
+  EXPECT_OK(ledger.PrepareNext());
+}
+
+TEST(Engine, AMalformedPrefixOrProofIsAnErrorAndNoAbort) {
+  TestLedger ledger;
+  ledger.Start();
+  const std::shared_ptr<const Snapshot> snapshot = *ledger.engine->ReadAt(Version{0});
+  EXPECT_TRUE(HasCode(snapshot->Export({.length = 257}, 1 << 20), Code::kInvalid));
+  StateProof proof = snapshot->Prove(std::array{std::string_view("m/ledger")})->front();
+  proof.leaf->siblings.resize(300);
+  EXPECT_GT(EncodeIcs23("m/ledger", proof).size(), 300 * sizeof(Hash));
 }
 
 TEST(Engine, AbortLeavesNoTraceOfAnAbandonedBlock) {

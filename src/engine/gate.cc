@@ -61,6 +61,10 @@ Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> h
     return Error(Code::kNotYetCommitted, "version {} is above the commit point, which is {}",
                  Number(version), Number(pass->marker->version()));
   }
+  if (version < pass->floor() && pass->LacksArchive()) {
+    return Error(Code::kCorrupt, "version {} is in the archive, which cannot be opened",
+                 Number(version));
+  }
   if (version < pass->floor()) return Pruned(version, pass->floor());
   return pass;
 }
@@ -118,6 +122,7 @@ Gate::Summary Gate::Summarize() const {
   const std::lock_guard lock(mutex_);
   Summary summary{.committed = view_.marker->commit_point()};
   if (summary.committed) summary.floor = view_.floor();
+  summary.archive_unopened = view_.LacksArchive();
   if (view_.HasArchive()) {
     for (const Store* store : view_.archive->stores()) summary.archive_bytes += store->disk_bytes();
   }

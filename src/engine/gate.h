@@ -26,6 +26,7 @@ struct View {
   // The rest need a live marker.
 
   bool HasArchive() const { return archive && marker->archive == ArchiveState::kAttached; }
+  bool LacksArchive() const { return !archive && marker->archive == ArchiveState::kAttached; }
   Version floor() const { return HasArchive() ? archive->opened_at().floor : marker->floor; }
   // The archive ends with the main stores' floor, and unlike them always has its records.
   StoreSet& StoresAt(Version version) const {
@@ -69,6 +70,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
     CommitPoint committed;
     CommitPoint floor;
     std::uint64_t archive_bytes = 0;
+    bool archive_unopened = false;
   };
   Summary Summarize() const;
 

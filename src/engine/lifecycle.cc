@@ -162,6 +162,13 @@ Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
   if (gate_->archive() != nullptr) return {};
 
   const bool repair = request.repair && !archive_site_->damage.known().empty();
+  if (ArchiveMayBeAway(*archive_site_)) {
+    const Status away =
+        Error(Code::kCorrupt, "{} holds no archive: mount its volume, or remove it if that is lost",
+              archive_site_->options.directory);
+    archive_site_->damage.AddState(away);
+    return repair ? away : Status();
+  }
   Status status = repair ? RecoverArchive(*archive_site_, request) : Status();
   if (repair && status.ok()) {
     const std::lock_guard lock(mutex_);
@@ -277,6 +284,7 @@ EngineStatistics Lifecycle::statistics() const {
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;
   statistics.floor = seen.floor;
+  statistics.archive_unopened = seen.archive_unopened;
   statistics.disk_bytes = seen.archive_bytes;
 
   const std::lock_guard lock(mutex_);

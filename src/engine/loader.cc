@@ -22,6 +22,9 @@ Status CheckChunk(const Prefix& prefix, const EntryList& entries) {
       (!hashes.empty() && !(prefix.Contains(hashes.front()) && prefix.Contains(hashes.back())))) {
     return Error(Code::kInvalid, "a chunk's entries must ascend by key hash within its prefix");
   }
+  for (std::size_t i = 0; i < hashes.size(); ++i) {
+    TF_TRY(CheckEntrySize(entries.keys[i].size() + entries.values[i].size()));
+  }
   return {};
 }
 

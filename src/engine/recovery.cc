@@ -172,22 +172,43 @@ class Recovery {
     return {};
   }
 
+  // A repair may meet damage that nothing had met before, and can go further once that is mended.
   Status Repair() {
+    constexpr int kMaxRounds = 64;
+    for (int round = 1;; ++round) {
+      const KnownDamage known = site_.damage.known();
+      Result<KnownDamage> left = RepairKnown(known);
+      const bool hindered =
+          left.ok() ? !left->state.empty() : left.status().code() == Code::kCorrupt;
+      if (left.ok()) {
+        for (const Status& error : left->state) site_.damage.AddState(error);
+      }
+      if (hindered && round < kMaxRounds && !known.Includes(site_.damage.known())) {
+        NoteUnfinishedRepairs();
+        TF_TRY(Plan());
+        continue;
+      }
+      TF_TRY(left.status());
+      result_.repaired = left->empty() || !left->Includes(known);
+      site_.damage.Replace(*left);
+      // Whoever asked for the repair learns why some of the state was left as it was.
+      return request_.repair && !left->state.empty() ? left->state.front() : Status();
+    }
+  }
+
+  // Returns the damage that is left.
+  Result<KnownDamage> RepairKnown(const KnownDamage& known) {
     TF_TRY(result_.stores->Claim());
     const auto write_note = [this](std::size_t store, const RepairNote& note) {
       marker().repairs[store] = note;
       return WriteMarker();
     };
-    std::vector<LedgerDamage> left;
-    const RepairJob job{plan_, site_.damage.known(), request_, write_note,
-                        [&left](const LedgerDamage& damage) { left.push_back(damage); }};
-    TF_ASSIGN(marker().progress, RepairStores(*result_.stores, job, result_.report));
+    const RepairJob job{plan_, known, request_, write_note};
+    TF_ASSIGN(Repaired repaired, RepairStores(site_, *result_.stores, job, result_.report));
+    marker().progress = std::move(repaired.progress);
     marker().repairs.clear();
     TF_TRY(WriteMarker());
-    site_.damage.Clear();
-    for (const LedgerDamage& damage : left) site_.damage.AddLedger(damage);
-    result_.repaired = left.empty() || left.size() < job.known.ledger.size() || job.known.state;
-    return {};
+    return std::move(repaired.left);
   }
 
   // The commit point stands, but the stores cannot be brought to it now.

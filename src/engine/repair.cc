@@ -10,13 +10,38 @@ namespace tallyfold {
 namespace {
 
 constexpr std::uint64_t kBatchBytes = 4 << 20;
+constexpr Duration kReportInterval = std::chrono::seconds(5);
+
+// Is told of each version that a repair reads or writes, from one thread at a time. It shows a long
+// repair in the log, and ends one that the engine's owner no longer waits for.
+class Pace {
+ public:
+  Pace(const Site& site, Version last)
+      : site_(site), last_(last), report_at_(site.runtime.Now() + kReportInterval) {}
+
+  Status Reach(std::string_view what, Version version) {
+    if (site_.options.should_stop && site_.options.should_stop()) {
+      return Error(Code::kCancelled, "the repair was stopped, and goes on at the next start");
+    }
+    if (site_.runtime.Now() < report_at_) return {};
+    report_at_ = site_.runtime.Now() + kReportInterval;
+    site_.runtime.Log(Severity::kInfo, fmt::format("repairing {}: at version {} of {}", what,
+                                                   Number(version), Number(last_)));
+    return {};
+  }
+
+ private:
+  const Site& site_;
+  const Version last_;
+  Time report_at_;
+};
 
 // Repairs one ledger store. Inside it, kMismatch means that the frames cannot be put back where
 // they were, which leaves only Rebuild.
 class LedgerStoreRepair {
  public:
   LedgerStoreRepair(StoreSet& stores, LedgerPart part, const RepairJob& job, FrameSource& source,
-                    StoreRecovery& outcome)
+                    Pace& pace, StoreRecovery& outcome)
       : part_(part),
         job_(job),
         ledger_(stores.ledger()),
@@ -25,12 +50,14 @@ class LedgerStoreRepair {
         floor_(stores.opened_at().floor),
         marked_(stores.opened_at().progress[IndexOf(part)]),
         source_(source),
+        pace_(pace),
         outcome_(outcome) {
     const auto& repairs = stores.opened_at().repairs;
     if (repairs.contains(IndexOf(part))) note_ = repairs.at(IndexOf(part));
   }
 
-  Result<Progress> Run() {
+  // Adds to `left` the damage to old records that the peers have pruned, and mends the rest.
+  Result<Progress> Run(std::vector<LedgerDamage>& left) {
     TF_ASSIGN(const Store::Found found, store_.Examine(marked_));
     if (found.standing == Store::Standing::kBehind && !found.whole) return Rebuild();
 
@@ -41,16 +68,25 @@ class LedgerStoreRepair {
       const std::size_t pruned_before = source_.pruned_answers();
       status = Mend(damage);
       if (status.code() == Code::kPruned && source_.pruned_answers() > pruned_before) {
-        job_.leave(damage);
+        left.push_back(damage);
         status = {};
       }
     }
+    if (status.ok()) status = log_.MendLabels();
     if (status.ok()) return marked_;
     if (status.code() != Code::kMismatch && status.code() != Code::kPruned) return status;
     // Rebuilding drops frames that are whole, so a mere restart never does it.
-    if (job_.request.repair) return Rebuild();
-    return Error(Code::kCorrupt, "the {} store cannot be mended in place: {}", store_.name(),
-                 status.message());
+    if (!job_.request.repair) {
+      return Error(Code::kCorrupt, "the {} store cannot be mended in place: {}", store_.name(),
+                   status.message());
+    }
+    // A store that still serves is not dropped until the source has given every one of its frames.
+    if (found.whole == marked_) {
+      for (Version version = floor_; version <= marked_.version; version = Next(version)) {
+        TF_TRY(FrameOf(version).status());
+      }
+    }
+    return Rebuild();
   }
 
  private:
@@ -75,18 +111,34 @@ class LedgerStoreRepair {
     std::optional<std::uint64_t> mended_at;
     while (true) {
       TF_ASSIGN(const Store::Found found, store_.Examine(marked_));
-      if (found.standing == Store::Standing::kBehind) {
-        TF_ASSIGN(const Version first, VersionAfter(found.whole));
-        TF_ASSIGN(const Progress end, Append(found.whole, first));
-        return end == marked_ ? Status() : Error(Code::kMismatch, "it ends with another checksum");
-      }
+      if (found.standing == Store::Standing::kBehind) return AppendAfter(found.whole);
       if (found.standing != Store::Standing::kDamaged) return {};
       const std::uint64_t position = found.whole ? found.whole->end_position : 0;
       if (mended_at >= position) return Error(Code::kMismatch, "its damage remains");
       mended_at = position;
       TF_ASSIGN(const Version first, VersionAfter(found.whole));
-      TF_TRY(Rewrite(found.whole, first, first));
+      const Status rewritten = Rewrite(found.whole, first, first);
+      if (rewritten.code() == Code::kMismatch && found.whole && job_.request.repair) {
+        TF_TRY(CheckSourceReaches(first));
+        return AppendAfter(found.whole);
+      }
+      TF_TRY(rewritten);
     }
+  }
+
+  Status AppendAfter(const std::optional<Progress>& whole) {
+    TF_ASSIGN(const Version first, VersionAfter(whole));
+    TF_ASSIGN(const Progress end, Append(whole, first));
+    if (end.checksum != marked_.checksum) {
+      return Error(Code::kMismatch, "it ends with another checksum");
+    }
+    marked_ = end;
+    return {};
+  }
+
+  Result<std::string> FrameOf(Version version) {
+    TF_TRY(pace_.Reach(store_.name(), version));
+    return source_.Frame(part_, version);
   }
 
   Status Mend(const LedgerDamage& damage) {
@@ -157,7 +209,7 @@ class LedgerStoreRepair {
   Result<std::string> PayloadAfter(const std::optional<Progress>& before, Version version) {
     Result<Frame> stored = log_.ReadFrame(before ? before->end_position : 0);
     if (stored.ok() && stored->info.version() == version) return std::move(stored->payload);
-    return source_.Frame(part_, version);
+    return FrameOf(version);
   }
 
   // Puts frames back in place, from `version` to `last` and then until the next one is whole.
@@ -168,6 +220,8 @@ class LedgerStoreRepair {
       TF_ASSIGN(before, log_.Rewrite(before, version, payload));
       ++outcome_.repaired_versions;
       if (before == log_.tip()) return {};
+      // A pruned log that has lost its first segment no longer shows where the floor's frame lay.
+      if (version == marked_.version) return Error(Code::kMismatch, "its frames end elsewhere");
       if (version >= last && log_.ReadFrame(before->end_position).ok()) return {};
       version = Next(version);
     }
@@ -177,7 +231,7 @@ class LedgerStoreRepair {
     if (!before) note_.reset();
     std::uint64_t unflushed_bytes = 0;
     for (Version version = first;; version = Next(version)) {
-      TF_ASSIGN(std::string payload, source_.Frame(part_, version));
+      TF_ASSIGN(std::string payload, FrameOf(version));
       TF_TRY(Note(before, version));
       if (version == first) TF_TRY(log_.Cut(before));
       unflushed_bytes += payload.size() + kPageBytes;
@@ -221,49 +275,55 @@ class LedgerStoreRepair {
   LedgerStore& store_;
   Log& log_;
   const Version floor_;
-  const Progress marked_;
+  Progress marked_;  // Its position moves if frames are appended with another disk's padding.
   FrameSource& source_;
+  Pace& pace_;
   StoreRecovery& outcome_;
   std::optional<RepairNote> note_;
   std::set<std::uint64_t> emptied_;
 };
 
-Result<std::vector<Progress>> RepairState(StoreSet& stores, RepairSource* peers,
-                                          const std::optional<Status>& met) {
+Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& pace) {
   const OverallMarker& marker = stores.opened_at();
   Ledger& ledger = stores.ledger();
-  Result<std::vector<Progress>> progress = stores.state().Repair({
-      .floor = marker.floor,
-      .version = marker.version(),
-      .marked = std::span(marker.progress).subspan(kFirstStateStore),
-      .write_sets = [&](Version version) -> Result<ByteList> {
-        TF_ASSIGN(VersionRecords stored, ledger.Records(version));
-        return std::move(stored.records.write_sets);
-      },
-      .root = std::bind_front(&Ledger::StateRoot, &ledger),
-      .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
-        if (peers == nullptr) return Error(Code::kUnavailable, "only peers have what is lost");
-        TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
-        return peers->FetchEntries(summary.header, prefix);
-      },
-      .met_at = met ? std::optional(met->location()) : std::nullopt,
-  });
-  if (peers == nullptr && progress.status().code() == Code::kUnavailable) {
-    return Status(Code::kCorrupt, progress.status().message());
-  }
-  return progress;
+  RepairSource* const peers = job.request.peers;
+  StateRepair repair{.floor = marker.floor,
+                     .version = marker.version(),
+                     .marked = std::span(marker.progress).subspan(kFirstStateStore),
+                     .write_sets = [&](Version version) -> Result<ByteList> {
+                       TF_TRY(pace.Reach("the state", version));
+                       return ledger.WriteSets(version);
+                     },
+                     .root = std::bind_front(&Ledger::StateRoot, &ledger),
+                     .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
+                       if (peers == nullptr)
+                         return Error(Code::kUnavailable, "only peers have what is lost");
+                       TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
+                       return peers->FetchEntries(summary.header, prefix);
+                     }};
+  for (const Status& met : job.known.state) repair.met_at.push_back(met.location());
+  // With no peers there is nobody to wait for.
+  const auto settled = [&](const Status& status) {
+    if (peers != nullptr || status.code() != Code::kUnavailable) return status;
+    return Status(Code::kCorrupt, status.message()).At(status.location());
+  };
+  Result<StateRepaired> repaired = stores.state().Repair(repair);
+  TF_TRY(settled(repaired.status()));
+  for (Status& left : repaired->left) left = settled(left);
+  return repaired;
 }
 
 }  // namespace
 
-Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& job,
-                                           RecoveryReport& report) {
-  const auto& [plan, known, request, write_note, leave] = job;
+Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJob& job,
+                              RecoveryReport& report) {
+  const auto& [plan, known, request, write_note] = job;
   const auto planned = [&](std::size_t index) {
     return job.plan.stores[index].action == StorePlan::Action::kRepair;
   };
   const OverallMarker& marker = stores.opened_at();
-  std::vector<Progress> progress = marker.progress;
+  Repaired result{.progress = marker.progress};
+  Pace pace(site, marker.version());
 
   FrameSource source(stores, request.peers);
   for (const LedgerPart part : kLedgerParts) {
@@ -272,31 +332,32 @@ Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& jo
       return damage.part.value_or(part) == part;
     });
     if (!planned(index) && !suspect) continue;
-    TF_ASSIGN(progress[index],
-              LedgerStoreRepair(stores, part, job, source, report.stores[index]).Run());
+    LedgerStoreRepair repair(stores, part, job, source, pace, report.stores[index]);
+    TF_ASSIGN(result.progress[index], repair.Run(result.left.ledger));
   }
 
-  std::string what = known.state ? known.state->message() : "";
-  if (known.state && report.stores[kFirstStateStore].damage.empty()) {
+  std::string what = known.state.empty() ? "" : known.state.front().message();
+  if (!what.empty() && report.stores[kFirstStateStore].damage.empty()) {
     report.stores[kFirstStateStore].damage = "the state was checked and mended, after: " + what;
   }
   for (std::size_t index = kFirstStateStore; index < kStoreCount; ++index) {
     const StoreRecovery& found = plan.report.stores[index];
     if (planned(index)) what = fmt::format("the {} store {}", found.name, found.damage);
   }
-  if (what.empty()) return progress;
+  if (what.empty()) return result;
   TF_TRY(write_note(kFirstStateStore, {}));
-  const Result<std::vector<Progress>> repaired = RepairState(stores, request.peers, known.state);
+  Result<StateRepaired> repaired = RepairState(stores, job, pace);
   TF_TRY(repaired.status().During(what));
-  TF_CHECK(repaired->size() == kStoreCount - kFirstStateStore);
-  std::ranges::copy(*repaired, progress.begin() + kFirstStateStore);
+  TF_CHECK(repaired->ends.size() == kStoreCount - kFirstStateStore);
+  std::ranges::copy(repaired->ends, result.progress.begin() + kFirstStateStore);
+  result.left.state = std::move(repaired->left);
   for (std::size_t index = kFirstStateStore; index < kStoreCount; ++index) {
     if (!planned(index)) continue;
     const CommitPoint whole = plan.report.stores[index].version;
     const Version first = std::max(whole ? Next(*whole) : Version{0}, marker.floor);
     report.stores[index].repaired_versions = Number(Next(marker.version())) - Number(first);
   }
-  return progress;
+  return result;
 }
 
 }  // namespace tallyfold

@@ -27,13 +27,17 @@ struct RepairJob {
   RecoveryRequest request;
   // Makes a note durable in the overall marker.
   std::function<Status(std::size_t store, const RepairNote&)> write_note;
-  // Takes damage to old records that the peers have pruned. The rest is mended all the same.
-  std::function<void(const LedgerDamage&)> leave;
 };
 
-// The stores have been examined and not cut. Returns the progress that the overall marker must now
-// hold, after which they must be opened again. kCorrupt means that what is lost cannot be had.
-Result<std::vector<Progress>> RepairStores(StoreSet& stores, const RepairJob& job,
-                                           RecoveryReport& report);
+struct Repaired {
+  std::vector<Progress> progress;  // What the overall marker must now hold.
+  // Damage that nothing within reach can mend, and that does not keep the stores from opening.
+  KnownDamage left;
+};
+
+// The stores have been examined and not cut, and must be opened again afterwards. kCorrupt means
+// that what is lost cannot be had.
+Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJob& job,
+                              RecoveryReport& report);
 
 }  // namespace tallyfold

@@ -1,45 +1,13 @@
 #include <gmock/gmock.h>
 
-#include <atomic>
-
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "log/log.h"
 #include "stores/ledger/ledger_version.h"
-#include "support/test_ledger.h"
+#include "support/test_peer.h"
 
 namespace tallyfold {
 namespace {
-
-// Answers from a healthy engine of the same ledger.
-class Peer final : public RepairSource {
- public:
-  explicit Peer(const TestLedger& ledger)
-      : model_(ledger.model),
-        engine_(*Engine::Open(ledger.OptionsFor("peer"), *ledger.disk, *ledger.runtime)) {
-    ledger.CatchUp(*engine_, ledger.model.tip());
-  }
-
-  Result<VersionRecords> FetchRecords(Version version) override {
-    if (down) return Status(Code::kUnavailable, "the peer is down");
-    ++fetched;
-    VersionRecords records = *(*engine_->ReadAt(version))->ExportRecords();
-    if (lying) records.records.events.Add("extra");
-    return records;
-  }
-
-  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
-    return ModelEntries(model_.StateAt(header.version), prefix);
-  }
-
-  bool down = false;
-  bool lying = false;
-  std::atomic<int> fetched = 0;
-
- private:
-  const Model& model_;
-  const std::unique_ptr<Engine> engine_;
-};
 
 class Repair : public testing::Test {
  protected:
@@ -81,7 +49,7 @@ class Repair : public testing::Test {
 
 TEST_F(Repair, ASectorThatCannotBeReadInALastFrameIsRewritten) {
   ledger.options.await_repair = true;
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   for (const std::string store : {"metadata", "events", "merkle", "state_03"}) {
     SCOPED_TRACE(store);
     std::vector<std::string> logs = Segments(store);
@@ -132,7 +100,7 @@ TEST_P(RepairAtOpen, UsesPeersOnlyForRecords) {
 
     ledger.options.await_repair = true;
     ledger.Reopen();
-    Peer peer(ledger);
+    TestPeer peer(ledger);
     if (ledger.engine->phase() == Phase::kDamaged) {
       EXPECT_EQ(ledger.engine->committed()->header.version, Version{40});
       EXPECT_TRUE(HasCode(ledger.engine->ReadAt(Version{1}), Code::kCorrupt));
@@ -163,7 +131,7 @@ TEST_F(Repair, RebuildsAllFiveOnceAnHonestPeerAnswers) {
   ledger.options.await_repair = true;
   ledger.Reopen();
   EXPECT_TRUE(HasCode(ledger.engine->Repair(nullptr), Code::kCorrupt));
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   peer.down = true;
   EXPECT_TRUE(HasCode(ledger.engine->Repair(&peer), Code::kUnavailable));
   peer.down = false;
@@ -177,7 +145,7 @@ TEST_F(Repair, RebuildsAllFiveOnceAnHonestPeerAnswers) {
 
 TEST_F(Repair, ReplaysTheStateFromTheWriteSetsOrTakesItFromPeers) {
   ledger.options.await_repair = true;
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   for (const char* store : {"merkle", "state_00", "state_07", "state_15"}) {
     SCOPED_TRACE(store);
     for (const bool missing : {false, true}) {
@@ -196,7 +164,7 @@ TEST_F(Repair, ReplaysTheStateFromTheWriteSetsOrTakesItFromPeers) {
 }
 
 TEST_F(Repair, RebuildsAPrunedStoreFromItsFloor) {
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   ledger.options.retained_versions = 20;
   ledger.options.await_repair = true;
   ledger.Reopen();
@@ -213,7 +181,7 @@ TEST_F(Repair, RebuildsAPrunedStoreFromItsFloor) {
 
 TEST_F(Repair, MendsTheArchiveInPlace) {
   ledger.Reopen();
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   EngineOptions options = ledger.OptionsFor("restored");
   options.scrub_bytes_per_second = std::uint64_t{16} << 30;
   auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
@@ -233,6 +201,35 @@ TEST_F(Repair, MendsTheArchiveInPlace) {
   EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
 }
 
+TEST_F(Repair, AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp) {
+  ledger.Reopen();
+  TestPeer peer(ledger);
+  peer.floor = Version{30};
+  const EngineOptions options = ledger.OptionsFor("restored");
+  const std::string archive = ArchiveOptions(options).directory;
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.RestoreInto(*node, Version{30});
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
+                 Version{30});
+  ASSERT_OK(node->AttachArchive());
+  node.reset();
+
+  // Its volume is late, which leaves a bare mount point.
+  ASSERT_OK(CopyAll(*ledger.disk, archive, *ledger.disk, "/volume"));
+  ASSERT_OK(RemoveAll(*ledger.disk, archive));
+  ASSERT_OK(ledger.disk->CreateDirectory(archive));
+  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  EXPECT_TRUE(HasCode(node->Repair(&peer), Code::kCorrupt));
+  EXPECT_TRUE(HasCode(node->ReadAt(Version{5}), Code::kCorrupt));
+  EXPECT_TRUE(ListFiles(*ledger.disk, archive)->empty());
+  node.reset();
+
+  ASSERT_OK(CopyAll(*ledger.disk, "/volume", *ledger.disk, archive));
+  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+}
+
 TEST_F(Repair, TheScrubFindsOneBadSectorAndOneVersionMendsIt) {
   const std::string path = Segments("write_sets")[1];
   ledger.FlipByte(path, 6000);
@@ -243,7 +240,7 @@ TEST_F(Repair, TheScrubFindsOneBadSectorAndOneVersionMendsIt) {
   ASSERT_EQ(damage.size(), 1);
   EXPECT_EQ(damage.front().store, "write_sets");
 
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   peer.down = true;
   EXPECT_TRUE(HasCode(ledger.engine->Repair(&peer), Code::kUnavailable));
   EXPECT_EQ(ledger.engine->phase(), Phase::kLive);
@@ -300,7 +297,7 @@ TEST_F(Repair, Gap34_RecordsWithValidChecksumsAreNeverServedUnlessTheRootHasThem
   EXPECT_TRUE(HasCode(snapshot->Records(), Code::kCorrupt));
   EXPECT_TRUE(HasCode(snapshot->RecordsOf(0), Code::kCorrupt));
 
-  Peer peer(ledger);
+  TestPeer peer(ledger);
   ASSERT_OK(ledger.engine->Repair(&peer));
   ExpectWhole();
 }

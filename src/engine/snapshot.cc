@@ -47,6 +47,9 @@ class GatedSnapshot final : public Snapshot {
 
   Result<std::optional<Chunk>> Export(const Prefix& prefix,
                                       std::size_t limit_bytes) const override {
+    if (prefix.length > kMaxTreeDepth || Prefix::Of(prefix.bits, prefix.length) != prefix) {
+      return Error(Code::kInvalid, "a prefix has up to {} bits, and then zeros", kMaxTreeDepth);
+    }
     return ReadState([&](State& state) { return state.Export(version(), prefix, limit_bytes); });
   }
 

@@ -54,6 +54,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .workers = site.workers.get(),
                         .directory_of = std::bind_front(&Site::DirectoryOf, &site),
                         .ledger = marker.identity.ledger,
+                        .floor = marker.commit_point() ? CommitPoint(marker.floor) : std::nullopt,
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .draft_format = marker.draft_format,

@@ -37,7 +37,6 @@ void PutField(std::string& out, int field, std::string_view bytes) {
 }
 
 std::string EncodeExistence(const LeafProof& leaf) {
-  TF_CHECK(leaf.siblings.size() <= kMaxTreeDepth);
   std::string out;
   out.reserve(leaf.key.size() + leaf.value.size() + 48 * (leaf.siblings.size() + 1));
   PutField(out, 1, leaf.key);
@@ -45,7 +44,9 @@ std::string EncodeExistence(const LeafProof& leaf) {
   PutField(out, 3, kLeafOp);
   const Hash path = Sha256(leaf.key);
   for (std::size_t depth = leaf.siblings.size(); depth-- > 0;) {
-    const std::string_view before = path.Bit(depth) ? kBeforeLeftSibling : kBeforeRightSibling;
+    // A path that is too long is encoded all the same, and no verifier accepts it.
+    const bool on_right = depth < kMaxTreeDepth && path.Bit(depth);
+    const std::string_view before = on_right ? kBeforeLeftSibling : kBeforeRightSibling;
     PutByte(out, Tag(4));
     PutVarint(out, before.size() + sizeof(Hash));
     out.append(before);

@@ -111,7 +111,8 @@ Stake Lifecycle::StakeFor(const ResyncRequest& request) const {
   if (request.last_copy) return {Stake::Kind::kNothing};
   const Engine* const engine = storage_.engine();
   if (engine == nullptr) return {Stake::Kind::kUnknown};
-  return StakeOf(engine->floor(), engine->committed());
+  const EngineStatistics held = engine->statistics();
+  return StakeOf(held.archive_unopened ? Version{0} : held.floor, engine->committed());
 }
 
 }  // namespace tallyfold::replica

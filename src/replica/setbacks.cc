@@ -10,6 +10,7 @@ constexpr int kFirstRepairRest = 30;
 constexpr int kFailuresForgotten = 60;
 
 constexpr std::size_t kRepairRestDoublings = 5;
+constexpr std::size_t kMostMended = 1024;
 
 // Whether a failure ends by itself, once there is space or peers answer.
 bool IsWorthWaitingOut(Code code) {
@@ -20,7 +21,10 @@ bool IsWorthWaitingOut(Code code) {
 }  // namespace
 
 void Setbacks::NoteFailure(const Status& error, Version committed, Time now) {
-  if (committed != failed_at_ || now > forget_at_) failures_ = 0;
+  if (committed != failed_at_ || now > forget_at_) {
+    failures_ = 0;
+    mended_.clear();
+  }
   failed_at_ = committed;
   forget_at_ = now + kFailuresForgotten * timing_.takeover;
   trouble_ = error;
@@ -42,6 +46,13 @@ void Setbacks::PostponeRepair(Time now, std::size_t damages) {
   unmended_ = damages;
   const int doubled = 1 << std::min(vain_repairs_++, kRepairRestDoublings);
   repair_at_ = now + doubled * kFirstRepairRest * timing_.takeover;
+}
+
+void Setbacks::NoteRepaired() {
+  vain_repairs_ = 0;
+  if (mended_.size() == kMostMended) mended_.clear();
+  if (trouble_.code() != Code::kCorrupt || failures_ == 0) return;
+  if (mended_.insert(trouble_.message()).second) --failures_;
 }
 
 void Setbacks::NoteDamages(std::size_t damages) {

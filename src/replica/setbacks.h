@@ -5,6 +5,8 @@
 // between, must halt the node. It is pure: every time is an argument.
 
 #include <cstddef>
+#include <set>
+#include <string>
 
 #include "replica/timing.h"
 #include "tallyfold/types.h"
@@ -32,7 +34,8 @@ class Setbacks {
   // `damages` counts the places that are known to be damaged, and a new one ends the rest.
   void PostponeRepair(Time now, std::size_t damages);
   void NoteDamages(std::size_t damages);
-  void NoteRepaired() { vain_repairs_ = 0; }
+  // Damage that has been mended counts as a failure only if it had been mended before.
+  void NoteRepaired();
   bool RepairIsDue(Time now) const { return vain_repairs_ == 0 || now >= repair_at_; }
 
  private:
@@ -46,6 +49,7 @@ class Setbacks {
   Time forget_at_ = Time::min();
   Time retry_at_ = Time::min();
 
+  std::set<std::string> mended_;  // The errors of damage that was mended, among these failures.
   std::size_t vain_repairs_ = 0;
   std::size_t unmended_ = 0;
   Time repair_at_;

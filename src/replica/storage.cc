@@ -27,11 +27,12 @@ constexpr int kLockPatience = 5;
 constexpr std::string_view kNoSource =
     "no peer held them when it filled in its history. If one does now, a resync fetches them";
 
-EngineOptions EngineOptionsOf(const Context& context) {
+EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping) {
   EngineOptions options = context.options.engine;
   options.ledger = context.genesis.LedgerHash();
   options.validators = context.genesis.ValidatorsHash();
   options.await_repair = true;
+  options.should_stop = [&stopping] { return stopping.load(); };
   return options;
 }
 
@@ -43,7 +44,7 @@ bool IsDamaged(const Engine& engine) {
 
 Storage::Storage(Context& context)
     : context_(context),
-      options_(EngineOptionsOf(context)),
+      options_(EngineOptionsOf(context, cancelled_)),
       backfill_ended_(context.runtime.NewCondition()) {}
 
 Storage::~Storage() { StopBackfill(); }
@@ -132,12 +133,16 @@ Status Storage::Repair(const std::vector<NodeId>& peers) {
   }
   StopBackfill();
   const std::optional<Committed> committed = stores.committed();
-  if (!committed || peers.empty()) return stores.Repair(nullptr);
+  if (!committed) return stores.Repair(nullptr);
+  if (peers.empty()) {
+    GenesisRepair alone(nullptr, context_.genesis.state, context_.runtime);
+    return stores.Repair(&alone);
+  }
   // Stores that are live could be committing, and a quorum may be waiting for them.
   const Session session =
       NewSyncSession(peers, stores.phase() == Phase::kLive ? kShortPatience : kPatience);
   PeerRepair from_peers(*session, committed->header);
-  GenesisRepair repair(from_peers, context_.genesis.state, context_.runtime);
+  GenesisRepair repair(&from_peers, context_.genesis.state, context_.runtime);
   return stores.Repair(&repair);
 }
 

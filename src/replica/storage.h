@@ -36,7 +36,8 @@ class Storage {
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
-  // Ends any job that is waiting for peers. After Cancel(true), later ones end at once too.
+  // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
+  // once.
   void Cancel(bool for_good = false);
 
   // These block, and one thread at a time may call them.
@@ -78,6 +79,7 @@ class Storage {
   void StopBackfill();
 
   Context& context_;
+  std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
   const EngineOptions options_;
   std::unique_ptr<DirectoryLock> directory_watch_;
   std::unique_ptr<Engine> owned_engine_;
@@ -87,11 +89,10 @@ class Storage {
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next five.
+  mutable std::mutex mutex_;  // Guards the next four.
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
-  bool cancelled_ = false;
   bool backfill_cancelled_ = false;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;

@@ -74,9 +74,7 @@ class MisreadingState final : public State {
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
     return real_->Scrub(budget_bytes);
   }
-  Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
-    return real_->Repair(repair);
-  }
+  Result<StateRepaired> Repair(const StateRepair& repair) override { return real_->Repair(repair); }
   std::uint64_t replayed_versions(std::string_view store_name) const override {
     return real_->replayed_versions(store_name);
   }

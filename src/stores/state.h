@@ -18,6 +18,14 @@
 
 namespace tallyfold {
 
+// The most that a key and its value may take together.
+inline constexpr std::size_t kLargestEntryBytes = 15 << 20;
+
+inline Status CheckEntrySize(std::size_t key_and_value_bytes) {
+  if (key_and_value_bytes <= kLargestEntryBytes) return {};
+  return Error(Code::kInvalid, "a key and its value pass {} bytes", kLargestEntryBytes);
+}
+
 struct StateOptions {
   Disk* disk = nullptr;
   Runtime* runtime = nullptr;
@@ -25,6 +33,7 @@ struct StateOptions {
   // The directory of the store with this name. It may not exist yet.
   std::function<std::string(std::string_view store_name)> directory_of;
   Hash ledger;
+  CommitPoint floor;  // The overall marker's, if it has a commit point.
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
   bool draft_format = false;  // Whether the directory is of the draft format.
@@ -44,8 +53,14 @@ struct StateRepair {
   std::function<Result<Hash>(Version)> root;
   // Proved entries from peers, or kUnavailable.
   std::function<Result<EntryList>(Version, const Prefix&)> fetch;
-  // Where the damage was met, if it was. It spares a search of the other large shards.
-  std::optional<Location> met_at;
+  // Where damage was met, if it was. That spares a search of the other large shards.
+  std::vector<Location> met_at;
+};
+
+struct StateRepaired {
+  std::vector<Progress> ends;  // Of the 17 stores. The overall marker must be given them.
+  // Why some stores, which still reach the commit point, were left with their damage.
+  std::vector<Status> left;
 };
 
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.
@@ -157,9 +172,8 @@ class State {
   // often still checks everything in time. Called before any Scrub.
   virtual void StartScrubAt(double /*share*/) {}
 
-  // Mends the files of a state that has just been opened, and returns where the 17 stores now
-  // end, which the overall marker must be given. The state must then be opened again.
-  virtual Result<std::vector<Progress>> Repair(const StateRepair& /*repair*/) {
+  // Mends the files of a state that has just been opened, which must then be opened again.
+  virtual Result<StateRepaired> Repair(const StateRepair& /*repair*/) {
     return Status(Code::kCorrupt, "this state layout cannot be repaired");
   }
 

@@ -30,15 +30,22 @@ Result<EntryList> EntriesUnder(const GenesisState& genesis, const Prefix& prefix
   return entries;
 }
 
+Status NoPeers(Version version) {
+  return Error(Code::kCorrupt, "only peers can replace what is lost of version {}",
+               Number(version));
+}
+
 }  // namespace
 
 Result<VersionRecords> GenesisRepair::FetchRecords(Version version) {
-  return peers_.FetchRecords(version);
+  return peers_ == nullptr ? NoPeers(version) : peers_->FetchRecords(version);
 }
 
 Result<EntryList> GenesisRepair::FetchEntries(const Header& header, const Prefix& prefix) {
-  Result<EntryList> fetched = peers_.FetchEntries(header, prefix);
-  if (header.version != Version{0} || fetched.status().code() != Code::kPruned) return fetched;
+  Result<EntryList> fetched =
+      peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
+  const bool nobody_has_it = peers_ == nullptr || fetched.status().code() == Code::kPruned;
+  if (header.version != Version{0} || !nobody_has_it) return fetched;
   TF_ASSIGN(const Hash root, Root());
   if (root != header.state_root) return fetched;
   return EntriesUnder(genesis_, prefix);

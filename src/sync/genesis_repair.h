@@ -7,12 +7,13 @@
 
 namespace tallyfold {
 
-// Passes a repair's questions on to `peers`. If they have pruned version 0, it takes that version's
-// entries from the genesis, once the whole of that has been seen to give the header's state root.
+// Passes a repair's questions on to `peers`. If there are none, or they have pruned version 0, it
+// takes that version's entries from the genesis, once the whole of that has been seen to give the
+// header's state root.
 class GenesisRepair final : public RepairSource {
  public:
-  // All three must outlive it.
-  GenesisRepair(RepairSource& peers, const GenesisState& genesis, Runtime& runtime)
+  // All three must outlive it. `peers` may be null.
+  GenesisRepair(RepairSource* peers, const GenesisState& genesis, Runtime& runtime)
       : peers_(peers), genesis_(genesis), mutex_(runtime) {}
 
   Result<VersionRecords> FetchRecords(Version version) override;
@@ -21,7 +22,7 @@ class GenesisRepair final : public RepairSource {
  private:
   Result<Hash> Root();
 
-  RepairSource& peers_;
+  RepairSource* const peers_;
   const GenesisState& genesis_;
   BlockingMutex mutex_;
   std::optional<Hash> root_;  // Guarded by mutex_.

@@ -31,7 +31,7 @@ TEST(GenesisRepair, GivesVersionZeroInPrefixesOfAnyLengthAndOnlyUnderItsOwnRoot)
 
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   PrunedPeers peers;
-  GenesisRepair repair(peers, genesis, *runtime);
+  GenesisRepair repair(&peers, genesis, *runtime);
   for (const std::size_t length : {2, 4, 7}) {
     std::vector<Subtree> level(std::size_t{1} << length);
     for (std::uint64_t index = 0; index < level.size(); ++index) {

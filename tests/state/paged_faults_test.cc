@@ -10,7 +10,7 @@
 #include "disk/files.h"
 #include "merkle/verify.h"
 #include "state/paged_rig.h"
-#include "stores/paged/repair/repair.h"
+#include "stores/paged/repair/refetch.h"
 
 namespace tallyfold {
 namespace {

@@ -120,8 +120,10 @@ Result<std::size_t> StateDriver::Repair(const Model& model, bool with_peers,
         fetched += entries.size();
         return entries;
       },
-      .met_at = std::move(met_at)};
-  TF_ASSIGN(marker_, state_->Repair(repair));
+      .met_at = met_at ? std::vector{*std::move(met_at)} : std::vector<Location>()};
+  TF_ASSIGN(const StateRepaired repaired, state_->Repair(repair));
+  marker_ = repaired.ends;
+  if (!repaired.left.empty()) return repaired.left.front();
   return fetched.load();
 }
 

@@ -51,7 +51,7 @@ void TestLedger::CommitBlocks(std::size_t count) {
 void TestLedger::CatchUp(Engine& target, Version last) const {
   if (!target.committed()) {
     const Result<Header> header = target.Initialize({.read = [this](const Prefix& prefix) {
-      return Result<EntryList>(ModelEntries(history.genesis(), prefix));
+      return Result<EntryList>(ModelEntries(model.StateAt(Version{0}), prefix));
     }});
     ASSERT_OK(header);
     ASSERT_EQ(*header, model.header(Version{0}));
@@ -121,7 +121,8 @@ void TestLedger::ExpectMatchesModel(const Engine& subject) const {
   }
   EXPECT_TRUE(HasCode(subject.ReadAt(Next(last)), Code::kNotYetCommitted));
   if (floor > Version{0}) {
-    EXPECT_TRUE(HasCode(subject.ReadAt(Previous(floor)), Code::kPruned));
+    const Code refusal = subject.statistics().archive_unopened ? Code::kCorrupt : Code::kPruned;
+    EXPECT_TRUE(HasCode(subject.ReadAt(Previous(floor)), refusal));
   }
 }
 

@@ -108,6 +108,20 @@ Result<Path> ToPath(const toml::node& node, const Path& file) {
   return AbsolutePath(file.parent_path() / text);
 }
 
+// The parser recurses once for each part of a dotted key, and does not bound them. No name or path
+// has so many dots.
+std::optional<toml::source_region> FindTooManyDots(std::string_view text) {
+  constexpr std::size_t kMostDots = 8192;
+  toml::source_region where{.begin = {.line = 1, .column = 1}};
+  std::size_t dots = 0;
+  for (const char letter : text) {
+    if (letter == '\n') ++where.begin.line;
+    if (letter == '\n' || letter == '=' || letter == ',') dots = 0;
+    if (letter == '.' && ++dots > kMostDots) return where;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<TomlTable> TomlTable::Load(const Path& path) {
@@ -118,6 +132,8 @@ Result<TomlTable> TomlTable::Load(const Path& path) {
 Result<TomlTable> TomlTable::Parse(std::string_view text, const Path& path) {
   const auto file = std::make_shared<File>();
   file->path = path;
+  if (const auto where = FindTooManyDots(text))
+    return file->MistakeAt(*where, "a key has too many parts");
   try {
     file->root = toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -149,11 +149,23 @@ Result<VersionSummary> Ledger::StoredSummary(Version version) {
 
 Result<BlockRecords> Ledger::StoredRecords(Version version) {
   BlockRecords records;
-  for (const LedgerPart part : kRecordParts) {
-    TF_ASSIGN(const Frame frame, Blame(part, version, store(part).log().ReadVersion(version)));
-    TF_TRY(Blame(part, version, DecodeRecordFrame(part, frame.payload, codec_, records)));
-  }
+  for (const LedgerPart part : kRecordParts) TF_TRY(ReadRecordFrame(part, version, records));
   return records;
+}
+
+Result<ByteList> Ledger::WriteSets(Version version) {
+  Result<VersionRecords> checked = Records(version);
+  if (checked.ok()) return std::move(checked->records.write_sets);
+  const std::string at_fault = checked.status().location().store;
+  if (checked.status().code() != Code::kCorrupt || at_fault.empty()) return checked.status();
+  BlockRecords records;
+  TF_TRY(ReadRecordFrame(LedgerPart::kWriteSets, version, records));
+  return std::move(records.write_sets);
+}
+
+Status Ledger::ReadRecordFrame(LedgerPart part, Version version, BlockRecords& records) {
+  TF_ASSIGN(const Frame frame, Blame(part, version, store(part).log().ReadVersion(version)));
+  return Blame(part, version, DecodeRecordFrame(part, frame.payload, codec_, records));
 }
 
 Status Ledger::DropBelow(Version floor) {
@@ -172,16 +184,26 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   const std::uint64_t end = log.flushed_position();
   const std::uint64_t from =
       std::max({scrub_position_, floor_positions_[scrub_part_], log.begin_position()});
+  // A segment's label lies before its first sector, which may be below the floor.
+  const Status labels = scrub_position_ == 0 ? log.CheckLabels(from) : Status();
+  if (labels.code() != Code::kCorrupt) TF_TRY(labels);
   TF_ASSIGN(const Log::Scrubbed scrubbed, log.Scrub(from, budget_bytes));
+  State::ScrubStep step{.checked_bytes = std::max(scrubbed.next_position, from) - from,
+                        .pass_ended = false};
+  scrub_position_ = scrubbed.next_position;
   if (scrubbed.damaged_position) {
     options_.on_damage({.part = part,
                         .position = scrubbed.damaged_position,
                         .cause = fmt::format("the scrub found bad bytes at position {}",
                                              *scrubbed.damaged_position),
                         .location = log.Locate(*scrubbed.damaged_position)});
+    // A repair goes on to the next whole frame, so one patch of bad sectors is reported once.
+    TF_ASSIGN(const Log::Damage around, log.Surround(*scrubbed.damaged_position));
+    scrub_position_ = around.after ? around.after->position : end;
+  } else if (!labels.ok()) {
+    options_.on_damage(
+        {.part = part, .position = from, .cause = labels.message(), .location = labels.location()});
   }
-  State::ScrubStep step{.checked_bytes = std::max(scrubbed.next_position, from) - from};
-  scrub_position_ = scrubbed.next_position;
   if (scrub_position_ >= end) {
     scrub_position_ = 0;
     scrub_part_ = (scrub_part_ + 1) % kLedgerParts.size();

@@ -80,6 +80,9 @@ class Ledger {
   // These read one store, or the three of records, with no check against the others.
   Result<VersionSummary> StoredSummary(Version version);
   Result<BlockRecords> StoredRecords(Version version);
+  // As Records, but if damage to another store prevents the check, they are given without it. So
+  // the caller must check the state that they lead to.
+  Result<ByteList> WriteSets(Version version);
   // From the cache if it is there, or else as StoredSummary.
   Result<VersionSummary> UncheckedSummary(Version version) {
     const std::optional<VersionSummary> cached = cache_.FindSummary(version);
@@ -100,6 +103,7 @@ class Ledger {
 
  private:
   Result<PayloadReader> OpenFrame(LedgerPart part, Version version);
+  Status ReadRecordFrame(LedgerPart part, Version version, BlockRecords& records);
   Result<VersionSummary> SummaryWithRecords(Version version);
   // Names the store in an error, and reports it if it means damage.
   Status Blame(LedgerPart part, Version version, const Status& status);

@@ -20,6 +20,7 @@
 #include "stores/paged/repair/checks.h"
 #include "stores/paged/repair/repair.h"
 #include "stores/paged/shard.h"
+#include "stores/paged/wide_block.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -29,13 +30,6 @@ constexpr std::size_t kUpdatesPerTask = 48;
 constexpr std::size_t kLookupsPerTask = 256;
 constexpr std::size_t kKeysPerTipRead = 1024;
 constexpr std::size_t kWideTasks = 4;
-// What a block holds in buckets for each key that it touches, or if it touches them all, for each
-// key of the state.
-constexpr std::uint64_t kBytesPerTouchedKey = 6 << 10;
-constexpr std::uint64_t kBytesPerRewrittenKey = 256;
-// A process has about this much beside its state for blocks, and at least the second.
-constexpr std::uint64_t kMemoryPerSpareByte = 3;
-constexpr std::uint64_t kLeastRoomBytes = 48 << 20;
 constexpr std::size_t kRecentCrowns = 64;
 constexpr std::uint64_t kMemoryPerMemoByte = 128;
 constexpr std::size_t kProofMemoBytes = 256 << 10;
@@ -184,11 +178,9 @@ class PagedState final : public State {
       update_count += updates.size();
       widest = std::max(widest, updates.size());
     }
-    // A block whose buckets do not fit goes through a few shards at a time, and leaves none behind.
     const bool too_wide = IsTooWide(widest);
-    const std::size_t threads = too_wide ? options_.memory_bytes / kMemoryPerSpareByte /
-                                               (widest / kShardCount * kBytesPerTouchedKey)
-                                         : update_count / kUpdatesPerTask;
+    const std::size_t threads =
+        too_wide ? WideBlockThreads(options_.memory_bytes, widest) : update_count / kUpdatesPerTask;
     std::vector<std::array<Subtree, kShardCount>> shard_roots(run.size());
     const Version end{Number(first) + run.size()};
     std::atomic_flag room_made;
@@ -321,11 +313,15 @@ class PagedState final : public State {
     TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
     TF_TRY(merkle_.log().DropBelow(frame.position));
     if (std::exchange(pruned_for_, floor_) != floor_) shards_to_prune_ = kShardCount;
-    for (bool worked = false; !worked && shards_to_prune_ > 0; --shards_to_prune_) {
+    for (bool worked = false; !worked && shards_to_prune_ > 0;) {
       const Result<bool> pruned = Prune(next_to_prune_);
-      TF_TRY(shards_[next_to_prune_]->Blame(pruned.status()));
-      worked = *pruned;
+      const Status status = shards_[next_to_prune_]->Blame(pruned.status());
+      // Damage may be there to stay, so its shard loses its turn.
+      if (status.code() != Code::kCorrupt) TF_TRY(status);
       next_to_prune_ = (next_to_prune_ + 1) % kShardCount;
+      --shards_to_prune_;
+      TF_TRY(status);
+      worked = *pruned;
     }
     return shards_to_prune_ == 0;
   }
@@ -354,7 +350,7 @@ class PagedState final : public State {
 
   void StartScrubAt(double share) override { scrubber_.StartAt(share); }
 
-  Result<std::vector<Progress>> Repair(const StateRepair& repair) override {
+  Result<StateRepaired> Repair(const StateRepair& repair) override {
     return RepairState(options_, repair);
   }
 
@@ -366,11 +362,8 @@ class PagedState final : public State {
   }
 
  private:
-  // Whether the buckets of so many keys, old and new, would take too much of the memory.
   bool IsTooWide(std::size_t keys) const {
-    const std::uint64_t bytes =
-        std::min(keys * kBytesPerTouchedKey, key_count() * kBytesPerRewrittenKey);
-    return bytes > std::max(options_.memory_bytes / 2, kLeastRoomBytes);
+    return paged::IsTooWide(options_.memory_bytes, keys, key_count());
   }
 
   Status Evacuate(std::size_t index) {

@@ -122,9 +122,7 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
   for (const Update& update : updates) {
     tops.push_back(update.key_hash.top());
     const std::size_t size_bytes = update.key.size() + (update.value ? update.value->size() : 0);
-    if (size_bytes > kLargestEntryBytes) {
-      return Error(Code::kInvalid, "a key and its value pass {} bytes", kLargestEntryBytes);
-    }
+    TF_TRY(CheckEntrySize(size_bytes));
     update_bytes += size_bytes + kLogBytesPerUpdate;
   }
   Located located = tree_.Locate(tops);

@@ -28,7 +28,7 @@ class LogStore : public Store {
 
   const std::string& name() const override { return log_.options().store; }
   Result<Found> Examine(const std::optional<Progress>& marked) override {
-    return log_.Examine(marked);
+    return log_.Examine(marked, floor_);
   }
   Status Cut(const std::optional<Progress>& keep) override { return log_.Cut(keep); }
   Status Flush(Version version) override { return log_.Flush(version); }
@@ -38,6 +38,8 @@ class LogStore : public Store {
 
  private:
   Log log_;
+  // A shard has none, because its log must reach further back, to its base.
+  const CommitPoint floor_;
 };
 
 // A log's frames in order, from one version on. For one thread.

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "stores/paged/format/files.h"
+#include "stores/state.h"
 #include "tallyfold/types.h"
 
 namespace tallyfold::paged {
@@ -32,8 +33,7 @@ struct BaseBlock {
   std::uint64_t length : 24;
 };
 
-// The largest key and value, together, that a block's length can describe.
-inline constexpr std::size_t kLargestEntryBytes = 15 << 20;
+static_assert(kLargestEntryBytes < 1 << 24, "A block's length must be able to describe an entry.");
 
 // Immutable. Any thread may call it.
 class Base {

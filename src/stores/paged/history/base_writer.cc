@@ -162,9 +162,7 @@ Status BaseWriter::Append(const Prefix& prefix, const EntryList& entries, bool s
     block.first_top = entries.key_hashes[next].top();
     block.offset = end_ + begin;
     for (; next < end; ++next) {
-      if (entries.keys[next].size() + entries.values[next].size() > kLargestEntryBytes) {
-        return Error(Code::kInvalid, "a key and its value pass {} bytes", kLargestEntryBytes);
-      }
+      TF_TRY(CheckEntrySize(entries.keys[next].size() + entries.values[next].size()));
       PutBytes(bytes, entries.keys[next]);
       PutBytes(bytes, entries.values[next]);
     }

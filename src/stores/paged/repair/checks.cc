@@ -38,6 +38,8 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
   switch (part_) {
     case Part::kLog:
       // The log before the base is about to go, and nothing reads it.
+      if (cursor_ == 0)
+        TF_TRY(shard_->Blame(shard_->log().CheckLabels(shard_->base()->log_position())));
       cursor_ = std::max(cursor_, shard_->base()->log_position());
       if (cursor_ >= log_end_) break;
       checked = ScrubLog(shard_->log(), cursor_, std::min(budget_bytes, log_end_ - cursor_));
@@ -94,25 +96,31 @@ Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
   State::ScrubStep step{.pass_ended = false};
   while (step.checked_bytes < budget_bytes && !step.pass_ended) {
     const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
-    std::uint64_t checked = 0;
-    if (shard_index_ < kShardCount) {
-      if (!shard_) shard_.emplace(*shards[shard_index_]);
-      TF_ASSIGN(checked, shard_->Step(left_bytes));
-      if (shard_->done()) {
-        shard_.reset();
-        ++shard_index_;
-      }
-    } else {
-      // The frames before the floor are about to go, and nothing reads them.
-      TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
-      merkle_position_ = std::max(merkle_position_, first.position);
-      TF_ASSIGN(checked, ScrubLog(merkle, merkle_position_, left_bytes));
-      step.pass_ended = checked == 0;
+    const bool in_merkle = shard_index_ == kShardCount;
+    if (!in_merkle && !shard_) shard_.emplace(*shards[shard_index_]);
+    const Result<std::uint64_t> checked =
+        in_merkle ? CheckMerkle(merkle, floor, left_bytes) : shard_->Step(left_bytes);
+    // Damage may be there to stay, so the scrub goes on with the next store.
+    if (checked.status().code() != Code::kCorrupt) TF_TRY(checked.status());
+    if (!checked.ok() || (in_merkle ? *checked == 0 : shard_->done())) {
+      shard_.reset();
+      merkle_position_ = 0;
+      shard_index_ = in_merkle ? 0 : shard_index_ + 1;
+      step.pass_ended = in_merkle;
     }
-    step.checked_bytes += checked;
+    TF_TRY(checked.status());
+    step.checked_bytes += *checked;
   }
-  if (step.pass_ended) shard_index_ = merkle_position_ = 0;
   return step;
+}
+
+Result<std::uint64_t> StateScrubber::CheckMerkle(const Log& merkle, Version floor,
+                                                 std::uint64_t budget_bytes) {
+  // The frames before the floor are about to go, and nothing reads them.
+  TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
+  if (merkle_position_ == 0) TF_TRY(merkle.CheckLabels(first.position));
+  merkle_position_ = std::max(merkle_position_, first.position);
+  return ScrubLog(merkle, merkle_position_, budget_bytes);
 }
 
 Result<Subtree> RecomputeRoot(Shard& shard, Version version, const std::atomic<bool>& interrupted) {

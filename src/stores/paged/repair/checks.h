@@ -44,6 +44,8 @@ class StateScrubber {
                                 std::uint64_t budget_bytes);
 
  private:
+  Result<std::uint64_t> CheckMerkle(const Log& merkle, Version floor, std::uint64_t budget_bytes);
+
   std::size_t shard_index_ = 0;
   std::optional<ShardScrubber> shard_;
   std::uint64_t merkle_position_ = 0;

@@ -8,7 +8,9 @@
 //   a block of a base        peers, for just those keys
 //   anything else            peers, for that shard at the floor, and then the write sets
 //
-// Every step leaves files that the next try can mend, and the result must give the certified root.
+// Nothing whole is dropped until all that replaces it has been read from this node's disk. A store
+// that cannot be mended so, and still reaches the commit point, is left as it is. Every step leaves
+// files that the next try can mend, and the result must give the certified root.
 
 #include "stores/paged/repair/repair.h"
 
@@ -18,26 +20,37 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <utility>
 
+#include "base/blocking_mutex.h"
 #include "base/check.h"
 #include "disk/files.h"
 #include "stores/paged/format/crown.h"
 #include "stores/paged/format/record.h"
+#include "stores/paged/repair/refetch.h"
 #include "stores/paged/shard.h"
+#include "stores/paged/wide_block.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kReadBytes = 1 << 20;
-// A shard is fetched in parts that start small, and grow or shrink to be near this size.
-constexpr std::size_t kFetchBytes = 4 << 20;
-constexpr std::size_t kFirstFetchBits = 20;
 constexpr std::uint64_t kSegmentsInLargeShard = 4;
 constexpr std::uint64_t kVersionsPerFlush = 64;
 
 bool IsDamage(const Status& status) {
   return status.code() == Code::kCorrupt || status.code() == Code::kPruned;
+}
+
+// Whether a failure says only that what would mend a store is not to be had now.
+bool LacksSource(const Status& status) {
+  return IsDamage(status) || status.code() == Code::kUnavailable ||
+         status.code() == Code::kDiskFull;
+}
+
+bool Reaches(const Store::Found& found) {
+  return found.standing == Store::Standing::kAtMarker || found.standing == Store::Standing::kAhead;
 }
 
 // Leaves the log readable as far as it goes.
@@ -78,59 +91,80 @@ Status FlushRemade(LogStore& store, Version version) {
 class Repairer {
  public:
   Repairer(const StateOptions& options, const StateRepair& repair)
-      : options_(options), repair_(repair), shards_(kShardCount) {}
+      : options_(options),
+        repair_(repair),
+        shards_(kShardCount),
+        write_sets_mutex_(*options.runtime),
+        read_after_(repair.version) {}
 
-  Result<std::vector<Progress>> Run() {
+  Result<StateRepaired> Run() {
     TF_TRY(MendShards());
     TF_ASSIGN(Progress merkle, MendMerkleLog(/*keep_frames=*/true));
     if (merkle != repair_.marked[0]) {
       TF_ASSIGN(merkle, MendMerkleLog(/*keep_frames=*/false));
     }
-    std::vector<Progress> ends{merkle};
-    for (const auto& shard : shards_) ends.push_back(*shard->log().tip());
-    return ends;
+    StateRepaired repaired{.ends = {merkle}};
+    for (const auto& shard : shards_) repaired.ends.push_back(*shard->log().tip());
+    std::ranges::remove_copy_if(left_, std::back_inserter(repaired.left), &Status::ok);
+    return repaired;
   }
 
  private:
   // Whole frames may still be of an abandoned block or another history. A log that ends as the
   // marker says has none. Any other is made again from the floor, and failing that from peers.
   Status MendShards() {
-    TF_TRY(MendUnsettled([&](std::size_t index) -> Status {
+    TF_TRY(MendUnsettled([&](std::size_t index, const Progress& end) -> Status {
       TF_ASSIGN(const bool spared, ResumeIfUnsuspected(index));
-      return spared ? Status() : Mend(index, repair_.marked[1 + index], repair_.version);
+      return spared ? Status() : Mend(index, end, repair_.version);
     }));
-    TF_TRY(MendUnsettled([&](std::size_t index) {
-      return Mend(index, *shards_[index]->log().tip(), repair_.floor);
-    }));
+    TF_TRY(MendUnsettled(
+        [&](std::size_t index, const Progress& end) { return Mend(index, end, repair_.floor); }));
     if (const Status roots = CheckRoots(); !IsDamage(roots)) return roots;
-    TF_TRY(MendUnsettled([&](std::size_t index) { return Refetch(index); }));
+    TF_TRY(MendUnsettled([&](std::size_t index, const Progress& /*end*/) { return Fetch(index); }));
     return CheckRoots();
   }
 
-  Status MendUnsettled(const std::function<Status(std::size_t)>& mend) {
-    TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
-      if (shards_[index] && shards_[index]->log().tip() == repair_.marked[1 + index])
-        return Status();
-      const Status mended = mend(index);
-      return shards_[index]->Blame(mended);
+  // `mend` is told where the shard's log should end.
+  Status MendUnsettled(const std::function<Status(std::size_t, const Progress&)>& mend) {
+    TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) -> Status {
+      const Progress& marked = repair_.marked[1 + index];
+      const Progress end = shards_[index] ? *shards_[index]->log().tip() : marked;
+      if (shards_[index] && end == marked) return {};
+      const Status mended = mend(index, end);
+      left_[index] = shards_[index]->Blame(mended);
+      if (!LacksSource(mended)) return left_[index];
+      TF_ASSIGN(const bool resumed, ResumeAt(index, end, Shard::Pages::kTrust));
+      return resumed ? Status() : left_[index];
     }));
     return CatchUp();
   }
 
-  Status CheckRoots() const {
+  Status CheckRoots() {
     for (const Version version : {repair_.floor, repair_.version}) {
-      std::array<Subtree, kShardCount> roots;
-      for (std::size_t i = 0; i < kShardCount; ++i) {
-        TF_ASSIGN(const Frame frame, shards_[i]->log().ReadVersion(version));
-        TF_ASSIGN(roots[i], RootIn(frame));
-      }
+      const Result<Crown> crown =
+          CrownOf([&](std::size_t index) { return shards_[index]->log().ReadVersion(version); });
+      // A shard that was left or spared may be damaged at the floor.
+      if (IsDamage(crown.status()) && version < repair_.version) continue;
+      TF_TRY(crown.status());
       TF_ASSIGN(const Hash wanted, repair_.root(version));
-      if (Crown(roots).root() != wanted) {
+      if (crown->root() != wanted) {
         return Error(Code::kCorrupt, "the repaired state does not give the root of version {}",
                      Number(version));
       }
     }
     return {};
+  }
+
+  // Notes the damage of a shard whose frame cannot be read.
+  Result<Crown> CrownOf(const std::function<Result<Frame>(std::size_t)>& frame_of) {
+    std::array<Subtree, kShardCount> roots;
+    for (std::size_t i = 0; i < kShardCount; ++i) {
+      const Result<Frame> frame = frame_of(i);
+      if (IsDamage(frame.status()) && left_[i].ok()) left_[i] = shards_[i]->Blame(frame.status());
+      TF_TRY(shards_[i]->Blame(frame.status()));
+      TF_ASSIGN(roots[i], RootIn(*frame));
+    }
+    return Crown(roots);
   }
 
   // A shard recovers only once, so each try starts from a new one.
@@ -139,27 +173,34 @@ class Repairer {
     return *shards_[index];
   }
 
+  // Recovers the shard as a start would. False if damage prevents that.
+  Result<bool> ResumeAt(std::size_t index, const Progress& end, Shard::Pages pages) {
+    Shard& shard = Reopen(index);
+    TF_ASSIGN(const Store::Found found, shard.Examine(end));
+    if (!Reaches(found)) return false;
+    TF_TRY(shard.Cut(end));
+    const Status resumed = shard.Resume(end.version, pages);
+    if (!IsDamage(resumed)) TF_TRY(resumed);
+    return resumed.ok();
+  }
+
   // Reading all of a large shard takes long, and the scrub will come to it anyway. So it is
   // searched only if the damage was met in it, and then only in its pages if it was met in those.
   Result<bool> ResumeIfUnsuspected(std::size_t index) {
     Shard& shard = Reopen(index);
-    const Progress& marked = repair_.marked[1 + index];
-    if (!repair_.met_at) return false;
-    const Location& met_at = *repair_.met_at;
-    const bool in_pages = shard.tree().pages().Holds(met_at.file);
-    const bool in_shard =
-        met_at.store == shard.name() || ParentOf(met_at.file) == shard.log().options().directory;
-    if (in_shard && !in_pages) return false;
-    TF_ASSIGN(const Store::Found found, shard.Examine(marked));
-    if (found.standing != Store::Standing::kAtMarker && found.standing != Store::Standing::kAhead) {
-      return false;
+    if (repair_.met_at.empty()) return false;
+    Shard::Pages pages = Shard::Pages::kTrust;
+    for (const Location& place : repair_.met_at) {
+      if (shard.tree().pages().Holds(place.file)) {
+        pages = Shard::Pages::kMend;
+      } else if (place.store == shard.name() ||
+                 ParentOf(place.file) == shard.log().options().directory) {
+        return false;
+      }
     }
-    TF_TRY(shard.Cut(marked));
-    Status resumed =
-        shard.Resume(marked.version, in_pages ? Shard::Pages::kMend : Shard::Pages::kTrust);
-    if (IsDamage(resumed)) return false;
-    TF_TRY(resumed);
-    return shard.disk_bytes() >= options_.tuning.segment_bytes * kSegmentsInLargeShard;
+    TF_ASSIGN(const bool resumed, ResumeAt(index, repair_.marked[1 + index], pages));
+    return resumed &&
+           shards_[index]->disk_bytes() >= options_.tuning.segment_bytes * kSegmentsInLargeShard;
   }
 
   // Leaves the shard whole, and resumed at some version from the floor up to `limit`. Its log
@@ -168,9 +209,21 @@ class Repairer {
     TF_TRY(Examine(Reopen(index), end));
     Status local = MendFromOwnFiles(index, limit);
     if (!IsDamage(local)) return local;
-    options_.runtime->Log(Severity::kWarning, fmt::format("fetching all of {}: {}",
-                                                          shards_[index]->name(), local.message()));
-    return Refetch(index);
+    return Fetch(index).During(local.message());
+  }
+
+  // Comes before anything is dropped that the write sets above `version` would have to bring back.
+  // It reads past damage, so that the engine learns of all of it at once.
+  Status CheckCanCatchUpFrom(Version version) {
+    const std::lock_guard lock(write_sets_mutex_);
+    for (; read_after_ > version; read_after_ = Previous(read_after_)) {
+      const Status read = repair_.write_sets(read_after_).status();
+      if (!IsDamage(read)) TF_TRY(read);
+      if (!read.ok() && !newest_unreadable_) newest_unreadable_.emplace(read_after_, read);
+    }
+    if (!newest_unreadable_ || newest_unreadable_->first <= version) return {};
+    return Error(Code::kCorrupt, "it cannot be made again without the write sets: {}",
+                 newest_unreadable_->second.message());
   }
 
   Status MendFromOwnFiles(std::size_t index, Version limit) {
@@ -183,6 +236,7 @@ class Repairer {
     if (version < repair_.floor) {
       return Error(Code::kCorrupt, "its log is damaged below the history floor");
     }
+    TF_TRY(CheckCanCatchUpFrom(version));
     if (!keep) return RestartLog(index, opened);
 
     Status resumed = ResumeAndCheck(index, *keep);
@@ -253,25 +307,14 @@ class Repairer {
     return base.RewriteBlock(index, entries);
   }
 
-  Status Refetch(std::size_t index) {
-    Shard& shard = Reopen(index);
-    Place part = Place::Of(shard.place().bits, kFirstFetchBits);
-    // Nothing is dropped until peers have shown that they can replace it.
-    TF_ASSIGN(EntryList entries, repair_.fetch(repair_.floor, PrefixOf(part)));
-    TF_TRY(shard.Cut(std::nullopt));
-    TF_TRY(shard.BeginLoad(repair_.floor).status());
-    while (true) {
-      TF_TRY(shard.LoadChunk(PrefixOf(part), entries));
-      if (part.last() == shard.place().last()) break;
-      part = NextPartToFetch(part, entries.keys.bytes().size() + entries.values.bytes().size());
-      TF_ASSIGN(entries, repair_.fetch(repair_.floor, PrefixOf(part)));
-    }
-    TF_TRY(shard.FinishLoad());
-    return FlushRemade(shard, repair_.floor);
-  }
-
-  static Prefix PrefixOf(const Place& place) {
-    return Prefix::Nth(place.bits >> (64 - place.depth), place.depth);
+  Status Fetch(std::size_t index) {
+    TF_TRY(CheckCanCatchUpFrom(repair_.floor));
+    options_.runtime->Log(Severity::kWarning, "fetching all of " + shards_[index]->name());
+    Status fetched = Refetch(Reopen(index), repair_);
+    // Chunks that were already on the disk may have been damaged, and are now gone.
+    if (fetched.code() == Code::kCorrupt) fetched = Refetch(Reopen(index), repair_);
+    TF_TRY(fetched);
+    return FlushRemade(*shards_[index], repair_.floor);
   }
 
   // Applies write sets to the shards that end before the marker's version.
@@ -283,22 +326,33 @@ class Repairer {
       TF_ASSIGN(const ByteList write_sets, repair_.write_sets(version));
       TF_ASSIGN(const std::vector<Update> updates, UpdatesOf(write_sets));
       const auto starts = ShardStarts(std::span(updates), &Update::key_hash);
-      TF_TRY(options_.workers->TryEach(kShardCount, [&](std::size_t index) {
+      std::uint64_t state_keys = updates.size();
+      for (const auto& shard : shards_) state_keys += shard->tree().summary().key_count;
+      const bool too_wide = IsTooWide(options_.memory_bytes, updates.size(), state_keys);
+      const auto apply = [&](std::size_t index) {
         Shard& shard = *shards_[index];
         if (shard.log().tip()->version >= version) return Status();
-        return shard.Blame(Reapply(shard, version, ShardPart(std::span(updates), starts, index)));
-      }));
+        const auto part = ShardPart(std::span(updates), starts, index);
+        return shard.Blame(Reapply(shard, version, part, too_wide));
+      };
+      const std::size_t threads =
+          too_wide ? WideBlockThreads(options_.memory_bytes, updates.size()) : kShardCount;
+      TF_TRY(options_.workers->TryEach(kShardCount, apply, threads));
     }
     return {};
   }
 
-  Status Reapply(Shard& shard, Version version, std::span<const Update> updates) const {
-    TF_TRY(shard.Apply(version, updates, version).status());
-    const bool checkpoint = shard.pressure().backlog >= 1;
+  Status Reapply(Shard& shard, Version version, std::span<const Update> updates,
+                 bool too_wide) const {
+    const auto old_buckets = too_wide ? Shard::OldBuckets::kDropped : Shard::OldBuckets::kKept;
+    TF_TRY(shard.Apply(version, updates, version, old_buckets).status());
+    const bool checkpoint = too_wide || shard.pressure().backlog >= 1;
     if (checkpoint || version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
       TF_TRY(FlushRemade(shard, version));
     }
-    return checkpoint ? shard.checkpoints().WriteWhole() : Status();
+    if (checkpoint) TF_TRY(shard.checkpoints().WriteWhole());
+    if (too_wide) shard.tree().EmptyCache();
+    return {};
   }
 
   Result<Progress> MendMerkleLog(bool keep_frames) {
@@ -310,42 +364,47 @@ class Repairer {
         keep_frames && floor.ok()) {
       TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked.version));
     }
+    const Version first = keep ? Next(keep->version) : repair_.floor;
+    if (const Status read = ForEachCrown(first, [](Version, const Crown&) { return Status(); });
+        !read.ok()) {
+      TF_ASSIGN(const Store::Found found, merkle.Examine(marked));
+      return IsDamage(read) && Reaches(found) ? Result<Progress>(marked) : read;
+    }
     TF_TRY(merkle.Cut(keep));
     TF_TRY(merkle.log().MendLabels());
-
-    const Version first = keep ? Next(keep->version) : repair_.floor;
-    std::deque<FrameStream> shard_frames;
-    for (const auto& shard : shards_) shard_frames.emplace_back(shard->log(), first);
-    for (Version version = first; version <= repair_.version; version = Next(version)) {
-      std::array<Subtree, kShardCount> roots;
-      for (std::size_t i = 0; i < kShardCount; ++i) {
-        TF_ASSIGN(const Frame frame, shard_frames[i].Next());
-        TF_ASSIGN(roots[i], RootIn(frame));
-      }
-      merkle.log().Stage(version, Crown(roots).Encode());
-      if (version == repair_.version || Number(version) % kVersionsPerFlush == 0) {
-        TF_TRY(FlushRemade(merkle, version));
-      }
-    }
+    TF_TRY(ForEachCrown(first, [&](Version version, const Crown& crown) {
+      merkle.log().Stage(version, crown.Encode());
+      const bool due = version == repair_.version || Number(version) % kVersionsPerFlush == 0;
+      return due ? FlushRemade(merkle, version) : Status();
+    }));
     return *merkle.log().tip();
+  }
+
+  // From the shards' frames, up to the marker's version.
+  Status ForEachCrown(Version first, const std::function<Status(Version, const Crown&)>& visit) {
+    std::deque<FrameStream> frames;
+    for (const auto& shard : shards_) frames.emplace_back(shard->log(), first);
+    for (Version version = first; version <= repair_.version; version = Next(version)) {
+      TF_ASSIGN(const Crown crown,
+                CrownOf([&](std::size_t index) { return frames[index].Next(); }));
+      TF_TRY(visit(version, crown));
+    }
+    return {};
   }
 
   const StateOptions& options_;
   const StateRepair& repair_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  std::array<Status, kShardCount> left_;  // Why each shard keeps some damage, if it does.
+
+  BlockingMutex write_sets_mutex_;
+  Version read_after_;  // Guarded by write_sets_mutex_. Those above it have been tried.
+  std::optional<std::pair<Version, Status>> newest_unreadable_;  // Guarded by write_sets_mutex_.
 };
 
 }  // namespace
 
-Place NextPartToFetch(const Place& fetched, std::size_t bytes) {
-  const std::size_t wanted_depth =
-      fetched.depth + std::bit_width(bytes / kFetchBytes) - (bytes < kFetchBytes / 2 ? 1 : 0);
-  const std::uint64_t start = fetched.last() + 1;
-  const std::size_t least_depth = 64 - std::countr_zero(start);
-  return Place::Of(start, std::clamp(wanted_depth, least_depth, kMaxBucketDepth));
-}
-
-Result<std::vector<Progress>> RepairState(const StateOptions& options, const StateRepair& repair) {
+Result<StateRepaired> RepairState(const StateOptions& options, const StateRepair& repair) {
   TF_CHECK(repair.marked.size() == 1 + kShardCount);
   return Repairer(options, repair).Run();
 }

@@ -1,0 +1,86 @@
+#include "stores/paged/repair/refetch.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/check.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// A shard is fetched in parts that start small, and grow or shrink to be near this size.
+constexpr std::size_t kFetchBytes = 4 << 20;
+constexpr std::size_t kFirstFetchBits = 20;
+
+Prefix PrefixOf(const Place& place) {
+  return Prefix::Nth(place.bits >> (64 - place.depth), place.depth);
+}
+
+// Completes the data file of a base at the floor.
+Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
+  TF_ASSIGN(const std::unique_ptr<BaseWriter> writer,
+            BaseWriter::Open(shard.base_files(), repair.floor));
+  std::map<std::uint64_t, Place> held;
+  for (const Prefix& chunk : writer->chunks()) {
+    if (chunk.length > kMaxBucketDepth) continue;
+    held.emplace(chunk.bits.top(), Place::Of(chunk.bits.top(), chunk.length));
+  }
+  for (Place part = Place::Of(shard.place().bits, kFirstFetchBits);;) {
+    std::size_t bytes = kFetchBytes;
+    if (const auto found = held.find(part.bits); found != held.end()) {
+      part = found->second;
+    } else {
+      TF_ASSIGN(const EntryList entries, repair.fetch(repair.floor, PrefixOf(part)));
+      TF_TRY(writer->Append(PrefixOf(part), entries, /*sync=*/true));
+      bytes = entries.keys.bytes().size() + entries.values.bytes().size();
+    }
+    if (part.last() == shard.place().last()) return {};
+    part = NextPartToFetch(part, bytes);
+  }
+}
+
+Status FetchBesideOlderBase(const Shard& shard, const StateRepair& repair) {
+  const auto remove_new_base = [&] {
+    return shard.base_files().data.RemoveIf(
+        [&](std::uint64_t version) { return version == Number(repair.floor); });
+  };
+  // Pruning may have left such a file, and does not sync its chunks one by one.
+  TF_TRY(remove_new_base());
+  Status fetched = FetchMissingParts(shard, repair);
+  if (!fetched.ok()) TF_TRY(remove_new_base());
+  return fetched;
+}
+
+}  // namespace
+
+Status Refetch(Shard& shard, const StateRepair& repair) {
+  TF_TRY(shard.disk().CreateDirectory(shard.log().options().directory));
+  TF_ASSIGN(const std::vector<std::uint64_t> bases, shard.base_files().index.List());
+  if (bases.empty()) {
+    TF_TRY(FetchMissingParts(shard, repair));
+  } else if (bases.back() < Number(repair.floor)) {
+    TF_TRY(FetchBesideOlderBase(shard, repair));
+  } else {
+    // The base in the way is of no use, but it stays until peers have shown that they have another.
+    const Place first = Place::Of(shard.place().bits, kFirstFetchBits);
+    TF_TRY(repair.fetch(repair.floor, PrefixOf(first)).status());
+    TF_TRY(shard.Cut(std::nullopt));
+    TF_TRY(FetchMissingParts(shard, repair));
+  }
+  TF_TRY(shard.base_files().index.RemoveAll());
+  TF_TRY(shard.BeginLoad(repair.floor).status());
+  return shard.FinishLoad();
+}
+
+Place NextPartToFetch(const Place& fetched, std::size_t bytes) {
+  const std::size_t wanted_depth =
+      fetched.depth + std::bit_width(bytes / kFetchBytes) - (bytes < kFetchBytes / 2 ? 1 : 0);
+  const std::uint64_t start = fetched.last() + 1;
+  const std::size_t least_depth = 64 - std::countr_zero(start);
+  return Place::Of(start, std::clamp(wanted_depth, least_depth, kMaxBucketDepth));
+}
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,24 @@
+#pragma once
+
+// Replacing a shard's base and log with its entries at the history floor, from peers.
+//
+// A base that is older than the floor may still serve the shard, so the new one is written beside
+// it, and nothing is dropped until every entry is on the disk.
+//
+//   stopped                        the next try
+//   while fetching                 finds the shard as it was, and fetches again
+//   once the old index is removed  takes up the chunks on the disk, and needs no peer for those
+
+#include <cstddef>
+
+#include "stores/paged/shard.h"
+
+namespace tallyfold::paged {
+
+// `shard` has not resumed. On success it has, with the floor's frame staged in an empty log.
+Status Refetch(Shard& shard, const StateRepair& repair);
+
+// A shard is fetched from left to right. This is the part after one that held so many bytes.
+Place NextPartToFetch(const Place& fetched, std::size_t bytes);
+
+}  // namespace tallyfold::paged

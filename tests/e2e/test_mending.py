@@ -1,0 +1,117 @@
+"""Damage that can be mended is mended, from whoever has what was lost, and within the bounds."""
+
+import shutil
+import signal
+
+from control_group import memory_group
+from harness import (
+    DENIED,
+    INVALID,
+    PATIENCE_SECONDS,
+    block_lines,
+    open_account,
+    spawn,
+    tallyfold,
+    wait_for,
+)
+from test_history import edit, resync
+from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
+from test_volumes import mount  # noqa: F401
+
+
+def flip_middle(path):
+    content = bytearray(path.read_bytes())
+    content[next(at for at in range(len(content) // 3, len(content)) if content[at])] ^= 1
+    path.write_bytes(content)
+
+
+def segments(cluster, name, store):
+    return sorted((data_of(cluster, name) / store).glob("*.log"))
+
+
+def test_the_only_node_mends_its_opening_state_from_the_genesis(make_cluster):
+    cluster = make_cluster("--records", 4000, validators=1)
+    open_accounts(cluster)
+    cluster.stop("v0")
+    flip_middle(data_of(cluster, "v0") / "state_03/base_000000")
+    cluster.start("v0")
+    wait_for(lambda: "was checked and mended" in cluster.log("v0"), "the repair")
+    cluster.wait_until_serving()
+    cluster.run("export")
+    assert "halted" not in cluster.log("v0")
+
+
+def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):
+    cluster = make_cluster("--allow-faults")
+    open_accounts(cluster)
+    pay_bob(cluster, 80)
+    cluster.converge()
+    wipe(cluster, "v3")
+    cluster.start("v3")
+    archive = data_of(cluster, "v3") / "archive"
+    wait_for(lambda: archive.exists() and floor_of(cluster, "v3") == 0, "v3 to fill in")
+    for name in ("v0", "v1", "v2"):
+        cluster.fault(name, "hold op=write path=/archive/")
+        resync(cluster, name)
+        wait_for(lambda name=name: floor_of(cluster, name) == 81, f"{name} to sync")
+        cluster.wait_for_state(name, "serving")
+    cluster.stop("v3")
+    shutil.rmtree(archive / "events")
+    cluster.start("v3")
+    cluster.wait_for_state("v3", "serving")
+    assert "versions 0 to 81" in resync(cluster, "v3", code=DENIED).stderr
+    assert list((archive / "transactions").glob("*.log"))
+
+
+def test_a_stop_does_not_wait_for_a_repair(make_cluster):
+    cluster = make_cluster(validators=1)
+    for block in range(20):
+        cluster.submit([[open_account(f"{block}-{i}", 1) for i in range(20_000)]])
+    cluster.stop("v0")
+    for path in data_of(cluster, "v0").glob("state_*/*.log"):
+        path.unlink()
+    marker = data_of(cluster, "v0") / "marker.0"
+    written = marker.stat().st_mtime_ns
+    node = spawn("node", "--config", cluster.directory / "v0/node.toml")
+    wait_for(lambda: marker.stat().st_mtime_ns != written, "the recovery to begin")
+    node.send_signal(signal.SIGTERM)
+    _, log = node.communicate(timeout=PATIENCE_SECONDS)
+    assert node.returncode == 0, log
+    assert "repaired" not in log
+    cluster.start("v0")
+    cluster.wait_until_serving()
+    assert cluster.balance("19-19999") == 1
+
+
+def test_a_repair_of_wide_blocks_stays_within_the_bound(make_cluster, cleanup):
+    group = cleanup.enter_context(memory_group(256 << 20))
+    cluster = make_cluster("--memory", "256MiB", validators=1)
+    cluster.stop("v0")
+    edit(cluster.directory / "v0/node.toml", r"^threads.*", "threads = 8")
+    cluster.start("v0")
+    for block in range(20):
+        keys = [[f"{block}-{t}-{i}" for i in range(1000)] for t in range(250)]
+        puts = [[{"key": key, "value": "AA=="} for key in some] for some in keys]
+        cluster.submit([[{"write": {"puts": some}} for some in puts]], "--as-blocks")
+    cluster.stop("v0")
+    for path in data_of(cluster, "v0").glob("state_*/*.log"):
+        path.unlink()
+    group.run("cluster", "start", "--dir", cluster.directory, "v0")
+    wait_for(lambda: cluster.nodes()["v0"]["state"] in ("serving", "down"), "the repair to end")
+    assert cluster.get("record", "19-249-999")["found"]
+
+
+def test_a_file_system_with_no_limit_is_not_full(mount, tmp_path):  # noqa: F811
+    (tmp_path / "volume").mkdir()
+    mount("-t", "tmpfs", "-o", "size=0", "tmpfs", tmp_path / "volume")
+    block = block_lines([[open_account("alice", 1)]])
+    assert (
+        '"version":1'
+        in tallyfold("replay", "--data", tmp_path / "volume/data", "-", input=block).stdout
+    )
+
+
+def test_a_key_of_very_many_parts_is_refused_with_its_line(tmp_path):
+    (tmp_path / "node.toml").write_text("\n" + "a." * 200_000 + "a = 1\n")
+    refused = tallyfold("config", "check", tmp_path / "node.toml", code=INVALID)
+    assert "line 2: a key has too many parts" in refused.stderr
