@@ -4,6 +4,7 @@ from tallyfold.client import Client
 from tallyfold.config import Endpoint, Genesis, Identity, Network, Validator
 from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran
 from tallyfold.errors import (
+    BlockedError,
     DeniedError,
     DivergedError,
     HaltedError,
@@ -36,6 +37,7 @@ from tallyfold.ledger import (
 
 __all__ = [
     "Block",
+    "BlockedError",
     "Client",
     "DeniedError",
     "DidNotRun",

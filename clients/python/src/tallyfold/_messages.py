@@ -1,6 +1,6 @@
 """Converts between the client's values and protobuf messages."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from tallyfold.errors import InvalidError, VerificationError
 from tallyfold.ledger import (
@@ -18,31 +18,66 @@ from tallyfold.ledger import (
 from tallyfold.v1 import confirmation_pb2
 from tallyfold.v1 import ledger_pb2 as pb
 
+_MAX_NAME_BYTES = 4 << 10
+_MAX_VALUE_BYTES = 4 << 20
 
-def check_unsigned(number: int | None, *, bits: int = 64) -> None:
-    if number is not None and (type(number) is not int or not 0 <= number < 2**bits):
+
+def check_unsigned(number: int, *, bits: int = 64) -> None:
+    if type(number) is not int or not 0 <= number < 2**bits:
         raise InvalidError(f"{number!r} is not an unsigned {bits}-bit integer")
+
+
+def check_version(version: int | None) -> None:
+    if version is not None:
+        check_unsigned(version)
+
+
+def check_name(name: str) -> str:
+    # Protobuf would leave a field unset for None, and take bytes for text.
+    if not isinstance(name, str):
+        raise InvalidError(f"a name is a str, not a {type(name).__name__}")
+    try:
+        size = len(name.encode())
+    except UnicodeEncodeError:
+        raise InvalidError(f"the name {name[:80]!r} is not UTF-8") from None
+    if not 0 < size <= _MAX_NAME_BYTES:
+        raise InvalidError("a name is empty" if size == 0 else "a name is longer than 4 KiB")
+    return name
+
+
+def _check_value(value: bytes) -> bytes:
+    if not isinstance(value, bytes | bytearray | memoryview):
+        raise InvalidError(f"a value is bytes, not a {type(value).__name__}")
+    if len(value := bytes(value)) > _MAX_VALUE_BYTES:
+        raise InvalidError("a value is longer than 4 MiB")
+    return value
 
 
 def to_transaction(operation: Operation) -> pb.Transaction:
     match operation:
         case Open(account, balance):
             check_unsigned(balance)
-            return pb.Transaction(open=pb.Open(account=account, balance=balance))
+            return pb.Transaction(open=pb.Open(account=check_name(account), balance=balance))
         case Transfer(source, target, amount):
             check_unsigned(amount)
-            return pb.Transaction(transfer={"from": source, "to": target, "amount": amount})
+            names = {"from": check_name(source), "to": check_name(target)}
+            return pb.Transaction(transfer={**names, "amount": amount})
         case Write(puts, deletes):
-            pairs = [pb.Write.Put(key=key, value=value) for key, value in puts.items()]
+            if not isinstance(puts, Mapping):
+                raise InvalidError(f"puts is a mapping, not a {type(puts).__name__}")
+            pairs = [
+                pb.Write.Put(key=check_name(key), value=_check_value(value))
+                for key, value in puts.items()
+            ]
             return pb.Transaction(write=pb.Write(puts=pairs, deletes=names_of(deletes)))
     raise InvalidError(f"a {type(operation).__name__} is not an Open, a Transfer or a Write")
 
 
 def names_of(names: Iterable[str]) -> list[str]:
     # A string is an iterable of strings too, and would pass for a list of its letters.
-    if isinstance(names, str):
-        raise InvalidError(f"expected a list of names, not the one string {names!r}")
-    return list(names)
+    if isinstance(names, str) or not isinstance(names, Iterable):
+        raise InvalidError(f"expected a list of names, not {names!r}")
+    return list(map(check_name, names))
 
 
 def from_header(header: confirmation_pb2.Header) -> Header:

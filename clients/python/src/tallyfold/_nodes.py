@@ -1,13 +1,17 @@
 """Connections to the nodes, and the choice of which to ask."""
 
+import enum
 import logging
 import math
+import os
 import queue
 import random
 import threading
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections import Counter
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -42,10 +46,16 @@ _LEAST_LATENESS_SECONDS = 0.1
 _FIRST_LATENESS_SECONDS = 0.5
 # More would only add to the load of a network that is slow everywhere.
 _MOST_ATTEMPTS_AT_ONCE = 4
+# After this many attempts in a row have run out of time, they may be crowding one thin link.
+_SILENCES_OF_A_CROWD = 2
 
 
 class SilenceError(errors.UnavailableError):
     """The time for one attempt ran out."""
+
+
+class TooSlowError(SilenceError):
+    """The time ran out at a node that is well and has the answer, so the answer needs more."""
 
 
 class TurnedAwayError(errors.UnavailableError):
@@ -66,8 +76,8 @@ _CAUSES: dict[str, type[errors.TallyfoldError]] = {
 }
 # After any other error, a submission may have been ordered.
 _WITHOUT_EFFECT = (errors.InvalidError, errors.DeniedError, TurnedAwayError)
-# Every honest node would say the same.
-_FINAL = (errors.InvalidError, errors.NotFoundError, errors.NotYetCommittedError)
+# Every honest node would say the same, so a second node's word is enough.
+_FINAL = (errors.InvalidError, errors.NotFoundError)
 # Another node may do better, but asking this one again will not.
 _REFUSALS = (
     errors.PrunedError,
@@ -76,6 +86,16 @@ _REFUSALS = (
     errors.HaltedError,
     errors.VerificationError,
 )
+# One node alone may keep old history, or list this client, so these say nothing of any other.
+_OWN_REFUSALS = (errors.PrunedError, errors.DeniedError)
+
+
+class Existence(enum.Enum):
+    """What is known of the version that a request needs, and so what `not_yet_committed` means."""
+
+    UNKNOWN = enum.auto()  # It is the answer.
+    CLAIMED = enum.auto()  # It is a refusal, since one node may commit before the others.
+    KNOWN = enum.auto()  # That node is behind.
 
 
 def _translate(error: grpc.RpcError) -> errors.TallyfoldError:
@@ -99,40 +119,58 @@ class Node:
 
     def __init__(self, endpoint: Endpoint, identity: Identity | None) -> None:
         self.name = endpoint.name or endpoint.address
-        credentials = grpc.ssl_channel_credentials(
+        self._credentials = grpc.ssl_channel_credentials(
             root_certificates=endpoint.certificate,
             private_key=identity.private_key if identity else None,
             certificate_chain=identity.certificate if identity else None,
         )
         # Naming the scheme keeps an address from choosing another, such as a Unix socket.
-        target = f"dns:///{endpoint.address}"
-        self._channel = grpc.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+        self._target = f"dns:///{endpoint.address}"
+        self._closed = False
+        # By process id. A forked process leaves its parent's alone, since it may be locked.
+        self._channels: dict[int, grpc.Channel] = {}
 
     def close(self) -> None:
-        self._channel.close()
+        self._closed = True
+        if (channel := self._channels.get(os.getpid())) is not None:
+            channel.close()
 
-    def call(self, method: str, request: Message, reply: type[Reply], seconds: float) -> Reply:
-        send: grpc.UnaryUnaryMultiCallable[bytes, Reply] = self._channel.unary_unary(
-            _SERVICE + method, response_deserializer=reply.FromString
-        )
+    @contextmanager
+    def _channel(self) -> Iterator[grpc.Channel]:
+        if (channel := self._channels.get(os.getpid())) is None:
+            made = grpc.secure_channel(self._target, self._credentials, _CHANNEL_OPTIONS)
+            channel = self._channels.setdefault(os.getpid(), made)
+        if self._closed:
+            channel.close()
+            raise TurnedAwayError("the client is closed")
         try:
-            return send(request.SerializeToString(), timeout=seconds)
+            yield channel
         except grpc.RpcError as error:
             raise _translate(error) from None
+        except ValueError:
+            if self._closed:
+                raise errors.UnavailableError("the client is closed") from None
+            raise
+
+    def call(self, method: str, request: Message, reply: type[Reply], seconds: float) -> Reply:
+        with self._channel() as channel:
+            send: grpc.UnaryUnaryMultiCallable[bytes, Reply] = channel.unary_unary(
+                _SERVICE + method, response_deserializer=reply.FromString
+            )
+            return send(request.SerializeToString(), timeout=seconds)
 
     def subscribe(
         self, request: pb.SubscribeRequest, seconds: float
     ) -> Generator[pb.VersionPart, None, None]:
-        send: grpc.UnaryStreamMultiCallable[bytes, pb.VersionPart] = self._channel.unary_stream(
-            _SERVICE + "Subscribe", response_deserializer=pb.VersionPart.FromString
-        )
-        parts = send(request.SerializeToString(), timeout=seconds)
-        try:
-            yield from parts
-        except grpc.RpcError as error:
-            raise _translate(error) from None
-        finally:
-            parts.cancel()
+        with self._channel() as channel:
+            send: grpc.UnaryStreamMultiCallable[bytes, pb.VersionPart] = channel.unary_stream(
+                _SERVICE + "Subscribe", response_deserializer=pb.VersionPart.FromString
+            )
+            parts = send(request.SerializeToString(), timeout=seconds)
+            try:
+                yield from parts
+            finally:
+                parts.cancel()
 
 
 @dataclass
@@ -156,6 +194,56 @@ class Doubt:
     """Counts the attempts at one request that may take effect. A refusal clears only its own."""
 
     attempts: int = 0
+    # What they have shown of the link, for when the request is sent again.
+    silences: int = 0
+    attempt_seconds: float = 0
+
+
+class _Failures:
+    """What each node last said to one request, and what follows from that."""
+
+    def __init__(self, node_count: int, version: Existence) -> None:
+        self.by_node: dict[Node, errors.TallyfoldError] = {}
+        self._node_count = node_count
+        self._version = version
+
+    def _of_kind(self, *kinds: type[errors.TallyfoldError]) -> list[errors.TallyfoldError]:
+        return [error for error in self.by_node.values() if isinstance(error, kinds)]
+
+    def _refusals(self) -> list[errors.TallyfoldError]:
+        if self._version is Existence.CLAIMED:
+            return self._of_kind(*_REFUSALS, errors.NotYetCommittedError)
+        return self._of_kind(*_REFUSALS)
+
+    def _most_telling(self) -> errors.TallyfoldError:
+        """A node that failed in another way may hold what the others have pruned or deny."""
+        refusals = self._refusals()
+        others = [error for error in refusals if not isinstance(error, _OWN_REFUSALS)]
+        kinds = Counter(map(type, others))
+        if others:
+            return max(others, key=lambda error: kinds[type(error)])
+        return (self._of_kind(errors.PrunedError) or refusals)[0]
+
+    def raise_if_final(self, *, round_is_over: bool) -> None:
+        final = self._of_kind(*_FINAL)
+        if len(final) >= (1 if round_is_over else 2):
+            raise final[0]
+        if self._version is Existence.UNKNOWN and (
+            too_new := self._of_kind(errors.NotYetCommittedError)
+        ):
+            raise too_new[0]
+        if len(self._refusals()) == self._node_count:
+            raise self._most_telling()
+
+    def give_up(self, seconds: float) -> errors.TallyfoldError:
+        if final := self._of_kind(*_FINAL):
+            return final[0]
+        if 2 * (len(self._refusals()) - len(self._of_kind(*_OWN_REFUSALS))) > self._node_count:
+            return self._most_telling()
+        # Those that did not refuse are the ones to look into.
+        said = sorted(self.by_node.items(), key=lambda item: isinstance(item[1], _REFUSALS))
+        shown = "; ".join(f"{node.name}: {error}" for node, error in said[:8])
+        return errors.UnavailableError(f"no answer in {seconds:g} s ({shown})")
 
 
 class _Attempts(Generic[T]):
@@ -200,7 +288,8 @@ class Nodes:
         self, nodes: Sequence[Node], timeout_seconds: float, attempt_seconds: float
     ) -> None:
         self.all = nodes
-        self._attempt_seconds = attempt_seconds
+        # However short the timeout, a silent node leaves time for others.
+        self._attempt_seconds = min(attempt_seconds, timeout_seconds / min(len(nodes), 3))
         self._timeout_seconds = timeout_seconds
         self._closed = False
         # Clients start at different nodes, which spreads them over the network.
@@ -221,51 +310,59 @@ class Nodes:
         for node in self.all:
             node.close()
 
-    def leave(self, node: Node) -> None:
+    def _leave(self, node: Node) -> None:
         self._slow_until[node] = time.monotonic() + _SLOW_FOR_SECONDS
+
+    def new_deadline(self) -> float:
+        return time.monotonic() + self._timeout_seconds
 
     def ask(
         self,
         attempt: Callable[[Node, float], T],
         *,
-        committed: bool = False,
+        version: Existence,
         work_seconds: float = 0,
         pace: Pace | None = None,
         doubt: Doubt | None = None,
+        deadline: float | None = None,
     ) -> T:
         """Calls attempt(node, seconds) on one node after another, until one succeeds.
 
-        `committed` says that the version asked for exists, so a node without it is only behind.
         `work_seconds` is allowed on top of the usual limits, for a request that is large.
         With `pace`, another node is asked as well, on another thread, whenever the answer is late.
-        `doubt` is for a submission.
+        `doubt` is for a submission, which gets one attempt's time however near the deadline is.
+        `deadline` is for a request that is only a part of its call.
         """
         start_at = time.monotonic()
-        deadline = start_at + self._timeout_seconds + work_seconds
-        attempt_seconds = self._attempt_seconds + work_seconds
+        deadline = self.new_deadline() if deadline is None else deadline
+        if doubt is not None:
+            deadline = max(deadline, start_at + self._attempt_seconds)
+        deadline += work_seconds
+        tries = doubt or Doubt()
+        tries.attempt_seconds = max(tries.attempt_seconds, self._attempt_seconds + work_seconds)
         pause_seconds = 0.02
-        failures: dict[str, errors.TallyfoldError] = {}
+        failures = _Failures(len(self.all), version)
         attempts = _Attempts(attempt, on_threads=pace is not None)
-        unsure = doubt or Doubt()
         to_ask = self._in_turn()
         while True:
             now = time.monotonic()
             if self._closed:
                 raise errors.UnavailableError("the client is closed")
             if now >= deadline and not attempts.began:
-                raise self._give_up(failures)
-            if now >= deadline or len(attempts.began) == _MOST_ATTEMPTS_AT_ONCE:
+                raise failures.give_up(self._timeout_seconds)
+            most = 1 if tries.silences >= _SILENCES_OF_A_CROWD else _MOST_ATTEMPTS_AT_ONCE
+            if now >= deadline or len(attempts.began) >= most:
                 start_at = math.inf
             elif now >= start_at and to_ask:
-                unsure.attempts += 1
-                attempts.start(to_ask.pop(0), min(attempt_seconds, deadline - now))
+                tries.attempts += 1
+                attempts.start(to_ask.pop(0), min(tries.attempt_seconds, deadline - now))
                 start_at = now + pace.lateness_seconds() + work_seconds if pace else math.inf
             elif now >= start_at:
                 if not attempts.began:
-                    self._raise_if_refused(failures, is_submission=doubt is not None)
+                    failures.raise_if_final(round_is_over=True)
                     # The nodes may simply be slow.
-                    if any(isinstance(error, SilenceError) for error in failures.values()):
-                        attempt_seconds *= 2
+                    if not pace and SilenceError in map(type, failures.by_node.values()):
+                        tries.attempt_seconds *= 2
                 to_ask = [node for node in self._in_turn() if node not in attempts.began]
                 start_at = now + pause_seconds * random.uniform(0.5, 1)
                 pause_seconds = min(2 * pause_seconds, 0.5)
@@ -277,34 +374,24 @@ class Nodes:
             try:
                 answer = result.result()
             except errors.TallyfoldError as error:
-                unsure.attempts -= isinstance(error, _WITHOUT_EFFECT)
-                behind = committed and isinstance(error, errors.NotYetCommittedError)
-                if isinstance(error, _FINAL) and not behind:
-                    raise
+                tries.attempts -= isinstance(error, _WITHOUT_EFFECT)
+                is_silence = isinstance(error, SilenceError)
+                tries.silences = tries.silences + 1 if is_silence else 0
+                used_it_all = is_silence and start_at - began > 0.75 * tries.attempt_seconds
+                if used_it_all and (pace or isinstance(error, TooSlowError)):
+                    tries.attempt_seconds *= 2
                 # An attempt that the deadline cut short says less than the one before it.
-                if start_at < deadline or node.name not in failures:
-                    failures[node.name] = error
+                if start_at < deadline or node not in failures.by_node:
+                    failures.by_node[node] = error
                 lied = isinstance(error, errors.VerificationError)
                 _log.log(logging.WARNING if lied else logging.INFO, "%s: %s", node.name, error)
-                self.leave(node)
+                failures.raise_if_final(round_is_over=False)
+                if not isinstance(error, _FINAL):
+                    self._leave(node)
                 continue
             self._current, self._slow_until[node] = node, 0.0
             for outrun in (other for other, at in attempts.began.items() if at < began):
-                self.leave(outrun)
+                self._leave(outrun)
             if pace:
                 pace.note(start_at - began)
             return answer
-
-    def _raise_if_refused(
-        self, failures: dict[str, errors.TallyfoldError], *, is_submission: bool
-    ) -> None:
-        refusals = [error for error in failures.values() if isinstance(error, _REFUSALS)]
-        # Only the payer's own node may list it, so a denial says nothing of a node that is away.
-        if is_submission and len(refusals) < len(self.all):
-            refusals = [error for error in refusals if not isinstance(error, errors.DeniedError)]
-        if 2 * len(refusals) > len(self.all):
-            raise refusals[0]
-
-    def _give_up(self, failures: dict[str, errors.TallyfoldError]) -> errors.UnavailableError:
-        shown = "; ".join(f"{name}: {error}" for name, error in list(failures.items())[:8])
-        return errors.UnavailableError(f"no answer in {self._timeout_seconds:g} s ({shown})")

@@ -9,7 +9,7 @@ from tallyfold._messages import from_header, from_outcome, from_receipt
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import verify_consistency
-from tallyfold.errors import NotYetCommittedError, VerificationError
+from tallyfold.errors import NotFoundError, NotYetCommittedError, VerificationError
 from tallyfold.ledger import Header, Receipt
 from tallyfold.state_proof import verify_state_proof
 from tallyfold.v1 import ledger_pb2 as pb
@@ -86,7 +86,10 @@ class Reads:
             raise NotYetCommittedError(f"sequence {sequence} of {client!r} is not known here")
         receipt = from_receipt(reply.receipt)
         if self.verifier is not None:
-            found = self.transaction(node, seconds, receipt.version, receipt.index)
+            try:
+                found = self.transaction(node, seconds, receipt.version, receipt.index)
+            except NotFoundError:
+                raise VerificationError("a receipt points at no transaction") from None
             check_receipt(receipt, client, sequence, found)
             if not receipt.outcome.uses_sequence:
                 raise VerificationError("a receipt points at a retry, not at the original")

@@ -7,6 +7,7 @@ V - 1 is pruned, the proof is V's own transactions. So a node can hide only chan
 
 import functools
 import itertools
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -42,9 +43,7 @@ def read_page(
     if page.first > last or any(a <= b for a, b in itertools.pairwise(versions)):
         raise VerificationError("a statement is out of order")
     page = Page(max(page.first, since), last, [change for change in changes if change[0] >= since])
-    if reads.verifier is not None:
-        _Audit(nodes, reads, key, node, seconds).check(page)
-    return page
+    return page if reads.verifier is None else _Audit(nodes, reads, key, node, seconds).prove(page)
 
 
 def _require(condition: bool, version: int) -> None:
@@ -63,7 +62,19 @@ class _Audit:
         self._seconds = seconds
         self._value_at = functools.cache(self._read_value)
 
-    def check(self, page: Page) -> None:
+    def prove(self, page: Page) -> Page:
+        """Returns the page, or its newer part if retention overtakes the rest meanwhile."""
+        proved = []
+        try:
+            for change in self._check(page):
+                proved.append(change)
+        except PrunedError:
+            if not proved:
+                raise
+            return Page(proved[-1][0], page.last, proved)
+        return page
+
+    def _check(self, page: Page) -> Iterator[tuple[int, bytes | None]]:
         top = page.last
         for version, stored in page.changes:
             _require(self._value_at(top) == stored == self._value_at(version), version)
@@ -72,6 +83,7 @@ class _Audit:
                 stored is not None and self._is_written_by(version)
             )
             _require(is_change, version)
+            yield version, stored
             top = version - 1
         # Only records are deleted, so any other key that is absent has no earlier changes.
         if top < page.first or (self._value_at(top) is None and not self._key.HasField("record")):

@@ -11,7 +11,7 @@ from dataclasses import asdict
 
 from tallyfold._coding import header_hash, header_leaf, transaction_leaf
 from tallyfold._messages import from_header
-from tallyfold._nodes import Node, Nodes, SilenceError
+from tallyfold._nodes import Existence, Node, Nodes, SilenceError, TooSlowError
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import Frontier
 from tallyfold.errors import DivergedError, TallyfoldError, VerificationError
@@ -35,11 +35,11 @@ class Stream:
         self._previous = start if isinstance(start, Header) else None
         self._version = start.version + 1 if isinstance(start, Header) else start
         self._last = last
-        # Whether the version before the next is known to exist. A node without it is then behind.
-        self.on_ledger = False
+        self._newest = -1  # By the word of the node that was last silent.
         self._received: list[pb.ExecutedTransaction] = []  # Of _version, so far.
         self._frontier: Frontier | None = None  # Of the version before it.
         self._parts: Generator[pb.VersionPart, None, None] | None = None
+        self._source: Node | None = None  # Of _parts.
         self._heard_anything = False  # From _parts.
 
     def close(self) -> None:
@@ -53,11 +53,13 @@ class Stream:
 
     def read(self) -> WholeVersion:
         """Returns the next version from any node, however long the ledger stays idle."""
-        while not (whole := self._nodes.ask(self._read_unless_silent, committed=self.on_ledger)):
-            pass
-        return whole
+        while True:
+            if whole := self._nodes.ask(self._read_unless_silent, version=Existence.CLAIMED):
+                return whole
 
     def read_from(self, node: Node, seconds: float) -> WholeVersion:
+        if node is not self._source:
+            self.close()
         if self._parts is None:
             request = pb.SubscribeRequest(
                 from_version=self._version if self._previous is None else None,
@@ -68,7 +70,7 @@ class Stream:
                 whole_transactions=True,
             )
             self._parts = node.subscribe(request, seconds)
-            self._heard_anything = False
+            self._source, self._heard_anything = node, False
         try:
             return self._assemble(self._parts)
         except TallyfoldError as error:
@@ -78,16 +80,21 @@ class Stream:
             raise
 
     def _read_unless_silent(self, node: Node, seconds: float) -> WholeVersion | None:
-        # A paused or lying node is as silent as an idle ledger. So every subscription runs out
-        # after a while. If it brought nothing, the node must answer a fresh read, and the next
-        # subscription goes to another.
+        # A paused node is as silent as an idle ledger, and so is a large part on a thin link. So
+        # every subscription runs out after a while. If it brought nothing, the node must answer a
+        # fresh read, which shows whether there was anything to bring.
         try:
             return self.read_from(node, seconds)
         except SilenceError:
-            if not self._heard_anything:
-                node.call("GetBatch", pb.GetBatchRequest(), pb.GetBatchReply, seconds)
-                self._nodes.leave(node)
-            return None
+            if self._heard_anything:
+                return None
+        was_due = self._version <= self._newest
+        self._newest = node.call(
+            "GetBatch", pb.GetBatchRequest(), pb.GetBatchReply, seconds
+        ).version
+        if was_due and self._version <= self._newest:
+            raise TooSlowError(f"version {self._version} did not arrive in time")
+        return None
 
     def _assemble(self, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
         for part in parts:
@@ -101,7 +108,7 @@ class Stream:
                 continue
             transactions = [*self._received, *part.transactions]
             header = self._check(part, transactions)
-            self._heard_anything = self.on_ledger = True
+            self._heard_anything = True
             self._previous = header
             self._received = []
             self._version += 1

@@ -1,39 +1,48 @@
-"""Numbers transactions, and sends them until their outcome is known.
+"""Numbers submissions, lets one go at a time, and gives each ending to the caller it belongs to.
 
-Sending again is safe because the ledger runs each of a client's sequence numbers once, and answers
-a retry with the original's receipt. Another sender under the same name could have made that receipt
-with an identical payment. So each request has a random id, and the node says whose receipt it is.
+- Only the caller whose submission is in doubt hears of a doubt. Any other is refused as blocked.
+- A submission keeps its ending, so whoever finishes it takes nothing from its owner.
+- A thread owns its submission until a call returns the ending to it. That is noted last, with no
+  call after it, because Python raises KeyboardInterrupt only at calls and in loops.
 """
 
-import os
 import secrets
 import threading
 import uuid
-import weakref
-from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
 from tallyfold import errors
-from tallyfold._messages import check_unsigned, from_receipt, to_transaction
-from tallyfold._nodes import Doubt, Node, Nodes, Pace
-from tallyfold._reads import Reads, as_number
-from tallyfold._receipts import ReplyCheck
-from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran
+from tallyfold._forks import renew_after_fork
+from tallyfold._messages import check_name, check_unsigned, to_transaction
+from tallyfold._nodes import Nodes
+from tallyfold._reads import Reads
+from tallyfold._submission import (
+    MAX_BYTES,
+    MAX_TRANSACTIONS,
+    Courier,
+    GapError,
+    Submission,
+    not_next,
+)
+from tallyfold._turns import Turns
+from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran, receipts_of
 from tallyfold.ledger import Operation, Receipt
 from tallyfold.v1 import ledger_pb2 as pb
 
-_MAX_TRANSACTIONS = 100_000
-_MAX_BYTES = 64 << 20
-_FULL_SUBMISSION_SECONDS = 20
+T = TypeVar("T")
 
 
-@dataclass
-class _Submission:
-    request: pb.SubmitRequest
-    # The caller chose its numbers, so an earlier process may have sent some of it.
-    may_repeat: bool
-    doubt: Doubt = field(default_factory=Doubt)
+def _random_name() -> str:
+    return f"python-{uuid.uuid4()}"
+
+
+class _Caller(threading.local):
+    # The submission whose ending this thread has yet to get.
+    own: Submission | None = None
+    # The submission that this thread's last one was refused for.
+    blocked_by: Submission | None = None
 
 
 class Submitter:
@@ -41,167 +50,144 @@ class Submitter:
 
     def __init__(self, nodes: Nodes, reads: Reads, name: str | None) -> None:
         self._nodes = nodes
-        self._reads = reads
+        self._courier = Courier(nodes, reads)
         self._chosen_name = name
-        self._read_pace, self._submit_pace = Pace(), Pace()
-        # The newest version that holds one of its transactions. Read without the lock.
-        self.acknowledged = 0
-        self.start_afresh()
-        _submitters.add(self)
+        renew_after_fork(self)
 
-    def start_afresh(self) -> None:
+    def _start_afresh(self) -> None:
         """A forked process is another sender, which must not go on with its parent's numbers."""
-        self.name = f"python-{uuid.uuid4()}" if self._chosen_name is None else self._chosen_name
-        self._lock = threading.Lock()
-        # Both guarded by _lock.
+        self.name = _random_name() if self._chosen_name is None else self._chosen_name
+        self._caller = _Caller()
+        self._turns = Turns()
+        # Both change only in a turn.
         self._next_sequence: int | None = None  # None until the ledger has been asked.
-        self._unsettled: _Submission | None = None
+        self._open: Submission | None = None  # Under way, or in doubt.
 
-    def submit(self, operations: Sequence[Operation], first_sequence: int | None) -> Ending:
-        with self._lock:
-            if self._unsettled is not None:
-                raise errors.UnsettledError("call settle() first: a submission is still open")
-            if not operations:
-                return Ran([])
-            try:
-                self._unsettled = self._prepare(operations, first_sequence)
-            except errors.TallyfoldError as error:
-                return DidNotRun(error)
-            return self._settle(self._unsettled)
+    @property
+    def acknowledged(self) -> int:
+        """The newest version that holds one of its transactions."""
+        return self._courier.acknowledged
 
-    def settle(self) -> Ending:
-        with self._lock:
-            return Ran([]) if self._unsettled is None else self._settle(self._unsettled)
+    def submit(
+        self,
+        operations: Sequence[Operation],
+        first_sequence: int | None,
+        present: Callable[[Ending], T],
+    ) -> T:
+        """Returns what `present` makes of the ending."""
+        deadline = self._nodes.new_deadline()
+        begin = partial(self._begin, operations, first_sequence, deadline)
+        try:
+            submission, ending = self._turns.take(deadline, begin)
+        except errors.TallyfoldError as error:
+            return present(DidNotRun(error))
+        return self._tell(submission, ending, present)
 
-    def _prepare(self, operations: Sequence[Operation], first_sequence: int | None) -> _Submission:
-        check_unsigned(first_sequence)
-        request = pb.SubmitRequest(transactions=map(to_transaction, operations))
+    def settle(self) -> list[Receipt]:
+        """Finishes this thread's submission. A thread with none may finish another's in its place,
+        unless it could take the receipts for those of a payment of its own."""
+        own, other = self._caller.own, self._open
+        if other is not None and other is not own and other.is_left_open:
+            if own.told if own is not None else other is self._caller.blocked_by:
+                raise self._blocked(other, "the submission in doubt is another thread's")
+            own = own or other
+        return [] if own is None else self._settle(own)
+
+    def _settle(self, submission: Submission) -> list[Receipt]:
+        deadline = self._nodes.new_deadline()
+        try:
+            ending = submission.ending or self._turns.take(
+                deadline, partial(self._finish, submission, deadline)
+            )
+        except errors.TallyfoldError as error:
+            ending = self._in_doubt(submission, error)
+        return self._tell(submission, ending, receipts_of)
+
+    def _tell(
+        self, submission: Submission | None, ending: Ending, present: Callable[[Ending], T]
+    ) -> T:
+        if submission is None or isinstance(ending, InDoubt):
+            return present(ending)
+        kept = None if self._caller.own is submission else self._caller.own
+        try:
+            answer = present(ending)
+        except errors.TallyfoldError:
+            submission.told, self._caller.own = True, kept
+            raise
+        submission.told, self._caller.own = True, kept
+        return answer
+
+    def _in_doubt(self, submission: Submission, cause: errors.TallyfoldError) -> InDoubt:
+        return InDoubt(cause, partial(self._settle, submission))
+
+    def _blocked(self, by: Submission, message: str) -> errors.BlockedError:
+        return errors.BlockedError(message, partial(self._settle, by))
+
+    def _begin(
+        self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
+    ) -> tuple[Submission | None, Ending]:
+        """Raises only if nothing was sent."""
+        own = self._caller.own
+        if own is not None and own.told:
+            self._caller.own = own = None
+        self._caller.blocked_by = earlier = own or self._open
+        if earlier is not None:
+            raise self._blocked(earlier, "nothing was sent: an earlier submission awaits settle()")
+        if not operations:
+            return None, Ran([])
+        submission = self._prepare(operations, first_sequence, deadline)
+        try:
+            self._caller.own = self._open = submission
+            return submission, self._finish(submission, deadline)
+        finally:
+            submission.is_left_open = submission.ending is None
+
+    def _prepare(
+        self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
+    ) -> Submission:
+        check_name(self.name)
+        request = pb.SubmitRequest(transactions=list(map(to_transaction, operations)))
         may_repeat = first_sequence is not None
         if first_sequence is None:
-            first_sequence = self._choose_sequence(len(operations))
+            first_sequence = self._choose_sequence(len(operations), deadline)
             request.request_id = 1 + secrets.randbits(63)
         else:
+            check_unsigned(first_sequence)
+            check_unsigned(first_sequence + len(operations) - 1)
             self._next_sequence = None  # The caller's numbers may be old ones.
         for sequence, transaction in enumerate(request.transactions, first_sequence):
             transaction.client = self.name
             transaction.sequence = sequence
-        if len(operations) > _MAX_TRANSACTIONS or request.ByteSize() > _MAX_BYTES:
+        if len(operations) > MAX_TRANSACTIONS or request.ByteSize() > MAX_BYTES:
             raise errors.InvalidError("a submission holds 100,000 operations or 64 MiB at most")
-        return _Submission(request, may_repeat)
+        return Submission(request, may_repeat)
 
-    def _choose_sequence(self, count: int) -> int:
+    def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
         expected, self._next_sequence = self._next_sequence, None
         following = expected
         if following is None or self._chosen_name is not None:
-            following = self._last_sequence() + 1
+            following = self._courier.last_sequence(self.name, deadline) + 1
         if expected not in (None, following):
-            raise self._not_next(expected, following, count)
+            raise not_next(self.name, expected, following, count)
         self._next_sequence = following
         return following
 
-    def _not_next(self, sequence: int | None, following: int, count: int) -> errors.SequenceError:
-        message = f"the next sequence of {self.name!r} is {following}, not {sequence}"
-        return errors.SequenceError(f"nothing was sent: {message}", [None] * count)
-
-    def _last_sequence(self) -> int:
-        def attempt(node: Node, seconds: float) -> int:
-            version, (stored,) = self._reads.values(node, seconds, [pb.Key(client=self.name)], None)
-            if version < self.acknowledged:
-                raise errors.VerificationError(f"a fresh read got the old version {version}")
-            return as_number(stored) or 0
-
-        return self._nodes.ask(attempt, committed=True, pace=self._read_pace)
-
-    def _settle(self, submission: _Submission) -> Ending:
-        ending: Ending
+    def _finish(self, submission: Submission, deadline: float) -> Ending:
+        if submission.ending is not None:
+            return submission.ending
+        if submission is not self._open:
+            return InDoubt(errors.InvalidError("only the process that sent it can settle it"))
         try:
-            ending = self._run(submission)
+            ending = self._courier.deliver(submission, deadline)
         except errors.TallyfoldError as error:
-            # Unless it is refused outright, one that may be a repeat is as unknown as it was.
-            is_refused = isinstance(error, errors.InvalidError | errors.DeniedError)
-            if submission.doubt.attempts > 0 or (submission.may_repeat and not is_refused):
-                return InDoubt(error)
-            ending = DidNotRun(error)
-        self._unsettled = None
-
-        if isinstance(ending, Ran):
-            versions = [receipt.version for receipt in ending.receipts if receipt is not None]
-            self.acknowledged = max([self.acknowledged, *versions])
-            if self._next_sequence is not None and len(versions) == len(ending.receipts):
-                self._next_sequence += len(versions)
-            else:
-                self._next_sequence = None
+            if not isinstance(error, GapError) or self._chosen_name or submission.may_repeat:
+                return self._in_doubt(submission, error)
+            # Nobody will fill a gap in a name that was left, so its attempts can never run.
+            self.name, ending = _random_name(), DidNotRun(error)
+        if isinstance(ending, Ran) and None not in ending.receipts and not submission.may_repeat:
+            self._next_sequence = submission.request.transactions[-1].sequence + 1
+        else:
+            self._next_sequence = None
+        submission.ending, self._open = ending, None
         return ending
-
-    def _run(self, submission: _Submission) -> Ran | DidNotRun:
-        transactions = submission.request.transactions
-        # What an attempt in doubt has begun can only be finished, so it is sent again whole.
-        if not submission.may_repeat or submission.doubt.attempts > 0:
-            return Ran(self._send(submission.request, submission.doubt))
-
-        first, following = transactions[0].sequence, self._last_sequence() + 1
-        if not 0 < first <= following:
-            return DidNotRun(self._not_next(first, following, len(transactions)))
-        # Numbers that are already used cannot run, so sending them alone only compares them.
-        used = following - first
-        receipts = self._send(pb.SubmitRequest(transactions=transactions[:used]), Doubt())
-        if None in receipts:
-            message = (
-                f"conflict: sequence {first + receipts.index(None)} of {self.name!r} was used for "
-                "another transaction, so nothing was run"
-            )
-            unsent = [None] * (len(transactions) - len(receipts))
-            return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
-        rest = pb.SubmitRequest(transactions=transactions[used:])
-        return Ran([*receipts, *self._send(rest, submission.doubt)])
-
-    def _send(self, request: pb.SubmitRequest, doubt: Doubt) -> list[Receipt | None]:
-        if not request.transactions:
-            return []
-        # Giving up on a large submission too soon would send all of it to every node in turn.
-        fullness = request.ByteSize() / _MAX_BYTES + len(request.transactions) / _MAX_TRANSACTIONS
-        return self._nodes.ask(
-            partial(self._attempt, request),
-            committed=True,
-            work_seconds=fullness * _FULL_SUBMISSION_SECONDS,
-            pace=self._submit_pace,
-            doubt=doubt,
-        )
-
-    def _attempt(
-        self, request: pb.SubmitRequest, node: Node, seconds: float
-    ) -> list[Receipt | None]:
-        reply = node.call("Submit", request, pb.SubmitReply, seconds)
-        if len(reply.receipts) != len(request.transactions):
-            raise errors.VerificationError("a submission got the wrong number of receipts")
-        if self._reads.verifier is not None:
-            # From here on, no error may pass for a refusal of the submission.
-            try:
-                ReplyCheck(self._reads.verifier, node, seconds).check(request, reply)
-            except (errors.NotFoundError, errors.InvalidError):
-                raise errors.VerificationError("a receipt points at no transaction") from None
-            except (errors.DeniedError, errors.UnavailableError) as error:
-                raise errors.UnavailableError(f"checking the receipts: {error}") from None
-        return list(map(_receipt_if_ran, reply.receipts))
-
-
-def _receipt_if_ran(claimed: pb.Receipt) -> Receipt | None:
-    if claimed.outcome == pb.OUTCOME_CONFLICT or claimed.origin == pb.Receipt.ORIGIN_OTHER_REQUEST:
-        return None
-    receipt = from_receipt(claimed)
-    if claimed.replayed and claimed.origin != pb.Receipt.ORIGIN_THIS_REQUEST:
-        receipt = replace(receipt, replayed=True)
-    return receipt if receipt.outcome.uses_sequence else None
-
-
-_submitters: weakref.WeakSet[Submitter] = weakref.WeakSet()
-
-
-def _after_fork() -> None:
-    for submitter in _submitters:
-        submitter.start_afresh()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_after_fork)

@@ -6,8 +6,9 @@ from contextlib import closing
 from functools import partial
 from typing import Self, TypeVar
 
-from tallyfold._messages import check_unsigned, from_executed, names_of
-from tallyfold._nodes import Node, Nodes, ask_each
+from tallyfold._forks import renew_after_fork
+from tallyfold._messages import check_name, check_unsigned, check_version, from_executed, names_of
+from tallyfold._nodes import Existence, Node, Nodes, ask_each
 from tallyfold._reads import Reads, as_number, as_record
 from tallyfold._statement import read_page
 from tallyfold._stream import Stream
@@ -69,16 +70,20 @@ class Client:
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
         self._attempt_seconds = attempt_seconds
-        self._lock = threading.Lock()
-        self._newest_seen = 0  # By a fresh read. Changes under _lock.
+        # By a fresh read, and by a stream. Both change under _lock.
+        self._newest_seen = self._newest_streamed = 0
         self._reads = Reads(Verifier(network.genesis) if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, name)
+        renew_after_fork(self)
+
+    def _start_afresh(self) -> None:
+        self._lock = threading.Lock()
 
     @property
     def name(self) -> str:
-        """What its transactions are numbered under. After a fork, a default name is a new one."""
+        """What its transactions are numbered under. A default name changes after a fork."""
         return self._submitter.name
 
     def close(self) -> None:
@@ -100,15 +105,16 @@ class Client:
         A program that must survive its own crash chooses `first_sequence` itself, and after a
         restart submits the same operations under the same numbers.
         """
-        return receipts_of(self.send(operations, first_sequence=first_sequence))
+        return self._submitter.submit(list(operations), first_sequence, receipts_of)
 
     def send(self, operations: Iterable[Operation], *, first_sequence: int | None = None) -> Ending:
         """As `submit`, but returns how the submission ended: `Ran`, `DidNotRun` or `InDoubt`."""
-        return self._submitter.submit(list(operations), first_sequence)
+        return self._submitter.submit(list(operations), first_sequence, lambda ending: ending)
 
     def settle(self) -> list[Receipt]:
-        """Finishes a submission that is in doubt, and returns its receipts."""
-        return receipts_of(self._submitter.settle())
+        """Finishes this thread's submission that is in doubt or was interrupted, and returns its
+        receipts. Tasks that share threads call `settle` on the error or the `InDoubt` instead."""
+        return self._submitter.settle()
 
     def open(self, account: str, balance: int = 0) -> Receipt:
         return self.submit([Open(account, balance)])[0]
@@ -168,14 +174,14 @@ class Client:
 
         It ends only at `since`. Where no node keeps the history before that, it raises PrunedError.
         """
-        for changed, stored in self._changes(pb.Key(account=account), version, since):
+        for changed, stored in self._changes(pb.Key(account=check_name(account)), version, since):
             yield Versioned(changed, as_number(stored))
 
     def record_history(
         self, key: str, *, version: int | None = None, since: int = 0
     ) -> Iterator[Versioned[bytes]]:
         """As `statement`, for a record."""
-        for changed, stored in self._changes(pb.Key(record=key), version, since):
+        for changed, stored in self._changes(pb.Key(record=check_name(key)), version, since):
             yield Versioned(changed, as_record(stored))
 
     # Reading the history.
@@ -191,12 +197,15 @@ class Client:
         """Returns a later header, having checked that its history begins with that of `older`."""
         newer = self.header().version if version is None else version
         if version is None and newer < older.version:
-            raise NotYetCommittedError(f"version {older.version} is above the newest, {newer}")
+            # One node may have committed it before a quorum has.
+            read = partial(self._reads.extension, older=older, version=older.version)
+            return self._nodes.ask(read, version=Existence.CLAIMED)
         return self._ask_at(
             newer, lambda node, seconds: self._reads.extension(node, seconds, older, newer)
         )
 
     def transaction(self, version: int, index: int) -> Transaction:
+        check_unsigned(version)
         check_unsigned(index, bits=32)
         executed = self._ask_at(
             version, lambda node, seconds: self._reads.transaction(node, seconds, version, index)
@@ -211,10 +220,11 @@ class Client:
             return None
         return self._nodes.ask(
             lambda node, seconds: self._reads.receipt(node, seconds, client, sequence),
-            committed=True,
+            version=Existence.KNOWN,
         )
 
     def block(self, version: int) -> Block:
+        check_unsigned(version)
         self.header(version)  # Raises if the version is not committed, where a stream would wait.
         (block,) = self.blocks(version, version)
         return block
@@ -228,8 +238,8 @@ class Client:
         To resume, give the header of the last block handled as `after`. If the ledger does not
         continue that header, as after a restore, it raises DivergedError or NotYetCommittedError.
         """
-        check_unsigned(first)
-        check_unsigned(last)
+        check_version(first)
+        check_version(last)
         if first is not None and after is not None:
             raise InvalidError("give either the first version or the header before it")
         return self._blocks((after or self.header()) if first is None else first, last)
@@ -239,14 +249,19 @@ class Client:
         return ask_each(self._status_of, self._nodes.all)
 
     def _ask_at(self, version: int | None, attempt: Callable[[Node, float], T]) -> T:
-        check_unsigned(version)
+        check_version(version)
+        if version is None:
+            return self._nodes.ask(attempt, version=Existence.KNOWN)
         try:
-            return self._nodes.ask(attempt, committed=version is None)
+            return self._nodes.ask(attempt, version=Existence.UNKNOWN)
         except NotYetCommittedError:
             # That node may only be behind the others.
-            if version is None or version > self.header().version:
+            is_committed = version <= self.header().version
+            if not is_committed and version > self._newest_streamed:
                 raise
-        return self._nodes.ask(attempt, committed=True)
+        return self._nodes.ask(
+            attempt, version=Existence.KNOWN if is_committed else Existence.CLAIMED
+        )
 
     def _read_at(
         self,
@@ -287,7 +302,7 @@ class Client:
     def _changes(
         self, key: pb.Key, version: int | None, since: int
     ) -> Iterator[tuple[int, bytes | None]]:
-        check_unsigned(version)
+        check_version(version)
         check_unsigned(since)
         last = newest = self.header().version if version is None else version
         read = partial(read_page, self._nodes, self._reads, key, since)
@@ -306,9 +321,10 @@ class Client:
 
     def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:
         with closing(Stream(self._nodes, self._reads.verifier, start, last)) as stream:
-            stream.on_ledger = isinstance(start, Header) and start.version <= self._newest_seen
             while not stream.ended:
                 header, executed = stream.read()
+                with self._lock:
+                    self._newest_streamed = max(self._newest_streamed, header.version)
                 transactions = (
                     from_executed(header.version, *item) for item in enumerate(executed)
                 )

@@ -1,7 +1,8 @@
 """The three ways in which a submission ends."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Self
 
 from tallyfold.errors import SequenceError, TallyfoldError, UnsettledError
 from tallyfold.ledger import Receipt
@@ -25,9 +26,20 @@ class DidNotRun:
 
 @dataclass(frozen=True, slots=True)
 class InDoubt:
-    """The submission may have run, or may yet. `Client.settle` finds out."""
+    """The submission may have run, or may yet. `settle` finds out."""
 
     cause: TallyfoldError
+    _settle: Callable[[], list[Receipt]] | None = field(default=None, compare=False, repr=False)
+
+    def __reduce__(self) -> tuple[type[Self], tuple[TallyfoldError]]:
+        return type(self), (self.cause,)
+
+    def settle(self) -> list[Receipt]:
+        """Finishes this submission, from any thread, and returns its receipts."""
+        return self._as_error().settle()
+
+    def _as_error(self) -> UnsettledError:
+        return UnsettledError(f"the outcome is not known: {self.cause}", self._settle)
 
 
 Ending = Ran | DidNotRun | InDoubt
@@ -38,7 +50,7 @@ def receipts_of(ending: Ending) -> list[Receipt]:
     if isinstance(ending, DidNotRun):
         raise ending.cause
     if isinstance(ending, InDoubt):
-        raise UnsettledError(f"the outcome is not known: {ending.cause}") from ending.cause
+        raise ending._as_error() from ending.cause
     receipts = [receipt for receipt in ending.receipts if receipt is not None]
     if len(receipts) < len(ending.receipts):
         first = ending.receipts.index(None) + 1

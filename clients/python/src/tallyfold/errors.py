@@ -1,8 +1,12 @@
 """What can go wrong. A transaction that fails, or a key that is absent, is an answer instead."""
 
-from collections.abc import Sequence
+from __future__ import annotations
 
-from tallyfold.ledger import Receipt
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Self
+
+if TYPE_CHECKING:
+    from tallyfold.ledger import Receipt
 
 
 class TallyfoldError(Exception):
@@ -45,8 +49,27 @@ class VerificationError(TallyfoldError):
     """An answer does not follow from the genesis file."""
 
 
-class UnsettledError(TallyfoldError):
-    """A submission may or may not have taken effect. `Client.settle` finds out."""
+class _AboutADoubt(TallyfoldError):
+    def __init__(self, message: str, settle: Callable[[], list[Receipt]] | None = None) -> None:
+        super().__init__(message)
+        self._settle = settle
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str]]:
+        return type(self), (str(self),)
+
+    def settle(self) -> list[Receipt]:
+        """Finishes the submission that is in doubt, from any thread, and returns its receipts."""
+        if self._settle is None:
+            raise UnsettledError("only the process that sent a submission can settle it")
+        return self._settle()
+
+
+class UnsettledError(_AboutADoubt):
+    """The caller's submission may or may not have taken effect. `settle` finds out."""
+
+
+class BlockedError(_AboutADoubt):
+    """Nothing was sent, because an earlier submission is in doubt. `settle` finishes that one."""
 
 
 class SequenceError(TallyfoldError):
@@ -56,3 +79,6 @@ class SequenceError(TallyfoldError):
         super().__init__(message)
         # One for each submitted operation. None marks those that did not run.
         self.receipts = receipts
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str, Sequence[Receipt | None]]]:
+        return type(self), (str(self), self.receipts)

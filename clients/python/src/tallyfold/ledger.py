@@ -6,6 +6,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Self, TypeVar
 
+from tallyfold.errors import InvalidError
+
 T = TypeVar("T")
 
 _HEADER = struct.Struct(">32s32sQ32s32s32s32sQ")
@@ -120,13 +122,13 @@ class Header:
         after = (self.parent, self.block, self.state_root, self.accumulator_root)
         # `struct` would pad or cut a hash of the wrong length, so two headers had one encoding.
         if any(len(digest) != 32 for digest in before + after):
-            raise ValueError("a header's hashes are 32 bytes each")
+            raise InvalidError("a header's hashes are 32 bytes each")
         return _HEADER.pack(*before, self.version, *after, self.accumulator_size)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         if len(data) != _HEADER.size:
-            raise ValueError(f"a header is {_HEADER.size} bytes, not {len(data)}")
+            raise InvalidError(f"a header is {_HEADER.size} bytes, not {len(data)}")
         return cls(*_HEADER.unpack(data))
 
 

@@ -1,0 +1,202 @@
+"""Sends one numbered submission until its outcome is known.
+
+Sending again is safe because the ledger runs each of a client's sequence numbers once, and answers
+a retry with the original's receipt. Another sender under the same name could have made that receipt
+with an identical payment. So each request has a random id, and the node says whose receipt it is.
+
+An attempt that is in doubt cannot be called back, and no refusal shows that it will not run. To
+give it up, the client uses up its numbers with writes of nothing.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from functools import partial
+
+from tallyfold import errors
+from tallyfold._messages import from_receipt
+from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
+from tallyfold._reads import Reads, as_number
+from tallyfold._receipts import ReplyCheck
+from tallyfold.endings import DidNotRun, Ran
+from tallyfold.ledger import Receipt
+from tallyfold.v1 import ledger_pb2 as pb
+
+MAX_TRANSACTIONS = 100_000
+MAX_BYTES = 64 << 20
+_FULL_SUBMISSION_SECONDS = 20
+# Within every network's limit on a block.
+_BLANKS_PER_REQUEST = 1000
+
+
+class GapError(errors.SequenceError):
+    """The ledger has gone back to before the number that a request follows."""
+
+
+@dataclass(eq=False)
+class Submission:
+    request: pb.SubmitRequest
+    # The caller chose its numbers, so an earlier process may have sent some of it.
+    may_repeat: bool
+    doubt: Doubt = field(default_factory=Doubt)
+    # Whether the call that began it has ended without an ending.
+    is_left_open: bool = False
+    ending: Ran | DidNotRun | None = None
+    # Whether a call has returned that ending.
+    told: bool = False
+
+
+def not_next(name: str, sequence: int | None, following: int, count: int) -> errors.SequenceError:
+    message = f"the next sequence of {name!r} is {following}, not {sequence}"
+    return errors.SequenceError(f"nothing was sent: {message}", [None] * count)
+
+
+class Courier:
+    """One thread at a time may call it. Any may read `acknowledged`."""
+
+    def __init__(self, nodes: Nodes, reads: Reads) -> None:
+        self._nodes = nodes
+        self._reads = reads
+        self._read_pace, self._submit_pace = Pace(), Pace()
+        # The newest version that holds one of its transactions.
+        self.acknowledged = 0
+        # The newest version at which it has read a last sequence.
+        self._looked_at = 0
+
+    def last_sequence(self, name: str, deadline: float) -> int:
+        version, last = self._nodes.ask(
+            partial(self._read_sequence, name),
+            version=Existence.KNOWN,
+            pace=self._read_pace,
+            deadline=deadline,
+        )
+        self._looked_at = max(self._looked_at, version)
+        return last
+
+    def deliver(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
+        """Raises if the outcome is not known. It may then be called again."""
+        if submission.may_repeat:
+            return self._deliver_repeat(submission, deadline)
+        return self._deliver_new(submission.request, submission.doubt, deadline)
+
+    def _deliver_new(
+        self, request: pb.SubmitRequest, doubt: Doubt, deadline: float
+    ) -> Ran | DidNotRun:
+        try:
+            return Ran(self._send(request, doubt, deadline))
+        except errors.TallyfoldError as error:
+            if doubt.attempts == 0 or (
+                isinstance(error, errors.InvalidError)
+                and self._use_up(request.transactions, deadline)
+            ):
+                return DidNotRun(error)
+            raise
+
+    def _deliver_repeat(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
+        transactions, doubt = submission.request.transactions, submission.doubt
+        name, first = transactions[0].client, transactions[0].sequence
+        following = self.last_sequence(name, deadline) + 1
+        if not 0 < first <= following:
+            if doubt.attempts > 0:
+                raise errors.DivergedError(f"the next sequence of {name!r} fell to {following}")
+            return DidNotRun(not_next(name, first, following, len(transactions)))
+
+        # Numbers that are already used cannot run, so sending them alone only compares them.
+        used, rest = transactions[: following - first], transactions[following - first :]
+        receipts = self._send(pb.SubmitRequest(transactions=used), Doubt(), deadline)
+        unsent: list[Receipt | None] = [None] * len(rest)
+        if None in receipts:
+            if doubt.attempts > 0:
+                self._use_up(rest, deadline)
+                return Ran(self._send(submission.request, doubt, deadline))
+            message = (
+                f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "
+                "another transaction, so nothing was run"
+            )
+            return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
+
+        ending = self._deliver_new(pb.SubmitRequest(transactions=rest), doubt, deadline)
+        if isinstance(ending, Ran):
+            return Ran([*receipts, *ending.receipts])
+        # Unless it is refused outright, what an earlier process sent is as unknown as it was.
+        if not isinstance(ending.cause, errors.InvalidError | errors.DeniedError):
+            raise ending.cause
+        if not receipts:
+            return ending
+        message = f"the first {len(receipts)} had run, and the rest were refused: {ending.cause}"
+        return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
+
+    def _use_up(self, transactions: Sequence[pb.Transaction], deadline: float) -> bool:
+        """Leaves none of their numbers free. Returns whether writes of nothing took them all."""
+        receipts: list[Receipt | None] = []
+        for start in range(0, len(transactions), _BLANKS_PER_REQUEST):
+            blanks = [
+                pb.Transaction(write=pb.Write(), client=each.client, sequence=each.sequence)
+                for each in transactions[start : start + _BLANKS_PER_REQUEST]
+            ]
+            receipts += self._send(pb.SubmitRequest(transactions=blanks), Doubt(), deadline)
+        return None not in receipts
+
+    def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
+        version, (stored,) = self._reads.values(node, seconds, [pb.Key(client=name)], None)
+        if version < self.acknowledged:
+            raise errors.VerificationError(f"a fresh read got the old version {version}")
+        return version, as_number(stored) or 0
+
+    def _send(
+        self, request: pb.SubmitRequest, doubt: Doubt, deadline: float
+    ) -> list[Receipt | None]:
+        if not request.transactions:
+            return []
+        # Giving up on a large submission too soon would send all of it to every node in turn.
+        fullness = request.ByteSize() / MAX_BYTES + len(request.transactions) / MAX_TRANSACTIONS
+        claimed = self._nodes.ask(
+            partial(self._attempt, request),
+            version=Existence.KNOWN,
+            work_seconds=fullness * _FULL_SUBMISSION_SECONDS,
+            pace=self._submit_pace,
+            doubt=doubt,
+            deadline=deadline,
+        )
+        if claimed[0].outcome == pb.OUTCOME_OUT_OF_ORDER:
+            doubt.attempts -= 1  # Any other attempt may still run, once the gap is filled.
+            first = request.transactions[0]
+            message = f"the ledger went back to before sequence {first.sequence - 1}"
+            raise GapError(f"{message} of {first.client!r}", [None] * len(claimed))
+        receipts = list(map(_receipt_if_ran, claimed))
+        versions = [receipt.version for receipt in receipts if receipt is not None]
+        self.acknowledged = max([self.acknowledged, *versions])
+        return receipts
+
+    def _attempt(self, request: pb.SubmitRequest, node: Node, seconds: float) -> list[pb.Receipt]:
+        reply = node.call("Submit", request, pb.SubmitReply, seconds)
+        if len(reply.receipts) != len(request.transactions):
+            raise errors.VerificationError("a submission got the wrong number of receipts")
+        if self._reads.verifier is not None:
+            # From here on, no error may pass for a refusal of the submission.
+            try:
+                ReplyCheck(self._reads.verifier, node, seconds).check(request, reply)
+                if any(receipt.outcome == pb.OUTCOME_OUT_OF_ORDER for receipt in reply.receipts):
+                    self._check_gap_before(request.transactions[0], node, seconds)
+            except (errors.NotFoundError, errors.InvalidError):
+                raise errors.VerificationError("a receipt points at no transaction") from None
+            except SilenceError:
+                raise
+            except (errors.DeniedError, errors.UnavailableError) as error:
+                raise errors.UnavailableError(f"checking the receipts: {error}") from None
+        return list(reply.receipts)
+
+    def _check_gap_before(self, first: pb.Transaction, node: Node, seconds: float) -> None:
+        """A request follows a number that was proved used, so it is out of order only if the
+        ledger has gone back. Otherwise the record is of a copy that a node sent out of turn."""
+        version, last = self._read_sequence(first.client, node, seconds)
+        if version < self._looked_at or first.sequence <= last + 1:
+            raise errors.VerificationError("a transaction that was in order is called out of order")
+
+
+def _receipt_if_ran(claimed: pb.Receipt) -> Receipt | None:
+    if claimed.outcome == pb.OUTCOME_CONFLICT or claimed.origin == pb.Receipt.ORIGIN_OTHER_REQUEST:
+        return None
+    receipt = from_receipt(claimed)
+    if claimed.replayed and claimed.origin != pb.Receipt.ORIGIN_THIS_REQUEST:
+        receipt = replace(receipt, replayed=True)
+    return receipt if receipt.outcome.uses_sequence else None
