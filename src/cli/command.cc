@@ -5,12 +5,12 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
-#include <cstdio>
 #include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/build_name.h"
+#include "cli/console.h"
 
 namespace tallyfold {
 namespace {
@@ -111,7 +111,7 @@ int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& decla
   Command::Action chosen;
   declare(Command(app, chosen));
   if (argc < 2) {
-    fmt::print(stderr, "{}", app.help());
+    PrintNote(app.help());
     return static_cast<int>(Code::kInvalid);
   }
   try {
@@ -120,15 +120,13 @@ int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& decla
     // A misspelt word also leaves something missing, and the library would mention only that.
     const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
     if (error.get_name() == "RequiredError" && !unknown.empty() && unknown[0] != "--") {
-      fmt::print(stderr, "{} is not known here.\n", Quote(unknown[0]));
+      PrintNote(fmt::format("{} is not known here.", Quote(unknown[0])));
     }
     return app.exit(error) == 0 ? 0 : static_cast<int>(Code::kInvalid);
   }
   Status status = chosen();
-  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
-    status = Error(Code::kIo, "cannot write to standard output");
-  }
-  if (!status.ok()) fmt::print(stderr, "tallyfold: {}\n", status.ToString());
+  if (status.ok()) status = CheckOutput();
+  if (!status.ok()) PrintNote(fmt::format("tallyfold: {}", status.ToString()));
   return static_cast<int>(status.code());
 }
 

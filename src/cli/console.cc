@@ -39,6 +39,13 @@ void PrintLine(std::string_view line) { Write(stdout, fmt::format("{}\n", line))
 
 void PrintJson(const Json& value) { PrintLine(FormatJson(value)); }
 
+Status CheckOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return Error(Code::kIo, "cannot write to standard output");
+}
+
+void PrintNote(std::string_view line) { Write(stderr, fmt::format("{}\n", line)); }
+
 std::string FormatJson(Json value, int indent) {
   QuoteLargeIntegers(value);
   return value.dump(indent, ' ', false, Json::error_handler_t::replace);

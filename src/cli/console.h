@@ -19,6 +19,10 @@ using Json = nlohmann::ordered_json;
 // Writes one line to standard output, and flushes it.
 void PrintLine(std::string_view line);
 void PrintJson(const Json& value);
+// kIo once any write to standard output has failed.
+Status CheckOutput();
+// Writes one line to standard error. Unlike fmt::print it never throws: a failed write is ignored.
+void PrintNote(std::string_view line);
 // The text of all JSON output. An integer of 2^53 or more becomes a decimal string, since many
 // readers hold numbers as doubles. With no indent it is one line.
 std::string FormatJson(Json value, int indent = -1);

@@ -15,8 +15,6 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kMaxFileBytes = 256 << 20;
-
 Code CodeOf(int error) {
   switch (error) {
     case ENOENT:
@@ -71,7 +69,7 @@ Status MakeDirectories(const Path& path) {
   return created ? SyncParent(path) : Status();
 }
 
-Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy) {
+Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy, std::size_t max_bytes) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (file < 0) return SystemError("open", path);
   const absl::Cleanup closer = [file] { close(file); };
@@ -83,13 +81,13 @@ Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy) {
   }
   std::string contents;
   std::array<char, 64 << 10> buffer{};
-  while (contents.size() <= kMaxFileBytes) {
+  while (contents.size() <= max_bytes) {
     const ssize_t count = read(file, buffer.data(), buffer.size());
     if (count < 0) return SystemError("read", path);
     if (count == 0) return contents;
     contents.append(buffer.data(), static_cast<std::size_t>(count));
   }
-  return Error(Code::kInvalid, "{} is larger than {}", path.string(), FormatSize(kMaxFileBytes));
+  return Error(Code::kInvalid, "{} is larger than {}", path.string(), FormatSize(max_bytes));
 }
 
 Status WriteNewFile(const Path& path, std::string_view contents, Secrecy secrecy) {

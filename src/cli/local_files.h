@@ -23,7 +23,8 @@ Path AbsolutePath(const Path& path);
 Status MakeDirectories(const Path& path);
 
 // A private file is refused if anyone but its owner may use it.
-Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy = Secrecy::kPublic);
+Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy = Secrecy::kPublic,
+                                  std::size_t max_bytes = 256 << 20);
 // Durable on return. It never replaces a file: one that is there is kExists.
 Status WriteNewFile(const Path& path, std::string_view contents,
                     Secrecy secrecy = Secrecy::kPublic);

@@ -1,6 +1,8 @@
 #include "cli/program.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
@@ -27,9 +29,21 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Otherwise the next file or socket to be opened would take a closed one's number, and be printed
+// into. Each stand-in is open the wrong way, so using it still fails.
+void HoldStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    if (open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY) < 0) {
+      open("/", O_PATH);
+    }
+  }
+}
+
 }  // namespace
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
+  HoldStandardDescriptors();
   RaiseOpenFileLimit();
   // A write past the limit on file sizes then fails like one on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);

@@ -23,9 +23,14 @@ constexpr Duration kFirstLateness = 500ms;
 constexpr Duration kLatenessPerByte = 250ns;
 // More would only add to the load of a network that is slow everywhere.
 constexpr std::size_t kMostAttemptsAtOnce = 4;
+// After this many attempts in a row have run out of time, they may be crowding one thin link.
+constexpr std::size_t kSilencesOfACrowd = 2;
+// A copy of so large a request fills such a link long after it is given up. So it gets one second
+// copy at most, and none once an attempt is lost.
+constexpr std::size_t kLargeRequestBytes = 1 << 20;
 
 enum class Prospect : std::uint8_t {
-  kFinal,      // Every node would say the same.
+  kFinal,      // Every honest node would say the same, so a second node's word is enough.
   kElsewhere,  // Another node may do better, but this one will not.
   kLater,      // This node or another may do better in a moment.
 };
@@ -49,8 +54,14 @@ Prospect ProspectOf(Code code) {
   }
 }
 
-// Waiting would not change these, and no other node's error would say more.
-bool IsAboutTheLedger(Code code) { return code == Code::kNotYetCommitted || code == Code::kPruned; }
+// These are no sign that a node is unwell.
+bool IsAboutTheLedger(Code code) {
+  return code == Code::kNotYetCommitted || code == Code::kPruned ||
+         ProspectOf(code) == Prospect::kFinal;
+}
+
+// These say nothing of any other node, and asking again would not change them.
+bool IsOwnRefusal(Code code) { return code == Code::kPruned || code == Code::kDenied; }
 
 // Whatever kept a reply from being proved, it is no refusal of the request.
 Status AsFailedCheck(const Status& error) {
@@ -63,6 +74,7 @@ struct Answer {
   Status status;
   bool connected = false;
   bool had_no_effect = false;
+  Clock::time_point at{};
 };
 
 Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
@@ -94,17 +106,15 @@ class Client::Tour {
   Verdict Run() {
     for (;;) {
       if (Clock::now() >= start_at_) StartNext();
-      if (start_at_ == kNever && attempts_.size() == 0) return {failure_.status, in_doubt_};
+      if (start_at_ == kNever && attempts_.size() == 0) return {Conclusion(), in_doubt_};
       const std::optional<Attempts::Ended> ended = attempts_.Await(start_at_);
       if (!ended) continue;
       Answer answer = AnswerOf(options_.nodes[ended->node], ended->status);
       if (answer.status.ok() && Accept(*ended, answer))
         return {{}, in_doubt_ || attempts_.size() > 0};
       in_doubt_ = in_doubt_ || !answer.had_no_effect;
-      if (ProspectOf(answer.status.code()) == Prospect::kFinal) {
-        return {answer.status, in_doubt_ || attempts_.size() > 0};
-      }
       NoteFailure(*ended, std::move(answer));
+      if (Count(IsFinal) > 1) return {Conclusion(), in_doubt_ || attempts_.size() > 0};
     }
   }
 
@@ -114,17 +124,18 @@ class Client::Tour {
   void BeginRound() {
     round_ = options_.ranking->Order(options_.nodes, client_.current_, Clock::now());
     std::ranges::reverse(round_);
-    std::erase_if(round_, [this](std::size_t node) { return attempts_.contains(node); });
-    round_is_new_ = true;
-    worth_waiting_ = false;
+    std::erase_if(round_, [this](std::size_t node) {
+      const auto failure = failures_.find(node);
+      return attempts_.contains(node) ||
+             (failure != failures_.end() && IsOwnRefusal(failure->second.status.code()));
+    });
   }
 
   void StartNext() {
     const Clock::time_point now = Clock::now();
     const bool patient = options_.patience > 0s;
     start_at_ = kNever;
-    if ((started_ && patient && now > give_up_at_) || attempts_.size() == kMostAttemptsAtOnce)
-      return;
+    if ((started_ && patient && now > give_up_at_) || attempts_.size() >= MostAtOnce()) return;
     if (round_.empty()) {
       if (!IsWorthAnotherRound(now)) return;
       start_at_ = now + pause_;
@@ -145,21 +156,45 @@ class Client::Tour {
     if (errand_.hedge) start_at_ = now + Lateness();
   }
 
+  std::size_t MostAtOnce() const {
+    if (errand_.bytes >= kLargeRequestBytes) return in_doubt_ ? 1 : 2;
+    return silences_ >= kSilencesOfACrowd ? 1 : kMostAttemptsAtOnce;
+  }
+
   Duration Lateness() const {
-    const Duration late =
-        client_.usual_ ? std::max(2 * *client_.usual_, kLeastLateness) : kFirstLateness;
+    Duration late = client_.usual_ ? std::max(2 * *client_.usual_, kLeastLateness) : kFirstLateness;
+    if (options_.patience > 0s) late = std::min<Duration>(late, options_.patience / 4);
     return late + kLatenessPerByte * errand_.bytes;
   }
 
-  // Only the payer's own node may list it, so a denial says nothing of a node that is away.
-  bool IsConclusive(Code code) const {
-    return IsAboutTheLedger(code) || (code == Code::kDenied && !options_.outlast_outages);
+  // How many nodes last failed in such a way.
+  template <typename Predicate>
+  std::size_t Count(Predicate is_such) const {
+    return std::ranges::count_if(failures_, [&](const auto& each) { return is_such(each.second); });
+  }
+
+  std::size_t CountOf(Code code) const {
+    return Count([code](const Answer& answer) { return answer.status.code() == code; });
+  }
+
+  static bool IsFinal(const Answer& answer) {
+    return ProspectOf(answer.status.code()) == Prospect::kFinal;
+  }
+
+  // A few nodes may only be behind, and so is one that lacks what another has pruned.
+  bool IsBeyondTheLedger() const {
+    const std::size_t willing = options_.nodes.size() - CountOf(Code::kDenied);
+    return CountOf(Code::kPruned) == 0 && 3 * CountOf(Code::kNotYetCommitted) > 2 * willing;
   }
 
   bool IsWorthAnotherRound(Clock::time_point now) const {
-    const bool all_down = !failure_.connected && now - began_ > kRestartAllowance;
-    return worth_waiting_ && !IsConclusive(failure_.status.code()) &&
-           (!all_down || options_.outlast_outages) && now + pause_ <= give_up_at_;
+    if (Count(IsFinal) > 0 || IsBeyondTheLedger() || now + pause_ > give_up_at_) return false;
+    const bool all_down = Count([](const Answer& answer) { return answer.connected; }) == 0;
+    if (all_down && now - began_ > kRestartAllowance && !options_.outlast_outages) return false;
+    return Count([](const Answer& answer) {
+             const Code code = answer.status.code();
+             return ProspectOf(code) == Prospect::kLater || code == Code::kNotYetCommitted;
+           }) > 0;
   }
 
   bool Accept(const Attempts::Ended& ended, Answer& answer) {
@@ -186,19 +221,41 @@ class Client::Tour {
     if (!IsAboutTheLedger(code)) options_.ranking->NoteSlow(options_.nodes[ended.node], now);
     // A new connection is tried at once, where an old one would wait before it reconnects.
     channels_.erase(ended.node);
-    if (now - ended.began > timeout_ * 3 / 4) timeout_ = std::min<Duration>(2 * timeout_, 30s);
-    worth_waiting_ = worth_waiting_ || ProspectOf(code) == Prospect::kLater;
-    if (std::exchange(round_is_new_, false) || Weight(answer) >= Weight(failure_)) {
-      failure_ = std::move(answer);
-    }
+    const bool ran_out = now - ended.began > timeout_ * 3 / 4;
+    if (ran_out) timeout_ = std::min(2 * timeout_, std::max<Duration>(options_.patience, 30s));
+    silences_ = ended.status.error_code() == grpc::DEADLINE_EXCEEDED ? silences_ + 1 : 0;
+    answer.at = now;
+    failures_[ended.node] = std::move(answer);
     start_at_ = now;
   }
 
   // How much an error says.
   int Weight(const Answer& answer) const {
-    if (IsConclusive(answer.status.code())) return 3;
-    if (!answer.connected) return 0;
-    return answer.status.code() == Code::kDenied ? 1 : 2;
+    const Code code = answer.status.code();
+    if (IsFinal(answer)) return 6;
+    if (code == Code::kNotYetCommitted) return IsBeyondTheLedger() ? 5 : 2;
+    if (IsOwnRefusal(code)) return code == Code::kPruned ? 1 : 0;
+    return answer.connected ? 4 : 3;
+  }
+
+  // The error that says the most.
+  Status Conclusion() const {
+    const Answer& most = std::ranges::max_element(failures_, {}, [this](const auto& each) {
+                           return std::pair(Weight(each.second), each.second.at);
+                         })->second;
+    const Code code = most.status.code();
+    const bool is_unfounded = code == Code::kNotYetCommitted
+                                  ? !IsBeyondTheLedger()
+                                  : IsOwnRefusal(code) && failures_.size() < options_.nodes.size();
+    if (is_unfounded)
+      return Error(Code::kUnavailable, "not every node answered: {}", most.status.message());
+    if (IsOwnRefusal(code) || IsAboutTheLedger(code)) return most.status;
+    for (const auto& [node, other] : failures_) {
+      if (!IsOwnRefusal(other.status.code())) continue;
+      return Error(code, "{}, and it may have what others refuse ({})", most.status.message(),
+                   other.status.ToString());
+    }
+    return most.status;
   }
 
   Client& client_;
@@ -212,12 +269,9 @@ class Client::Tour {
   Duration pause_ = 10ms;
   bool started_ = false;
   bool in_doubt_ = false;
-
-  // The round in hand.
-  std::vector<std::size_t> round_;  // The nodes still to ask, with the next at the back.
-  bool round_is_new_ = true;
-  bool worth_waiting_ = false;
-  Answer failure_;  // The error that says the most.
+  std::size_t silences_ = 0;                // Attempts in a row that ran out of time.
+  std::vector<std::size_t> round_;          // The nodes still to ask, with the next at the back.
+  std::map<std::size_t, Answer> failures_;  // Each node's last.
 
   Attempts attempts_;
 };

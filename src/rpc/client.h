@@ -33,8 +33,7 @@ struct ClientOptions {
   Duration attempt_timeout = std::chrono::seconds(5);
   // How long to keep going round the nodes. With zero, each is asked once.
   Duration patience = std::chrono::seconds(15);
-  // When false, it gives up after two seconds if it cannot connect to any node, and after one round
-  // if any node denies it.
+  // When false, it gives up after two seconds if it cannot connect to any node.
   bool outlast_outages = false;
   // Sends a request to a second node as well, once its answer is later than usual.
   bool hedge = false;
@@ -45,6 +44,9 @@ struct ClientOptions {
 // Sends each request to the node that answered last, and fails over to the others. So a request may
 // be delivered more than once: give it only reads, numbered transactions, and blocks with an
 // `after_version`. One thread at a time may call it.
+//
+// One node alone may keep old history, or list this client. So the error is kPruned or kDenied only
+// if every node gave one of those, and until then the others are waited for.
 class Client {
  public:
   explicit Client(ClientOptions options);

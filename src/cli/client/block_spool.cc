@@ -37,7 +37,9 @@ Status VisitPiece(std::string_view piece, const BlockSpool::Visitor& visit) {
 }  // namespace
 
 Result<BlockSpool> BlockSpool::Read(const std::string& path, std::size_t max_line_keys) {
-  TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(path));
+  Sha256Stream file_hash;
+  const auto observe = [&](std::string_view bytes) { file_hash.Add(bytes); };
+  TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(path, observe));
   BlockFileReader reader(*input, max_line_keys);
   BlockSpool spool;
   Sha256Stream hash;
@@ -52,6 +54,7 @@ Result<BlockSpool> BlockSpool::Read(const std::string& path, std::size_t max_lin
     if (spool.last_piece_.size() >= kPieceBytes) TF_TRY(spool.Spill());
   }
   spool.hash_ = hash.Finish();
+  spool.file_hash_ = file_hash.Finish();
   return spool;
 }
 

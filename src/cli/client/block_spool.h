@@ -20,6 +20,8 @@ class BlockSpool {
 
   // SHA-256 of the transactions, however they were spelled or split into lines.
   const Hash& hash() const { return hash_; }
+  // SHA-256 of the file's bytes.
+  const Hash& file_hash() const { return file_hash_; }
 
   using Visitor = std::function<Status(const ByteList& transactions, std::size_t line_number)>;
   Status ForEach(const Visitor& visit);
@@ -32,6 +34,7 @@ class BlockSpool {
   std::size_t spilled_pieces_ = 0;
   std::string last_piece_;
   Hash hash_;
+  Hash file_hash_;
 };
 
 }  // namespace tallyfold

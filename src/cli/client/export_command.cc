@@ -2,7 +2,6 @@
 // proved whole, and to begin where the one before it ended, before any of it is printed.
 
 #include <algorithm>
-#include <cstdio>
 #include <memory>
 
 #include "base/check.h"
@@ -54,7 +53,7 @@ class Exporter {
       TF_TRY(Print(page.entries));
       from = page.next;
     }
-    fmt::print(stderr, "Exported and verified {} keys.\n", lines_);
+    PrintNote(fmt::format("Exported and verified {} keys.", lines_));
     return {};
   }
 
@@ -88,8 +87,8 @@ class Exporter {
       return Error(Code::kNotFound, "version {} has no such key as --after names",
                    Number(header.version));
     }
-    fmt::print(stderr, "Exporting version {}, with the state root {}.\n", Number(header.version),
-               ToHex(header.state_root.view()));
+    PrintNote(fmt::format("Exporting version {}, with the state root {}.", Number(header.version),
+                          ToHex(header.state_root.view())));
     return {};
   }
 
@@ -106,8 +105,7 @@ class Exporter {
       ++lines_;
     }
     if (!lines.empty()) PrintLine(lines);
-    return std::ferror(stdout) == 0 ? Status()
-                                    : Error(Code::kIo, "cannot write to standard output");
+    return CheckOutput();
   }
 
   Client client_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <map>
 #include <set>
 #include <utility>
 
@@ -18,8 +17,6 @@ namespace {
 // A request is sent once it reaches either.
 constexpr std::size_t kBatchTransactions = 5'000;
 constexpr std::size_t kBatchBytes = 4 << 20;
-// A proof of absence may hold two large records, and a reply is limited.
-constexpr std::size_t kClientsPerRead = 256;
 
 Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).value_or(Sender{}); }
 
@@ -31,7 +28,8 @@ PaymentRun::PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockL
       ledger_(ledger),
       batch_cost_bytes_(limit.shared_cost_bytes()),
       start_(std::move(start)),
-      newest_block_(start_.version) {}
+      newest_block_(start_.version),
+      used_{{start_.client, start_.used}} {}
 
 Status PaymentRun::SendBlock(const ByteList& transactions) {
   TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/true));
@@ -40,8 +38,7 @@ Status PaymentRun::SendBlock(const ByteList& transactions) {
     TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
     Report({newest_block_, receipt.index()}, OutcomeName(outcome), /*replayed=*/false);
   }
-  Print();
-  return {};
+  return Print();
 }
 
 Status PaymentRun::Add(std::string_view transaction) {
@@ -68,27 +65,26 @@ Status PaymentRun::Finish() {
     while (index < transactions.size() && !used[index]) fresh.Add(transactions[index++]);
     status = SendNumbered(fresh);
   }
-  Print();
+  TF_TRY(Print());
   return status;
 }
 
 Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
-  std::map<std::string_view, std::uint64_t> last{{start_.client, start_.used}};
+  used_ = {{start_.client, used_[start_.client]}};
   std::vector<std::string_view> others;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     const std::string_view client = NumberOf(transactions[index]).client;
-    if (last.try_emplace(client).second) others.push_back(client);
+    if (used_.try_emplace(std::string(client)).second) others.push_back(client);
   }
-  for (std::span rest(others); !rest.empty();) {
-    const std::span clients = rest.first(std::min(rest.size(), kClientsPerRead));
-    rest = rest.subspan(clients.size());
-    TF_ASSIGN(const ProvedLedger::Sequences sequences, ledger_.LastSequences(clients));
-    for (std::size_t i = 0; i < clients.size(); ++i) last[clients[i]] = sequences.last[i];
+  if (!others.empty()) {
+    TF_ASSIGN(const ProvedLedger::Sequences sequences, ledger_.LastSequences(others));
+    for (std::size_t i = 0; i < others.size(); ++i)
+      used_[std::string(others[i])] = sequences.last[i];
   }
   std::vector<bool> used(transactions.size());
   for (std::size_t index = 0; index < used.size(); ++index) {
     const Sender sender = NumberOf(transactions[index]);
-    used[index] = sender.sequence > 0 && sender.sequence <= last[sender.client];
+    used[index] = sender.sequence > 0 && sender.sequence <= used_.find(sender.client)->second;
   }
   return used;
 }
@@ -141,15 +137,15 @@ Status PaymentRun::SendNumbered(const ByteList& transactions) {
     // A retry within this run is no replay. A number that the request held twice is.
     const bool is_repeat = !places.emplace(place.version, place.index).second;
     TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
-    Report(place, OutcomeName(outcome),
-           is_repeat || place.version <= start_.version ||
-               receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST);
+    const bool is_earlier = is_repeat || place.version <= start_.version ||
+                            receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
+    Report(place, OutcomeName(outcome), is_earlier && outcome != Outcome::kOutOfOrder);
   }
   return conflict;
 }
 
 Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_block) {
-  Print();
+  TF_TRY(Print());
   v1::SubmitRequest request;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     TF_ASSIGN(const Transaction transaction, DecodeTransaction(transactions[index]));
@@ -160,8 +156,9 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_b
   if (as_block) request.set_after_version(Number(newest_block_));
   Result<v1::SubmitReply> reply =
       ReplyOf(Submit(client_, request, [&](const v1::SubmitReply& claimed) {
-        return ledger_.CheckReply(transactions, as_block, newest_block_, claimed,
-                                  client_.current());
+        const std::size_t node = client_.current();
+        return as_block ? ledger_.CheckBlockReply(transactions, newest_block_, claimed, node)
+                        : ledger_.CheckNumberedReply(transactions, used_, claimed, node);
       }));
   TF_TRY(
       reply.status().During(fmt::format("{} transactions were acknowledged, and {} more were sent",
@@ -178,10 +175,14 @@ void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool r
   if (replayed) ++tally_.replayed;
 }
 
-void PaymentRun::Print() {
-  if (lines_.empty()) return;
+Status PaymentRun::Print() {
+  if (lines_.empty()) return {};
   lines_.pop_back();
   PrintLine(std::exchange(lines_, {}));
+  return CheckOutput().During(
+      fmt::format("the first {} transactions were acknowledged, though some have no line, and no "
+                  "more were sent",
+                  tally_.printed));
 }
 
 }  // namespace tallyfold

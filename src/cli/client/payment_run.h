@@ -5,6 +5,7 @@
 // - A line is printed only once its outcome has been checked against a certificate.
 // - A transaction whose number is already used is looked up, and not sent again.
 // - Nothing is sent after a conflict, since the numbers then no longer mean what the file meant.
+// - Nothing is sent after a line could not be printed.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
 #include <cstddef>
@@ -46,14 +47,15 @@ class PaymentRun {
   Status SendNumbered(const ByteList& transactions);
   Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
   void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
-  void Print();
+  Status Print();
 
   Client client_;
   ProvedLedger& ledger_;
   const std::uint64_t batch_cost_bytes_;
   const Start start_;
   Version newest_block_;
-  std::uint64_t first_held_ = 1;  // Of the run's own numbers.
+  ProvedLedger::UsedNumbers used_;  // Of the run's own name, and the others in the batch in hand.
+  std::uint64_t first_held_ = 1;    // Of the run's own numbers.
   std::uint64_t waiting_cost_bytes_ = 0;
   ByteList waiting_;
   std::string lines_;  // Reported, and not yet printed.

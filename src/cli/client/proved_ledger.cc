@@ -48,19 +48,42 @@ ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOpti
 
 Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
     std::span<const std::string_view> clients) {
+  Sequences sequences;
+  for (;;) {
+    const std::span part = clients.first(std::min(clients.size(), clients_per_read_));
+    const Status status = ReadSequences(part, sequences);
+    if (status.code() == Code::kDenied && !std::exchange(denied_by_trusted_, true)) continue;
+    // A proof of absence may hold two large records, and a reply is limited.
+    if (status.code() == Code::kInvalid && part.size() > 1) {
+      clients_per_read_ = part.size() / 2;
+      continue;
+    }
+    TF_TRY(status);
+    clients = clients.subspan(part.size());
+    if (clients.empty()) return sequences;
+  }
+}
+
+Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients,
+                                   Sequences& sequences) {
   v1::GetBatchRequest request;
   request.set_prove(true);
   for (const std::string_view client : clients)
     request.add_keys()->mutable_client()->assign(client);
-  // No client has used a number at version 0, whose proof would cost hashing the opening state.
   const auto check = [&](const v1::GetBatchReply& reply) {
+    if (Version{reply.version()} < acknowledged_) {
+      return Error(Code::kUnavailable, "a fresh read got the old version {}", reply.version());
+    }
+    // No client has used a number at version 0, whose proof would cost hashing the opening state.
     return reply.version() == 0 ? Status() : verifier_.Check(request, reply);
   };
-  TF_ASSIGN(const v1::GetBatchReply reply, sequences_.Call(&Ledger::GetBatch, request, check));
-  Sequences sequences{Version{reply.version()}, std::vector<std::uint64_t>(clients.size())};
-  if (reply.version() > 0)
-    std::ranges::transform(reply.entries(), sequences.last.begin(), &v1::Entry::sequence);
-  return sequences;
+  Client& nodes = denied_by_trusted_ ? entries_ : sequences_;
+  TF_ASSIGN(const v1::GetBatchReply reply, nodes.Call(&Ledger::GetBatch, request, check));
+  sequences.version = Version{reply.version()};
+  for (int index = 0; index < request.keys_size(); ++index) {
+    sequences.last.push_back(reply.version() == 0 ? 0 : reply.entries(index).sequence());
+  }
+  return {};
 }
 
 Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
@@ -126,10 +149,44 @@ Result<bool> ProvedLedger::Writes(Version version, const v1::Key& key) {
   return false;
 }
 
-Status ProvedLedger::CheckReply(const ByteList& transactions, bool as_block, Version after,
-                                const v1::SubmitReply& reply, std::size_t node) {
+Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
+                                     const v1::SubmitReply& reply, std::size_t node) {
   leaves_.MoveTo(node);
-  if (as_block) TF_TRY(CheckBlock(transactions.size(), reply, after));
+  const std::size_t count = transactions.size();
+  const Version version{reply.version()};
+  const bool in_place =
+      count == 0 || (reply.receipts(0).version() == reply.version() &&
+                     reply.receipts(0).index() == 0 && RunLength(reply, 0) == count);
+  if (in_place && version > after) {
+    TF_TRY(Fetch(version, 0, static_cast<std::uint32_t>(count)));
+    if (page_.transaction_count == count)
+      return CheckRecords(transactions, /*as_block=*/true, reply);
+  }
+  return Error(Code::kCorrupt, "version {} is not the block that was sent", reply.version());
+}
+
+Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumbers& used,
+                                        const v1::SubmitReply& reply, std::size_t node) {
+  leaves_.MoveTo(node);
+  TF_TRY(CheckRecords(transactions, /*as_block=*/false, reply));
+  UsedNumbers shown;
+  Version newest = acknowledged_;
+  for (int index = 0; index < reply.receipts_size(); ++index) {
+    const v1::Receipt& claimed = reply.receipts(index);
+    const Sender sender = SenderOf(transactions[index]).value_or(Sender{});
+    const std::string client(sender.client);
+    std::uint64_t& last = shown.try_emplace(client, used[client]).first->second;
+    TF_TRY(CheckNumbered(transactions[index], claimed, last));
+    if (claimed.outcome() != v1::OUTCOME_OUT_OF_ORDER) last = std::max(last, sender.sequence);
+    newest = std::max(newest, Version{claimed.version()});
+  }
+  for (const auto& [client, last] : shown) used[client] = last;
+  acknowledged_ = newest;
+  return {};
+}
+
+Status ProvedLedger::CheckRecords(const ByteList& transactions, bool as_block,
+                                  const v1::SubmitReply& reply) {
   std::uint32_t run = 0;
   for (int index = 0; index < reply.receipts_size(); ++index, --run) {
     const v1::Receipt& claimed = reply.receipts(index);
@@ -141,27 +198,14 @@ Status ProvedLedger::CheckReply(const ByteList& transactions, bool as_block, Ver
             (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
       return FalseReceipt(claimed);
     }
-    if (!as_block) TF_TRY(CheckNumbered(transactions[index], claimed, after));
   }
   return {};
-}
-
-Status ProvedLedger::CheckBlock(std::size_t count, const v1::SubmitReply& reply, Version after) {
-  const Version version{reply.version()};
-  const bool in_place =
-      count == 0 || (reply.receipts(0).version() == reply.version() &&
-                     reply.receipts(0).index() == 0 && RunLength(reply, 0) == count);
-  if (in_place && version > after) {
-    TF_TRY(Fetch(version, 0, static_cast<std::uint32_t>(count)));
-    if (page_.transaction_count == count) return {};
-  }
-  return Error(Code::kCorrupt, "version {} is not the block that was sent", reply.version());
 }
 
 // The ledger also records attempts that did nothing. A true record of one must not hide the attempt
 // that ran.
 Status ProvedLedger::CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
-                                   Version after) {
+                                   std::uint64_t used) {
   const Sender sender = SenderOf(transaction).value_or(Sender{});
   bool is_true = true;
   if (claimed.outcome() == v1::OUTCOME_CONFLICT) {
@@ -169,8 +213,10 @@ Status ProvedLedger::CheckNumbered(std::string_view transaction, const v1::Recei
     is_true = use.transaction != transaction;
   } else if (claimed.outcome() == v1::OUTCOME_DUPLICATE) {
     is_true = sender.sequence == 0;
-  } else if (claimed.outcome() == v1::OUTCOME_OUT_OF_ORDER) {
-    is_true = Version{claimed.version()} > after;
+  } else if (claimed.outcome() == v1::OUTCOME_OUT_OF_ORDER && sender.sequence - 1 <= used) {
+    // The record is of another copy. A stub may answer with an earlier run's for a moment.
+    return Error(Code::kUnavailable, "sequence {} was in order, and is called out of order",
+                 sender.sequence);
   }
   return is_true ? Status() : FalseReceipt(claimed);
 }

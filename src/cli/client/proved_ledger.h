@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -18,7 +20,8 @@ namespace tallyfold {
 // transactions a page at a time. One thread at a time may call it.
 class ProvedLedger {
  public:
-  // No proof shows that an answer is the newest, so only `trusted` nodes are asked for that.
+  // No proof shows that an answer is the newest, so only `trusted` nodes are asked for that,
+  // unless every one of them denies this client.
   ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted);
 
   struct Sequences {
@@ -42,18 +45,25 @@ class ProvedLedger {
   // Whether any of the version's transactions writes or deletes the key.
   Result<bool> Writes(Version version, const v1::Key& key);
 
-  // Checks the reply that `node` gave to a request of these transactions, which was first sent when
-  // version `after` had been committed.
-  Status CheckReply(const ByteList& transactions, bool as_block, Version after,
-                    const v1::SubmitReply& reply, std::size_t node);
+  // For each client, a number that is known to be used, or zero.
+  using UsedNumbers = std::map<std::string, std::uint64_t, std::less<>>;
+  // These check the reply that `node` gave to a request of these transactions. A block was first
+  // sent when version `after` had been committed.
+  Status CheckBlockReply(const ByteList& transactions, Version after, const v1::SubmitReply& reply,
+                         std::size_t node);
+  // If the reply is true, `used` gains the numbers that it shows to be used.
+  Status CheckNumberedReply(const ByteList& transactions, UsedNumbers& used,
+                            const v1::SubmitReply& reply, std::size_t node);
 
  private:
   // Fetches `count` from there on, unless the page holds that place.
   Result<Recorded> At(Version version, std::uint32_t index, std::uint32_t count);
   Result<Recorded> InPage(std::size_t offset) const;
   Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
-  Status CheckBlock(std::size_t count, const v1::SubmitReply& reply, Version after);
-  Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed, Version after);
+  Status ReadSequences(std::span<const std::string_view> clients, Sequences& sequences);
+  Status CheckRecords(const ByteList& transactions, bool as_block, const v1::SubmitReply& reply);
+  Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
+                       std::uint64_t used);
 
   Verifier verifier_;
   // One is used within another's check, so each kind of question has its own.
@@ -61,6 +71,9 @@ class ProvedLedger {
   Client receipts_;
   Client leaves_;
   Client entries_;
+  bool denied_by_trusted_ = false;
+  std::size_t clients_per_read_ = 256;
+  Version acknowledged_{};  // The newest that a checked reply has named.
 
   v1::GetLeavesRequest page_request_;
   v1::GetLeavesReply page_reply_;

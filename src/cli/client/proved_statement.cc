@@ -76,8 +76,8 @@ class Audit {
 
 }  // namespace
 
-Status CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                          const v1::GetStatementReply& page, Version since) {
+Result<Version> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
+                                   const v1::GetStatementReply& page, Version since) {
   const Version newest{request.version()};
   TF_TRY(Require(page.version() == request.version() && page.first_version() <= page.version() &&
                      std::cmp_less_equal(page.changes_size(), request.limit()),
@@ -85,14 +85,20 @@ Status CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& r
   const Version first = std::max(Version{page.first_version()}, since);
   Audit audit(ledger, request.key());
   Version checked = Next(newest);  // The page is true from this version up.
-  for (const v1::GetStatementReply::Change& change : page.changes()) {
-    const Version version{change.version()};
-    if (version < since) break;
-    TF_TRY(Require(first <= version && version < checked, version));
-    TF_TRY(audit.CheckChange(version, change.entry(), Previous(checked)));
-    checked = version;
-  }
-  return first < checked ? audit.CheckUnchanged(first, Previous(checked)) : Status();
+  const auto walk = [&]() -> Status {
+    for (const v1::GetStatementReply::Change& change : page.changes()) {
+      const Version version{change.version()};
+      TF_TRY(Require(change.version() >= page.first_version() && version < checked, version));
+      if (version < since) break;
+      TF_TRY(audit.CheckChange(version, change.entry(), Previous(checked)));
+      checked = version;
+    }
+    return first < checked ? audit.CheckUnchanged(first, Previous(checked)) : Status();
+  };
+  const Status status = walk();
+  if (status.code() == Code::kPruned && checked <= newest) return checked;
+  TF_TRY(status);
+  return first;
 }
 
 }  // namespace tallyfold

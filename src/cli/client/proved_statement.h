@@ -16,9 +16,9 @@ namespace tallyfold {
 // Each change needs proofs of its own, and retention may overtake a page that takes long.
 inline constexpr std::uint32_t kProvedPageChanges = 16;
 
-// Succeeds if the page is true from its newest version down to `since`, or as far as it goes. A
-// false one is kCorrupt.
-Status CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                          const v1::GetStatementReply& page, Version since);
+// The version down to which the page is proved: `since`, or as far as it goes, or less far if
+// retention overtakes it meanwhile. A false one is kCorrupt.
+Result<Version> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
+                                   const v1::GetStatementReply& page, Version since);
 
 }  // namespace tallyfold

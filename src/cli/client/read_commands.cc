@@ -84,12 +84,14 @@ Status Statement(const ReadArguments& arguments) {
   Client client(target.client);
   // Each node is asked for the proofs of its own pages.
   std::map<std::size_t, ProvedLedger> provers;
-  const auto check = [&](const v1::GetStatementReply& page) {
+  Version proved{};
+  const auto check = [&](const v1::GetStatementReply& page) -> Status {
     ClientOptions node = target.client;
     node.nodes = {node.nodes[client.current()]};
     node.patience = Duration::zero();
     ProvedLedger& prover = provers.try_emplace(client.current(), genesis, node, node).first->second;
-    return CheckStatementPage(prover, request, page, Version{arguments.since});
+    TF_ASSIGN(proved, CheckStatementPage(prover, request, page, Version{arguments.since}));
+    return {};
   };
   std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
   for (std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number; left > 0;) {
@@ -102,12 +104,13 @@ Status Statement(const ReadArguments& arguments) {
     }
     TF_TRY(page.status());
     for (const auto& change : page->changes()) {
-      if (change.version() < arguments.since) return {};
+      if (Version{change.version()} < proved) break;
       PrintChange(change, {.json = arguments.json});
+      --left;
     }
-    covered = page->first_version();
+    TF_TRY(CheckOutput());
+    covered = Number(proved);
     if (*covered <= arguments.since) break;
-    left -= std::min<std::uint64_t>(left, page->changes_size());
     // Where one node's history ends, the client goes on to any that keeps more.
     request.set_version(*covered - 1);
   }

@@ -1,5 +1,11 @@
 #include "cli/client/read_output.h"
 
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/console.h"
@@ -7,6 +13,33 @@
 
 namespace tallyfold {
 namespace {
+
+// Characters beyond ASCII that steer a terminal, reorder text or show as nothing.
+constexpr auto kHiddenCharacters = std::to_array<std::pair<unsigned, unsigned>>({{0x80, 0x9f},
+                                                                                 {0xad, 0xad},
+                                                                                 {0x61c, 0x61c},
+                                                                                 {0x200b, 0x200f},
+                                                                                 {0x2028, 0x202e},
+                                                                                 {0x2060, 0x206f},
+                                                                                 {0xfeff, 0xfeff}});
+
+// Spells those as JSON does.
+std::string Reveal(std::string_view text) {
+  std::string shown;
+  while (!text.empty()) {
+    const auto lead = static_cast<unsigned char>(text.front());
+    const bool is_long = (lead & 0xf0) == 0xe0;
+    const std::string_view bytes = text.substr(0, is_long ? 3 : ((lead & 0xe0) == 0xc0 ? 2 : 1));
+    text.remove_prefix(bytes.size());
+    unsigned character = lead & (is_long ? 0x0f : 0x1f);
+    for (const char byte : bytes.substr(1)) character = character << 6 | (byte & 0x3f);
+    const bool is_hidden = std::ranges::any_of(kHiddenCharacters, [&](const auto& range) {
+      return range.first <= character && character <= range.second;
+    });
+    shown += is_hidden ? fmt::format("\\u{:04x}", character) : std::string(bytes);
+  }
+  return shown;
+}
 
 // The form that a block file has.
 Json ToJson(const v1::Transaction& transaction) {
@@ -94,8 +127,8 @@ void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const Output
   const auto [kind, name] = Describe(key);
   const v1::Entry& entry = reply.entries(0);
   if (!options.json) {
-    PrintLine(
-        fmt::format("{} {} at version {}: {}", kind, Quote(name), reply.version(), ToText(entry)));
+    PrintLine(fmt::format("{} \"{}\" at version {}: {}", kind,
+                          Reveal(absl::Utf8SafeCHexEscape(name)), reply.version(), ToText(entry)));
     if (options.verified) PrintLine(DescribeProof(reply.confirmation()));
     return;
   }
@@ -117,7 +150,7 @@ void PrintChange(const v1::GetStatementReply::Change& change, const OutputOption
 Status PrintTransaction(const v1::GetTransactionReply& reply, const OutputOptions& options) {
   TF_ASSIGN(Json json, ToJson(reply));
   if (options.verified) json["verified"] = true;
-  PrintLine(FormatJson(std::move(json), options.json ? -1 : 2));
+  PrintLine(options.json ? FormatJson(std::move(json)) : Reveal(FormatJson(std::move(json), 2)));
   return {};
 }
 

@@ -17,6 +17,8 @@ namespace tallyfold {
 namespace {
 
 constexpr std::uint32_t kProofFormat = 1;
+// A proof holds a transaction's keys three times, and JSON may spell each byte with six.
+constexpr std::size_t kMaxProofBytes = 1 << 30;
 
 struct VerifyArguments {
   std::string genesis;
@@ -35,7 +37,7 @@ Status Save(const Path& file, v1::SavedProof& proof) {
 }
 
 Result<v1::SavedProof> Load(const Path& file) {
-  TF_ASSIGN(const std::string text, ReadLocalFile(file));
+  TF_ASSIGN(const std::string text, ReadLocalFile(file, Secrecy::kPublic, kMaxProofBytes));
   v1::SavedProof proof;
   // An unknown field is refused, so that the file can hold no claim that goes unchecked.
   const auto parsed = google::protobuf::util::JsonStringToMessage(text, &proof);

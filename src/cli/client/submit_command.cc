@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include <cstdio>
+#include <algorithm>
 #include <functional>
 #include <memory>
 
@@ -12,6 +12,7 @@
 #include "cli/client/block_spool.h"
 #include "cli/client/payment_run.h"
 #include "cli/client/target.h"
+#include "cli/console.h"
 #include "cli/program.h"
 
 namespace tallyfold {
@@ -110,15 +111,20 @@ Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger&
 Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                       const ClientOptions& nodes, ProvedLedger& ledger, const BlockLimit& limit) {
   const bool is_default_name = arguments.client.empty();
-  const std::string name = is_default_name ? ToHex(spool.hash()) : arguments.client;
-  TF_TRY(CheckName("client", name));
-  const Result<std::uint64_t> count = CheckNumbering(spool, name, limit);
+  std::vector<std::string> names{is_default_name ? ToHex(spool.hash()) : arguments.client};
+  TF_TRY(CheckName("client", names.front()));
+  const Result<std::uint64_t> count = CheckNumbering(spool, names.front(), limit);
   TF_TRY(count.status().During(arguments.file));
 
-  const std::string_view view = name;
-  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({&view, 1}));
+  // Releases before 0.3.0 ran a file under the hash of its bytes. It goes on under whichever name
+  // it has got further with.
+  if (is_default_name && *count > 0) names.push_back(ToHex(spool.file_hash()));
+  const std::vector<std::string_view> views(names.begin(), names.end());
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences(views));
+  const auto used = std::ranges::max_element(newest.last);
+  const std::string& name = names[used - newest.last.begin()];
   PaymentRun::Start start{.version = newest.version};
-  if (*count > 0) start = {newest.version, name, newest.last.front()};
+  if (*count > 0) start = {newest.version, name, *used};
   if (start.used > *count) {
     return NameRefusal(Code::kMismatch, start,
                        fmt::format("that is in conflict with this file of {}", *count));
@@ -131,12 +137,12 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
   if (status.ok()) status = run.Finish();
   const PaymentRun::Tally& tally = run.tally();
   if (tally.pruned > 0) {
-    fmt::print(stderr,
-               "{} transactions had run before, so long ago that no node can show their outcomes. "
-               "Their lines say null.\n",
-               tally.pruned);
+    PrintNote(fmt::format(
+        "{} transactions had run before, so long ago that no node can show their outcomes. "
+        "Their lines say null.",
+        tally.pruned));
   }
-  if (status.ok() && tally.printed == 0) fmt::print(stderr, "The file holds no transactions.\n");
+  if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (status.code() == Code::kUnavailable) {
     return {status.code(),
             status.message() + ". The same command finishes the file, and pays nobody twice"};
@@ -156,13 +162,12 @@ Status Submit(const SubmitArguments& arguments) {
   TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file, line_keys));
   target.client.patience = arguments.target.timeout;
   target.client.outlast_outages = true;
-  target.client.hedge = true;
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
   if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger, limit);
   if (!arguments.client.empty()) {
-    fmt::print(stderr, "--as-blocks sends the lines as written, so --client numbers nothing.\n");
+    PrintNote("--as-blocks sends the lines as written, so --client numbers nothing.");
   }
   return SubmitBlocks(spool, nodes, ledger, limit);
 }

@@ -66,6 +66,7 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
     target.submitting_nodes = client.nodes.size();
     client.nodes.insert(client.nodes.end(), others.begin(), others.end());
     client.patience = arguments.timeout;
+    client.hedge = true;
     client.attempt_timeout = std::min(client.attempt_timeout, arguments.timeout);
   } else {
     TF_ASSIGN(const NodeId id, target.network.Find(node));

@@ -17,6 +17,7 @@
 #include "cli/cluster/permits.h"
 #include "cli/cluster/survey.h"
 #include "cli/config/member_setup.h"
+#include "cli/console.h"
 #include "cli/program.h"
 #include "rpc/grpc_library.h"
 
@@ -162,7 +163,7 @@ Status AwaitServing(const Cluster& cluster, const Members& members, Duration tim
                    summary);
     }
     if (Clock::now() > next_report) {
-      fmt::print(stderr, "Waiting: {}\n", summary);
+      PrintNote(fmt::format("Waiting: {}", summary));
       next_report = Clock::now() + 5s;
     }
     // Each look costs every waiting node a handshake, so large clusters are asked less often.
@@ -198,9 +199,9 @@ Status Up(const ClusterArguments& arguments) {
     if (!running) TF_TRY(cluster.Stop(started));
     return status;
   }
-  fmt::print(stderr, "{} {} members in {}. {} is at {}.\n",
-             arguments.no_wait ? "Started" : "Serving with", local.size(), arguments.directory,
-             local[0]->endpoint.name, local[0]->endpoint.address);
+  PrintNote(fmt::format("{} {} members in {}. {} is at {}.",
+                        arguments.no_wait ? "Started" : "Serving with", local.size(),
+                        arguments.directory, local[0]->endpoint.name, local[0]->endpoint.address));
   return {};
 }
 
@@ -285,7 +286,7 @@ Status StopOne(const ClusterArguments& arguments) {
   Members voices = cluster.All();
   std::erase_if(voices, [member](const Member* other) { return other->role != member->role; });
   if (const auto why = WhyCommitsStop(Survey(cluster.directory, voices), *member)) {
-    fmt::print(stderr, "Nothing can commit now: {}.\n", *why);
+    PrintNote(fmt::format("Nothing can commit now: {}.", *why));
   }
   return {};
 }
@@ -313,8 +314,7 @@ Status Plan(const ClusterArguments& arguments) {
                     split(arguments.stub_hosts)};
   TF_ASSIGN(const auto shares, PlanCluster(arguments.directory, arguments.shape, hosts));
   for (const Path& share : shares) PrintLine(share.string());
-  fmt::print(stderr,
-             "Copy each directory to its host, and there run: tallyfold cluster up --dir DIR\n");
+  PrintNote("Copy each directory to its host, and there run: tallyfold cluster up --dir DIR");
   return {};
 }
 

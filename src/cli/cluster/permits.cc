@@ -183,7 +183,7 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
     if (const std::optional<Path> config_path = locate(*member)) {
       TF_ASSIGN(validators.emplace_back(), LoadValidator(*config_path));
     } else {
-      fmt::print(stderr, "{} runs on another host: give it its permit there\n", name);
+      PrintNote(fmt::format("{} runs on another host: give it its permit there", name));
     }
   }
   const Term era = inquiry.NewEra();

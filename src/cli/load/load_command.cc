@@ -11,6 +11,7 @@
 #include "base/seconds.h"
 #include "base/worker_pool.h"
 #include "cli/client/target.h"
+#include "cli/console.h"
 #include "cli/load/schedule.h"
 #include "cli/load/senders.h"
 #include "cli/program.h"
@@ -231,7 +232,7 @@ Status Load(const Arguments& arguments) {
       arguments.accounts.value_or(opened >= 2 ? opened : kAccountsToOpen);
   Run run(arguments, target, genesis, accounts);
   if (accounts > opened) {
-    if (!arguments.quiet) fmt::print(stderr, "Opening {} accounts\n", accounts - opened);
+    if (!arguments.quiet) PrintNote(fmt::format("Opening {} accounts", accounts - opened));
     TF_TRY(run.OpenAccounts(opened, accounts));
   }
   CatchInterrupts();

@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "cli/client/target.h"
 #include "cli/cluster/survey.h"
+#include "cli/console.h"
 #include "cli/monitor/metrics.h"
 #include "cli/program.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -248,8 +249,8 @@ Status ShowStatus(const StatusArguments& arguments) {
   for (;; std::this_thread::sleep_for(1s)) {
     Result<Lines> lines = watcher.Look();
     if (!arguments.watch) TF_TRY(lines.status());
-    if (redraws) fmt::print("\x1b[H\x1b[2J");
-    if (!lines.ok()) fmt::print(stderr, "{}\n", Escape(lines.status().message()));
+    if (redraws) std::fputs("\x1b[H\x1b[2J", stdout);
+    if (!lines.ok()) PrintNote(Escape(lines.status().message()));
     for (const std::string& line : lines.ok() ? *lines : Lines()) PrintLine(line);
     if (!arguments.watch) return {};
   }
