@@ -6,7 +6,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster, reserved_ports  # noqa: E402
+from harness import Cluster, open_account, reserved_ports  # noqa: E402
 
 # What a member prints when an assertion or a sanitizer ends it.
 CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called")
@@ -64,3 +64,13 @@ def make_cluster(tmp_path, cleanup, adopt):
 def cluster(make_cluster):
     """Four validators and a follower at version 0, which accept fault commands."""
     return make_cluster("--allow-faults", followers=1)
+
+
+@pytest.fixture
+def bank(make_cluster):
+    """One validator, a follower and three accounts."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit(
+        [[open_account("alice", 1000), open_account("bob", 0), open_account("carol", 0)]]
+    )
+    return cluster

@@ -11,13 +11,41 @@ from tallyfold.v1 import ledger_pb2
 ANY_SIZE = ("grpc.max_receive_message_length", -1)
 
 
+class Refusal(grpc.RpcError):
+    """Raised by `tamper` or `rewrite`, it ends the call as a node's error of this cause would."""
+
+    def __init__(self, cause):
+        self._cause = cause
+
+    def code(self):
+        return grpc.StatusCode.UNKNOWN
+
+    def details(self):
+        return f"{self._cause}: no"
+
+
+def failing(method, error):
+    """A `tamper` or a `rewrite` that ends every call of one method."""
+
+    def fail(called, message):
+        if called == method:
+            raise error
+
+    return fail
+
+
+def honest(method, message):
+    """A `tamper` or a `rewrite` that changes nothing."""
+
+
 class Relay(grpc.GenericRpcHandler):
     """Set `tamper` to a function of the method's name and the reply. It may change the reply, or
-    raise to lose it. `rewrite` may change each request likewise. It listens at `address`, with
-    `keys` or else the identity's."""
+    raise to lose it. `rewrite` may change each request likewise. `delay` may hold a call up, and
+    gets a function that says whether the caller still waits. It listens at `address`, with `keys`
+    or else the identity's."""
 
     def __init__(self, endpoint, identity, address="127.0.0.1:0", keys=None):
-        self.tamper = self.rewrite = lambda method, message: None
+        self.tamper = self.rewrite = self.delay = honest
         self._channel = grpc.secure_channel(
             endpoint.address,
             grpc.ssl_channel_credentials(
@@ -48,6 +76,7 @@ class Relay(grpc.GenericRpcHandler):
 
         def handle(request, context):
             try:
+                self.delay(name, context.is_active)
                 self.rewrite(name, request)
                 replies = send(request.SerializeToString(), timeout=context.time_remaining())
                 context.add_callback(replies.cancel)

@@ -7,11 +7,10 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
-import grpc
 import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
-from relay import in_place_of_follower
+from relay import Refusal, failing, in_place_of_follower
 from tallyfold import (
     Client,
     DidNotRun,
@@ -24,16 +23,6 @@ from tallyfold import (
 from tallyfold.v1 import ledger_pb2 as pb
 
 PAYMENT = block_lines([[transfer("alice", "bob", 10)]])
-
-
-@pytest.fixture
-def bank(make_cluster):
-    """One validator, a follower and three accounts."""
-    cluster = make_cluster(validators=1, followers=1)
-    cluster.submit(
-        [[open_account("alice", 1000), open_account("bob", 0), open_account("carol", 0)]]
-    )
-    return cluster
 
 
 def submit(cluster, text, *options, code=0):
@@ -189,16 +178,7 @@ def test_a_false_receipt_is_never_printed(bank, follower, options):
 
 @pytest.mark.parametrize("cause", ["invalid", "denied", "overloaded"])
 def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
-    class Refusal(grpc.RpcError):
-        def code(self):
-            return grpc.StatusCode.UNKNOWN
-
-        def details(self):
-            return f"{cause}: no"
-
-    def refuse(method, request):
-        if method == "Submit":
-            raise Refusal
+    refuse = failing("Submit", Refusal(cause))
 
     def lose_reply_then_refuse(method, reply):
         if method == "Submit":

@@ -9,6 +9,7 @@ import pytest
 from harness import PATIENCE_SECONDS, wait_for
 from relay import Relay
 from tallyfold import (
+    BlockedError,
     Client,
     Network,
     Open,
@@ -77,7 +78,7 @@ def test_a_submission_without_a_quorum_settles_later_and_once(cluster, network):
         cluster.kill("v0", "v1")
         with pytest.raises(UnsettledError, match="not known"):
             client.submit([Transfer("a", "b", 3)], first_sequence=1)
-        with pytest.raises(UnsettledError, match="settle"):
+        with pytest.raises(BlockedError, match="settle"):
             client.transfer("a", "b", 3)
         with pytest.raises(UnavailableError, match="no answer in 3 s"):
             client.balance("b")
