@@ -8,8 +8,9 @@
 namespace tallyfold::replica {
 namespace {
 
-// Each costs a read, and other submissions wait meanwhile.
-constexpr std::uint64_t kMostVersionsSearched = 100'000;
+// Small versions are read in runs. For others, it is cheaper to look at each one's count.
+constexpr std::uint64_t kLeavesOfASmallVersion = 16;
+constexpr std::size_t kRunBytes = 256 << 10;
 
 }  // namespace
 
@@ -39,49 +40,67 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
   return found;
 }
 
-bool HasDuplicates(const Acknowledgement& acknowledgement) {
-  return std::ranges::any_of(acknowledgement.receipts, [](const Receipt& receipt) {
-    return receipt.outcome == Outcome::kDuplicate;
-  });
+bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome) {
+  return std::ranges::find(acknowledgement.receipts, outcome, &Receipt::outcome) !=
+         acknowledgement.receipts.end();
 }
 
-Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
-                        Acknowledgement& acknowledgement) {
-  ReceiptFinder finder(engine, acknowledgement.version);
-  Version held{};
-  ByteList held_transactions;
+OriginalsSearch::OriginalsSearch(const Engine& engine, const ByteList& transactions,
+                                 Acknowledgement acknowledgement)
+    : engine_(engine), transactions_(transactions), acknowledgement_(std::move(acknowledgement)) {
   for (std::size_t i = 0; i < transactions.size(); ++i) {
-    if (acknowledgement.receipts[i].outcome != Outcome::kDuplicate) continue;
-    const Result<std::optional<Receipt>> original = finder.Find(*SenderOf(transactions[i]));
-    if (original.status().code() == Code::kPruned) {
-      return Error(Code::kPruned,
-                   "transaction {} ran at or before version {}, and only a node with older history "
-                   "has its outcome",
-                   i, Number(engine.floor().value_or(Version{0})));
-    }
-    TF_TRY(original.status());
-    if (!*original) continue;
-    const Receipt& receipt = **original;
-    if (std::exchange(held, receipt.version) != receipt.version) {
-      TF_ASSIGN(const std::shared_ptr<const Snapshot> snapshot, engine.ReadAt(held));
-      TF_ASSIGN(held_transactions, snapshot->Transactions());
-    }
-    const bool is_retry = held_transactions[receipt.index] == transactions[i];
-    if (is_retry) acknowledgement.receipts[i] = receipt;
-    acknowledgement.credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
+    if (acknowledgement_.receipts[i].outcome != Outcome::kDuplicate) continue;
+    const Sender sender = *SenderOf(transactions[i]);
+    duplicates_.push_back({{sender.client, sender.sequence}, i});
   }
-  return {};
+  std::ranges::sort(duplicates_, {}, &Duplicate::number);
+}
+
+Status OriginalsSearch::Step() {
+  const auto settle = [this](const Sender& sender, const Receipt& receipt,
+                             std::string_view original) {
+    for (const Duplicate& duplicate : std::ranges::equal_range(
+             duplicates_, std::pair(sender.client, sender.sequence), {}, &Duplicate::number)) {
+      const std::size_t i = duplicate.index;
+      const bool is_retry = original == transactions_[i];
+      if (is_retry) acknowledgement_.receipts[i] = receipt;
+      acknowledgement_.credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
+    }
+  };
+  const auto [number, index] = duplicates_[next_++];
+  Status status = ReceiptFinder(engine_, acknowledgement_.version)
+                      .Find({number.first, number.second}, settle)
+                      .status();
+  if (status.code() == Code::kPruned) {
+    return Error(Code::kPruned,
+                 "transaction {} ran at or before version {}, and only a node with older history "
+                 "has its outcome",
+                 index, Number(engine_.floor().value_or(Version{0})));
+  }
+  while (!done() && acknowledgement_.credits[duplicates_[next_].index] != Credit::kThisCall) {
+    ++next_;
+  }
+  return status;
 }
 
 Result<std::optional<Acknowledgement>> FindWholeBlock(const Engine& engine,
                                                       const ByteList& transactions, Version after,
                                                       Version last) {
-  if (Number(last) - Number(after) > kMostVersionsSearched) {
-    return Error(Code::kInvalid, "a whole block must follow one of the last {} versions, not {}",
-                 kMostVersionsSearched, Number(after));
-  }
-  for (Version version = Next(after); version <= last; version = Next(version)) {
+  TF_ASSIGN(const Header end, engine.HeaderAt(last));
+  for (Version version = Next(after); version <= last;) {
     TF_ASSIGN(const std::shared_ptr<const Snapshot> snapshot, engine.ReadAt(version));
+    const std::uint64_t leaves =
+        end.accumulator_size - snapshot->header().accumulator_size + snapshot->transaction_count();
+    if (leaves < kLeavesOfASmallVersion * (Number(last) - Number(version))) {
+      TF_ASSIGN(const std::vector<VersionRecords> run, snapshot->RecordsOnward(last, kRunBytes));
+      for (const VersionRecords& stored : run) {
+        if (stored.records.transactions != transactions) continue;
+        return ReadReceipts(engine, wire::IdOf(stored.header), 0, transactions.size());
+      }
+      version = Next(run.back().header.version);
+      continue;
+    }
+    version = Next(version);
     if (snapshot->transaction_count() != transactions.size()) continue;
     TF_ASSIGN(const ByteList stored, snapshot->Transactions());
     if (stored != transactions) continue;

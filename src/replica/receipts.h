@@ -6,6 +6,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
+#include <utility>
+#include <vector>
 
 #include "replica/replica.h"
 #include "replica/wire.h"
@@ -21,11 +24,34 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     const wire::BlockId& block,
                                                     std::size_t first_index, std::size_t count);
 
-bool HasDuplicates(const Acknowledgement& acknowledgement);
+bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome);
+
 // Gives each duplicate the receipt of the transaction that used its number, as kUntraced, or else
-// marks it as a conflict. It fails with kPruned if this node no longer holds that transaction.
-Status RestoreOriginals(const Engine& engine, const ByteList& transactions,
-                        Acknowledgement& acknowledgement);
+// marks it as a conflict. It works in steps, so that its caller can stop or serve others between
+// them, and reads no version twice. One thread at a time may use it.
+class OriginalsSearch {
+ public:
+  // The engine and the transactions must outlive it.
+  OriginalsSearch(const Engine& engine, const ByteList& transactions,
+                  Acknowledgement acknowledgement);
+
+  bool done() const { return next_ == duplicates_.size(); }
+  // Reads one version. It fails with kPruned if this node no longer holds an original.
+  Status Step();
+  Acknowledgement Take() { return std::move(acknowledgement_); }
+
+ private:
+  struct Duplicate {
+    std::pair<std::string_view, std::uint64_t> number;
+    std::size_t index = 0;
+  };
+
+  const Engine& engine_;
+  const ByteList& transactions_;
+  Acknowledgement acknowledgement_;
+  std::vector<Duplicate> duplicates_;  // By client and sequence.
+  std::size_t next_ = 0;               // All before it are settled.
+};
 
 // The first version above `after`, and up to `last`, that holds exactly these transactions.
 Result<std::optional<Acknowledgement>> FindWholeBlock(const Engine& engine,

@@ -56,8 +56,8 @@ struct Submission {
   // So a retry with the same value is safe at any node. Give a fresh read's version for a first
   // block, and the previous block's version after that.
   std::optional<Version> whole_block_after;
-  // Tells a retry from another sender's identical request. Identical whole blocks that are
-  // anonymous count as one request.
+  // Tells a retry from another sender's identical request. An anonymous whole block that finds
+  // another just like it fails with kExists, since it may be either.
   RequestId request = RequestId::kAnonymous;
 };
 

@@ -17,6 +17,25 @@ constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
 constexpr int kLongestQueue = 2;
 // How long validators are asked whose request a version holds, in takeover times.
 constexpr int kLongestTrace = 2;
+// How far back a whole block's search may have to read, and how much of that is one step.
+constexpr std::uint64_t kMostVersionsRead = 100'000;
+constexpr std::uint64_t kVersionsPerStep = 256;
+
+// How long a whole block that cannot be offered may hold up others.
+Duration LongestHold(const Timing& timing) { return timing.takeover / 2; }
+
+// To a client, "pruned" says that its transactions ran. Here that is not known, because another
+// block may have taken the version.
+Result<std::optional<Acknowledgement>> ReadPlace(const Engine& engine,
+                                                 const wire::Placements::Placement& placement,
+                                                 std::size_t count) {
+  auto stored = ReadReceipts(engine, placement.block, placement.first_index, count);
+  if (stored.status().code() != Code::kPruned) return stored;
+  return Error(Code::kUnavailable,
+               "this node no longer holds version {}, so it cannot tell whether the transactions "
+               "were committed",
+               Number(placement.block.version));
+}
 
 }  // namespace
 
@@ -58,11 +77,14 @@ void Submitter::Submit(Request request) {
   if (anonymous && !submission.whole_block_after) {
     submission.request = RequestId{context_.runtime.Random()};
   }
-  const auto entry =
-      std::make_shared<Entry>(Entry{++serials_, std::move(request), bytes, anonymous});
+  const auto entry = std::make_shared<Entry>(++serials_, std::move(request), bytes, anonymous);
   (IsLarge(bytes) ? large_bytes_ : live_bytes_) += bytes;
+  if (std::optional<Version>& after = entry->request.submission.whole_block_after) {
+    entry->given_after = *after;
+    after = marks_.Resume(entry->request.submission.request, entry->transactions(), *after);
+  }
   live_.emplace(entry->serial, entry);
-  unsent_.emplace(entry->serial, entry);
+  Requeue(entry);
 }
 
 void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
@@ -86,7 +108,7 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
       Requeue(entry);
     } else {
       entry->stage = Entry::Stage::kPlaced;
-      placed_.emplace(placement.block.version, Placed{entry, placement, term_});
+      placed_.emplace(placement.block.version, Placed{entry, placement, term_, entry->offers});
     }
   }
   for (; !offered_.empty() && offered_.front().placed; ++first_unplaced_) {
@@ -117,7 +139,21 @@ void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
 }
 
 void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
-  if (context_.genesis.IsValidator(from)) context_.origins.Learn(traced.facts);
+  if (!context_.genesis.IsValidator(from)) return;
+  context_.origins.Learn(traced.facts);
+  Origins answer(SIZE_MAX);
+  answer.Learn(traced.facts);
+  for (Candidate& candidate : untraced_) {
+    const auto learn = [&](const Receipt& receipt) {
+      const std::optional<RequestId> request = answer.RequestOf(receipt.version, receipt.index);
+      if (request &&
+          candidate.told.try_emplace({receipt.version, receipt.index}, *request).second) {
+        candidate.ask_at = Time::min();
+      }
+    };
+    learn(candidate.place());
+    std::ranges::for_each(candidate.acknowledgement.receipts, learn);
+  }
 }
 
 void Submitter::Drive(Time now, const Engine* engine, Term term) {
@@ -134,7 +170,10 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
     while (!placed_.empty() && placed_.begin()->first <= committed) {
       Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
     }
-    for (Candidate& candidate : std::exchange(untraced_, {})) Trace(std::move(candidate), now);
+    for (Candidate& candidate : std::exchange(untraced_, {})) {
+      --candidate.entry->inquiries;
+      Trace(std::move(candidate), now);
+    }
     while (!decided_.empty() && decided_.begin()->first <= acknowledged_) {
       auto [entry, acknowledgement] = std::move(decided_.extract(decided_.begin()).mapped());
       Finish(entry, std::move(acknowledgement));
@@ -163,8 +202,11 @@ void Submitter::FailAll(const Status& error) {
 // A queue that is longer than clients will wait serves only those who have given up, and their
 // retries keep it that long.
 bool Submitter::IsBacklogged(Time now) const {
-  return !offered_.empty() && relay_.LiveStub(now) &&
-         now > offered_.front().offered_at + kLongestQueue * context_.timing.takeover;
+  if (!relay_.LiveStub(now)) return false;
+  const Time long_ago = now - kLongestQueue * context_.timing.takeover;
+  if (!offered_.empty() && offered_.front().offered_at < long_ago) return true;
+  // The first may be a whole block that waits only for as long as nothing is behind it.
+  return unsent_.size() > 1 && std::next(unsent_.begin())->second->queued_at < long_ago;
 }
 
 void Submitter::BeginStream(Term term, NodeId stub) {
@@ -188,18 +230,24 @@ void Submitter::BeginStream(Term term, NodeId stub) {
   }
 }
 
-// The stub may send a whole block back, and then nothing must have passed it. One that is to follow
-// a version that this node has not heard of holds nothing up.
-bool Submitter::MayComeBack(const Entry& entry) const {
-  const std::optional<Version> after = entry.request.submission.whole_block_after;
-  return after && *after <= committer_.order().head.version;
-}
-
 void Submitter::OfferUnsent(Time now, const Engine& engine) {
   while (term_ != Term{0} && !unsent_.empty() && offered_bytes_ < kOfferedBytes) {
-    if (!offered_.empty() && MayComeBack(*offered_.back().entry)) return;
+    // The stub may send a whole block back, and then nothing must have passed it.
+    if (!offered_.empty() && offered_.back().entry->is_whole()) return;
     const EntryPointer entry = unsent_.begin()->second;
-    if (now < entry->offer_at || SearchHistoryFirst(entry, engine)) return;
+    if (now < entry->offer_at) return;
+    if (MustWait(entry, engine)) {
+      if (!entry->open()) continue;
+      if (!entry->held_since) entry->held_since = now;
+      if (unsent_.size() == 1 || now < *entry->held_since + LongestHold(context_.timing)) return;
+      ++context_.counters.submissions_overloaded;
+      Finish(entry, Error(Code::kOverloaded,
+                          "this node has yet to reach or search the versions after {}, and others "
+                          "wait behind the block: send it again",
+                          Number(*entry->request.submission.whole_block_after)));
+      continue;
+    }
+    entry->held_since.reset();
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
     ++entry->offers;
@@ -211,27 +259,60 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
   }
 }
 
-// The stub remembers only its latest blocks, so this node searches the ones before them.
+bool Submitter::MustWait(const EntryPointer& entry, const Engine& engine) {
+  if (!entry->is_whole()) return false;
+  const Version newest =
+      std::max(committer_.order().head.version, committer_.chain().base().version);
+  return entry->inquiries > 0 || entry->request.submission.whole_block_after > newest ||
+         SearchHistoryFirst(entry, engine);
+}
+
+// The stub remembers only its latest blocks, so this node searches the ones before them. It reads
+// only those that it does not know to be another request's.
 bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engine) {
-  const std::optional<Version> after = entry->request.submission.whole_block_after;
+  Submission& submission = entry->request.submission;
   const Version committed = committer_.chain().base().version;
-  if (entry->with_clerk) return true;
-  if (!after || *after >= committed || std::exchange(entry->searched, false)) return false;
-  const auto search_on = [entry, committed](std::optional<Version> anothers) {
-    entry->request.submission.whole_block_after = anothers.value_or(committed);
-    entry->searched = !anothers;
+  const auto is_anothers = [&](Version version) {
+    return context_.origins.RequestOf(version, 0).value_or(submission.request) !=
+           submission.request;
   };
-  AskClerk({.entry = entry, .otherwise = search_on}, [&engine, entry, after, committed] {
-    return FindWholeBlock(engine, entry->transactions(), *after, committed);
+  Version& after = *submission.whole_block_after;
+  while (after < committed && is_anothers(Next(after))) after = Next(after);
+  if (std::exchange(entry->searched, false) || after >= committed) return false;
+  if (Number(committed) - Number(after) > kMostVersionsRead) {
+    Finish(entry, Error(Code::kInvalid, "a whole block must follow one of the last {} versions",
+                        kMostVersionsRead));
+    return true;
+  }
+
+  Version last = Next(after);
+  while (last < committed && Number(last) - Number(after) < kVersionsPerStep &&
+         !is_anothers(Next(last))) {
+    last = Next(last);
+  }
+  entry->has_read = true;
+  const auto search_on = [this, entry, last, committed](std::optional<Version> anothers) {
+    entry->request.submission.whole_block_after = anothers.value_or(last);
+    entry->searched = !anothers && last == committed;
+    if (!entry->open()) MarkSearch(*entry);
+  };
+  AskClerk({.entry = entry, .otherwise = search_on}, [&engine, entry, after, last] {
+    return FindWholeBlock(engine, entry->transactions(), after, last);
   });
   return true;
+}
+
+void Submitter::MarkSearch(const Entry& entry) {
+  const Submission& submission = entry.request.submission;
+  marks_.Note(submission.request, entry.transactions(), entry.given_after,
+              *submission.whole_block_after);
 }
 
 // A large submission that has become a block need not be held twice while that commits.
 void Submitter::ShareBlocks() {
   for (const auto& [version, placed] : placed_) {
     Entry& entry = *placed.entry;
-    if (!IsLarge(entry.bytes) || entry.block || entry.with_clerk || !entry.open()) continue;
+    if (!IsLarge(entry.bytes) || entry.block || entry.inquiries > 0 || !entry.open()) continue;
     const BlockPointer block = committer_.chain().Find(placed.placement.block);
     if (block == nullptr || block->transactions != entry.transactions()) continue;
     entry.block = block;
@@ -250,25 +331,26 @@ void Submitter::SendOffer(std::uint64_t number) {
 
 void Submitter::Requeue(const EntryPointer& entry) {
   entry->stage = Entry::Stage::kUnsent;
+  entry->queued_at = context_.runtime.Now();
   unsent_.emplace(entry->serial, entry);
 }
 
 void Submitter::Resolve(const Placed& placed, const Engine& engine) {
-  const auto& [entry, placement, term] = placed;
+  const auto& [entry, placement, term, offer] = placed;
   if (!entry->open()) return;
   // Another block took the version. What is safe to repeat is offered again by the new term.
   const auto displaced = [this, entry = entry](std::optional<Version> /*taken*/) {
-    if (entry->request.safe_to_repeat) return;
+    if (entry->request.safe_to_repeat || !entry->open()) return;
     if (entry->serial == newest_offered_) return Requeue(entry);
     Finish(entry, Error(Code::kUnavailable,
                         "the ordering stub changed, and these unnumbered transactions lost their "
                         "place ahead of later ones"));
   };
-  const Submission& submission = entry->request.submission;
   const std::size_t count = entry->transactions().size();
-  const bool as_written = submission.whole_block_after.has_value();
+  const bool as_written = entry->is_whole();
 
-  Candidate candidate{entry, placement.shared ? std::nullopt : std::optional(term), displaced};
+  Candidate candidate{entry, placement.shared ? std::nullopt : std::optional(term), displaced,
+                      offer, placement.first_index};
   std::optional<Acknowledgement> known;
   if (const Chain::Link* link = committer_.chain().At(placement.block.version);
       link != nullptr && link->header) {
@@ -276,45 +358,49 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
     Result<Acknowledgement> receipts =
         ReceiptsOf(placement.block.version, link->outcomes, placement.first_index, count);
     if (!receipts.ok()) return Finish(entry, receipts.status());
-    if (as_written || !HasDuplicates(*receipts)) {
+    if (as_written || !HasOutcome(*receipts, Outcome::kDuplicate)) {
       return Consider(std::move(candidate), *std::move(receipts));
     }
     known = *std::move(receipts);
   }
+  const auto originals = std::make_shared<std::optional<OriginalsSearch>>();
   AskClerk(std::move(candidate),
-           [&engine, placed, count, as_written, known = std::move(known)]() mutable -> Found {
-             if (!known) {
-               Found stored = ReadReceipts(engine, placed.placement.block,
-                                           placed.placement.first_index, count);
-               // To a client, "pruned" says that its transactions ran. Here that is not known,
-               // because another block may have taken the version.
-               if (stored.status().code() == Code::kPruned) {
-                 return Error(Code::kUnavailable,
-                              "this node no longer holds version {}, so it cannot tell whether the "
-                              "transactions were committed",
-                              Number(placed.placement.block.version));
-               }
-               TF_ASSIGN(known, std::move(stored));
+           [&engine, placed, count, as_written, originals,
+            known = std::move(known)]() mutable -> std::optional<Found> {
+             std::optional<OriginalsSearch>& search = *originals;
+             if (!search) {
+               Found found = known ? Found(std::exchange(known, {}))
+                                   : ReadPlace(engine, placed.placement, count);
+               if (!found.ok() || !*found || as_written) return found;
+               search.emplace(engine, placed.entry->transactions(), **std::move(found));
              }
-             if (known && !as_written) {
-               TF_TRY(RestoreOriginals(engine, placed.entry->transactions(), *known));
-             }
-             return std::move(known);
+             if (search->done()) return Found(search->Take());
+             if (Status status = search->Step(); !status.ok()) return Found(std::move(status));
+             return std::nullopt;
            });
 }
 
-void Submitter::AskClerk(Candidate candidate, std::function<Found()> search) {
+void Submitter::AskClerk(Candidate candidate, Search search) {
   if (!std::exchange(clerk_started_, true)) clerk_.Start("receipts");
-  candidate.entry->with_clerk = true;
-  clerk_.Post([this, candidate = std::move(candidate), search = std::move(search)] {
-    context_.loop.Post([this, candidate, found = search()]() mutable {
-      const EntryPointer& entry = candidate.entry;
-      entry->with_clerk = false;
-      if (!entry->open()) return;
-      if (!found.ok()) return Finish(entry, found.status().During("looking up an outcome"));
-      if (*found) return Consider(candidate, **std::move(found));
-      candidate.otherwise(std::nullopt);
-    });
+  ++candidate.entry->inquiries;
+  PostStep(std::move(candidate), std::move(search));
+}
+
+// Searches take turns, so a long one delays each of the others by a step at a time.
+void Submitter::PostStep(Candidate candidate, Search search) {
+  clerk_.Post([this, candidate = std::move(candidate), search = std::move(search)]() mutable {
+    if (candidate.entry->answered) return;
+    std::optional<Found> found = search();
+    if (!found) return PostStep(std::move(candidate), std::move(search));
+    context_.loop.Post(
+        [this, candidate = std::move(candidate), found = *std::move(found)]() mutable {
+          const EntryPointer entry = candidate.entry;
+          --entry->inquiries;
+          if (found.ok() && !*found) return candidate.otherwise(std::nullopt);
+          if (!entry->open()) return;
+          if (!found.ok()) return Finish(entry, found.status().During("looking up an outcome"));
+          Consider(std::move(candidate), **std::move(found));
+        });
   });
 }
 
@@ -326,50 +412,61 @@ void Submitter::Consider(Candidate candidate, Acknowledgement acknowledgement) {
 }
 
 // A numbered transaction has one outcome whoever sent it, so its sender is told whose it was. Any
-// other submission is acknowledged only with transactions that are surely its own.
+// other submission is acknowledged only with a place that is surely its own.
 void Submitter::Trace(Candidate candidate, Time now) {
   const EntryPointer entry = candidate.entry;
-  entry->with_clerk = false;
   if (!entry->open()) return;
   Acknowledgement& acknowledgement = candidate.acknowledgement;
-  const std::vector<Receipt>& receipts = acknowledgement.receipts;
-  std::vector<Credit> credits = acknowledgement.credits;
-  const bool is_whole = entry->request.submission.whole_block_after.has_value();
-  const bool is_numbered = entry->request.safe_to_repeat && !is_whole;
-  std::optional<Version> unknown;
-  if (is_numbered) {
-    for (std::size_t i = 0; i < credits.size(); ++i) {
-      if (credits[i] == Credit::kConflict) continue;
-      credits[i] = CreditOf(candidate, receipts[i], credits[i] == Credit::kUntraced);
-      if (credits[i] == Credit::kUntraced && !entry->anonymous) unknown = receipts[i].version;
-    }
-  } else {
-    const Version version = acknowledgement.version;
-    const Credit credit =
-        CreditOf(candidate, is_whole ? Receipt{version} : receipts.front(), false);
-    if (credit == Credit::kOtherRequest) return candidate.otherwise(version);
-    if (credit == Credit::kUntraced && !(is_whole && entry->anonymous)) unknown = version;
-    std::ranges::fill(credits, credit);
+  const Version version = acknowledgement.version;
+  const bool is_numbered = entry->request.safe_to_repeat && !entry->is_whole();
+  // Being out of order uses no number up, so a later offer may yet run it. That one will answer.
+  if (is_numbered && candidate.offer < entry->offers &&
+      HasOutcome(acknowledgement, Outcome::kOutOfOrder)) {
+    return;
   }
+
+  const Credit credit = CreditOf(candidate, candidate.place(), false);
+  if (!is_numbered) {
+    if (credit == Credit::kOtherRequest) return candidate.otherwise(version);
+    if (credit == Credit::kThisRequest && entry->anonymous) {
+      return Finish(entry, Error(Code::kExists,
+                                 "version {} holds these transactions, and without a request id "
+                                 "nobody can say whether they are this sender's or another's",
+                                 Number(version)));
+    }
+  }
+  const bool lacks_place = !is_numbered && credit == Credit::kUntraced;
+  std::optional<Version> unknown;
+  std::vector<Credit> credits = acknowledgement.credits;
+  for (std::size_t i = 0; i < credits.size(); ++i) {
+    if (credits[i] == Credit::kConflict) continue;
+    const Receipt& receipt = acknowledgement.receipts[i];
+    const bool is_original = credits[i] == Credit::kUntraced;
+    credits[i] = is_numbered || is_original ? CreditOf(candidate, receipt, is_original) : credit;
+    if (credits[i] == Credit::kUntraced && !entry->anonymous) unknown = receipt.version;
+  }
+  if (lacks_place) unknown = version;
 
   if (unknown && now < candidate.give_up_at) {
     if (now >= candidate.ask_at) {
       AskValidators(*unknown);
       candidate.ask_at = now + 2 * context_.timing.retry;
     }
-    entry->with_clerk = true;
+    ++entry->inquiries;
     return untraced_.push_back(std::move(candidate));
   }
-  if (unknown && !is_numbered) {
+  if (lacks_place) {
     return Finish(entry, Error(Code::kUnavailable,
                                "version {} holds these transactions, and no validator can say "
                                "whether they are this request's or another sender's",
-                               Number(*unknown)));
+                               Number(version)));
   }
   acknowledgement.credits = std::move(credits);
   Decide(entry, std::move(acknowledgement));
 }
-// `is_original` says that the receipt stands in for a duplicate's.
+
+// `is_original` says that the receipt stands in for a duplicate's. All anonymous whole blocks count
+// as one request here.
 Credit Submitter::CreditOf(const Candidate& candidate, const Receipt& receipt,
                            bool is_original) const {
   const Origins& origins = context_.origins;
@@ -378,19 +475,21 @@ Credit Submitter::CreditOf(const Candidate& candidate, const Receipt& receipt,
     return Credit::kThisCall;
   }
   const Entry& entry = *candidate.entry;
-  const Submission& submission = entry.request.submission;
-  const std::optional<RequestId> request = origins.RequestOf(receipt.version, receipt.index);
+  const auto told = candidate.told.find({receipt.version, receipt.index});
+  const std::optional<RequestId> request = told != candidate.told.end()
+                                               ? told->second
+                                               : origins.RequestOf(receipt.version, receipt.index);
   if (!request) return Credit::kUntraced;
-  if (*request != submission.request) {
-    // A retry of an anonymous numbered submission gets a new id, so it looks like another's.
-    const bool may_be_retry =
-        entry.anonymous && entry.request.safe_to_repeat && !submission.whole_block_after;
+  const bool drew_id = entry.anonymous && !entry.is_whole();
+  if (*request != entry.request.submission.request) {
+    // A retry of anonymous numbered transactions gets a new id, so it looks like another's.
+    const bool may_be_retry = drew_id && (is_original || entry.request.safe_to_repeat);
     return may_be_retry ? Credit::kUntraced : Credit::kOtherRequest;
   }
-  if (!entry.anonymous) return Credit::kThisRequest;
+  if (!drew_id) return Credit::kThisRequest;
   // This node drew the id for this call, which may have been offered in several terms.
   const bool repeats_itself = is_original && receipt.version == candidate.acknowledgement.version;
-  return submission.whole_block_after || repeats_itself ? Credit::kUntraced : Credit::kThisCall;
+  return repeats_itself ? Credit::kUntraced : Credit::kThisCall;
 }
 
 void Submitter::AskValidators(Version version) {
@@ -411,6 +510,8 @@ void Submitter::Decide(const EntryPointer& entry, Acknowledgement acknowledgemen
 // An entry that is still in the stream stays there, since the stub accepts no gaps.
 void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result) {
   if (live_.erase(entry->serial) == 0) return;
+  entry->answered = true;
+  if (entry->has_read && !result.ok()) MarkSearch(*entry);
   entry->stage = Entry::Stage::kDecided;
   unsent_.erase(entry->serial);
   (IsLarge(entry->bytes) ? large_bytes_ : live_bytes_) -= entry->bytes;

@@ -12,7 +12,11 @@
 //
 // A committed block that holds the right transactions may still be another sender's. So each is
 // traced to its request (origins.h) before it is acknowledged, by asking validators if need be.
+//
+// Nothing passes a whole block. One that cannot be offered yet, because history must be searched
+// for it or its `after` version is unknown here, is refused once it has held up others for long.
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -20,12 +24,14 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "replica/committer.h"
 #include "replica/context.h"
 #include "replica/lag_meter.h"
 #include "replica/relay.h"
+#include "replica/search_marks.h"
 
 namespace tallyfold::replica {
 
@@ -62,15 +68,21 @@ class Submitter {
     std::size_t bytes = 0;
     bool anonymous = false;  // Its sender gave no request id.
     enum class Stage : std::uint8_t { kUnsent, kOffered, kPlaced, kDecided } stage = Stage::kUnsent;
-    std::uint32_t offers = 0;  // Those that a stub may have ordered.
-    bool with_clerk = false;   // Or being traced.
-    bool searched = false;     // For a whole block: its history was searched a moment ago.
+    std::uint32_t offers = 0;     // Those that a stub may have ordered.
+    std::uint32_t inquiries = 0;  // Candidates that are with the clerk, or being traced.
+    bool searched = false;        // For a whole block: its history was searched a moment ago.
+    bool has_read = false;        // For a whole block: the clerk has searched history for it.
+    Version given_after{};  // For a whole block: its `after` version, before any search raised it.
+    std::optional<Time> held_since;  // For a whole block that is first, and cannot be offered.
+    Time queued_at;
     Time offer_at = Time::min();
     BlockPointer block = nullptr;  // If set, it holds the transactions in the request's stead.
+    std::atomic<bool> answered = false;  // The clerk reads it, and stops working for the entry.
 
     const ByteList& transactions() const {
       return block ? block->transactions : request.submission.transactions;
     }
+    bool is_whole() const { return request.submission.whole_block_after.has_value(); }
     bool open() const { return stage != Stage::kDecided; }
   };
   using EntryPointer = std::shared_ptr<Entry>;
@@ -83,6 +95,7 @@ class Submitter {
     EntryPointer entry;
     wire::Placements::Placement placement;
     Term term{};
+    std::uint32_t offer = 0;  // Which of the entry's offers it was.
   };
   // Committed transactions that may be the entry's.
   struct Candidate {
@@ -90,25 +103,36 @@ class Submitter {
     std::optional<Term> placed_in;  // The term that gave this very call the place.
     // Gets the version if it holds another sender's transactions, and nothing if it holds none.
     std::function<void(std::optional<Version>)> otherwise;
+    std::uint32_t offer = 0;
+    // Where they begin in the acknowledged version. A duplicate's receipt names another place.
+    std::uint32_t first_index = 0;
     Acknowledgement acknowledgement;
+    // What validators have told it, by version and index. The node's own table may have no room.
+    std::map<std::pair<Version, std::uint32_t>, RequestId> told;
     Time ask_at = Time::min();
     Time give_up_at;
+
+    Receipt place() const { return {acknowledgement.version, first_index}; }
   };
   using Found = Result<std::optional<Acknowledgement>>;
+  // One step of the clerk's work, which gives nothing if it must be called again.
+  using Search = std::function<std::optional<Found>()>;
 
   bool IsLarge(std::size_t bytes) const;
   bool IsBacklogged(Time now) const;
   void BeginStream(Term term, NodeId stub);
-  bool MayComeBack(const Entry& entry) const;
   void OfferUnsent(Time now, const Engine& engine);
+  bool MustWait(const EntryPointer& entry, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
+  void MarkSearch(const Entry& entry);
   void ShareBlocks();
   void SendOffer(std::uint64_t number);
   wire::Stream stream() const { return {term_, stream_id_, first_unplaced_}; }
   void Requeue(const EntryPointer& entry);
 
   void Resolve(const Placed& placed, const Engine& engine);
-  void AskClerk(Candidate candidate, std::function<Found()> search);
+  void AskClerk(Candidate candidate, Search search);
+  void PostStep(Candidate candidate, Search search);
   void Consider(Candidate candidate, Acknowledgement acknowledgement);
   void Trace(Candidate candidate, Time now);
   Credit CreditOf(const Candidate& candidate, const Receipt& receipt, bool is_original) const;
@@ -132,6 +156,7 @@ class Submitter {
   std::size_t live_bytes_ = 0;        // Of all but a large one.
   std::size_t large_bytes_ = 0;
   Version acknowledged_{};
+  SearchMarks marks_;
   LagMeter lag_;
   Time expire_at_ = Time::min();
 

@@ -288,7 +288,7 @@ class LedgerService final : public StatusService {
 
   Status Submit(const ServerCall& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
-    TF_ASSIGN(Submission submission, ToSubmission(context, request));
+    TF_ASSIGN(Submission submission, ToSubmission(request));
     // The message is larger than the submission, and need not wait for the commit with it.
     request = v1::SubmitRequest();
     TF_ASSIGN(const Acknowledgement done,
@@ -297,7 +297,7 @@ class LedgerService final : public StatusService {
     return {};
   }
 
-  Result<Submission> ToSubmission(const ServerCall& context, const v1::SubmitRequest& request) {
+  Result<Submission> ToSubmission(const v1::SubmitRequest& request) {
     Submission submission{.request = RequestId{request.request_id()}};
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
@@ -306,8 +306,11 @@ class LedgerService final : public StatusService {
     } else if (request.has_after_version()) {
       submission.whole_block_after = Version{request.after_version()};
     } else {
-      TF_ASSIGN(const SnapshotPointer newest, replica_.ReadFresh(TimeLeft(context)));
-      submission.whole_block_after = newest->header().version;
+      // It is no retry, so any committed version will do. While it waited for a fresh read, later
+      // submissions would pass it.
+      const Engine* const engine = replica_.engine();
+      const std::optional<Committed> own = engine != nullptr ? engine->committed() : std::nullopt;
+      submission.whole_block_after = own ? own->header.version : Version{0};
       if (submission.request == RequestId::kAnonymous) submission.request = NewRequestId();
     }
     return submission;

@@ -16,21 +16,20 @@ Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view cl
   return sequence.value_or(0);
 }
 
-Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender) {
-  const auto recall = [&]() -> std::optional<Receipt> {
-    const auto client = remembered_.find(sender.client);
-    if (client == remembered_.end()) return std::nullopt;
-    const auto receipt = client->second.find(sender.sequence);
-    if (receipt == client->second.end()) return std::nullopt;
-    return receipt->second;
-  };
-  if (const std::optional<Receipt> receipt = recall()) return receipt;
+Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
+                                                   const Visitor& visit) const {
   TF_ASSIGN(const Sample newest, SampleAt(Number(newest_), sender.client));
   if (newest.sequence < sender.sequence || sender.sequence == 0) return std::nullopt;
-  const Version floor = engine_.floor().value_or(newest_);
-  TF_ASSIGN(const Version version, FirstUse(sender, newest, floor));
-  TF_TRY(Remember(version, sender.client));
-  if (const std::optional<Receipt> receipt = recall()) return receipt;
+  Version floor = engine_.floor().value_or(newest_);
+  Result<Version> first_use = FirstUse(sender, newest, floor);
+  // The search may stride back as far as the floor, which pruning may raise meanwhile.
+  while (first_use.status().code() == Code::kPruned && engine_.floor() > floor) {
+    floor = engine_.floor().value_or(newest_);
+    first_use = FirstUse(sender, newest, floor);
+  }
+  TF_ASSIGN(const Version version, std::move(first_use));
+  TF_ASSIGN(const std::optional<Receipt> receipt, Scan(version, sender, visit));
+  if (receipt) return receipt;
   if (version <= floor) {
     return Error(Code::kPruned,
                  "sequence {} of client {} was used before version {}, where this node's history "
@@ -84,19 +83,21 @@ Result<Version> ReceiptFinder::FirstUse(const Sender& sender, const Sample& newe
   return Version{used.version};
 }
 
-Status ReceiptFinder::Remember(Version version, std::string_view client) {
+Result<std::optional<Receipt>> ReceiptFinder::Scan(Version version, const Sender& sender,
+                                                   const Visitor& visit) const {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
   TF_ASSIGN(const BlockRecords records, snapshot->Records());
-  auto& receipts = remembered_[std::string(client)];
-  receipts.clear();
+  std::optional<Receipt> found;
   for (std::uint32_t index = 0; index < records.transactions.size(); ++index) {
-    const std::optional<Sender> sender = SenderOf(records.transactions[index]);
-    if (!sender || sender->client != client) continue;
+    const std::optional<Sender> user = SenderOf(records.transactions[index]);
+    if (!user) continue;
     TF_ASSIGN(const Outcome outcome, DecodeOutcome(records.outcomes[index]));
     if (!UsesSequence(outcome)) continue;
-    receipts[sender->sequence] = {.version = version, .index = index, .outcome = outcome};
+    const Receipt receipt{.version = version, .index = index, .outcome = outcome};
+    if (user->client == sender.client && user->sequence == sender.sequence) found = receipt;
+    if (visit) visit(*user, receipt, records.transactions[index]);
   }
-  return {};
+  return found;
 }
 
 }  // namespace tallyfold

@@ -3,11 +3,9 @@
 // Questions about accounts and clients, answered from an engine's snapshots.
 
 #include <cstdint>
-#include <map>
+#include <functional>
 #include <optional>
-#include <string>
 #include <string_view>
-#include <utility>
 
 #include "settlement/block.h"
 #include "settlement/transaction.h"
@@ -28,15 +26,17 @@ struct Receipt {
 Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client);
 
 // Finds the transaction that used up a client's sequence number. There is no index: it searches
-// the history of the client's key, and scans one block. It remembers that block, so keep one
-// finder for a run of retries. One thread at a time may call it.
+// the history of the client's key, and scans one block. Any thread may call it.
 class ReceiptFinder {
  public:
   // It sees the versions up to `newest`.
   ReceiptFinder(const Engine& engine, Version newest) : engine_(engine), newest_(newest) {}
 
   // Nothing if the number is unused, and kPruned if it was used below the history floor.
-  Result<std::optional<Receipt>> Find(const Sender& sender);
+  // `visit` sees every transaction that used up a number in the block that is scanned, so whoever
+  // wants many receipts need not have a block read twice.
+  using Visitor = std::function<void(const Sender&, const Receipt&, std::string_view transaction)>;
+  Result<std::optional<Receipt>> Find(const Sender& sender, const Visitor& visit = {}) const;
 
  private:
   // A client's last sequence number as of a version.
@@ -48,12 +48,11 @@ class ReceiptFinder {
   Result<Sample> SampleAt(std::uint64_t version, std::string_view client) const;
   // The oldest version, down to `floor`, at which the number is used. It is used at `newest`.
   Result<Version> FirstUse(const Sender& sender, const Sample& newest, Version floor) const;
-  Status Remember(Version version, std::string_view client);
+  Result<std::optional<Receipt>> Scan(Version version, const Sender& sender,
+                                      const Visitor& visit) const;
 
   const Engine& engine_;
   const Version newest_;
-  // For each client that was asked about, its receipts in one block, by sequence.
-  std::map<std::string, std::map<std::uint64_t, Receipt>, std::less<>> remembered_;
 };
 
 }  // namespace tallyfold

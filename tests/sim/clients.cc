@@ -32,20 +32,22 @@ std::string RandomTransaction(std::mt19937_64& random, const Sender& sender) {
 
 }  // namespace
 
-Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause)
+Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause, bool awkward)
     : cluster_(cluster), pause_(pause) {
   Random seeds(seed);
   const auto start = [&](std::function<void(Random)> client) {
     threads_.push_back(cluster.runtime().Spawn(
         "client", [client = std::move(client), own = seeds()] { client(Random(own)); }));
   };
-  for (const char* const name : {"first", "second", "third"}) {
-    start([this, name](Random random) { SubmitNumbered(random, name); });
+  start([this](Random random) { SubmitNumbered(random, "first"); });
+  for (const char* const name : {"second", "third"}) {
+    start(
+        [=, this](Random random) { awkward ? SubmitMixed(random) : SubmitNumbered(random, name); });
   }
   start([this](Random random) { SubmitWholeBlocks(random); });
   start([this](Random random) { SubmitLookalikes(random); });
   start([this](Random random) { SubmitLookalikes(random); });
-  start([this](Random random) { SubmitUnnumbered(random); });
+  start([=, this](Random random) { awkward ? SubmitOutOfTurn(random) : SubmitUnnumbered(random); });
   start([this](Random random) { Read(random); });
   start([this](Random random) { Read(random); });
 }
@@ -55,6 +57,7 @@ void Clients::Stop() {
   threads_.clear();
   const std::lock_guard lock(mutex_);
   for (const std::string& sent : unique_) cluster_.oracle().CheckOrderedAtMostOnce(sent);
+  for (const std::string& refused : out_of_order_) cluster_.oracle().CheckNeverRan(refused);
 }
 
 void Clients::SubmitNumbered(Random random, const std::string& client) {
@@ -122,6 +125,44 @@ void Clients::SubmitUnnumbered(Random random) {
     Submission submission;
     submission.transactions.Add(UniqueTransaction());
     std::ignore = Submit(random, submission);
+  }
+}
+
+void Clients::SubmitMixed(Random random) {
+  const std::string same = EncodeTransaction({WriteRecords{{{"mixed", ""}}, {}}});
+  while (Rest(random) && Rest(random)) {
+    // The number changes now and then, so that a node that prunes still holds its first use.
+    const std::string client = fmt::format("mixed-{}", Number(cluster_.oracle().certified()) / 32);
+    Submission submission{.request = RequestId{random()}};
+    submission.transactions.Add(
+        EncodeTransaction({WriteRecords{{}, {"absent"}}, Sender{client, 1}}));
+    submission.transactions.Add(random() % 2 == 0 ? same : UniqueTransaction());
+    const Result<Acknowledgement> answer = Submit(random, submission);
+    if (!answer.ok()) continue;
+    const std::lock_guard lock(mutex_);
+    for (std::size_t i = 0; i < answer->receipts.size(); ++i) {
+      const Receipt& receipt = answer->receipts[i];
+      const bool is_own =
+          answer->credits[i] == Credit::kThisCall || answer->credits[i] == Credit::kThisRequest;
+      if (is_own && !mixed_places_.emplace(receipt.version, receipt.index).second) {
+        cluster_.oracle().Report("A6: two requests were credited with index {} of version {}",
+                                 receipt.index, Number(receipt.version));
+      }
+    }
+  }
+}
+
+void Clients::SubmitOutOfTurn(Random random) {
+  for (std::uint64_t round = 0; Rest(random) && Rest(random); ++round) {
+    const std::string client = fmt::format("hasty-{}", round);
+    Submission submission;
+    for (const std::uint64_t sequence : {2, 1}) {
+      submission.transactions.Add(RandomTransaction(random, {client, sequence}));
+    }
+    const Result<Acknowledgement> answer = Submit(random, submission);
+    if (!answer.ok() || answer->receipts.front().outcome != Outcome::kOutOfOrder) continue;
+    const std::lock_guard lock(mutex_);
+    out_of_order_.emplace_back(submission.transactions[0]);
   }
 }
 

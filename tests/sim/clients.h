@@ -8,7 +8,9 @@
 #include <memory>
 #include <mutex>
 #include <random>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sim/cluster.h"
@@ -19,7 +21,8 @@ namespace tallyfold::sim {
 class Clients {
  public:
   // Each client rests for up to `pause` between requests.
-  Clients(Cluster& cluster, std::uint64_t seed, Duration pause);
+  // With `awkward`, three of them send requests that are legal, and that no supplied client sends.
+  Clients(Cluster& cluster, std::uint64_t seed, Duration pause, bool awkward = false);
   ~Clients() { Stop(); }
   void Stop();
 
@@ -38,6 +41,10 @@ class Clients {
   void NoteSender(Version version, RequestId request);
   // Sends each once, since nothing would stop it from running twice.
   void SubmitUnnumbered(Random random);
+  // Every such client sends the same repeat and the same unnumbered transaction, in one request.
+  void SubmitMixed(Random random);
+  // Sends a new client's second number before its first, once.
+  void SubmitOutOfTurn(Random random);
   void Read(Random random);
 
   Result<Acknowledgement> Submit(Random& random, const Submission& submission);
@@ -58,6 +65,8 @@ class Clients {
   std::vector<std::string> unique_;
   std::map<Version, RequestId> senders_;
   std::map<RequestId, Version> versions_;
+  std::set<std::pair<Version, std::uint32_t>> mixed_places_;
+  std::vector<std::string> out_of_order_;
 
   std::vector<std::unique_ptr<Thread>> threads_;
 };

@@ -59,7 +59,7 @@ TEST(LostMessages, ASubmissionWhoseBlockIsLostIsOrderedAgainOnlyIfNoLaterOneHasP
   }
 }
 
-TEST(LostMessages, NothingPassesAWholeBlockThatTheStubMaySendBackUnlessItNamesAFutureVersion) {
+TEST(LostMessages, NothingPassesAWholeBlockThatTheStubMaySendBackOrThatNamesAFutureVersion) {
   for (const Version after : {Version{1}, Version{1'000}}) {
     Scenario::Run([&](Scenario& s) {
       s.BringAll();
@@ -72,13 +72,16 @@ TEST(LostMessages, NothingPassesAWholeBlockThatTheStubMaySendBackUnlessItNamesAF
           [](NodeId, NodeId, const wire::Message* message) { return !Is<wire::Offer>(message); });
       Submission block = WriteOf("whole");
       block.whole_block_after = after;
-      s.replica(kA)->Submit(block, kPatience, [](const auto&) {});
+      std::optional<Code> answer;
+      s.replica(kA)->Submit(block, kPatience,
+                            [&](const auto& result) { answer = result.status().code(); });
       s.PayLater(kA);
-      s.Sleep(milliseconds(500));
-      EXPECT_EQ(offers.size(), after == Version{1} ? 1 : 2);
+      s.Sleep(milliseconds(450));
+      EXPECT_EQ(offers.size(), after == Version{1} ? 1 : 0);
       s.on_message = nullptr;
       s.Heal();
       s.Pay(kA);
+      EXPECT_EQ(answer, after == Version{1} ? Code::kOk : Code::kOverloaded);
     });
   }
 }

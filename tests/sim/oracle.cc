@@ -177,6 +177,17 @@ void Oracle::CheckOrderedAtMostOnce(std::string_view transaction) {
   }
 }
 
+void Oracle::CheckNeverRan(std::string_view transaction) {
+  const std::lock_guard lock(mutex_);
+  const Sender sender = *SenderOf(transaction);
+  const Model& history = model_.history();
+  if (history.Get(history.tip(), fmt::format("c/{}", sender.client)) >=
+      LedgerModel::Number64(sender.sequence)) {
+    Violate(fmt::format("A6: sequence {} of {} was called out of order, and ran", sender.sequence,
+                        Quote(sender.client)));
+  }
+}
+
 Status Oracle::verdict() const {
   const std::lock_guard lock(mutex_);
   return verdict_;

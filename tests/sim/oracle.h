@@ -54,6 +54,8 @@ class Oracle {
   Status CheckSnapshot(NodeId node, const Snapshot& snapshot, const std::vector<std::string>& keys);
   // Unnumbered transactions and whole blocks, which no sequence protects.
   void CheckOrderedAtMostOnce(std::string_view transaction);
+  // A numbered transaction whose only sender was told that it was out of order.
+  void CheckNeverRan(std::string_view transaction);
 
   template <typename... Arguments>
   void Report(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -79,7 +79,7 @@ TEST(Replica, ARetryWhoseOriginalIsPrunedIsRefusedAndNotCalledADuplicate) {
 TEST(Replica, AWholeBlockIsOneVersionHoweverOftenItIsSent) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
-    const Submission first{s.BlockAfter(nullptr, "key")->transactions, Version{0}};
+    const Submission first{s.BlockAfter(nullptr, "key")->transactions, Version{0}, RequestId{1}};
     s.replica(kB)->Submit(first, kPatience, [](const auto& answer) { EXPECT_OK(answer); });
     EXPECT_EQ(s.replica(kA)->Submit(first, kPatience)->version, Version{1});
     s.Stop(kStub, Ending::kKill);

@@ -24,6 +24,12 @@ Submission BlockOf(RequestId request) {
   return submission;
 }
 
+Submission RequestOf(RequestId request, std::initializer_list<std::string> transactions) {
+  Submission submission{.request = request};
+  for (const std::string& transaction : transactions) submission.transactions.Add(transaction);
+  return submission;
+}
+
 Acknowledgement Acknowledge(Scenario& s, NodeId node, const Submission& submission) {
   const Result<Acknowledgement> answer = s.replica(node)->Submit(submission, kPatience);
   EXPECT_OK(answer);
@@ -71,12 +77,13 @@ TEST(Senders, ABlockKeepsItsSenderThoughEveryMemberLosesPowerAtAnyMoment) {
 }
 
 TEST(Senders, AnIdenticalBlockThatReplacesALostOneIsNotTakenForIt) {
-  for (const bool whole : {true, false}) {
+  // This repeats what made version 1.
+  const std::string repeat = PaymentOf(1, Sender{"payer", 1});
+  for (const auto& submission_of : std::vector<std::function<Submission(RequestId)>>{
+           BlockOf, [](RequestId request) { return Submission{BlockOf(request).transactions}; },
+           [&](RequestId request) { return RequestOf(request, {repeat, PaymentOf(5)}); }}) {
     Scenario::Run([&](Scenario& s) {
       BringAtVersionOne(s);
-      const auto submission_of = [&](RequestId request) {
-        return whole ? BlockOf(request) : Submission{BlockOf(request).transactions};
-      };
       // Only Alice's follower hears of her block, and its next offer is held back until Bob's.
       s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
         if (Is<wire::Offer>(message)) return from != kFollower || to == kStub;
@@ -135,6 +142,84 @@ TEST(Senders, ANumberIsCreditedToTheRequestThatUsedItAndOtherContentIsAConflict)
     EXPECT_THAT(other.credits,
                 ElementsAre(Credit::kOtherRequest, Credit::kConflict, Credit::kThisCall));
     EXPECT_EQ(other.receipts.at(1), (Receipt{other.version, 1, Outcome::kDuplicate}));
+  });
+}
+
+TEST(Senders, OfTwoWhoSendOneBlockWithNoIdOnlyOneIsAcknowledged) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    std::vector<Code> answers;
+    for (const NodeId node : {kA, kB}) {
+      s.replica(node)->Submit(BlockOf(RequestId::kAnonymous), kPatience, [&](const auto& answer) {
+        answers.push_back(answer.status().code());
+      });
+    }
+    s.Await([&] { return answers.size() == 2; });
+    EXPECT_THAT(answers, testing::UnorderedElementsAre(Code::kOk, Code::kExists));
+    EXPECT_TRUE(
+        HasCode(s.replica(kC)->Submit(BlockOf(RequestId::kAnonymous), kPatience), Code::kExists));
+    EXPECT_EQ(s.oracle().certified(), Version{2});
+  });
+}
+
+std::string Numbered(std::uint64_t sequence) { return PaymentOf(1, Sender{"teller", sequence}); }
+
+TEST(Senders, AnUnnumberedTransactionHidesNoReplayOrConflictBesideIt) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    Acknowledge(s, kA, RequestOf(kAlice, {Numbered(1)}));
+    const auto credits = [&](RequestId request, const std::string& numbered) {
+      return Acknowledge(s, kA, RequestOf(request, {PaymentOf(2), numbered})).credits;
+    };
+    EXPECT_THAT(credits(kBob, Numbered(1)), ElementsAre(Credit::kThisCall, Credit::kOtherRequest));
+    EXPECT_THAT(credits(RequestId::kAnonymous, Numbered(1)),
+                ElementsAre(Credit::kThisCall, Credit::kUntraced));
+    EXPECT_THAT(credits(RequestId{3}, PaymentOf(7, Sender{"teller", 1})),
+                ElementsAre(Credit::kThisCall, Credit::kConflict));
+  });
+}
+
+// The term that places the submission gets no votes, and the next inherits its block.
+Acknowledgement AcknowledgeAcrossTerms(Scenario& s, const Submission& submission) {
+  s.Stop(kStub, Scenario::Ending::kKill);
+  s.Await([&] { return s.StatusOf(kA).stub == kStandby; });
+  s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+    return to != kStandby || !Is<wire::Ballot>(message);
+  });
+  std::optional<Result<Acknowledgement>> answer;
+  s.replica(kA)->Submit(submission, kPatience, [&](const auto& result) { answer = result; });
+  s.Sleep(milliseconds(200));
+  s.Stop(kStandby, Scenario::Ending::kKill);
+  s.Start(kStub);
+  s.Await([&] { return answer.has_value(); });
+  s.Sleep(milliseconds(500));
+  if (!answer || !answer->ok()) {
+    ADD_FAILURE() << "it was not acknowledged";
+    return {};
+  }
+  s.oracle().CheckAcknowledged(submission, **answer);
+  return **answer;
+}
+
+TEST(Senders, ARequestThatBeginsWithARepeatRunsOnceAcrossTerms) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    Acknowledge(s, kA, RequestOf(kAlice, {Numbered(1)}));
+    EXPECT_THAT(AcknowledgeAcrossTerms(s, RequestOf(kBob, {Numbered(1), PaymentOf(100)})).credits,
+                ElementsAre(Credit::kOtherRequest, Credit::kThisRequest));
+    s.oracle().CheckOrderedAtMostOnce(PaymentOf(100));
+  });
+}
+
+TEST(Senders, WhatIsCalledOutOfOrderDoesNotRunInALaterTerm) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    const Acknowledgement answer =
+        AcknowledgeAcrossTerms(s, RequestOf(kAlice, {Numbered(2), Numbered(1)}));
+    const auto newest = s.replica(kA)->ReadFresh(kPatience);
+    ASSERT_OK(newest);
+    EXPECT_EQ(*LastSequence(**newest, "teller"),
+              answer.receipts.at(0).outcome == Outcome::kOutOfOrder ? 1 : 2);
   });
 }
 

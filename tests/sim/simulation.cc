@@ -117,7 +117,8 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
   Cluster cluster(runtime, ShapeOf(options, random));
   Nemesis nemesis(cluster, random());
   cluster.StartAll();
-  Clients clients(cluster, random(), milliseconds(60 + random() % 300));
+  const bool awkward = options.seed / 250 % 2 == 1;
+  Clients clients(cluster, random(), milliseconds(60 + random() % 300), awkward);
 
   const std::uint64_t ticks_per_strike = 4 << random() % 4;
   const Time end = runtime.Now() + options.faulty_time;
