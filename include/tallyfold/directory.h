@@ -26,6 +26,8 @@ struct Inspection {
   std::optional<Identity> identity;
   std::optional<Committed> committed;
   CommitPoint floor;
+  // The lowest version whose files may be there. An archive that cannot be read may hold any.
+  CommitPoint floor_on_disk;
   // What recovery would do. A store that it could not bring to the commit point without peers
   // shows its last whole version, and the phase is then kDamaged.
   RecoveryReport recovery;

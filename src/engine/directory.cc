@@ -5,6 +5,7 @@
 #include "disk/files.h"
 #include "engine/archive.h"
 #include "engine/folders.h"
+#include "engine/placed_folders.h"
 #include "engine/recovery.h"
 #include "engine/reserve.h"
 #include "engine/restore_record.h"
@@ -58,11 +59,15 @@ Result<Inspection> Inspect(const Visit& visit) {
   if (visit.written) inspection.identity = marker.identity;
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
-  inspection.floor = marker.floor;
+  inspection.floor = inspection.floor_on_disk = marker.floor;
   if (marker.archive == ArchiveState::kAttached) {
     const Result<MarkerFiles> archive =
         MarkerFiles::Read(visit.site->disk, ArchiveOptions(visit.site->options).directory);
-    if (archive.ok() && archive->found()) inspection.floor = archive->found()->floor;
+    if (archive.ok() && archive->found()) {
+      inspection.floor = inspection.floor_on_disk = archive->found()->floor;
+    } else if (ArchiveHoldsData(*visit.site->Archive())) {
+      inspection.floor_on_disk = Version{0};
+    }
   }
   return inspection;
 }
@@ -114,10 +119,15 @@ Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime
   if (const std::optional<OverallMarker>& found = files.found()) {
     options.ledger = found->identity.ledger;
     options.validators = found->identity.validators;
-    options.store_directories.insert(found->store_directories.begin(),
-                                     found->store_directories.end());
+    for (const auto& [store, directory] : found->store_directories) {
+      if (!HoldsCopyOfPlacedFolder(options.directory, disk, store, directory)) {
+        options.store_directories.emplace(store, directory);
+      }
+    }
   }
   TF_TRY(CheckStoreFolders(options, disk, files.found()));
+  // A copy's marker leads to the original's folders, which say nothing of the copy.
+  TF_TRY(CheckFoldersAreOwn(options, disk, files.found()));
   Visit visit{.site = std::make_unique<Site>(std::move(options), disk, runtime),
               .written = files.found().has_value(),
               .marker_copy_lost = files.copy_lost()};

@@ -108,11 +108,11 @@ Status CheckOwner(const EngineOptions& options, Disk& disk,
       const EngineOptions places{.directory = owner->directory,
                                  .store_directories = theirs->found()->store_directories};
       if (!LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id)) return {};
-      return Error(Code::kLocked,
-                   "{} belongs to the data directory {}, so give the {} store of {} another place. "
-                   "If the first is an old copy that will never run again, delete {}",
-                   folder.path, owner->directory, folder.store, options.directory,
-                   folder.owner_path());
+      return Error(
+          Code::kLocked,
+          "{} belongs to the data directory {}, so give the {} store of {} another place, or copy "
+          "that folder into it. If the first will never run again, delete {}",
+          folder.path, owner->directory, folder.store, options.directory, folder.owner_path());
     }
   }
   // A store that was moved by hand has no owner yet, and its marker does not know of the move.
@@ -153,6 +153,17 @@ Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
     if (folder.placed) TF_TRY(CheckOwner(options, disk, found, folder, owner));
   }
   return {};
+}
+
+bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std::string& store,
+                             const std::string& place) {
+  const auto names_another = [&](const std::string& parent) -> std::optional<bool> {
+    const Result<std::optional<Owner>> owner = ReadOwner(disk, {.path = JoinPath(parent, store)});
+    const Result<PathFacts> own = disk.Stat(directory);
+    if (!owner.ok() || !*owner || !own.ok()) return std::nullopt;
+    return !LeadsTo(disk, (*owner)->directory, own->id);
+  };
+  return names_another(directory) == true && names_another(place) != false;
 }
 
 Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,

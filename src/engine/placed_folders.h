@@ -27,11 +27,16 @@ namespace tallyfold {
 
 using FolderLocks = std::vector<std::unique_ptr<DirectoryLock>>;
 
-// `found` is the directory's marker, if it has one. Neither of these writes.
+// `found` is the directory's marker, if it has one. None of these writes.
 
-// What every writer checks after CheckStoreFolders. It is kNotFound for a bare mount point.
+// What every reader and writer checks after CheckStoreFolders. It is kNotFound for a bare mount
+// point.
 Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
                           const std::optional<OverallMarker>& found);
+// Whether `directory` is a copy that has its own copy of the store's folder, which its marker says
+// is in `place`.
+bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std::string& store,
+                             const std::string& place);
 // Holds the placed folders that exist, and then makes that check.
 Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
                                       const std::optional<OverallMarker>& found);

@@ -35,9 +35,10 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
     const std::optional<Holding> answer = census_.AnswerSince(member, began_);
     if (!answer) continue;
     NamedHolding& peer = peers.emplace_back(NamedHolding{genesis.Describe(member), *answer});
+    peer.is_validator = genesis.IsValidator(member);
     if (headers_->contains(member)) peer.header = headers_->at(member);
     if (IsWorthAsking(stake_, peer)) candidates.push_back(member);
-    if (genesis.IsValidator(member)) ++validators;
+    if (peer.is_validator) ++validators;
   }
   // What unreadable stores may hold is judged by the newest version that a quorum knows of.
   const bool heard_quorum = validators >= genesis.quorum();
@@ -46,6 +47,7 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
   const bool waited =
       now >= waits_from_ + (at_start ? kStartWait : kCommandWait) * context_.timing.takeover;
   Status verdict = CheckHeldElsewhere(stake_, peers);
+  if (verdict.ok()) verdict = CheckEnoughAnswered(stake_, peers, genesis);
   const bool settled = verdict.ok() && (stake_.kind != Stake::Kind::kUnknown || heard_quorum);
   if (settled || waited) return verdict;
   AskForAHeader(candidates, now);

@@ -36,8 +36,8 @@ std::string Shortcoming(const Holding& peer, const VersionRange& needed) {
 // the newest few versions are not asked of them.
 VersionRange WholeLedger(std::span<const NamedHolding> peers) {
   std::uint64_t newest = 0;
-  for (const auto& [name, holding, header] : peers) {
-    if (holding.versions) newest = std::max(newest, Number(holding.versions->last));
+  for (const NamedHolding& peer : peers) {
+    if (peer.holding.versions) newest = std::max(newest, Number(peer.holding.versions->last));
   }
   return {Version{0}, Version{newest - std::min<std::uint64_t>(newest, kWindowVersions)}};
 }
@@ -76,6 +76,21 @@ Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed) {
           committed->header};
 }
 
+Status CheckEnoughAnswered(const Stake& stake, std::span<const NamedHolding> peers,
+                           const Genesis& genesis) {
+  const auto knows = [](const NamedHolding& peer) {
+    return peer.is_validator && peer.holding.versions;
+  };
+  const auto heard = static_cast<std::size_t>(std::ranges::count_if(peers, knows));
+  const std::size_t needed = genesis.validators.size() - genesis.quorum() + 1;
+  if (stake.kind != Stake::Kind::kUnknown || heard >= needed) return {};
+  return Error(Code::kDenied,
+               "this would delete stores that may hold every version, and it takes {} other "
+               "validators to tell how far the ledger has got, of which {} did. Start them, or "
+               "copy this node's directory and give --last-copy",
+               needed, heard);
+}
+
 bool IsWorthAsking(const Stake& stake, const NamedHolding& peer) {
   return stake.kind == Stake::Kind::kVersions && !peer.header &&
          Shortcoming(peer.holding, stake.versions).empty();
@@ -86,7 +101,7 @@ Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peer
   const bool known = stake.kind == Stake::Kind::kVersions;
   const VersionRange needed = known ? stake.versions : WholeLedger(peers);
   std::vector<std::string> reasons;
-  for (const auto& [name, holding, header] : peers) {
+  for (const auto& [name, holding, header, is_validator] : peers) {
     std::string shortcoming = Shortcoming(holding, needed);
     if (shortcoming.empty() && known && header != stake.header) {
       shortcoming = fmt::format("{} version {}",

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "replica/genesis.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -68,7 +69,12 @@ struct NamedHolding {
   std::string name;
   Holding holding;
   std::optional<Header> header;  // Its own for the version of the stake's, once it has shown that.
+  bool is_validator = false;
 };
+// Stores that cannot be read may hold any version that was committed. This is kDenied for those,
+// until enough of the network's other validators have answered to include one of every quorum.
+Status CheckEnoughAnswered(const Stake& stake, std::span<const NamedHolding> peers,
+                           const Genesis& genesis);
 // Whether only its header remains to be asked of a peer.
 bool IsWorthAsking(const Stake& stake, const NamedHolding& peer);
 // Rule H1. Succeeds if one of the peers holds all that is at stake, and will keep it. Otherwise it

@@ -11,7 +11,9 @@
 
 #include "base/check.h"
 #include "base/seconds.h"
+#include "base/text.h"
 #include "rpc/messages.h"
+#include "tallyfold/verify.h"
 
 namespace tallyfold {
 namespace {
@@ -220,7 +222,17 @@ void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
   ToMessage(status.ordered_to_acknowledged, *out.mutable_commit_latency());
 }
 
+std::string DirectoryIdOf(Disk& disk, const std::string& directory) {
+  const Result<PathFacts> facts = disk.Stat(directory);
+  if (!facts.ok() || facts->id == FileId{}) return {};
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return ToHex(HashOf(fmt::format("{} {} {}", boot, facts->id.device, facts->id.inode)));
+}
+
 void DescribeDisk(Disk& disk, const std::string& directory, v1::NodeStatus& out) {
+  out.mutable_process()->set_data_dir(directory);
+  out.mutable_process()->set_data_dir_id(DirectoryIdOf(disk, directory));
   const Disk::Counters counters = disk.counters();
   Add(*out.mutable_counters(), {{"disk_reads", counters.reads},
                                 {"disk_read_bytes", counters.read_bytes},

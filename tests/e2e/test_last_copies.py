@@ -1,8 +1,9 @@
 """What `resync` and `restore` count as another copy, and how the last one is saved."""
 
+import re
 import shutil
 
-from harness import DENIED, open_account, tallyfold, wait_for
+from harness import DENIED, LOCKED, MISMATCH, open_account, tallyfold, wait_for
 
 
 def pay(cluster, name, count):
@@ -50,3 +51,76 @@ def test_a_node_that_stopped_short_of_a_certificate_can_be_backed_up(make_cluste
         tallyfold("restore", *source, "--data", data, "--version", version, *genesis)
         tallyfold("backup", "create", "--data", data, "--to", backups, "--since", 0, *genesis)
         tallyfold("backup", "verify", backups, *genesis)
+
+
+def test_a_lagging_follower_does_not_vouch_for_stores_that_cannot_be_read(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "early", 1)
+    cluster.converge()
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    cluster.stop("f0")
+    pay(cluster, "only here", 2)
+    cluster.down()
+    for marker in cluster.directory.glob("v0/data/marker.*"):
+        marker.unlink()
+    cluster.start("f0")
+    wait_for(lambda: cluster.nodes()["f0"]["version"] == 1, "f0 to open its stores")
+    for command in (("resync",), ("restore", "--from", tmp_path / "backups")):
+        cluster.run(*command, "--node", "v0", "--yes", code=DENIED)
+
+
+def test_an_archive_that_has_lost_its_markers_is_still_at_stake(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "account", 100)
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
+    cluster.down()
+    for marker in cluster.directory.glob("f0/data/archive/marker.*"):
+        marker.unlink()
+    restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
+    assert "versions 1 to 99" in cluster.run(*restore, code=DENIED).stderr
+
+
+def test_a_copy_is_verified_by_its_own_stores_alone(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    pay(cluster, "account", 2)
+    cluster.down()
+    data, config = cluster.directory / "v0/data", cluster.directory / "v0/node.toml"
+    volume, copy = tmp_path / "volume", tmp_path / "copy"
+    volume.mkdir()
+    (data / "events").rename(volume / "events")
+    placed = f'[storage.paths]\nevents = "{volume}"'
+    config.write_text(config.read_text().replace("[storage.paths]", placed))
+    cluster.up()
+    cluster.down()
+
+    shutil.copytree(data, copy)
+    assert str(volume / "events") in tallyfold("verify", "--data", copy, code=LOCKED).stderr
+    shutil.copytree(volume / "events", copy / "events")
+    for log in volume.glob("events/*.log"):
+        log.unlink()
+    tallyfold("verify", "--data", copy)
+
+
+def test_a_command_reaches_only_the_node_that_its_configuration_describes(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    drill = cluster.directory / "f0/drill.toml"
+    text = (cluster.directory / "f0/node.toml").read_text()
+    drill.write_text(re.sub(r"(?m)^data_dir = .*", f'data_dir = "{tmp_path / "drill"}"', text))
+    for _ in ("missing", "there"):
+        tallyfold("resync", "--config", drill, "--yes", "--last-copy", code=MISMATCH)
+        tallyfold("halt", "show", "--config", drill, code=MISMATCH)
+        (tmp_path / "drill").mkdir(exist_ok=True)
+
+
+def test_a_node_that_refuses_or_does_not_answer_is_not_called_sound(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    tallyfold("keygen", "--dir", tmp_path / "stranger", "--name", "stranger", "--role", "client")
+    show = ("halt", "show", "--config", cluster.directory / "v0/node.toml")
+    tallyfold(*show, "--identity", tmp_path / "stranger", code=DENIED)
+    cluster.pause("v0")
+    try:
+        tallyfold(*show, "--timeout", "1s", code=LOCKED)
+    finally:
+        cluster.resume("v0")

@@ -62,6 +62,32 @@ TEST(BackupHistory, SinceFillsAGapOrFails) {
   });
 }
 
+TEST(BackupHistory, BlocksThatWereCopiedBeforeTheSourcePrunedThemAreKept) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(4);
+    const Interceptor dies = [](wire::Request request,
+                                const Forward& forward) -> Result<std::string> {
+      if (auto* const history = std::get_if<HistoryRequest>(&request)) {
+        if (history->after >= Version{4}) return Error(Code::kUnavailable, "gone");
+        history->limit_bytes = 1;
+      }
+      return forward(request);
+    };
+    ASSERT_TRUE(
+        HasCode(CreateBackup(ContextOf(node), ledger.Peers(1, dies), {}), Code::kUnavailable));
+
+    ledger.Grow(4);
+    const Status next = CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}).status();
+    EXPECT_THAT(next.message(), testing::HasSubstr("versions 5 to 7 are not backed up"));
+    EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kPruned));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{10}));
+  });
+}
+
 TEST(BackupHistory, ARouteMayGoFromALaterBackupToAnEarlierOne) {
   const auto folder = [](std::uint64_t after, std::uint64_t usable, std::uint64_t newest) {
     return backup::Folder{.version = Version{newest},

@@ -81,11 +81,13 @@ TEST(Backup, ASourceThatHasPrunedSinceGetsANewSnapshot) {
     ASSERT_TRUE(Eventually(runtime, [&] { return ledger.node().engine().floor() > Version{7}; }));
     EXPECT_TRUE(HasCode(Create(node, ledger), Code::kPruned));
     const auto backups = ListBackups(ContextOf(node));
-    ASSERT_EQ(backups->size(), 2);
-    EXPECT_TRUE(backups->back().finished && backups->back().damage.ok());
+    ASSERT_EQ(backups->size(), 3);
+    for (const BackupSummary& backup : *backups) EXPECT_TRUE(backup.finished && backup.damage.ok());
     EXPECT_TRUE(Restores(node, ledger.model(), Version{6}));
     EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
-    EXPECT_TRUE(HasCode(Restore(node, Version{7}), Code::kNotFound));
+    // The run that died had copied this block, and nobody else has it now.
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{7}));
+    EXPECT_TRUE(HasCode(Restore(node, Version{8}), Code::kNotFound));
   });
 }
 

@@ -45,15 +45,21 @@ class AdministeredNode {
     }
     const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
     if (status.ok()) {
+      TF_TRY(node.CheckIsConfigured(status->process()));
       if (status->has_halt()) node.halt_ = status->halt();
       node.halting_ = status->state() == StateName(ReplicaState::kHalting);
       return node;
     }
-    if (node.data_dir_.empty()) return status.status();
+    // A node that refuses the call is running.
+    if (node.data_dir_.empty() || status.status().code() != Code::kUnavailable)
+      return status.status();
     node.stopped_ = true;
     TF_TRY(CheckStorage(config, node.network()));
     TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
     if (record) ToMessage(*record, node.halt_.emplace());
+    // One that runs and does not answer may have halted with no record.
+    if (!record)
+      TF_TRY(node.disk_->Lock(node.data_dir_).status().During(node.name() + " does not answer"));
     return node;
   }
 
@@ -94,10 +100,22 @@ class AdministeredNode {
     return Client(target_.client).Call(method, request);
   }
 
+  // A copy of a configuration has the same name and address, whatever its data directory. One whose
+  // directory is not on this machine can only mean the node that answers.
+  Status CheckIsConfigured(const v1::Process& process) const {
+    if (data_dir_.empty() || process.data_dir().empty()) return {};
+    const std::string id = DirectoryIdOf(*disk_, data_dir_);
+    if (id.empty() ? data_dir_ == process.data_dir() : id == process.data_dir_id()) return {};
+    return Error(Code::kMismatch,
+                 "the {} that is running does not use this machine's {}, but its own {}. Give the "
+                 "configuration that it runs with, on its machine, or stop it first",
+                 name(), data_dir_, process.data_dir());
+  }
+
   Stake StakeOnDisk() const {
     const Result<Inspection> found = InspectDirectory({data_dir_}, *disk_, *NewRealRuntime());
     if (!found.ok()) return {Stake::Kind::kUnknown};
-    return StakeOf(found->floor, found->committed);
+    return StakeOf(found->floor_on_disk, found->committed);
   }
 
   // The lock refuses a node that runs but does not answer. The volumes are checked again, since

@@ -76,13 +76,16 @@ Status CheckPeersHold(const Target& target, const Stake& stake) {
     if (!sighting.status.has_history()) continue;
     NamedHolding& peer = peers.emplace_back(
         NamedHolding{sighting.member->endpoint.name, HoldingOf(sighting.status)});
+    peer.is_validator = sighting.member->role == Role::kValidator;
     if (!IsWorthAsking(stake, peer)) continue;
     const Result<Header> header =
         HeaderOf(*sighting.member, stake.header.version, SurveyorOf(target));
     if (header.ok()) peer.header = *header;
     if (peer.header == stake.header) break;
   }
-  return CheckHeldElsewhere(stake, peers);
+  TF_TRY(CheckHeldElsewhere(stake, peers));
+  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+  return CheckEnoughAnswered(stake, peers, genesis);
 }
 
 }  // namespace tallyfold

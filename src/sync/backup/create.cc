@@ -5,7 +5,8 @@
 //
 //   stopped during          the folder holds       the next run
 //   planning                nothing                plans again
-//   copying                 a plan and some files  copies the rest, if the source still has it
+//   copying                 a plan and some files  copies the rest, or keeps what is there if the
+//                                                  source has pruned the rest
 //   renaming the plan       a plan or a manifest   finds nothing left to copy
 
 #include <algorithm>
@@ -85,7 +86,8 @@ class Writer {
 
   Version version() const { return newest_.header.version; }
 
-  // Checks that the source belongs to the directory, and finishes or drops an interrupted backup.
+  // Checks that the source belongs to the directory, and finishes or gives up an interrupted
+  // backup.
   Status TakeUpLast() {
     for (const Folder& folder : folders_) {
       if (folder.damage.code() == Code::kNewerFormat) return folder.damage;
@@ -107,14 +109,26 @@ class Writer {
 
     Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
-    return last.manifest && !IsWorthAnotherPlan(resumed) ? resumed : DropLast();
+    return last.manifest && !IsWorthAnotherPlan(resumed) ? resumed : GiveUpLast(resumed);
   }
 
   static bool IsWorthAnotherPlan(const Status& error) {
     return error.code() == Code::kPruned || error.code() == Code::kCorrupt;
   }
 
-  Status DropLast() {
+  // What the source has pruned since it was copied may be the only copy, and is kept.
+  Status GiveUpLast(const Status& cause) {
+    Folder copied = folders_.back();
+    if (cause.code() == Code::kPruned && ReadFolder(disk_, copied) && copied.manifest) {
+      std::ignore = CheckFolder(context_, copied, Scrutiny::kChecksums);
+      const Version after = copied.manifest->after;
+      const bool leads_on = copied.history_end > after && FindRoute(folders_, after).ok();
+      if (copied.snapshot_usable || leads_on) {
+        TF_TRY(CutShort(disk_, copied));
+        folders_.back() = std::move(copied);
+        return {};
+      }
+    }
     TF_TRY(RemoveFolder(disk_, folders_.back()));
     folders_.pop_back();
     return {};
@@ -185,7 +199,7 @@ class Writer {
     }
     failure = AddBackup(base);
     if (failure.ok() || !IsWorthAnotherPlan(failure)) return failure;
-    return !folders_.empty() && !folders_.back().finished ? DropLast() : Status();
+    return !folders_.empty() && !folders_.back().finished ? GiveUpLast(failure) : Status();
   }
 
   bool Suffices(const Route& route) const {

@@ -15,7 +15,8 @@ namespace {
 
 constexpr std::string_view kMagic = "tallyfold-backup";
 constexpr std::uint32_t kFirstFormat = 1;
-constexpr std::uint32_t kNewestFormat = 2;
+constexpr std::uint32_t kFormatWithGenesis = 2;
+constexpr std::uint32_t kNewestFormat = 3;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
 constexpr std::string_view kHistoryStart = "history-";
@@ -23,7 +24,8 @@ constexpr std::size_t kVersionDigits = 20;
 
 // A manifest is written in the lowest format that can hold it.
 std::uint32_t FormatOf(const Manifest& manifest) {
-  return manifest.genesis || manifest.with_records ? kNewestFormat : kFirstFormat;
+  if (manifest.cut_at) return kNewestFormat;
+  return manifest.genesis || manifest.with_records ? kFormatWithGenesis : kFirstFormat;
 }
 
 // Gives 0 for anything but digits. Callers check the name by spelling it again.
@@ -52,7 +54,7 @@ bool IsContents(std::string_view name) {
 bool IsHalfWritten(std::string_view name) {
   if (!name.ends_with(kHalfWrittenEnd)) return false;
   name.remove_suffix(kHalfWrittenEnd.size());
-  return name == kPlanFile || IsContents(name);
+  return name == kPlanFile || name == kManifestFile || IsContents(name);
 }
 
 Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
@@ -79,7 +81,7 @@ void NoteMissingFiles(Folder& folder, bool has_records) {
   for (const HistoryFile& file : folder.history) {
     if (file.after == reached) reached = file.last;
   }
-  if (reached >= folder.version) return;
+  if (reached >= folder.history_end) return;
   folder.LoseHistoryAfter(reached, Missing(fmt::format("{}{:0{}}-*", folder.PathOf(kHistoryStart),
                                                        Number(Next(reached)), kVersionDigits)));
 }
@@ -96,6 +98,7 @@ std::string EncodeManifest(const Manifest& manifest) {
   if (FormatOf(manifest) == kFirstFormat) return out;
   PutBytes(out, manifest.genesis ? wire::Encode(*manifest.genesis) : "");
   PutByte(out, manifest.with_records);
+  if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
   return out;
 }
 
@@ -116,7 +119,11 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
   if (format > kFirstFormat) {
     genesis = reader.ReadBytes();
     manifest.with_records = reader.ReadBool();
-    if (genesis.empty() && !manifest.with_records) reader.Fail();
+  }
+  if (format == kFormatWithGenesis && genesis.empty() && !manifest.with_records) reader.Fail();
+  if (format > kFormatWithGenesis) {
+    manifest.cut_at = Version{reader.ReadVarint()};
+    if (manifest.cut_at < manifest.after || manifest.cut_at >= manifest.version()) reader.Fail();
   }
   if (format < kFirstFormat || manifest.after > manifest.version()) reader.Fail();
   TF_TRY(reader.Finish("backup manifest"));
@@ -202,7 +209,7 @@ bool ReadFolder(Disk& disk, Folder& folder) {
   }
   folder.manifest = *std::move(manifest);
   folder.snapshot_usable = folder.manifest->snapshot.has_value();
-  folder.history_end = folder.version;
+  folder.history_end = folder.manifest->cut_at.value_or(folder.version);
   NoteMissingFiles(folder, has(kRecordsFile));
   return true;
 }
@@ -247,6 +254,19 @@ Status RemoveFolder(Disk& disk, const Folder& folder) {
   TF_TRY(RemoveOwnFiles(disk, folder.path, IsContents));
   TF_TRY(RemoveFile(disk, folder.PathOf(kPlanFile)));
   return RemoveIfEmpty(disk, folder.path);
+}
+
+// The manifest takes effect in one step. What a crash leaves beside it is ignored.
+Status CutShort(Disk& disk, Folder& folder) {
+  Manifest manifest = *folder.manifest;
+  if (!folder.snapshot_usable) manifest.snapshot.reset();
+  if (folder.history_end < folder.version) manifest.cut_at = folder.history_end;
+  TF_TRY(WriteCheckedFile(disk, folder.PathOf(kManifestFile), EncodeManifest(manifest)));
+  TF_TRY(RemoveOwnFiles(disk, folder.path, [&](std::string_view name) {
+    const bool of_snapshot = name == kRecordsFile || PrefixNamed(name);
+    return name == kPlanFile || IsHalfWritten(name) || (of_snapshot && !manifest.snapshot);
+  }));
+  return ReadFolder(disk, folder) ? folder.damage : Missing(folder.PathOf(kManifestFile));
 }
 
 Status RemoveHalfWritten(Disk& disk, const Folder& folder) {

@@ -34,6 +34,8 @@ struct Manifest {
   // still held that version.
   std::optional<SnapshotHead> genesis;
   bool with_records = false;  // Its history has each version's records, in place of its block.
+  // Set if its source pruned the rest before it was whole. Its blocks end at this version.
+  std::optional<Version> cut_at;
 
   Version version() const { return newest.header.version; }
   // The header of version 0, if the manifest has it anywhere.
@@ -95,6 +97,8 @@ std::uint64_t BytesOf(Disk& disk, const Folder& folder);
 
 // Removes an unfinished backup, in an order that leaves it recognisable after a crash.
 Status RemoveFolder(Disk& disk, const Folder& folder);
+// Finishes a backup with only what is usable of it, which its source can no longer add to.
+Status CutShort(Disk& disk, Folder& folder);
 // Removes the files that an interrupted run had not yet given their names.
 Status RemoveHalfWritten(Disk& disk, const Folder& folder);
 

@@ -44,7 +44,7 @@ OthersData DataIn(const Result<Inspection>& found) {
   if (!found.ok()) return {.description = "data that is damaged", .is_unreadable = true};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
-          found->committed, *found->floor};
+          found->committed, *found->floor_on_disk};
 }
 
 class Restorer {
