@@ -10,9 +10,11 @@ from dataclasses import replace
 import harness
 import pytest
 from harness import block_lines, json_lines, open_account, tallyfold, transfer
-from relay import Refusal, Relay, honest
+from known_issues import known_issue, promised
+from relay import Refusal, Relay, failing, honest
 from tallyfold import (
     Client,
+    DidNotRun,
     Identity,
     Network,
     NotYetCommittedError,
@@ -132,6 +134,16 @@ def test_one_nodes_word_does_not_end_a_request(view, cause):
         lying()
         assert client.transfer("alice", "carol", 1).ok
     assert view.cluster.balance("carol") == 2
+
+
+@known_issue("A refusal is only the node's word")
+def test_a_payment_that_the_only_node_refuses_has_not_run(view):
+    view.relays[0].tamper = failing("Submit", Refusal("denied"))
+    with view.client(only=0) as client:
+        ending = client.send([Transfer("alice", "carol", 1)])
+    assert view.cluster.balance("carol") == 1
+    with promised():
+        assert not isinstance(ending, DidNotRun)
 
 
 def test_a_follower_says_what_is_newest_only_if_every_validator_denies(view):

@@ -1,11 +1,13 @@
 """What the commands print, and what they do when they cannot."""
 
 import hashlib
+import shutil
 import subprocess
 
 import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, tallyfold, transfer
+from relay import in_place_of_follower
 from test_payments import PAYMENT, submit
 
 IO = 9
@@ -77,3 +79,39 @@ def test_the_largest_saved_proof_is_read_back(bank, tmp_path):
         assert "balance 1000" in verify_proof(bank, file)
     finally:
         file.unlink()
+
+
+def test_an_export_keeps_to_one_history(make_cluster, tmp_path):
+    cluster = make_cluster("--accounts", 20_000, validators=1, followers=1)
+    data, pages = cluster.directory / "v0/data", []
+
+    def export(*options, code=0):
+        return cluster.run("export", "--node", "f0", "--version", 2, *options, code=code)
+
+    def restart(between):
+        cluster.down()
+        between()
+        for member in ("stub0", "stub1", "v0"):
+            cluster.start(member)
+        cluster.wait_for_state("v0", "serving")
+
+    def go_back():
+        shutil.rmtree(data)
+        shutil.copytree(tmp_path / "image", data)
+
+    cluster.submit([[]], "--as-blocks")
+    restart(lambda: shutil.copytree(data, tmp_path / "image"))
+    cluster.submit([[open_account("given up", 1)]], "--as-blocks")
+    with in_place_of_follower(cluster) as relay:
+        relay.tamper = lambda method, reply: pages.append(reply)
+        export()
+    assert len(pages) > 1
+    old_root = pages[0].confirmation.header.state_root.hex()
+    restart(go_back)
+    cluster.submit([[open_account("kept", 1)]], "--as-blocks")
+
+    with in_place_of_follower(cluster) as relay:
+        export("--state-root", old_root, "--after", "a/n0000000001", code=harness.MISMATCH)
+        first = pages[:1]
+        relay.tamper = lambda method, reply: first and reply.CopyFrom(first.pop())
+        assert old_root in export(code=harness.MISMATCH).stderr

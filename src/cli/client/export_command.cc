@@ -23,6 +23,7 @@ struct ExportArguments {
   TargetArguments target;
   std::optional<std::uint64_t> version;
   std::string after;
+  std::string state_root;
 };
 
 // Null for the keys that describe the ledger itself.
@@ -42,7 +43,7 @@ Result<Json> LineOf(std::string_view key, std::string_view stored) {
 class Exporter {
  public:
   Exporter(const ExportArguments& arguments, const ClientOptions& nodes, Genesis genesis)
-      : client_(nodes), verifier_(std::move(genesis)) {
+      : client_(nodes), verifier_(std::move(genesis)), state_root_(arguments.state_root) {
     if (arguments.version) request_.set_version(*arguments.version);
     if (!arguments.after.empty()) printed_through_ = Sha256(arguments.after);
   }
@@ -69,6 +70,11 @@ class Exporter {
         return Error(Code::kCorrupt, "a page is of version {}, not {}", Number(header.version),
                      request_.version());
       }
+      // After a restore that went back, two histories each have a certified version of one number.
+      if (!state_root_.empty() && ToHex(header.state_root.view()) != state_root_) {
+        return Error(Code::kMismatch, "its version {} has the state root {}, not the export's {}",
+                     Number(header.version), ToHex(header.state_root.view()), state_root_);
+      }
       TF_ASSIGN(page, CheckStatePage(header.state_root, from, reply));
       return {};
     };
@@ -76,6 +82,7 @@ class Exporter {
               client_.Call(&v1::Ledger::Stub::GetStatePage, request_, check));
     if (!std::exchange(begun_, true)) TF_TRY(Begin(header, page));
     request_.set_version(Number(header.version));
+    state_root_ = ToHex(header.state_root.view());
     request_.set_prefix_bits(std::min<std::uint32_t>(reply.next().prefix_bits(), kMaxTreeDepth));
     return page;
   }
@@ -110,6 +117,7 @@ class Exporter {
 
   Client client_;
   Verifier verifier_;
+  std::string state_root_;  // In hex. Empty until it is known.
   v1::GetStatePageRequest request_;
   std::optional<Hash> printed_through_;
   bool begun_ = false;
@@ -142,6 +150,8 @@ void AddExportCommand(Command program) {
       .Add("--after", arguments->after,
            "Go on after the last whole line of an export: a/ACCOUNT, r/RECORD or c/CLIENT")
       .Named("KEY");
+  command.Add("--state-root", arguments->state_root, "The one that the export began with")
+      .Named("HEX");
   command.Run([arguments] { return Export(*arguments); });
 }
 
