@@ -1,6 +1,7 @@
 #include "replica/chain.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -40,11 +41,13 @@ BlockPointer Chain::Find(const BlockId& id) const {
 }
 
 void Chain::AddStray(BlockPointer block, Time arrived) {
+  last_arrival_ = wire::IdOf(*block);
   Keep(std::move(block), arrived);
   EvictStrays();
 }
 
 Chain::Reached Chain::Follow(const BlockId& target, Authority authority, bool past_limit) {
+  (authority == Authority::kStub ? stubs_target_ : certified_target_) = target;
   const Version settled = authority == Authority::kStub ? certified_ : base_.version;
   std::vector<BlockId> path;  // Newest first.
   BlockId joint = target;
@@ -128,18 +131,35 @@ void Chain::DropLinksAbove(Version version) {
   certified_ = std::min(certified_, version);
 }
 
-// The oldest go first, since those are the ones that peers' history can replace.
+// Those that lead to no target go first, such as the blocks of ended terms. A block that is ordered
+// and not yet certified is in nobody's history, so it must be able to stay. Of the rest the oldest
+// go first, since those are the ones that peers' history can replace.
 void Chain::EvictStrays() {
+  const auto evict = [this](auto stray) {
+    stray_bytes_ -= SizeOf(stray->second);
+    return strays_.erase(stray);
+  };
+  while (!strays_.empty() && strays_.begin()->first.version <= base_.version) {
+    evict(strays_.begin());
+  }
+  if (stray_bytes_ <= kStrayBytes && strays_.size() <= kMostStrays) return;
+
   std::size_t largest = 0;
-  if (stray_bytes_ > kStrayBytes) {
-    for (const auto& [id, stray] : strays_) largest = std::max(largest, SizeOf(stray));
+  for (const auto& [id, stray] : strays_) largest = std::max(largest, SizeOf(stray));
+  const auto overflows = [&] {
+    return strays_.size() > kMostStrays || stray_bytes_ > kStrayBytes + largest;
+  };
+  std::set<BlockId> needed;
+  for (const BlockId& target : {stubs_target_, certified_target_, last_arrival_}) {
+    auto stray = strays_.find(target);
+    while (stray != strays_.end() && needed.insert(stray->first).second) {
+      stray = strays_.find(wire::ParentOf(*stray->second.block));
+    }
   }
-  while (!strays_.empty() &&
-         (strays_.begin()->first.version <= base_.version || strays_.size() > kMostStrays ||
-          stray_bytes_ > kStrayBytes + largest)) {
-    stray_bytes_ -= SizeOf(strays_.begin()->second);
-    strays_.erase(strays_.begin());
+  for (auto stray = strays_.begin(); stray != strays_.end() && overflows();) {
+    stray = needed.contains(stray->first) ? std::next(stray) : evict(stray);
   }
+  while (overflows()) evict(strays_.begin());
 }
 
 }  // namespace tallyfold::replica

@@ -80,6 +80,10 @@ class Chain {
   std::deque<Link> recent_;
   std::deque<Link> links_;
   std::map<BlockId, Link> strays_;
+  // Where the chain may be about to grow: the last target of each authority, and the last arrival.
+  BlockId stubs_target_;
+  BlockId certified_target_;
+  BlockId last_arrival_;
   std::size_t recent_bytes_ = 0;
   std::size_t link_bytes_ = 0;
   std::size_t stray_bytes_ = 0;

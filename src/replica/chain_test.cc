@@ -54,6 +54,32 @@ TEST(Chain, AStubReplacesOnlyWhatIsNotCertified) {
   EXPECT_TRUE(chain.Follow(IdOf(*early_fork[2]), Authority::kCertificate).contradicts);
 }
 
+TEST(Chain, BlocksOfEndedTermsDoNotCrowdOutTheLiveTerms) {
+  Chain chain(1 << 20);
+  // Each was left above a gap, at versions that the live term has yet to reach.
+  for (const char term : {'a', 'b', 'c'}) {
+    AddAll(chain, Branch({Version{5}}, 6, std::string(1 << 20, term)));
+  }
+  const auto live = Branch({}, 4, std::string(2 << 20, 'x'));
+  // As a fetch goes: the head comes, and then each block that is found to be missing.
+  for (auto block = live.rbegin(); block != live.rend(); ++block) {
+    EXPECT_EQ(chain.Follow(IdOf(*live.back()), Authority::kStub).missing, IdOf(**block));
+    chain.AddStray(*block, Time());
+  }
+  EXPECT_EQ(chain.Follow(IdOf(*live.back()), Authority::kStub, true).through, Version{4});
+}
+
+TEST(Chain, ALargeBlockIsKeptBesideAnEndedTermsWhicheverHashIsLower) {
+  const auto first = Branch({}, 1, std::string(17 << 20, 'x'));
+  const auto second = Branch({}, 1, std::string(17 << 20, 'y'));
+  for (const auto& [ended, live] : {std::pair(first[0], second[0]), {second[0], first[0]}}) {
+    Chain chain(1 << 20);
+    AddAll(chain, {ended, live});
+    EXPECT_EQ(chain.Follow(IdOf(*live), Authority::kStub).through, Version{1});
+    EXPECT_EQ(chain.Find(IdOf(*ended)), nullptr);
+  }
+}
+
 TEST(Chain, EveryPartIsBounded) {
   Chain chain(10'000);
   const auto blocks = Branch({}, 2000, std::string(1000, 'x'));
