@@ -107,7 +107,11 @@ TEST(Lookups, ARetryWithManyNamesReadsItsVersionOnce) {
 }
 
 TEST(Lookups, AReceiptInsideTheWindowIsFoundWhileTheFloorRises) {
-  const auto pruning = [](ReplicaOptions& options) { options.engine.retained_versions = 100; };
+  const auto pruning = [](ReplicaOptions& options) {
+    options.engine.retained_versions = 100;
+    // So little is cached that a search takes time.
+    if (options.self == kA) options.engine.memory_bytes = 64 << 10;
+  };
   Scenario::Run({.adjust_replica = pruning}, [](Scenario& s) {
     s.BringAll();
     const Engine& engine = *s.replica(kA)->engine();
