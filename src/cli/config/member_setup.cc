@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cli/config/storage_checks.h"
 #include "cli/process.h"
+#include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
@@ -67,6 +68,12 @@ Status LoadOwnKeys(MemberSetup& setup) {
   return {};
 }
 
+// A message holds no more than the largest legal block and a few small ones. A validator takes no
+// blocks from a follower's messages at all.
+std::size_t MaxMessageBytes(Role from, Role to) {
+  return from == Role::kFollower && to == Role::kValidator ? 1 << 20 : kMaxBlockBytes + (16 << 20);
+}
+
 }  // namespace
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
@@ -79,6 +86,10 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config, setup.network));
   setup.server.listen_address = config.grpc_address;
   setup.server.peers.members = setup.network.Endpoints();
+  for (std::size_t i = 0; i < setup.network.members.size(); ++i) {
+    setup.server.peers.members[i].max_message_bytes =
+        MaxMessageBytes(setup.network.members[i].role, setup.member().role);
+  }
   setup.server.self = setup.self;
   TF_ASSIGN(setup.server.membership, LoadMembership(config, setup.network));
   return setup;

@@ -113,6 +113,11 @@ Result<bool> LaneReader::Add(std::string_view piece, PieceCodec& codec, const De
   return true;
 }
 
+void LaneReader::GiveUpRoom() {
+  body_.reset();
+  room_.reset();
+}
+
 bool LaneReader::ClaimRoom(RecordHeader::Kind kind) {
   if (arriving_ == nullptr || kind != RecordHeader::Kind::kMessage ||
       missing_bytes_ <= kLargeMessageBytes) {
@@ -139,7 +144,8 @@ Status LaneReader::Unpack(std::string_view contents, PieceCodec& codec, const De
           missing_bytes_ > max_record_bytes_) {
         return Error(Code::kCorrupt, "a record is malformed, or too large");
       }
-      if (ClaimRoom(kind)) body_.emplace().reserve(missing_bytes_);
+      const bool wanted = !wants_ || wants_(*header_, missing_bytes_);
+      if (wanted && ClaimRoom(kind)) body_.emplace().reserve(missing_bytes_);
     }
     const std::string_view part = reader.ReadRaw(std::min(missing_bytes_, reader.rest().size()));
     if (body_) body_->append(part);

@@ -15,6 +15,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "rpc/turnstile.h"
 #include "tallyfold/runtime.h"
@@ -87,16 +88,23 @@ class LaneWriter {
 class LaneReader {
  public:
   using Deliver = std::function<void(const RecordHeader&, std::string body)>;
+  // Judges a record by its header and its length, before any memory is taken for it.
+  using Wants = std::function<bool(const RecordHeader&, std::size_t bytes)>;
 
   // A large message that finds no room in `arriving`, which lanes may share, is thrown away as it
-  // comes. Like any lost message, it is then sent or asked for again.
-  explicit LaneReader(std::size_t max_record_bytes, Turnstile* arriving = nullptr)
-      : max_record_bytes_(max_record_bytes), arriving_(arriving) {}
+  // comes. Like any lost message, it is then sent or asked for again. So is a record
+  // that is not wanted.
+  explicit LaneReader(std::size_t max_record_bytes, Turnstile* arriving = nullptr, Wants wants = {})
+      : max_record_bytes_(max_record_bytes), arriving_(arriving), wants_(std::move(wants)) {}
 
   // Delivers the records that this piece completes. Gives false if it came early, and is held.
   Result<bool> Add(std::string_view piece, PieceCodec& codec, const Deliver& deliver);
 
   std::size_t held_bytes() const { return held_bytes_; }
+  // Whether a large message is arriving.
+  bool holds_room() const { return room_.has_value(); }
+  // Throws that message away, with whatever of it is still to come.
+  void GiveUpRoom();
 
  private:
   Status Unpack(std::string_view contents, PieceCodec& codec, const Deliver& deliver);
@@ -104,6 +112,7 @@ class LaneReader {
 
   const std::size_t max_record_bytes_;
   Turnstile* const arriving_;
+  const Wants wants_;
   std::uint64_t next_number_ = 0;
   std::map<std::uint64_t, std::string> early_;
   std::size_t held_bytes_ = 0;

@@ -1,6 +1,7 @@
 #include "rpc/links/link.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/check.h"
@@ -20,6 +21,8 @@ constexpr Duration kFarRoundTrip = 4ms;
 constexpr Duration kSlowRoundTrip = 30ms;
 constexpr Duration kReviewInterval = 50ms;
 constexpr Duration kLongestHandshake = 30s;
+// How long a large message keeps its room while nothing more of it comes.
+constexpr Duration kLongestPause = 2s;
 // A strand that can send no more must leave the next piece to the others.
 constexpr int kMostUnsentBytes = 8 << 10;
 // Beyond this, strands that are ahead wait in their sockets for the one that is behind.
@@ -57,13 +60,13 @@ Result<Hello> Hello::Decode(std::string_view body) {
 }
 
 Link::Link(Shared& shared, Peer& peer, std::uint64_t id)
-    : shared_(shared),
-      peer_(peer),
-      id_(id),
-      lanes_{{{LaneReader(shared.max_record_bytes, shared.arriving)},
-              {LaneReader(shared.max_record_bytes, shared.arriving)},
-              {LaneReader(shared.max_record_bytes, shared.arriving)}}} {
+    : shared_(shared), peer_(peer), id_(id), lanes_{{{NewReader()}, {NewReader()}, {NewReader()}}} {
   lanes_[Index(Lane::kVotes)].wanted_strands = 1;
+}
+
+LaneReader Link::NewReader() const {
+  return LaneReader(shared_.max_record_bytes, shared_.arriving,
+                    std::bind_front(&Peer::Wants, &peer_));
 }
 
 void Link::Dial(const SocketAddress& address) {
@@ -152,6 +155,8 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
     peer_.OnRecord(*this, header, std::move(body));
   };
   TF_ASSIGN(const bool in_order, state.reader.Add(piece, shared_.codec, deliver));
+  state.heard = shared_.loop.Now();
+  WatchArrival(state);
   if (in_order) {
     for (const auto& other : state.strands) other->SetReading(true);
   } else if (state.reader.held_bytes() > 8 * kMostHeldBytes) {
@@ -160,6 +165,21 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
     strand.SetReading(false);
   }
   return {};
+}
+
+// A sender that freezes, or whose machine dies, leaves its link open. Its half of a message must
+// not keep everyone else's out.
+void Link::WatchArrival(LaneState& state) {
+  if (!state.reader.holds_room() || state.watched) return;
+  const Duration left = state.heard + kLongestPause - shared_.loop.Now();
+  if (left <= Duration{}) return state.reader.GiveUpRoom();
+  state.watched = true;
+  shared_.loop.After(left, [link = weak_from_this(), &state] {
+    if (const std::shared_ptr<Link> self = link.lock()) {
+      state.watched = false;
+      self->WatchArrival(state);
+    }
+  });
 }
 
 Status Link::OnWiden(std::string_view body) {

@@ -50,6 +50,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     // Whether a socket that was dialled has reached this very member.
     virtual Status Recognize(const Socket& socket) const = 0;
     virtual void OnOpen(const std::shared_ptr<Link>& link) = 0;
+    // Comes as each record begins to arrive.
+    virtual bool Wants(const RecordHeader& header, std::size_t bytes) = 0;
     virtual void OnRecord(Link& link, const RecordHeader& header, std::string body) = 0;
     virtual void OnSent(std::size_t wire_bytes) = 0;
     // Comes once, whether or not the link had opened.
@@ -88,6 +90,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     std::size_t turn = 0;  // Spreads pieces over the strands.
     SocketFacts path;
     Time measured;
+    Time heard;  // When its last piece came.
+    bool watched = false;
   };
 
   static std::size_t Index(Lane lane) { return static_cast<std::size_t>(lane); }
@@ -97,9 +101,11 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   bool Produce(Strand& strand, std::string& output) override;
   void OnClosed(Strand& strand, const Status& reason) override;
 
+  LaneReader NewReader() const;
   Lane LaneOf(const Strand& strand) const;
   void Enlist(Strand& strand, Lane lane);
   Status OnPiece(Strand& strand, LaneState& state, std::string_view piece);
+  void WatchArrival(LaneState& state);
   Status OnWiden(std::string_view body);
   bool IsFar(LaneState& state);
   void Widen(Lane lane, std::size_t strands);

@@ -18,6 +18,8 @@ constexpr std::size_t kMostLinks = 4;
 // Above what that many links can have.
 constexpr std::size_t kMostAcceptedStrands = 160;
 constexpr std::uint32_t kMostIncomingCalls = 64;
+// A request only names what it asks for.
+constexpr std::size_t kMaxRequestBytes = 64 << 10;
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
 
@@ -133,6 +135,13 @@ void Peer::Route(Lane lane, OutgoingRecord record) {
   }
   traffic_.sent_bytes += record.body->size();
   links_.back()->Send(lane, std::move(record));
+}
+
+bool Peer::Wants(const RecordHeader& header, std::size_t bytes) {
+  if (header.kind == Kind::kMessage) return bytes <= endpoint_.max_message_bytes;
+  if (header.kind == Kind::kRequest) return bytes <= kMaxRequestBytes;
+  const auto call = calls_.find(header.call_id);
+  return call != calls_.end() && !std::exchange(call->second.answering, true);
 }
 
 void Peer::OnRecord(Link& link, const RecordHeader& header, std::string body) {

@@ -62,10 +62,12 @@ class Peer final : public Link::Peer {
   struct PendingCall {
     std::promise<Result<std::string>> answer;
     const Link* link = nullptr;  // Null while it waits for one.
+    bool answering = false;      // Its answer has begun to arrive.
   };
 
   Status Recognize(const Socket& socket) const override;
   void OnOpen(const std::shared_ptr<Link>& link) override;
+  bool Wants(const RecordHeader& header, std::size_t bytes) override;
   void OnRecord(Link& link, const RecordHeader& header, std::string body) override;
   void OnSent(std::size_t wire_bytes) override;
   void OnClosed(Link& link, const Status& reason) override;

@@ -1,0 +1,67 @@
+"""Records that a member begins to send over its link, and never finishes."""
+
+import contextlib
+import re
+import socket
+import ssl
+import struct
+import tomllib
+from pathlib import Path
+
+import pytest
+from test_readers import MIB, Connection
+
+HELLO, PIECE = 0, 4
+MESSAGE, REQUEST, REPLY = 0, 1, 2
+PIECE_BYTES = 32 << 10
+
+
+def frame(kind, body):
+    return struct.pack(">BI", kind, len(body)) + body
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def begin_record(cluster, sender, link_id, kind, size):
+    """Sends v0 all but the last piece of a record, as a member that the test has stopped."""
+    directory = cluster.directory
+    listen = tomllib.loads((directory / "v0/node.toml").read_text())["listen"]["grpc"]
+    host, port = listen.rsplit(":", 1)
+    tls = ssl.create_default_context(cafile=directory / "v0/tls.crt")
+    tls.load_cert_chain(directory / sender / "tls.crt", directory / sender / "tls.key")
+    tls.set_alpn_protocols(["tallyfold-links/1"])
+    end = tls.wrap_socket(socket.create_connection((host, port), 60), server_hostname="tallyfold")
+    end.sendall(frame(HELLO, struct.pack(">QB", link_id, 0)))
+    end.recv(5)
+    end.sendall(frame(PIECE, b"\0\0" + struct.pack(">BQII", kind, link_id, 60_000, size)))
+    for number in range(1, size // PIECE_BYTES):
+        end.sendall(frame(PIECE, varint(number) + b"\0" + b"x" * PIECE_BYTES))
+    return end
+
+
+def peak_bytes(cluster):
+    status = Path(f"/proc/{cluster.pid('v0')}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) << 10
+
+
+def test_a_stub_that_falls_silent_in_a_large_block_keeps_no_other_out(make_cluster):
+    cluster = make_cluster("--memory", "256MiB", validators=1)
+    silent = "stub1" if cluster.ordering_stub() == "stub0" else "stub0"
+    cluster.stop(silent)
+    with begin_record(cluster, silent, 1, MESSAGE, 33 * MIB):
+        block = [{"write": {"puts": [{"key": key, "value": bytes(3 * MIB)}]}} for key in "ab"]
+        reply = Connection(cluster).call("Submit", transactions=block, as_block=True)
+    assert len(reply.receipts) == 2
+
+
+@pytest.mark.parametrize("kind", [MESSAGE, REQUEST, REPLY])
+def test_a_followers_huge_records_take_no_memory_at_a_validator(make_cluster, kind):
+    cluster = make_cluster("--memory", "256MiB", validators=1, followers=1)
+    cluster.stop("f0")
+    at_rest = peak_bytes(cluster)
+    with contextlib.ExitStack() as links:
+        for link_id in (1, 2):
+            links.enter_context(begin_record(cluster, "f0", link_id, kind, 64 * MIB))
+        assert peak_bytes(cluster) < at_rest + 24 * MIB
