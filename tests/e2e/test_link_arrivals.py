@@ -5,10 +5,10 @@ import re
 import socket
 import ssl
 import struct
-import tomllib
 from pathlib import Path
 
 import pytest
+import tomllib
 from test_readers import MIB, Connection
 
 HELLO, PIECE = 0, 4
