@@ -140,6 +140,31 @@ TEST(Lookups, AReceiptInsideTheWindowIsFoundWhileTheFloorRises) {
   });
 }
 
+// `pruned` would tell the client that its payment ran, and another block may have taken the place.
+TEST(Lookups, APlaceThatIsPrunedBeforeTheNodeHearsOfItLeavesTheOutcomeUnknown) {
+  const auto pruning = [](ReplicaOptions& options) {
+    if (options.self == kB) options.engine.retained_versions = 5;
+  };
+  Scenario::Run({.adjust_replica = pruning}, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      return to != kB || !Is<wire::Placements>(message);
+    });
+    std::optional<Status> answer;
+    s.replica(kB)->Submit(s.NextPayment(), kPatience,
+                          [&](const auto& result) { answer = result.status(); });
+    s.AwaitServing({kB}, Version{2});
+    s.AwaitServing({kB}, s.Pay(kA, 100));
+    s.Await([&] { return s.replica(kB)->engine()->floor() > Version{2}; });
+    s.Heal();
+    s.Await([&] { return answer.has_value(); });
+    EXPECT_TRUE(HasCode(answer.value_or(Status()), Code::kUnavailable));
+    EXPECT_THAT(answer.value_or(Status()).message(),
+                testing::HasSubstr("no longer holds version 2"));
+  });
+}
+
 TEST(Lookups, ANodeWithNoRoomForAnOriginStillUsesWhatAValidatorTellsIt) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

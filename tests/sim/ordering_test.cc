@@ -205,6 +205,35 @@ TEST(Ordering, WhenCommitsAreSlowFewBlocksAreUnderWay) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) Scenario::Run(check, seed);
 }
 
+// The count above follows from these two rules, which hold at every cut on any seed.
+TEST(Ordering, WhenCommitsAreSlowBlocksAreSpacedAndNoneIsCutBehindAnOldOne) {
+  const auto check = [](Scenario& s) {
+    s.BringAll();
+    StarveDisks(s);
+    const Time settled = s.runtime().Now() + seconds(15);
+    std::map<Version, Time> cut_at;
+    int checked = 0;
+    s.on_message = [&](NodeId, NodeId, const wire::Message& message) {
+      const auto* bulletin = std::get_if<wire::Bulletin>(&message);
+      if (bulletin == nullptr || bulletin->block == nullptr) return;
+      const Time now = s.runtime().Now();
+      const Version version = bulletin->head.version;
+      if (!cut_at.emplace(version, now).second || now < settled) return;
+      ++checked;
+      EXPECT_GE(now - cut_at.at(Previous(version)), Duration(seconds(1)) / 6);
+      const Version oldest = Next(bulletin->acknowledged);
+      EXPECT_TRUE(Next(oldest) >= version || now - cut_at.at(oldest) <= seconds(1));
+    };
+    for (int tick = 0; tick < 300; ++tick) {
+      s.PayLater(kA);
+      s.Sleep(milliseconds(100));
+    }
+    s.on_message = nullptr;
+    EXPECT_GT(checked, 10);
+  };
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) Scenario::Run(check, seed);
+}
+
 // Commits are quicker when the stores sync together, so more blocks fit in the stub's second.
 TEST(Ordering, WithAWriterForEachStoreSlowCommitsAreStillPacedAndClientsWaitLess) {
   const auto total_wait_with = [](std::size_t threads) {

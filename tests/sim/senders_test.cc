@@ -1,6 +1,7 @@
 // Senders whose requests look alike, or whose numbers were used for something else.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "settlement/transaction.h"
 #include "sim/scenario.h"
@@ -221,6 +222,24 @@ TEST(Senders, WhatIsCalledOutOfOrderDoesNotRunInALaterTerm) {
     EXPECT_EQ(*LastSequence(**newest, "teller"),
               answer.receipts.at(0).outcome == Outcome::kOutOfOrder ? 1 : 2);
   });
+}
+
+// Known issue: "A submission's outcome can stay unknown".
+TEST(Senders, AnUnnumberedPaymentThatRanIsAcknowledgedThoughTheStubDiesBeforeItSaysWhere) {
+  std::optional<Status> answer;
+  Scenario::Run([&](Scenario& s) {
+    BringAtVersionOne(s);
+    s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+      return !Is<wire::Placements>(message);
+    });
+    s.replica(kA)->Submit(RequestOf(kAlice, {PaymentOf(5)}), kPatience,
+                          [&](const auto& result) { answer = result.status(); });
+    s.AwaitServing(s.replicas(), Version{2});
+    s.Stop(kStub, Scenario::Ending::kKill);
+    s.Heal();
+    s.Await([&] { return answer.has_value(); });
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(answer.value_or(Status())), "may or may not have been ordered");
 }
 
 TEST(Senders, AValidatorThatLagsTurnsThemAwayAtOnceUntilItHasCaughtUp) {
