@@ -21,6 +21,12 @@ std::vector<NodeId> Context::LikelySources() {
       ranked.emplace_back(true, runtime.Random(), node);
     }
   }
+  // The only validator has nobody else to ask, and its followers may not have spoken yet.
+  if (ranked.empty() && is_validator()) {
+    for (std::size_t i = 0; i < genesis.followers; ++i) {
+      ranked.emplace_back(true, runtime.Random(), genesis.Follower(i));
+    }
+  }
   std::ranges::sort(ranked);
 
   std::vector<NodeId> sources;

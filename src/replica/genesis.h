@@ -22,6 +22,8 @@ struct Genesis {
   GenesisState state;
   // Checked before ordering. It is no part of version 0.
   BlockLimit block_limit;
+  // How many are listed beside the genesis. Nor is this.
+  std::size_t followers = 0;
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;

@@ -119,7 +119,7 @@ Facts Lifecycle::Gather() const {
   return {.may_start_job = jobs_under_way_ == 0 && setbacks_.MayRetry(now) && keeper_is_done,
           .repair_is_due = setbacks_.RepairIsDue(now),
           .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
-                       !census_.origins().empty(),
+                       context_.genesis.followers > 0 || !census_.origins().empty(),
           .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
@@ -292,7 +292,10 @@ void Lifecycle::Do(const action::Recover& action) {
   const bool was_damaged = !engine.statistics().damage.empty();
   RunPlainJob(
       [this, repairs, peers = context_.LikelySources()] {
-        return repairs ? storage_.Repair(peers) : storage_.RollBack();
+        if (repairs) return storage_.Repair(peers);
+        // Damage that stops a rollback is new, so peers that could not mend the old may help.
+        const Status rolled_back = storage_.RollBack();
+        return rolled_back.code() == Code::kCorrupt ? storage_.Repair(peers) : rolled_back;
       },
       [this, mends = repairs && was_damaged](event::JobEnded& ended) {
         if (!mends) return;

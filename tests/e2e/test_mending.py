@@ -14,7 +14,7 @@ from harness import (
     tallyfold,
     wait_for,
 )
-from test_history import edit, resync
+from test_history import await_pruning, edit, resync, with_keepers
 from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
 from test_volumes import mount  # noqa: F401
 
@@ -39,6 +39,37 @@ def test_the_only_node_mends_its_opening_state_from_the_genesis(make_cluster):
     cluster.wait_until_serving()
     cluster.run("export")
     assert "halted" not in cluster.log("v0")
+
+
+def test_the_only_validator_mends_from_its_follower(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 20)
+    cluster.converge()
+    cluster.stop("v0")
+    segments(cluster, "v0", "events")[0].unlink()
+    cluster.start("v0")
+    wait_for(lambda: cluster.nodes()["v0"]["state"] in ("serving", "halted"), "v0 to settle")
+    assert cluster.nodes()["v0"]["state"] == "serving"
+    cluster.run("transaction", 3, 0, "--prove", "--node", "v0")
+
+
+def test_a_file_that_is_lost_while_a_repair_is_put_off_is_fetched_at_once(make_cluster):
+    cluster = with_keepers(make_cluster, "v0")
+    pay_bob(cluster, 150)
+    cluster.converge()
+    await_pruning(cluster, 100)
+    cluster.stop("v0")
+    flip_middle(segments(cluster, "v0", "transactions")[0])
+    cluster.start("v0")
+    wait_for(lambda: "cannot be mended now" in cluster.log("v0"), "the scrub to find the damage")
+    cluster.wait_until_serving()
+    lost = segments(cluster, "v0", "events")[-1]
+    lost.unlink()
+    wait_for(lost.exists, "the file to be fetched")
+    pay_bob(cluster, 1)
+    cluster.converge()
+    assert "stranded" not in cluster.log("v0")
 
 
 def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):

@@ -129,7 +129,8 @@ BlockLimit Network::block_limit() const {
 }
 
 Result<Genesis> Network::ToGenesis() const {
-  Genesis genesis{.ledger_id = ledger_id, .block_limit = block_limit()};
+  Genesis genesis{
+      .ledger_id = ledger_id, .block_limit = block_limit(), .followers = Count(Role::kFollower)};
   for (const Member& member : members) {
     if (member.role == Role::kValidator) genesis.validators.push_back(*member.key);
     if (member.role == Role::kStub) genesis.stubs.push_back(*member.key);
