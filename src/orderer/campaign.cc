@@ -67,10 +67,14 @@ void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
 }
 
 void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
+  Seats& seats = context_.seats;
+  if (seats.Refuse(from, grant.seat, context_.messenger)) return;
   if (!claiming_ || !claiming_->Add(from, grant)) return;
   fence_ = std::max(fence_, grant.fence);
-  claiming_->RejectIf(
-      [this](NodeId /*from*/, const wire::Grant& one) { return wire::IsGivenUp(one, fence_); });
+  seats.Learn(grant.seatings);
+  claiming_->RejectIf([&](NodeId validator, const wire::Grant& one) {
+    return wire::IsGivenUp(one, fence_) || seats.IsSuperseded(validator, one.seat);
+  });
   if (grant.granted) return;
   highest_ = std::max(highest_, grant.term);
   BackOff(context_.runtime.Now());

@@ -59,6 +59,8 @@ class ThreadedOrderer final : public Orderer {
         handover_.OnEcho(from, *echo);
       } else if (const auto* pace = std::get_if<wire::Pace>(&message)) {
         handover_.OnPace(from, *pace, context_.runtime.Now());
+      } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
+        if (!context_.genesis.IsFollower(from)) context_.seats.Learn({&seated->seating, 1});
       } else if (sequencer_) {
         PassToSequencer(from, message);
       } else {
@@ -97,6 +99,7 @@ class ThreadedOrderer final : public Orderer {
 
   void PassToSequencer(NodeId from, wire::Message& message) {
     if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
+      if (context_.seats.Refuse(from, ballot->seat, context_.messenger)) return;
       sequencer_->OnBallot(from, *ballot);
     } else if (auto* offer = std::get_if<wire::Offer>(&message)) {
       sequencer_->OnOffer(from, std::move(*offer));

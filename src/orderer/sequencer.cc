@@ -53,7 +53,7 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
       head_(inheritance.base()),
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
-  Broadcast({.certificate = certificate_}, began_);
+  Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {

@@ -6,6 +6,7 @@
 #include "base/worker_pool.h"
 #include "orderer/orderer.h"
 #include "replica/messenger.h"
+#include "replica/seats.h"
 
 namespace tallyfold::orderer {
 
@@ -32,6 +33,7 @@ struct StubContext {
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;
+  Seats seats;
   OrdererStatus status;
 };
 

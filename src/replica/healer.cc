@@ -36,7 +36,8 @@ void Healer::OnSupply(const wire::Supply& supply) {
 }
 
 void Healer::Drive(Time now) {
-  if (target_.DropIfVoid() || voter_.boot() != boot_ ||
+  if (voter_.superseded()) return;
+  if (target_.DropIfVoid() || voter_.outranked() || voter_.boot() != boot_ ||
       (SeeksPermittedVersion() && step_ != Step::kRounds)) {
     Begin();
   }
@@ -50,6 +51,10 @@ void Healer::Drive(Time now) {
 }
 
 std::string Healer::obstacle() const {
+  if (voter_.superseded()) {
+    return "another process has the same key and has taken over. Stop one of the two, and restart "
+           "this one if it is the one to keep";
+  }
   switch (step_) {
     case Step::kRounds:
       break;
@@ -101,14 +106,26 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
   second_ask_.raise_to = highest == Term{0} ? highest : Next(highest);
   // The fence of a node that goes back is true only of terms that a quorum has closed.
   second_ask_.raise_to = std::max(*second_ask_.raise_to, committer_.fence().term);
+  second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to);
+  Announce(*second_ask_.seating);
   answered_itself_ = false;
   return {context_.genesis, context_.options.self, second_ask_, context_.timing.retry,
           context_.timing.heartbeat};
 }
 
+// Those outside its quorum may be the ones that hear another process with its key.
+void Healer::Announce(const wire::Seating& seating) {
+  const wire::Bytes bytes = wire::Encode(wire::Seated{seating});
+  for (NodeId member{0}; !context_.genesis.IsFollower(member);
+       member = NodeId{Number(member) + 1}) {
+    if (member != context_.options.self) context_.messenger.Send(member, bytes);
+  }
+}
+
 void Healer::DriveRounds(Time now) {
-  const auto is_void = [fence = committer_.fence()](NodeId /*from*/, const wire::Answer& answer) {
-    return wire::IsGivenUp(answer, fence);
+  const auto is_void = [this](NodeId from, const wire::Answer& answer) {
+    return wire::IsGivenUp(answer, committer_.fence()) ||
+           voter_.seats().IsSuperseded(from, answer.seat);
   };
   rounds_->RejectIf(is_void);
   FollowFirstRound();

@@ -5,10 +5,10 @@
 //
 //   step         it waits for
 //   round one    a quorum's boot ids and highest term, H, and the version that any permit names
-//   round two    a quorum of the same processes to move past H, and give their vote logs
-//   catching up  its own commit point to reach the highest of theirs
-//   adopting     the block of the highest term at each later version
-//   syncing      the vote log to hold those blocks and the highest term
+//   round two    a quorum of the same processes to move past H, note its seat, and give their vote
+//   logs catching up  its own commit point to reach the highest of theirs adopting     the block of
+//   the highest term at each later version syncing      the vote log to hold those blocks and the
+//   highest term
 
 #include <cstdint>
 #include <map>
@@ -39,6 +39,7 @@ class Healer {
 
   void Begin();
   Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
+  void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
   void FollowFirstRound();
   // Whether its permit names a version that it has heard of from nobody.

@@ -22,6 +22,7 @@ Protocol::Protocol(Context& context, Storage& storage)
       committer_(context, fences_),
       ancestors_(context, storage, committer_),
       voter_(context, committer_, fences_),
+      seat_probe_(context, voter_),
       fetcher_(std::in_place, context, committer_, relay_),
       census_(context, [this] { return lifecycle_.inventory(); }),
       lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
@@ -37,6 +38,7 @@ void Protocol::Stop() {
   lifecycle_.Stop();
   fences_.Stop();
   voter_.Stop();
+  seat_probe_.Stop();
   submitter_.Stop();
   fetcher_.reset();
 }
@@ -68,6 +70,8 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     context_.messenger.Send(from, wire::Echo{probe->nonce});
   } else if (std::holds_alternative<wire::Subscribe>(message)) {
     relay_.OnSubscribe(from);
+  } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
+    if (!context_.genesis.IsFollower(from)) voter_.LearnSeats({&seated->seating, 1});
   }
 }
 
@@ -82,6 +86,7 @@ Time Protocol::Drive() {
   voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
   fences_.Drive(now);
   ancestors_.Drive(now);
+  seat_probe_.Drive(now, relay_.LiveStub(now).has_value());
   fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
@@ -139,6 +144,7 @@ HistoryStatus Protocol::DescribeHistory() const {
 
 void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
   fences_.Learn(bulletin.fence);
+  voter_.LearnSeats(bulletin.seatings);
   if (bulletin.term < fences_.fence().term) return;
   if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
   // A stub signs only once a quorum has granted its term.
@@ -155,16 +161,24 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
+  if (ask.seating && context_.genesis.IsValidator(from)) voter_.LearnSeats({&*ask.seating, 1});
   std::optional<wire::Answer> answer = voter_.OnAsk(ask);
   if (!answer) return;
+  if (const auto last = voter_.seats().Of(from); last && ask.wants_evidence && !ask.raise_to) {
+    answer->seatings = {*last};
+  }
   answer->live_stub = relay_.LiveStub(context_.runtime.Now());
   context_.messenger.Send(from, *std::move(answer));
 }
 
 void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   const bool is_validator = context_.genesis.IsValidator(from);
-  if (is_validator) fences_.Learn(answer.fence);
-  if (is_validator && wire::IsGivenUp(answer, fences_.fence())) fences_.NoteDissent(from);
+  if (is_validator) {
+    fences_.Learn(answer.fence);
+    voter_.LearnSeats(answer.seatings);
+    if (voter_.seats().Refuse(from, answer.seat, context_.messenger)) return;
+    if (wire::IsGivenUp(answer, fences_.fence())) fences_.NoteDissent(from);
+  }
   if (wire::IsGivenUp(answer, fences_.fence())) return;
   if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
   if (!is_validator) return;

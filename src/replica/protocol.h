@@ -11,6 +11,7 @@
 #include "replica/fresh_reads.h"
 #include "replica/lifecycle.h"
 #include "replica/relay.h"
+#include "replica/seat_probe.h"
 #include "replica/stall_watch.h"
 #include "replica/storage.h"
 #include "replica/submitter.h"
@@ -38,6 +39,7 @@ class Protocol {
 
   Lifecycle& lifecycle() { return lifecycle_; }
   Submitter& submitter() { return submitter_; }
+  SeatProbe& seat_probe() { return seat_probe_; }
   FreshReads& reads() { return reads_; }
 
  private:
@@ -55,6 +57,7 @@ class Protocol {
   Committer committer_;
   AncestorCheck ancestors_;
   Voter voter_;
+  SeatProbe seat_probe_;
   std::optional<Fetcher> fetcher_;  // Until Stop.
   Census census_;
   Lifecycle lifecycle_;

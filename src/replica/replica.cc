@@ -68,7 +68,7 @@ class ThreadedReplica final : public Replica {
   }
 
   Result<std::string> OnCall(NodeId from, std::string_view request) override {
-    if (!IsSyncRequest(request)) return Error(Code::kInvalid, "a member sent an unknown request");
+    if (!IsSyncRequest(request)) return AnswerAboutSeat(from, request);
     // What is committed proves itself, so a node that is still starting may pass it on (A5).
     if (Status refusal = Refusal();
         refusal.code() == Code::kHalted || refusal.code() == Code::kCancelled) {
@@ -192,6 +192,18 @@ class ThreadedReplica final : public Replica {
 
  private:
   static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
+
+  Result<std::string> AnswerAboutSeat(NodeId from, std::string_view request) {
+    const Result<wire::Message> message = wire::Decode(context_.genesis, request);
+    const auto* const seated = message.ok() ? std::get_if<wire::Seated>(&*message) : nullptr;
+    if (seated == nullptr) return Error(Code::kInvalid, "a member sent an unknown request");
+    return Await<Result<std::string>>(context_.runtime, [&](const auto& done) {
+      const auto reply = [this, from, own = *seated, done] {
+        done(protocol_.seat_probe().Reply(from, own));
+      };
+      if (!context_.loop.Post(reply)) done(Stopped());
+    });
+  }
 
   Time DeadlineOf(Duration timeout) const {
     return context_.runtime.Now() + std::min<Duration>(timeout, std::chrono::hours(24 * 365));

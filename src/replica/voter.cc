@@ -80,6 +80,34 @@ void Voter::RaiseTerm(Term term) {
   rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
 }
 
+void Voter::BeginHealing() {
+  health_ = Health::kUnhealed;
+  seat_.reset();
+}
+
+// Terms outlast a restart of every validator, which seats do not.
+wire::Seating Voter::TakeSeat(Term term) {
+  const NodeId self = context_.options.self;
+  const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
+  if (seat_ == last.seat) return last;
+  seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
+  const wire::Seating taken{self, *seat_, last.seat.boot};
+  seats_.Learn({&taken, 1});
+  return taken;
+}
+
+// A higher seat may be a dead process's, which the first round missed. One that names this process
+// was taken while this one ran.
+void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
+  seats_.Learn(seatings);
+  if (!outranked() || seats_.Of(context_.options.self)->displaced != boot_) return;
+  context_.Log(
+      Severity::kError,
+      "another process has the same key and has taken over, so this one takes no further part");
+  superseded_ = true;
+  BeginHealing();
+}
+
 void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
   TrackCommitPoint();
   for (const auto& [version, vote] : adopted) {
@@ -135,6 +163,7 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
   // A stub would not know to leave out the grants of those that have not gone back.
   if (fences_.goes_back()) return;
+  if (superseded_) return;
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
   if (!claim.again && claim.term > record_.term) {
     RaiseTerm(claim.term);
@@ -152,7 +181,7 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
 }
 
 std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
-  if (!open_) return std::nullopt;
+  if (!open_ || superseded_) return std::nullopt;
   // A follower's answer counts towards nothing, but a healer may need its evidence.
   if (!context_.is_validator())
     return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
@@ -175,8 +204,12 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .boot = boot_,
                       .blank = blank(),
                       .founding = founding(),
-                      .fence = fences_.agreed()};
-  if (ask.raise_to) answer.voted = ListVotes();
+                      .fence = fences_.agreed(),
+                      .seat = seat_};
+  if (ask.raise_to) {
+    answer.voted = ListVotes();
+    answer.seatings = seats_.List();
+  }
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
   answer.committed = header.version;
@@ -330,6 +363,7 @@ void Voter::UsePermit(Term highest) {
 }
 
 void Voter::SendGrant(std::uint64_t nonce) {
+  if (superseded_) return;
   wire::Grant grant{.nonce = nonce,
                     .granted = true,
                     .term = record_.term,
@@ -337,7 +371,9 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .boot = boot_,
                     .blank = blank(),
                     .founding = founding(),
-                    .fence = fences_.agreed()};
+                    .fence = fences_.agreed(),
+                    .seat = seat_,
+                    .seatings = seats_.List()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
@@ -377,6 +413,8 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
 }
 
 void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
+  if (superseded_) return;
+  ballot.seat = seat_;
   ballot.term = record_.term;
   ballot.committed = Report();
   if (stub == stub_) {

@@ -10,6 +10,7 @@
 //   only in its own term, and only once it has heard that term's bulletin (A6).
 // - Until it has healed it neither votes, nor reports, nor answers a fresh read. It still grants
 //   terms, and answers stubs and other healers (A8).
+// - Once another process has taken its seat, it answers nobody (A12).
 //
 // On a follower it keeps the term in memory, and reads the fence, and does nothing else.
 
@@ -17,11 +18,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "replica/committer.h"
 #include "replica/context.h"
 #include "replica/permit_watch.h"
+#include "replica/seats.h"
 #include "replica/vote_log.h"
 
 namespace tallyfold::replica {
@@ -44,6 +47,11 @@ class Voter {
   std::vector<BlockPointer> LoggedBlocks() const;
 
   FenceKeeper& fences() const { return fences_; }
+  const Seats& seats() const { return seats_; }
+  // Whether another process with this validator's key has taken over from this one.
+  bool superseded() const { return superseded_; }
+  // Whether a later seat than its own is known, so that it must heal again.
+  bool outranked() const { return seats_.IsSuperseded(context_.options.self, seat_); }
   wire::BootId boot() const { return boot_; }
   bool healed() const { return health_ == Health::kHealed; }
   bool blank() const { return record_.blank; }
@@ -58,7 +66,11 @@ class Voter {
   void RaiseTerm(Term term);
   // Clears the blank mark, and begins an era. `highest` is the highest term that it has heard of.
   void UsePermit(Term highest);
-  void BeginHealing() { health_ = Health::kUnhealed; }
+  void BeginHealing();
+  // For a second round that moves the quorum to `term`. It keeps the seat that it has, if any.
+  wire::Seating TakeSeat(Term term);
+  // From a validator or a stub.
+  void LearnSeats(std::span<const wire::Seating> seatings);
   // Logs each block that is of a higher term than its own vote. It has healed once that is durable.
   void FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted);
   // Returns true once the log holds the commit point, after which the marker may be discarded.
@@ -122,6 +134,9 @@ class Voter {
   std::optional<Promise> promise_;
 
   wire::BootId boot_;
+  Seats seats_;
+  std::optional<wire::Seat> seat_;
+  bool superseded_ = false;
   Health health_ = Health::kUnhealed;
   std::uint64_t healing_write_ = 0;  // The first write that holds what it adopted.
   bool blank_on_disk_ = true;        // As far as this process has made sure.

@@ -16,11 +16,14 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Expected>;
 // clang-format off
 void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
 void Fields(auto& f, Is<Fence> auto& m) { f(m.term, m.version); }
+void Fields(auto& f, Is<Seat> auto& m) { f(m.number, m.boot); }
+void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced); }
+void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
-void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate); }
+void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
-void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to); }
+void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating); }
 void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again); }
 void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
@@ -41,10 +44,11 @@ void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence);
+    m.certified_in, m.fence, m.seat, m.seatings);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
-  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence);
+  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
+    m.seat, m.seatings);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
@@ -55,7 +59,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // What the stub signs. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.stub, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
-    m.certificate, m.dissent, m.origins, m.fence);
+    m.certificate, m.dissent, m.origins, m.fence, m.seatings);
 }
 
 template <typename T>

@@ -16,6 +16,7 @@
 //   standby -> stub          Pace        how long its probes take
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //   replica -> validator     Trace       answered by Traced: whose requests a version holds
+//   validator, stub -> same  Seated      which process now speaks for a validator (A12)
 //
 // Every message opens with the protocol's number, and members of different protocols do not work
 // together. A member drops a message of a kind that it does not know, so new kinds go at the end of
@@ -54,6 +55,24 @@ inline BlockId IdOf(const Block& block) { return {block.version, block.hash}; }
 inline BlockId IdOf(const Header& header) { return {header.version, header.block}; }
 inline BlockId ParentOf(const Block& block) { return {Previous(block.version), block.parent}; }
 
+// Drawn at random by each process, and again if it loses its vote log. It is never stored, so two
+// answers under one boot id show that nothing was forgotten between them (A8).
+enum class BootId : std::uint64_t {};
+
+// A process's claim to speak for its validator. The higher one prevails (A12).
+struct Seat {
+  std::uint64_t number = 0;
+  BootId boot{};
+
+  friend auto operator<=>(const Seat&, const Seat&) = default;
+};
+
+struct Seating {
+  NodeId validator{};
+  Seat seat;
+  BootId displaced{};  // The process that held the seat before, as far as this one knew.
+};
+
 // Signed by the stub, so anyone can pass it on.
 struct Bulletin {
   NodeId stub{};
@@ -73,6 +92,7 @@ struct Bulletin {
   BlockPointer block;   // The head block, or null.
   OriginFacts origins;  // Of that block.
   Fence fence;
+  std::vector<Seating> seatings;  // Only in a term's first.
 };
 
 struct Ballot {
@@ -84,11 +104,8 @@ struct Ballot {
   CommitPoint committed;  // Its durable marker, if it may report that in this term (A6).
   std::vector<Signed> votes;
   std::optional<Certificate> certificate;  // One that the stub seems to lack.
+  std::optional<Seat> seat;
 };
-
-// Drawn at random by each process, and again if it loses its vote log. It is never stored, so two
-// answers under one boot id show that nothing was forgotten between them (A8).
-enum class BootId : std::uint64_t {};
 
 // A block in a validator's vote log.
 struct Voted {
@@ -107,6 +124,7 @@ struct Ask {
   // A healer's second round. The answer waits until the validator's term is at least this, and
   // lists its vote log.
   std::optional<Term> raise_to;
+  std::optional<Seating> seating;  // The one that the healer takes, in that round.
 };
 
 struct Answer {
@@ -121,6 +139,8 @@ struct Answer {
   bool founding = false;     // It is blank, and has been told that the ledger is new.
   Term certified_in{};       // The term of the certificate of `committed`.
   Fence fence;
+  std::optional<Seat> seat;
+  std::vector<Seating> seatings;  // For a healer: in a first round its own, and in a second all.
 };
 
 struct Claim {
@@ -140,6 +160,8 @@ struct Grant {
   bool blank = false;
   bool founding = false;
   Fence fence;
+  std::optional<Seat> seat;
+  std::vector<Seating> seatings;
 };
 
 // Whether its sender holds a version that was given up, so that it counts in no quorum (A11).
@@ -241,9 +263,13 @@ struct Pace {
   std::uint32_t round_trip_ms = 0;  // To a quorum, as the standby expects it to be if it orders.
 };
 
+struct Seated {
+  Seating seating;
+};
+
 using Message =
     std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
-                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace>;
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

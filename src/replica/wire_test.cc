@@ -48,6 +48,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Probe{5},
       Echo{5},
       Pace{80},
+      Seated{{NodeId{1}, {4, BootId{7}}, BootId{6}}},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {

@@ -1,7 +1,8 @@
 // Searches the model of agreement, and prints a shortest schedule to any violation.
 //
 //   check_agreement [validators=N] [terms=N] [versions=N] [healers=N] [lost=N] [images] [restarts]
-//                   [extra] [begun] [forks-only] [without=CLAUSE]
+//                   [extra] [begun] [forks-only] [fences] [twin] [superseded]
+//                   [without=CLAUSE]
 //
 // model.h says what each means. Raising several bounds at once will not finish.
 
@@ -25,11 +26,11 @@ bool Parse(const std::string& argument, Options& options) {
   const auto& [name, text] = parts;
   if (name == "without") return (options.without = ClauseNamed(text)).has_value();
 
-  const std::map<std::string_view, bool*> flags = {{"images", &options.images},
-                                                   {"restarts", &options.restarts},
-                                                   {"extra", &options.extra},
-                                                   {"begun", &options.begun},
-                                                   {"forks-only", &options.forks_only}};
+  const std::map<std::string_view, bool*> flags = {
+      {"images", &options.images},         {"restarts", &options.restarts},
+      {"extra", &options.extra},           {"begun", &options.begun},
+      {"fences", &options.fences},         {"twin", &options.twin},
+      {"superseded", &options.superseded}, {"forks-only", &options.forks_only}};
   if (const auto flag = flags.find(argument); flag != flags.end()) return *flag->second = true;
 
   int number = 0;
@@ -54,6 +55,8 @@ int Main(std::span<char*> arguments) {
                fmt::join(ClauseNames(), ", "));
     return 2;
   }
+  options.twin = options.twin || options.superseded;
+  options.forks_only = options.forks_only || options.twin;
   const Finding finding = Search(Model(options));
   fmt::print("{} in {} states\n", ViolationName(finding.violation), finding.states);
   if (finding.violation == Violation::kNone) return 0;

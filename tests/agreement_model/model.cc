@@ -28,10 +28,12 @@ class Rules {
       : options_(options),
         quorum_(QuorumOf(options)),
         state_(state),
-        validators_(state.validators.data(), static_cast<std::size_t>(options.validators)) {}
+        validators_(state.validators.data(),
+                    static_cast<std::size_t>(options.validators) + (options.twin ? 1 : 0)) {}
 
   bool Take(const Step& step) {
     Validator& validator = validators_[step.who];
+    if (step.who == options_.validators && validator.process != Process::kOlder) return false;
     switch (step.kind) {
       using enum Step::Kind;
       case kGrant:
@@ -69,12 +71,18 @@ class Rules {
       case kWipe:
       case kImage:
         return LoseDisk(validator, step);
+      case kTwin:
+        return Twin(validator);
+      case kTell:
+        return Tell(validator);
     }
     return false;
   }
 
   // A6, A7. Every report that may be sent is, and every answer that a reader may get is noted.
   void Observe() {
+    if (options_.fences) CheckFences();
+    if (options_.twin) Retire();
     if (options_.forks_only || state_.certified == 0) return;
     for (int term = 1; term <= options_.terms; ++term) Acknowledge(term);
     for (Validator& validator : validators_) {
@@ -132,6 +140,7 @@ class Rules {
   void Merge(int index, Validator& validator) {
     Canvass& canvass = state_.canvasses[index];
     validator.heard[index] = Heard::kCounted;
+    canvass.knows_seat = canvass.knows_seat || validator.knows_seat;
     RaiseTo(canvass.commit, validator.commit);
     for (int i = 0; i < kMostVersions; ++i) {
       if (!validator.withheld[i]) RaiseTo(canvass.log[i], validator.log[i]);
@@ -146,6 +155,7 @@ class Rules {
 
   // A9.
   bool Suffices(int canvass) const {
+    if (CountsSuperseded(canvass)) return false;
     return CountHeard(canvass, Heard::kCounted) >= quorum_ &&
            (state_.canvasses[canvass].not_blank > options_.validators - quorum_ ||
             !Has(IsStubs(canvass) ? kBlankStubs : kBlankHealers));
@@ -183,6 +193,7 @@ class Rules {
 
   bool Answer(Validator& validator, int index) {
     Canvass& canvass = state_.canvasses[index];
+    if (IsKeyHeard(validator, index)) return false;
     if (canvass.second || !Has(kSecondRound)) return AnswerAgain(validator, index);
     if (validator.heard[index] != Heard::kNot) return false;
     validator.heard[index] = Heard::kOnce;
@@ -196,6 +207,10 @@ class Rules {
     if (validator.heard[index] != expected || IsFull(index)) return false;
     Canvass& canvass = state_.canvasses[index];
     RaiseUnsynced(validator, canvass.closing);
+    const auto takes_seat = [index](const Validator& one) {
+      return one.canvass == index && one.process == Process::kNewer;
+    };
+    if (Count(takes_seat) > 0) validator.knows_seat = true;
     RaiseTo(canvass.term, validator.term);
     Merge(index, validator);
     return true;
@@ -213,6 +228,7 @@ class Rules {
     }
     Commit(healer, Has(kReachCommit) ? canvass.commit : 0);
     healer.healed = true;
+    if (canvass.knows_seat && Has(kAdoptSeats)) healer.knows_seat = true;
     healer.lost = healer.blank = false;
     Abandon(healer.canvass);
     return true;
@@ -224,7 +240,7 @@ class Rules {
     const int index = term - 1;
     const bool second = state_.canvasses[index].second;
     if (StubOf(term).won || validator.term >= 2 * term || IsFull(index)) return false;
-    if (second && Has(kStubBootIds)) return false;
+    if ((second && Has(kStubBootIds)) || IsKeyHeard(validator, index)) return false;
     Raise(validator, 2 * term);
     if (second || validator.heard[index] != Heard::kNot) return true;
     if (Has(kSecondGrants)) {
@@ -266,7 +282,9 @@ class Rules {
       };
       if ((fresh >> i & 1) != 0 && std::ranges::none_of(state_.stubs, is_sibling)) return false;
     }
-    StubOf(term) = {true, canvass.commit, chain};
+    StubOf(term) = {true, canvass.commit, chain, canvass.knows_seat};
+    if (options_.fences)
+      RaiseTo(StubOf(term).fence, Has(kFenceAboveInherited) ? length : canvass.commit);
     Abandon(term - 1);
     return true;
   }
@@ -285,11 +303,14 @@ class Rules {
     Raise(validator, 2 * term);
     validator.log[version - 1] = static_cast<std::uint8_t>(term);
     validator.withheld[version - 1] = false;
-    validator.voted[term - 1][version - 1] = true;
+    const bool is_older = validator.process == Process::kOlder;
+    if (is_older && stub.knows_seat && Has(kSeatsInVotes)) return true;
+    (is_older ? Newer() : validator).voted[term - 1][version - 1] = true;
     if (Count([=](const Validator& one) { return one.voted[term - 1][version - 1]; }) >= quorum_) {
       Certify(stub.chain, version);
+      if (options_.fences) RaiseTo(StubOf(term).certified, version);
     }
-    ForgetSettledVotes();
+    if (!options_.fences) ForgetSettledVotes();
     return true;
   }
 
@@ -330,11 +351,78 @@ class Rules {
     while (won && Count(is_above) >= quorum_) ++state_.acknowledged;
   }
 
+  // A11.
+  void CheckFences() {
+    for (int later = 2; later <= options_.terms; ++later) {
+      for (int earlier = 1; earlier < later && StubOf(later).won; ++earlier) {
+        if (StubOf(earlier).certified > StubOf(later).fence) Violate(Violation::kFalseFence);
+      }
+    }
+  }
+
+  // A12.
+
+  Validator& Older() const { return validators_.back(); }
+  Validator& Newer() const {
+    return *std::ranges::find(validators_, Process::kNewer, &Validator::process);
+  }
+
+  // A canvass has one place for each key.
+  bool IsKeyHeard(const Validator& validator, int canvass) const {
+    if (validator.process == Process::kOnly) return false;
+    return (validator.process == Process::kOlder ? Newer() : Older()).heard[canvass] != Heard::kNot;
+  }
+
+  bool CountsSuperseded(int canvass) const {
+    return options_.twin && Older().heard[canvass] == Heard::kCounted &&
+           state_.canvasses[canvass].knows_seat &&
+           Has(IsStubs(canvass) ? kSeatsInGrants : kSeatsInHealing);
+  }
+
+  bool Twin(Validator& validator) {
+    if (Older().process == Process::kOlder || !validator.healed || !MayLose(validator))
+      return false;
+    Older() = {.term = validator.term,
+               .synced_term = validator.synced_term,
+               .commit = validator.commit,
+               .log = validator.log,
+               .lost = true,
+               .process = Process::kOlder};
+    Restart(validator, /*disk_lost=*/true);
+    validator.process = Process::kNewer;
+    validator.lost = true;
+    return true;
+  }
+
+  bool Tell(Validator& validator) const {
+    if (validator.knows_seat || Older().process != Process::kOlder || !Newer().knows_seat)
+      return false;
+    validator.knows_seat = true;
+    return true;
+  }
+
+  void Retire() {
+    const auto is_unaware = [](const Validator& one) {
+      return one.process != Process::kOlder && !one.knows_seat;
+    };
+    if (Count(is_unaware) == 0) Older().lost = false;
+  }
+
   // Faults.
+
+  bool MayLose(const Validator& validator) const {
+    const bool twins_are_lost = options_.twin && Older().lost;
+    const auto is_lost = [&](const Validator& one) {
+      return one.process != Process::kOlder &&
+             (one.lost || (one.process == Process::kNewer && twins_are_lost));
+    };
+    return is_lost(validator) ||
+           Count(is_lost) < options_.lost.value_or((options_.validators - 1) / 3);
+  }
 
   void Restart(Validator& validator, bool disk_lost) {
     if (validator.canvass != 0) Abandon(validator.canvass);
-    validator.healed = false;
+    validator.healed = validator.knows_seat = false;
     if (options_.restarts) validator.term = validator.synced_term;
     for (int index = 0; index < kCanvasses; ++index) {
       const bool boot_id_repeats =
@@ -348,11 +436,7 @@ class Rules {
   }
 
   bool LoseDisk(Validator& validator, const Step& disk) {
-    const int most_lost = options_.lost.value_or((options_.validators - 1) / 3);
-    if (!validator.lost && Count([](const Validator& one) { return one.lost; }) >= most_lost) {
-      return false;
-    }
-    if (disk.version > state_.certified) return false;
+    if (!MayLose(validator) || disk.version > state_.certified) return false;
     for (int i = 0; i < kMostVersions; ++i) {
       const int voted_in = disk.log[i];
       if (voted_in != 0 && (!StubOf(voted_in).won || i < StubOf(voted_in).base)) return false;
@@ -379,10 +463,16 @@ class Rules {
 Model::Model(Options options) : options_(options), steps_(StepsWithin(options)) {
   TF_CHECK(options.validators <= kMostValidators && options.terms <= kMostTerms &&
            options.versions <= kMostVersions && options.healers <= kMostHealers);
+  TF_CHECK(!options.twin || (options.forks_only && options.validators < kMostValidators));
 }
 
 State Model::Initial() const {
   State state;
+  if (options_.superseded) {
+    for (int who = 0; who < options_.validators; ++who) state.validators[who].knows_seat = true;
+    state.validators[0].process = Process::kNewer;
+    state.validators[options_.validators].process = Process::kOlder;
+  }
   if (!options_.begun) return state;
   const auto take = [&](const Step& step) {
     if (State next = state; Apply(next, step)) state = next;

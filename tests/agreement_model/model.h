@@ -1,6 +1,6 @@
 #pragma once
 
-// A finite model of agreement and healing (A1 to A9), small enough to search completely. It shares
+// A finite model of agreement and healing (A1 to A12), small enough to search completely. It shares
 // no code with the node, and leaves out halting, permits, fetching and timing.
 //
 // - A reply goes straight to its collector, which may act on it at any later time. So grants,
@@ -12,6 +12,8 @@
 // - Boot ids are not stored: a restart voids the first-round answers that carried the old one. So a
 //   run may have any number of restarts and lost disks.
 // - An old image is any well-formed disk, which includes every earlier durable state.
+// - One validator's key may be started again elsewhere, while its old process runs on as one more
+//   validator. The two count as lost until every other validator has heard of the new one's seat.
 
 #include <array>
 #include <cstdint>
@@ -31,22 +33,27 @@ inline constexpr int kCanvasses = kMostTerms + kMostHealers;
 
 // Each is a part of the rules that a model can leave out, to show that it is needed.
 enum class Clause : std::uint8_t {
-  kSecondRound,     // A8: a healer closes the highest term, in a second round.
-  kHealerBootIds,   // A8: its rounds need the same boot ids.
-  kAdoptTerm,       // A8: it adopts the highest term,
-  kAdoptBlocks,     //     the blocks of the highest term,
-  kReplaceOwnVote,  //     even over its own older votes,
-  kReachCommit,     //     and the highest commit point.
-  kPassOnAdopted,   // A8, A3: answers and grants include adopted blocks.
-  kNoVotes,         // A8: until it has healed it gives no votes,
-  kNoReports,       //     no commit reports,
-  kNoReads,         //     and no answers to fresh reads.
-  kSecondGrants,    // A3: a stub asks twice,
-  kStubBootIds,     //     and needs the same boot ids.
-  kReportsOwnTerm,  // A6: a report counts only in the reporter's own term,
-  kReportsOnceWon,  //     and only once that term has been won.
-  kBlankHealers,    // A9: enough of a healer's quorum are not blank,
-  kBlankStubs,      //     and enough of a stub's.
+  kSecondRound,          // A8: a healer closes the highest term, in a second round.
+  kHealerBootIds,        // A8: its rounds need the same boot ids.
+  kAdoptTerm,            // A8: it adopts the highest term,
+  kAdoptBlocks,          //     the blocks of the highest term,
+  kReplaceOwnVote,       //     even over its own older votes,
+  kReachCommit,          //     and the highest commit point.
+  kPassOnAdopted,        // A8, A3: answers and grants include adopted blocks.
+  kNoVotes,              // A8: until it has healed it gives no votes,
+  kNoReports,            //     no commit reports,
+  kNoReads,              //     and no answers to fresh reads.
+  kSecondGrants,         // A3: a stub asks twice,
+  kStubBootIds,          //     and needs the same boot ids.
+  kReportsOwnTerm,       // A6: a report counts only in the reporter's own term,
+  kReportsOnceWon,       //     and only once that term has been won.
+  kBlankHealers,         // A9: enough of a healer's quorum are not blank,
+  kBlankStubs,           //     and enough of a stub's.
+  kFenceAboveInherited,  // A11: a fence leaves the inherited blocks outside it.
+  kSeatsInHealing,       // A12: a healer counts no superseded process,
+  kSeatsInGrants,        //     nor does a stub that claims,
+  kSeatsInVotes,         //     nor one that certifies,
+  kAdoptSeats,           //     and a healer learns the seats.
 };
 // Takes a name such as "second-round".
 std::optional<Clause> ClauseNamed(std::string_view name);
@@ -63,6 +70,9 @@ struct Options {
   bool extra = false;       // A round may take more answers than a quorum.
   bool begun = false;       // Term 1 has been won at the start.
   bool forks_only = false;  // Acknowledgements and reads are left out.
+  bool fences = false;      // Each term's fence is checked against the earlier terms' certificates.
+  bool twin = false;        // A key may be in two processes. It needs `forks_only`.
+  bool superseded = false;  // At the start the newer has healed, and every validator knows.
   std::optional<Clause> without;
 };
 
@@ -72,6 +82,8 @@ struct Options {
 using Log = std::array<std::uint8_t, kMostVersions>;
 
 enum class Heard : std::uint8_t { kNot, kOnce, kCounted };
+
+enum class Process : std::uint8_t { kOnly, kNewer, kOlder };
 
 struct Validator {
   std::uint8_t term = 0;
@@ -83,6 +95,8 @@ struct Validator {
   bool healed = true;
   bool lost = false;         // Known only to the checker.
   std::uint8_t canvass = 0;  // Its own as a healer, or 0.
+  Process process = Process::kOnly;
+  bool knows_seat = false;  // The newer process's.
 
   // What others hold from it, which a restart does not take back.
   std::array<std::array<bool, kMostVersions>, kMostTerms> voted{};
@@ -100,6 +114,7 @@ struct Canvass {
   std::uint8_t commit = 0;
   Log log{};
   std::uint8_t not_blank = 0;
+  bool knows_seat = false;
 };
 
 // A chain has one bit for each version, which tells apart two blocks on one parent.
@@ -109,9 +124,13 @@ struct Stub {
   bool won = false;
   std::uint8_t base = 0;
   Chain chain = 0;
+  bool knows_seat = false;
+  // These two are kept only if there are fences.
+  std::uint8_t fence = 0;
+  std::uint8_t certified = 0;
 };
 
-enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost };
+enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost, kFalseFence };
 std::string_view ViolationName(Violation violation);
 
 // It is only bytes, with no padding, so it is sorted and hashed as such.
@@ -141,6 +160,8 @@ struct Step {
     kRestart,
     kWipe,
     kImage,  // `who` gets a disk with the doubled term `number`, commit point `version` and `log`.
+    kTwin,   // `who` starts again on a copy of its disk, and its old process goes on.
+    kTell,   // `who` hears of the newer process's seat.
   };
   Kind kind{};
   int who = 0;

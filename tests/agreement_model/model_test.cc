@@ -45,7 +45,22 @@ std::map<Clause, Counterexample> Counterexamples() {
   const std::string acknowledge = certify + Each("abc", "commits 1");
   const std::string fork = certify + WipeAndHeal('a', "bd") + WipeAndHeal('b', "ad") +
                            WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
+  // The older process with a's key is e.
+  const Options twins{.forks_only = true, .twin = true};
+  const std::string superseded = "a twinned; " + Heal('a', "bc") + "d is told; ";
+  const std::string forget = WinTerm(1, 0, "abc") + certify + WipeAndHeal('c', "de") +
+                             WipeAndHeal('b', "cd") + WinTerm(2, 1, "bcd") +
+                             Each("bcd", "votes t2 v1");
   return {
+      {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
+      {kSeatsInHealing, {twins, superseded + forget}},
+      {kAdoptSeats, {twins, superseded + WipeAndHeal('d', "ab") + forget}},
+      {kSeatsInGrants,
+       {twins, superseded + WinTerm(1, 0, "abc") + certify + "c wiped; " + WinTerm(2, 1, "cde") +
+                   Each("abd", "votes t2 v1")}},
+      {kSeatsInVotes,
+       {twins, superseded + WinTerm(1, 0, "abc") + "d votes t1 v1; " + WipeAndHeal('d', "ab") +
+                   Each("ce", "votes t1 v1") + WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1")}},
       {kSecondRound,
        {four, certify + "a commits 1; " + WipeAndHeal('a', "bd") + Each("bc", "commits 1") +
                   WipeAndHeal('b', "ad")}},

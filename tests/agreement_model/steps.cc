@@ -12,11 +12,27 @@ namespace {
 using enum Step::Kind;
 
 // In the order of Clause.
-constexpr std::array<std::string_view, 16> kClauseNames = {
-    "second-round",     "healer-boot-ids",  "adopt-term",      "adopt-blocks",
-    "replace-own-vote", "reach-commit",     "pass-on-adopted", "no-votes",
-    "no-reports",       "no-reads",         "second-grants",   "stub-boot-ids",
-    "reports-own-term", "reports-once-won", "blank-healers",   "blank-stubs"};
+constexpr std::array<std::string_view, 21> kClauseNames = {"second-round",
+                                                           "healer-boot-ids",
+                                                           "adopt-term",
+                                                           "adopt-blocks",
+                                                           "replace-own-vote",
+                                                           "reach-commit",
+                                                           "pass-on-adopted",
+                                                           "no-votes",
+                                                           "no-reports",
+                                                           "no-reads",
+                                                           "second-grants",
+                                                           "stub-boot-ids",
+                                                           "reports-own-term",
+                                                           "reports-once-won",
+                                                           "blank-healers",
+                                                           "blank-stubs",
+                                                           "fence-above-inherited",
+                                                           "seats-in-healing",
+                                                           "seats-in-grants",
+                                                           "seats-in-votes",
+                                                           "adopt-seats"};
 
 void AddImages(const Options& options, int who, std::vector<Step>& steps) {
   // Term 0 is never closed, so no disk holds a doubled term of 1.
@@ -50,6 +66,8 @@ void AddValidatorSteps(const Options& options, int who, std::vector<Step>& steps
   for (int asker = 0; asker < options.validators; ++asker) {
     if (asker != who) steps.push_back({kAnswer, who, asker});
   }
+  if (who == options.validators) return;  // The older process never starts again.
+  if (options.twin) steps.insert(steps.end(), {{kTwin, who}, {kTell, who}});
   for (const Step::Kind kind : {kAsk, kHeal, kWipe}) steps.push_back({kind, who});
   if (options.restarts) steps.push_back({kRestart, who});
   if (options.images) AddImages(options, who, steps);
@@ -59,7 +77,8 @@ void AddValidatorSteps(const Options& options, int who, std::vector<Step>& steps
 
 std::vector<Step> StepsWithin(const Options& options) {
   std::vector<Step> steps;
-  for (int who = 0; who < options.validators; ++who) AddValidatorSteps(options, who, steps);
+  const int processes = options.validators + (options.twin ? 1 : 0);
+  for (int who = 0; who < processes; ++who) AddValidatorSteps(options, who, steps);
   for (int canvass = 0; canvass < kMostTerms + options.healers; ++canvass) {
     if (canvass >= options.terms && canvass < kMostTerms) continue;
     steps.push_back({kGiveUp, 0, canvass});
@@ -103,6 +122,10 @@ std::string Describe(const Step& step) {
       return fmt::format("{} restarts", who);
     case kWipe:
       return fmt::format("{} wiped", who);
+    case kTwin:
+      return fmt::format("{} twinned", who);
+    case kTell:
+      return fmt::format("{} is told", who);
     case kImage:
       return fmt::format("{} image 2t={} c={} log={}", who, step.number, step.version,
                          fmt::join(step.log, ","));
@@ -128,6 +151,8 @@ std::string_view ViolationName(Violation violation) {
       return "a stale read";
     case Violation::kCommitLost:
       return "a lost commit";
+    case Violation::kFalseFence:
+      return "a fence that voids a certificate";
   }
   return {};
 }
