@@ -145,7 +145,14 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     const auto& [validator, grant] = *HighestOf(grants);
     if (!grant.certificate ||
         CheckCertificate(context_.genesis, *grant.certificate, &context_.workers).ok()) {
-      return Inherit(claimed_, grants);
+      Inheritance inheritance = Inherit(claimed_, grants);
+      const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
+      if (returned && returned->header.version > inheritance.head() &&
+          !inheritance.fence.Voids(*returned)) {
+        inheritance.certificate = returned;
+        inheritance.blocks.clear();
+      }
+      return inheritance;
     }
     claiming_->RejectSecond(validator);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
@@ -34,6 +35,8 @@ struct StubContext {
   Messenger messenger;
   WorkerPool workers;
   Seats seats;
+  // Checked, and later than all that the last term inherited. The next begins from it.
+  std::optional<Certificate> returned;
   OrdererStatus status;
 };
 

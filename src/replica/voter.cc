@@ -163,7 +163,7 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
   // A stub would not know to leave out the grants of those that have not gone back.
   if (fences_.goes_back()) return;
-  if (superseded_) return;
+  if (superseded_ || lacks_permitted_version()) return;
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
   if (!claim.again && claim.term > record_.term) {
     RaiseTerm(claim.term);

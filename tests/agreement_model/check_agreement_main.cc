@@ -2,7 +2,7 @@
 //
 //   check_agreement [validators=N] [terms=N] [versions=N] [healers=N] [lost=N] [images] [restarts]
 //                   [extra] [begun] [forks-only] [fences] [twin] [superseded]
-//                   [without=CLAUSE]
+//                   [losses=N] [without=CLAUSE]
 //
 // model.h says what each means. Raising several bounds at once will not finish.
 
@@ -35,6 +35,7 @@ bool Parse(const std::string& argument, Options& options) {
 
   int number = 0;
   if (!absl::SimpleAtoi(text, &number) || number < 1) return false;
+  if (name == "losses") return (options.losses = number).has_value();
   if (name == "lost") return (options.lost = number).has_value();
   const std::map<std::string_view, std::pair<int*, int>> bounds = {
       {"validators", {&options.validators, kMostValidators}},

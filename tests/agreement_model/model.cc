@@ -441,6 +441,7 @@ class Rules {
       const int voted_in = disk.log[i];
       if (voted_in != 0 && (!StubOf(voted_in).won || i < StubOf(voted_in).base)) return false;
     }
+    if (options_.losses && ++state_.losses > *options_.losses) return false;
     Restart(validator, /*disk_lost=*/true);
     validator.term = 0;
     validator.commit = static_cast<std::uint8_t>(disk.version);

@@ -64,12 +64,13 @@ struct Options {
   int terms = 2;
   int versions = 1;
   int healers = 1;  // Validators that are part-way through their rounds at once. Any may wait.
-  std::optional<int> lost;  // Validators that are lost at once. By default, fewer than a third.
-  bool images = false;      // Old images as well as empty disks.
-  bool restarts = false;    // Restarts with an intact disk, which drop a term that is not synced.
-  bool extra = false;       // A round may take more answers than a quorum.
-  bool begun = false;       // Term 1 has been won at the start.
-  bool forks_only = false;  // Acknowledgements and reads are left out.
+  std::optional<int> lost;    // Validators that are lost at once. By default, fewer than a third.
+  std::optional<int> losses;  // Disks that are lost in a whole run. By default, any number.
+  bool images = false;        // Old images as well as empty disks.
+  bool restarts = false;      // Restarts with an intact disk, which drop a term that is not synced.
+  bool extra = false;         // A round may take more answers than a quorum.
+  bool begun = false;         // Term 1 has been won at the start.
+  bool forks_only = false;    // Acknowledgements and reads are left out.
   bool fences = false;      // Each term's fence is checked against the earlier terms' certificates.
   bool twin = false;        // A key may be in two processes. It needs `forks_only`.
   bool superseded = false;  // At the start the newer has healed, and every validator knows.
@@ -141,6 +142,7 @@ struct State {
   std::uint8_t certified = 0;
   Chain chain = 0;
   std::uint8_t acknowledged = 0;
+  std::uint8_t losses = 0;  // Kept only if they are bounded.
   Violation violation = Violation::kNone;
 };
 

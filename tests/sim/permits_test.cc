@@ -84,6 +84,50 @@ TEST(Permits, AVoteOfTheEraBeforeNeverOutranksALaterOne) {
   });
 }
 
+// Leaves A at version 3 and the rest at version 1, and stopped.
+void PutBackAllButA(Scenario& s) {
+  s.Bring({kA, kB, kC, kD, kStub});
+  s.AwaitServing({kB, kC, kD}, s.Pay(kA));
+  s.StopAll(Ending::kClean);
+  for (const NodeId validator : {kB, kC, kD}) s.SaveImage(validator);
+  s.Bring({kA, kB, kC, kD, kStub});
+  s.Pay(kA, 2);
+  s.StopAll(Ending::kClean);
+  for (const NodeId validator : {kB, kC, kD}) s.RestoreImage(validator);
+}
+
+TEST(Permits, NoTermIsGrantedBelowThePermittedVersion) {
+  Scenario::Run([](Scenario& s) {
+    PutBackAllButA(s);
+    for (const NodeId validator : {kB, kC, kD}) {
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{3}));
+    }
+    for (const NodeId member : {kB, kC, kD, kStub}) s.Start(member);
+    s.Sleep(seconds(5));
+    EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);
+    s.Bring({kA, kB, kC, kD});
+    EXPECT_EQ(s.Pay(kB), Version{4});
+  });
+}
+
+TEST(Permits, LaterVersionsThatReturnBeforeTheNextCommitAreKept) {
+  Scenario::Run([](Scenario& s) {
+    PutBackAllButA(s);
+    for (const NodeId validator : {kB, kC, kD}) {
+      ASSERT_OK(RemoveAll(s.disk(validator), JoinPath(kData, "votes")));
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{1}));
+    }
+    s.Bring({kB, kC, kD, kStub});
+    // So no stub inherits from it.
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      return from != kA || !Is<wire::Grant>(message);
+    });
+    s.Start(kA);
+    s.AwaitServing({kA, kB, kC, kD}, Version{3});
+    EXPECT_EQ(s.Pay(kB), Version{4});
+  });
+}
+
 TEST(Permits, OneThatCannotBeReadIsNamed) {
   Scenario::Run([](Scenario& s) {
     for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);
