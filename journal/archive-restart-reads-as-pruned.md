@@ -13,3 +13,6 @@ Otherwise they wait, and then report the node that did not answer.
 **Test.** `test_the_one_node_that_can_answer_is_waited_for` in `tests/e2e/test_client_refusals.py`.
 
 **Cost.** With a node down, a true `pruned` or `denied` takes the whole timeout and becomes `unavailable`.
+
+The model test had accepted `pruned` while the only node with the history was down. It now refuses that. When a client
+gives up with that answer from the other nodes, it ends the outage, and then needs a true answer.

@@ -264,6 +264,21 @@ def test_a_statement_keeps_what_it_proved_before_retention_overtook_it(view):
             next(changes)
 
 
+def test_a_slow_statement_gives_what_it_has_proved_by_its_timeout(view):
+    view.cluster.submit([[transfer("alice", "bob", 1)]] * 16, "--as-blocks")
+    asked = []
+
+    def take_a_second(method, request):
+        if method == "GetBatch":
+            asked.append(request.version)
+            time.sleep(1)
+
+    view.relays[0].rewrite = take_a_second
+    with view.client(only=0, timeout_seconds=6) as client:
+        assert next(client.statement("bob")) == Versioned(19, 18)
+    assert len(asked) < 14
+
+
 def test_sequences_are_read_in_smaller_parts_when_the_reply_would_be_too_large(view):
     def take_seven(method, request):
         if method == "GetBatch" and len(request.keys) > 7:

@@ -100,6 +100,15 @@ def test_a_thread_is_never_given_another_threads_receipt(relay):
     assert (relay.cluster.balance("bob"), relay.cluster.balance("carol")) == (10, 0)
 
 
+def test_settle_waits_for_a_submission_that_another_thread_has_under_way(relay):
+    client, held = relay.client(timeout_seconds=3), hold_back(relay)
+    with ThreadPoolExecutor(1) as owner:
+        owner.submit(client.send, [pay("bob")])
+        wait_for(lambda: held, "the first attempt")
+        with pytest.raises(TallyfoldError):
+            client.settle()
+
+
 def test_settle_tells_the_truth_wherever_a_submission_is_interrupted(relay):
     client, reader = relay.client(), relay.client()
     paid = int(client.submit([pay("bob", 1)])[0].ok)

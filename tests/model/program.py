@@ -3,6 +3,7 @@
 import enum
 import json
 import subprocess
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
@@ -89,8 +90,8 @@ class Running:
 
 
 class Program:
-    def __init__(self, path: Path, record: Record) -> None:
-        self._path, self._record = path, record
+    def __init__(self, path: Path, record: Record, on_unavailable: Callable[[str], None]) -> None:
+        self._path, self._record, self._on_unavailable = path, record, on_unavailable
 
     def start(self, *arguments: object, source: IO[bytes] | None = None) -> Running:
         return Running([str(self._path), *map(str, arguments)], self._record, source)
@@ -103,6 +104,8 @@ class Program:
 
         def attempt() -> Result | None:
             result = self.run(*arguments)
+            if result.code == Exit.UNAVAILABLE:
+                self._on_unavailable(result.errors)
             return None if result.code in PASSING else result
 
         return wait_for(attempt, f"an answer to `{' '.join(map(str, arguments))}`")

@@ -48,6 +48,7 @@ def submit(
             return client.submit(sent, first_sequence=first_sequence)
         except (tallyfold.UnsettledError, tallyfold.UnavailableError) as error:
             world.record.note("error", client=client.name, error=repr(error))
+            world.heed(str(error))
             unsettled |= isinstance(error, tallyfold.UnsettledError)
             return None
 

@@ -120,6 +120,10 @@ def check_client_statement(
             entries.append((entry.version, entry.value))
     except tallyfold.PrunedError as error:
         excuse = str(error)
+        require(0 not in world.holdings.keepers().values(), "history", f"a node has it: {error}")
+    except tallyfold.UnavailableError as error:
+        world.heed(str(error))
+        raise
     check_statement(world, account, newest, entries, excuse, "the Python client")
 
 

@@ -60,6 +60,8 @@ class Payroll:
 
     def judge(self, result: Result, before: Sequence[Operation] = ()) -> Result:
         """`before` is what is known to have run before the command began."""
+        if result.code == Exit.UNAVAILABLE:
+            self.world.heed(result.errors)
         lines = result.lines()
         require(len(lines) <= len(self.content), "output", str(result))
         if result.code in (Exit.OK, Exit.EXISTS):

@@ -1,6 +1,7 @@
 """One episode's cluster, its model, and the audit that compares the two when all is quiet."""
 
 import itertools
+from collections.abc import Callable
 from pathlib import Path
 
 from tallyfold.v1.status_pb2 import NodeStatus
@@ -24,7 +25,7 @@ class World:
     def __init__(self, program: Path, directory: Path, spare_port: int) -> None:
         self.directory, self.spare_port = directory, spare_port
         self.record = Record(directory / "record.jsonl")
-        self.program = Program(program, self.record)
+        self.program = Program(program, self.record, on_unavailable=self.heed)
         self.cluster = Cluster(self.program, directory / "cluster")
         self.history = History(genesis_state(LEDGER, GENESIS_ACCOUNTS, GENESIS_BALANCE))
         self.witness = Witness(self.history, self._sources)
@@ -33,9 +34,17 @@ class World:
         # The members that a step is harming. They need not answer, but may not answer wrongly.
         self.harmed: frozenset[str] = frozenset()
         self._numbers = itertools.count()
+        # Heals the outage beside the step in hand.
+        self.end_outage: Callable[[], None] = lambda: None
 
     def well(self) -> list[str]:
         return [node for node in NODES if node not in self.harmed]
+
+    def heed(self, complaint: str) -> None:
+        """A client says `pruned` only once every node has. So if it gave up with that answer from
+        the others, it is waiting for the member that is out, and must succeed once that is back."""
+        if "pruned: " in complaint:
+            self.end_outage()
 
     def scratch(self, name: str) -> Path:
         """A new path."""

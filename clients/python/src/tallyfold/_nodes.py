@@ -108,6 +108,10 @@ def _translate(error: grpc.RpcError) -> errors.TallyfoldError:
     return _CAUSES[cause](message) if cause in _CAUSES else errors.UnavailableError(details)
 
 
+def _describe(error: errors.TallyfoldError) -> str:
+    return f"pruned: {error}" if isinstance(error, errors.PrunedError) else str(error)
+
+
 def ask_each(ask: Callable[[Member], T], members: Sequence[Member]) -> list[T]:
     """Asks many at once, so that the silent ones do not add up."""
     with ThreadPoolExecutor(_MAX_THREADS) as threads:
@@ -242,7 +246,7 @@ class _Failures:
             return self._most_telling()
         # Those that did not refuse are the ones to look into.
         said = sorted(self.by_node.items(), key=lambda item: isinstance(item[1], _REFUSALS))
-        shown = "; ".join(f"{node.name}: {error}" for node, error in said[:8])
+        shown = "; ".join(f"{node.name}: {_describe(error)}" for node, error in said[:8])
         return errors.UnavailableError(f"no answer in {seconds:g} s ({shown})")
 
 

@@ -7,11 +7,12 @@ V - 1 is pruned, the proof is V's own transactions. So a node can hide only chan
 
 import functools
 import itertools
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
 
-from tallyfold._nodes import Node, Nodes
+from tallyfold._nodes import Node, Nodes, SilenceError
 from tallyfold._reads import Reads, state_key, stored_value
 from tallyfold._stream import Stream
 from tallyfold.errors import PrunedError, VerificationError
@@ -59,16 +60,17 @@ class _Audit:
         self._reads = reads
         self._key = key
         self._node = node
-        self._seconds = seconds
+        self._attempt_seconds = seconds
+        self._deadline = nodes.new_deadline()
         self._value_at = functools.cache(self._read_value)
 
     def prove(self, page: Page) -> Page:
-        """Returns the page, or its newer part if retention overtakes the rest meanwhile."""
+        """Returns the page, or its newer part if retention or the timeout overtakes the rest."""
         proved = []
         try:
             for change in self._check(page):
                 proved.append(change)
-        except PrunedError:
+        except (PrunedError, SilenceError):
             if not proved:
                 raise
             return Page(proved[-1][0], page.last, proved)
@@ -92,6 +94,13 @@ class _Audit:
         differs = self._differs_before(page.first)
         changed = self._is_written_by(page.first) if differs is None else differs
         _require(not changed, page.first)
+
+    @property
+    def _seconds(self) -> float:
+        """For one request. A page takes dozens, which must not add up to many timeouts."""
+        if (left := self._deadline - time.monotonic()) <= 0:
+            raise SilenceError("no answer in time")
+        return min(self._attempt_seconds, left)
 
     def _read_value(self, version: int) -> bytes | None:
         return self._reads.values(self._node, self._seconds, [self._key], version)[1][0]

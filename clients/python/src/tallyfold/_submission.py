@@ -38,8 +38,6 @@ class Submission:
     # The caller chose its numbers, so an earlier process may have sent some of it.
     may_repeat: bool
     doubt: Doubt = field(default_factory=Doubt)
-    # Whether the call that began it has ended without an ending.
-    is_left_open: bool = False
     ending: Ran | DidNotRun | None = None
     # Whether a call has returned that ending.
     told: bool = False

@@ -86,9 +86,11 @@ class Submitter:
     def settle(self) -> list[Receipt]:
         """Finishes this thread's submission. A thread with none may finish another's in its place,
         unless it could take the receipts for those of a payment of its own."""
-        own, other = self._caller.own, self._open
-        if other is not None and other is not own and other.is_left_open:
-            if own.told if own is not None else other is self._caller.blocked_by:
+        own = self._caller.own
+        if own is None or own.told:
+            # Only between turns does an open submission mean a doubt.
+            other = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
+            if other is not None and (own is not None or other is self._caller.blocked_by):
                 raise self._blocked(other, "the submission in doubt is another thread's")
             own = own or other
         return [] if own is None else self._settle(own)
@@ -136,11 +138,8 @@ class Submitter:
         if not operations:
             return None, Ran([])
         submission = self._prepare(operations, first_sequence, deadline)
-        try:
-            self._caller.own = self._open = submission
-            return submission, self._finish(submission, deadline)
-        finally:
-            submission.is_left_open = submission.ending is None
+        self._caller.own = self._open = submission
+        return submission, self._finish(submission, deadline)
 
     def _prepare(
         self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
