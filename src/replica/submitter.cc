@@ -88,7 +88,7 @@ void Submitter::Submit(Request request) {
 }
 
 void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
-  if (!context_.genesis.IsStub(from)) return;
+  if (!context_.genesis.IsStub(from) || message.term < fence_.term) return;
   acknowledged_ = std::max(acknowledged_, message.acknowledged);
   if (message.term != term_ || message.stream_id != stream_id_) return;
 
@@ -162,6 +162,10 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
   }
   if (relay_.news() && relay_.news()->term > term_) {
     BeginStream(relay_.news()->term, relay_.news()->stub);
+  }
+  // The versions beyond a fence will be made again, and must be acknowledged again.
+  if (const Fence fence = committer_.fence(); std::exchange(fence_, fence) < fence) {
+    acknowledged_ = std::min(acknowledged_, fence_.version);
   }
   if (large_bytes_ > 0) ShareBlocks();
   if (engine != nullptr) {

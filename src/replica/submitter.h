@@ -156,6 +156,7 @@ class Submitter {
   std::size_t live_bytes_ = 0;        // Of all but a large one.
   std::size_t large_bytes_ = 0;
   Version acknowledged_{};
+  Fence fence_;  // The last that it has heeded.
   SearchMarks marks_;
   LagMeter lag_;
   Time expire_at_ = Time::min();

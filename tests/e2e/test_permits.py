@@ -14,6 +14,7 @@ from harness import (
     tallyfold,
     wait_for,
 )
+from known_issues import known_issue, promised
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
 CORRUPT = 10
@@ -127,7 +128,9 @@ def test_an_unfinished_restore_is_not_an_empty_disk(network, backups):
     )
 
 
-def test_a_survivor_that_was_catching_up_gives_no_permit(make_cluster):
+@pytest.fixture
+def lagging(make_cluster):
+    """All that is left is a follower that was partway through catching up to version 300."""
     cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
     cluster.stop("f0")
     put = {"write": {"puts": [{"key": "k", "value": "A" * 80_000}]}}
@@ -140,7 +143,19 @@ def test_a_survivor_that_was_catching_up_gives_no_permit(make_cluster):
     wait_for(lambda: cluster.nodes()["f0"]["version"], "the follower to commit a part")
     cluster.kill("f0", "v0")
     empty(cluster, "v0")
-    assert "reached version 300" in cluster.manage("permit", code=DENIED).stderr
+    return cluster
+
+
+def test_a_survivor_that_was_catching_up_gives_no_permit(lagging):
+    assert "reached version 300" in lagging.manage("permit", code=DENIED).stderr
+
+
+@known_issue("A ledger cannot go on from a node that stopped partway through a catch-up")
+def test_a_survivor_that_was_catching_up_is_enough_to_go_on_from(lagging):
+    with promised():
+        lagging.manage("permit")
+    lagging.up()
+    open_one(lagging, "new")
 
 
 def plan_two_hosts(directory, base_port, *options):

@@ -3,6 +3,7 @@
 #include "replica/fence.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "replica/era.h"
@@ -89,6 +90,7 @@ TEST_P(Returning, MembersHaltAloneAndAResyncBringsThemBack) {
     s.Stop(kA, Ending::kKill);
     s.oracle().CheckCommitted(kD, *s.StatusOf(kD).committed);
     s.AwaitServing({kFollower}, Write(s, kD));
+    EXPECT_OK(s.replica(kB)->ReadFresh(kPatience));
   };
   Scenario::Run(body, GetParam());
 }
@@ -133,6 +135,42 @@ TEST(Fence, AFollowerThatWentBackToTheNewestVersionHearsTheStub) {
     s.Bring({kFollower});
     EXPECT_EQ(s.Pay(kFollower), Version{2});
   });
+}
+
+TEST(Fence, AFollowerForgetsThatVersionsWhichItNeverGotWereAcknowledged) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, Number(kKept)));
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      const auto* bulletin = message != nullptr ? std::get_if<wire::Bulletin>(message) : nullptr;
+      return to != kFollower || (bulletin != nullptr && !bulletin->certificate);
+    });
+    const Version last = s.Pay(kA, 6);
+    s.Await([&] { return s.StatusOf(kFollower).acknowledged == last; });
+    for (const NodeId member : {kA, kB, kC, kD, kStub, kStandby}) s.Stop(member, Ending::kKill);
+    for (const NodeId validator : kRevived) {
+      s.Wipe(validator);
+      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
+    }
+    s.oracle().GiveUpAbove(kKept, {kD});
+    s.Heal();
+    Permit(s);
+    s.Bring({kA, kB, kC, kStub});
+    const Version version = Write(s, kA);
+    s.AwaitServing({kFollower}, version);
+    EXPECT_LE(s.StatusOf(kFollower).acknowledged, version);
+  });
+}
+
+// Known issue: "Old copies of a third or more of the validators' disks lose later versions".
+TEST(Fence, OldImagesOfAQuorumGiveUpNoAcknowledgedVersion) {
+  Version next{};
+  Scenario::Run([&](Scenario& s) {
+    LoseVersionsUpTo(s, Version{5});
+    s.Bring({kA, kB, kC, kStub});
+    next = Write(s, kA);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Number(next), Number(Next(kKept))), "4 vs 4");
 }
 
 // Old images beyond the limit leave no fence.

@@ -335,6 +335,7 @@ TEST(BlankDisks, ThreeFoundNoSecondLedgerAndGoOnOnlyByPermits) {
 
     Permit(s, {kB, kC, kD}, Next(version));
     ExpectToWait(s, {kB, kC, kD}, "its permit needs version 4");
+    EXPECT_TRUE(s.StatusOf(kB).blank);
     Permit(s, {kB}, version);
     s.AwaitServing({kA, kB}, version);
     ExpectToWait(s, {kC, kD}, "its permit needs version 4");
