@@ -1,9 +1,72 @@
 #include "engine/archive.h"
 
+#include <mutex>
+#include <utility>
+
+#include "base/blocking_mutex.h"
 #include "base/check.h"
 #include "engine/folders.h"
+#include "engine/frame_source.h"
+#include "tallyfold/verify.h"
 
 namespace tallyfold {
+namespace {
+
+class ArchiveSource final : public RepairSource {
+ public:
+  ArchiveSource(const Site& site, RepairSource* peers)
+      : site_(site), peers_(peers), mutex_(site.runtime) {}
+
+  Result<VersionRecords> FetchRecords(Version version) override {
+    if (StoreSet* const archive = EndingWith(version)) {
+      Result<VersionRecords> records = archive->ledger().Records(version);
+      if (records.ok()) return records;
+    }
+    return peers_ == nullptr ? NoPeers(version) : peers_->FetchRecords(version);
+  }
+
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
+    StoreSet* const archive = EndingWith(header.version);
+    if (archive != nullptr && archive->opened_at().committed.header == header) {
+      Result<std::optional<Chunk>> chunk =
+          archive->state().Export(header.version, prefix, SIZE_MAX);
+      if (chunk.ok() && *chunk && VerifyChunk(header, **chunk).ok()) {
+        return std::move((*chunk)->entries);
+      }
+    }
+    return peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
+  }
+
+ private:
+  // Null unless the archive ends with this version, and opens.
+  StoreSet* EndingWith(Version version) {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(looked_, true)) {
+      const Result<MarkerFiles> files = MarkerFiles::Read(site_.disk, site_.options.directory);
+      if (files.ok() && files->found()) last_ = files->found()->committed.header;
+    }
+    if (!last_ || last_->version != version) return nullptr;
+    if (stores_ == nullptr) {
+      const Result<std::shared_ptr<StoreSet>> opened = OpenArchive(site_, *last_);
+      if (opened.ok()) stores_ = *opened;
+      if (!opened.ok()) last_.reset();
+    }
+    return stores_.get();
+  }
+
+  const Site& site_;
+  RepairSource* const peers_;
+  BlockingMutex mutex_;  // Guards the rest.
+  bool looked_ = false;
+  std::optional<Header> last_;
+  std::shared_ptr<StoreSet> stores_;
+};
+
+}  // namespace
+
+std::unique_ptr<RepairSource> NewArchiveSource(const Site& archive_site, RepairSource* peers) {
+  return std::make_unique<ArchiveSource>(archive_site, peers);
+}
 
 Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
                                               const Header& floor_header) {

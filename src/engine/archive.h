@@ -16,6 +16,11 @@ Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site, const He
 // Recovers the archive, which must not be open, and closes it again.
 Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request);
 
+// Answers a repair of the main stores. The archive ends with their floor, which no peer may hold
+// any more, so it is asked first for that version. `peers` may be null. The archive must not be
+// open.
+std::unique_ptr<RepairSource> NewArchiveSource(const Site& archive_site, RepairSource* peers);
+
 // False only if none of its stores has a file.
 bool ArchiveHoldsData(const Site& archive_site);
 

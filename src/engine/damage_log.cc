@@ -60,6 +60,37 @@ std::vector<Damage> KnownDamage::List() const {
   return list;
 }
 
+std::vector<DamageNote> KnownDamage::Notes() const {
+  std::vector<DamageNote> notes;
+  for (const LedgerDamage& damage : ledger) {
+    const std::size_t store = damage.part ? IndexOf(*damage.part) : DamageNote::kSomeLedgerStore;
+    notes.push_back({static_cast<std::uint8_t>(store), damage.version, damage.position});
+  }
+  const auto& names = StoreNames();
+  for (const Status& error : state) {
+    const auto name =
+        std::find(names.begin() + kLedgerParts.size(), names.end(), error.location().store);
+    const std::size_t store =
+        name == names.end() ? DamageNote::kSomeStateStore : name - names.begin();
+    notes.push_back({.store = static_cast<std::uint8_t>(store)});
+  }
+  return notes;
+}
+
+void DamageLog::Recall(const std::vector<DamageNote>& notes) {
+  const std::string cause = "it was found before the last start, and has not been mended";
+  for (const auto& [store, version, position] : notes) {
+    if (store < kLedgerParts.size() || store == DamageNote::kSomeLedgerStore) {
+      const auto part =
+          store < kLedgerParts.size() ? std::optional(kLedgerParts[store]) : std::nullopt;
+      AddLedger({.part = part, .version = version, .position = position, .cause = cause});
+    } else {
+      AddState(Status(Code::kCorrupt, cause)
+                   .At({.store = store < kStoreCount ? StoreNames()[store] : ""}));
+    }
+  }
+}
+
 void DamageLog::AddLedger(LedgerDamage damage) {
   const Damage described = Describe(damage);
   {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/marker.h"
 #include "stores/ledger/ledger.h"
 #include "tallyfold/report.h"
 
@@ -20,6 +21,7 @@ struct KnownDamage {
   bool Lists(const Status& state_error) const;
   bool Includes(const KnownDamage& other) const;
   std::vector<Damage> List() const;
+  std::vector<DamageNote> Notes() const;
 };
 
 // The damage that reads and the scrub have met in one directory, which outlasts rollbacks until a
@@ -30,6 +32,7 @@ class DamageLog {
 
   void AddLedger(LedgerDamage damage);
   void AddState(const Status& error);
+  void Recall(const std::vector<DamageNote>& notes);
   KnownDamage known() const;
   void Clear() { Replace({}); }
   // With what a repair had to leave. That, and damage to still older versions, may then take only

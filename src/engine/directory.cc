@@ -1,5 +1,7 @@
 #include "tallyfold/directory.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
@@ -149,21 +151,35 @@ Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Ru
   }
 }
 
-Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
-  for (int look = 1;; ++look) {
-    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
-    TF_TRY(CheckNoUnfinishedRestore(options, disk));
-    Result<Verification> verification = Verify(visit);
-    if (verification.ok() || disk.Lock(options.directory).status().code() != Code::kLocked) {
-      return verification;
-    }
-    if (look == kLooks) {
+Status LookBesideWriters(Disk& disk, const std::vector<std::string>& directories,
+                         const std::function<Status()>& look) {
+  const auto locked = [&](const std::string& directory) {
+    return disk.Lock(directory).status().code() == Code::kLocked;
+  };
+  for (int looks = 1;; ++looks) {
+    Status seen = look();
+    const Code code = seen.code();
+    const bool lost = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound ||
+                      code == Code::kIo;
+    if (!lost || std::ranges::none_of(directories, locked)) return seen;
+    if (looks == kLooks) {
       return Error(Code::kLocked,
                    "a running node may have replaced files during the check, so stop it and check "
                    "again: {}",
-                   verification.status().message());
+                   seen.message());
     }
   }
+}
+
+Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  Verification verification;
+  TF_TRY(LookBesideWriters(disk, {options.directory}, [&]() -> Status {
+    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    TF_TRY(CheckNoUnfinishedRestore(options, disk));
+    TF_ASSIGN(verification, Verify(visit));
+    return {};
+  }));
+  return verification;
 }
 
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {

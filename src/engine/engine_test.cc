@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "engine/marker.h"
 #include "merkle/sha256.h"
 #include "support/test_ledger.h"
 #include "tallyfold/verify.h"
@@ -257,6 +258,15 @@ TEST(Engine, ReadersBesideRollbacksGetTheirVersionOrAnError) {
   const std::unique_ptr<Pin> lease = *snapshot->Lease();
   ledger.Close();
   EXPECT_TRUE(HasCode(snapshot->Records(), Code::kNotReady));
+}
+
+TEST(Engine, ADiscardIsNoWayIntoTheDraftFormat) {
+  TestLedger ledger;
+  ledger.Start();
+  ledger.options.draft_format = true;
+  ledger.Reopen();
+  ASSERT_OK(ledger.engine->Discard());
+  EXPECT_FALSE(MarkerFiles::Read(*ledger.disk, ledger.options.directory)->found()->draft_format);
 }
 
 TEST(Engine, DiscardEndsEverySnapshot) {

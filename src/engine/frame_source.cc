@@ -4,6 +4,11 @@
 
 namespace tallyfold {
 
+Status NoPeers(Version version) {
+  return Error(Code::kCorrupt, "only peers can replace what is lost of version {}",
+               Number(version));
+}
+
 Result<std::string> FrameSource::Frame(LedgerPart part, Version version) {
   const Result<VersionSummary> summary = LocalSummary(part, version);
   if (summary.ok() && part == LedgerPart::kAccumulator) {

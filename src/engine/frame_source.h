@@ -6,6 +6,9 @@
 
 namespace tallyfold {
 
+// What a repair is told when it needs peers and has none.
+Status NoPeers(Version version);
+
 // Encodes a ledger store's frames again, from the other stores where it can and otherwise from
 // peers. One thread at a time may use it.
 class FrameSource {

@@ -121,7 +121,13 @@ void Lifecycle::EndSession() {
 Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   RecoveryRequest informed = request;
   informed.last_durable = gate_->marker();
+  std::unique_ptr<RepairSource> archive;
+  if (request.repair && informed.last_durable->archive == ArchiveState::kAttached) {
+    archive = NewArchiveSource(*archive_site_, request.peers);
+    informed.peers = archive.get();
+  }
   TF_ASSIGN(Recovered recovered, Recover(*site_, informed));
+  archive.reset();
   site_->runtime.Log(Severity::kInfo, recovered.report.ToString());
   gate_->Publish(recovered.marker);
   {

@@ -57,6 +57,11 @@ std::string EncodeBody(const OverallMarker& marker) {
     PutFixed64(out, progress.end_position);
     PutFixed64(out, progress.checksum);
   }
+  for (const DamageNote& note : marker.damage) {
+    PutByte(out, note.store);
+    PutByte(out, note.position.has_value());
+    PutFixed64(out, note.position.value_or(Number(note.version.value_or(Version{0}))));
+  }
   return out;
 }
 
@@ -93,6 +98,15 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
       marker.progress.push_back({.version = marker.version(),
                                  .end_position = reader.ReadFixed64(),
                                  .checksum = reader.ReadFixed64()});
+    }
+    while (reader.ok() && !reader.done()) {
+      DamageNote& note = marker.damage.emplace_back(DamageNote{.store = reader.ReadByte()});
+      if (note.store > DamageNote::kSomeStateStore) reader.Fail();
+      if (reader.ReadBool()) {
+        note.position = reader.ReadFixed64();
+      } else {
+        note.version = Version{reader.ReadFixed64()};
+      }
     }
   }
   TF_TRY(reader.Finish("the overall marker"));

@@ -55,6 +55,18 @@ struct RepairNote {
   }
 };
 
+// Damage that a repair was given and has not mended. A restart must not forget it, since peers
+// delete their own copies on this node's word that it is whole.
+struct DamageNote {
+  static constexpr std::uint8_t kSomeLedgerStore = kStoreCount;
+  static constexpr std::uint8_t kSomeStateStore = kStoreCount + 1;
+
+  std::uint8_t store = kSomeStateStore;
+  // A ledger store's damage has one of these.
+  std::optional<Version> version;
+  std::optional<std::uint64_t> position;
+};
+
 struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
@@ -72,6 +84,7 @@ struct OverallMarker {
   // By store. A note on the Merkle store stands for the whole state, and says no more than that.
   std::map<std::size_t, RepairNote> repairs;
   std::vector<Progress> progress;  // In the order of StoreNames().
+  std::vector<DamageNote> damage;
 
   Version version() const { return committed.header.version; }
   CommitPoint commit_point() const {

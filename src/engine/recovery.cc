@@ -94,6 +94,7 @@ class Recovery {
     // Damage that reads have met waits for a call to Repair, but a restart takes up a repair.
     const bool resumes_repair = site_.damage.known().empty() && !marker().repairs.empty();
     NoteUnfinishedRepairs();
+    site_.damage.Recall(marker().damage);
     bool damaged =
         !plan_.damage.ok() || resumes_repair || (request_.repair && !site_.damage.known().empty());
 
@@ -177,38 +178,42 @@ class Recovery {
     constexpr int kMaxRounds = 64;
     for (int round = 1;; ++round) {
       const KnownDamage known = site_.damage.known();
-      Result<KnownDamage> left = RepairKnown(known);
-      const bool hindered =
-          left.ok() ? !left->state.empty() : left.status().code() == Code::kCorrupt;
-      if (left.ok()) {
-        for (const Status& error : left->state) site_.damage.AddState(error);
+      const Result<Repaired> repaired = RepairKnown(known);
+      if (repaired.ok()) {
+        for (const Status& error : repaired->left.state) site_.damage.AddState(error);
       }
-      if (hindered && round < kMaxRounds && !known.Includes(site_.damage.known())) {
+      const Code obstacle = (repaired.ok() ? repaired->obstacle : repaired.status()).code();
+      const bool grew = !known.Includes(site_.damage.known());
+      if (obstacle == Code::kCorrupt && grew && round < kMaxRounds) {
         NoteUnfinishedRepairs();
         TF_TRY(Plan());
         continue;
       }
-      TF_TRY(left.status());
-      result_.repaired = left->empty() || !left->Includes(known);
-      site_.damage.Replace(*left);
-      // Whoever asked for the repair learns why some of the state was left as it was.
-      return request_.repair && !left->state.empty() ? left->state.front() : Status();
+      TF_TRY(repaired.status());
+      result_.repaired = repaired->left.empty() || !repaired->left.Includes(known);
+      site_.damage.Replace(repaired->left);
+      // Only whoever asked for the repair needs to know why some damage was left.
+      return request_.repair ? repaired->obstacle : Status();
     }
   }
 
-  // Returns the damage that is left.
-  Result<KnownDamage> RepairKnown(const KnownDamage& known) {
+  Result<Repaired> RepairKnown(const KnownDamage& known) {
     TF_TRY(result_.stores->Claim());
+    if (!known.empty()) {
+      marker().damage = known.Notes();
+      TF_TRY(WriteMarker());
+    }
     const auto write_note = [this](std::size_t store, const RepairNote& note) {
       marker().repairs[store] = note;
       return WriteMarker();
     };
     const RepairJob job{plan_, known, request_, write_note};
     TF_ASSIGN(Repaired repaired, RepairStores(site_, *result_.stores, job, result_.report));
-    marker().progress = std::move(repaired.progress);
+    marker().progress = repaired.progress;
     marker().repairs.clear();
+    marker().damage = repaired.left.Notes();
     TF_TRY(WriteMarker());
-    return std::move(repaired.left);
+    return repaired;
   }
 
   // The commit point stands, but the stores cannot be brought to it now.
@@ -230,12 +235,15 @@ class Recovery {
   Status DiscardEverything() {
     result_.stores.reset();
     const std::optional<OverallMarker>& found = result_.marker_files.found();
-    marker() = EmptyMarker(site_);
+    // A discard is a way out of the draft format, and no way into it.
+    OverallMarker empty = EmptyMarker(site_);
+    if (found) empty.draft_format = empty.draft_format && found->draft_format;
+    marker() = empty;
     if (found) marker().identity = found->identity;
     TF_TRY(WriteMarker());
     TF_TRY(RemoveStoreFiles(site_.options, site_.watched_disk));
     TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));
-    marker() = EmptyMarker(site_);
+    marker() = empty;
     site_.damage.Clear();
     return {};
   }
@@ -315,6 +323,7 @@ Result<Recovered> Recover(const Site& site, const RecoveryRequest& request) {
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker) {
   site.watched_disk.ForgetAll();
   TF_ASSIGN(Survey survey, SurveyStores(site, marker, Access::kReadOnly));
+  site.damage.Recall(marker.damage);
   TF_TRY(survey.plan.damage);
   TF_TRY(survey.stores->Resume().status());
   return survey;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "engine/frame_source.h"
 
 namespace tallyfold {
@@ -40,9 +41,10 @@ class Pace {
 // they were, which leaves only Rebuild.
 class LedgerStoreRepair {
  public:
-  LedgerStoreRepair(StoreSet& stores, LedgerPart part, const RepairJob& job, FrameSource& source,
-                    Pace& pace, StoreRecovery& outcome)
-      : part_(part),
+  LedgerStoreRepair(Disk& disk, StoreSet& stores, LedgerPart part, const RepairJob& job,
+                    FrameSource& source, Pace& pace, StoreRecovery& outcome)
+      : disk_(disk),
+        part_(part),
         job_(job),
         ledger_(stores.ledger()),
         store_(ledger_.store(part)),
@@ -56,21 +58,16 @@ class LedgerStoreRepair {
     if (repairs.contains(IndexOf(part))) note_ = repairs.at(IndexOf(part));
   }
 
-  // Adds to `left` the damage to old records that the peers have pruned, and mends the rest.
-  Result<Progress> Run(std::vector<LedgerDamage>& left) {
+  // Adds to `outcome` the damage for which there is no source, and mends the rest.
+  Result<Progress> Run(Repaired& outcome) {
     TF_ASSIGN(const Store::Found found, store_.Examine(marked_));
     if (found.standing == Store::Standing::kBehind && !found.whole) return Rebuild();
 
     Status status = RedoNoted(found);
     if (status.ok()) status = ReachMarker();
     for (const LedgerDamage& damage : job_.known.ledger) {
-      if (!status.ok() || damage.part.value_or(part_) != part_) continue;
-      const std::size_t pruned_before = source_.pruned_answers();
-      status = Mend(damage);
-      if (status.code() == Code::kPruned && source_.pruned_answers() > pruned_before) {
-        left.push_back(damage);
-        status = {};
-      }
+      if (status.ok() && damage.part.value_or(part_) == part_)
+        status = MendOrLeave(damage, outcome);
     }
     if (status.ok()) status = log_.MendLabels();
     if (status.ok()) return marked_;
@@ -80,16 +77,24 @@ class LedgerStoreRepair {
       return Error(Code::kCorrupt, "the {} store cannot be mended in place: {}", store_.name(),
                    status.message());
     }
-    // A store that still serves is not dropped until the source has given every one of its frames.
-    if (found.whole == marked_) {
-      for (Version version = floor_; version <= marked_.version; version = Next(version)) {
-        TF_TRY(FrameOf(version).status());
-      }
-    }
     return Rebuild();
   }
 
  private:
+  Status MendOrLeave(const LedgerDamage& damage, Repaired& outcome) {
+    const std::size_t pruned_before = source_.pruned_answers();
+    // Silent peers are waited for only once.
+    const bool silent = outcome.obstacle.code() == Code::kUnavailable;
+    Status status = silent ? outcome.obstacle : Mend(damage);
+    const bool pruned = status.code() == Code::kPruned && source_.pruned_answers() > pruned_before;
+    if (!pruned && status.code() != Code::kCorrupt && status.code() != Code::kUnavailable) {
+      return status;
+    }
+    outcome.left.ledger.push_back(damage);
+    if (!pruned) outcome.obstacle = std::move(status);
+    return {};
+  }
+
   // Comes before each write. All that was written under the last note has been synced.
   Status Note(const std::optional<Progress>& before, Version version) {
     if (note_ && note_->Covers(version)) return {};
@@ -119,7 +124,7 @@ class LedgerStoreRepair {
       TF_ASSIGN(const Version first, VersionAfter(found.whole));
       const Status rewritten = Rewrite(found.whole, first, first);
       if (rewritten.code() == Code::kMismatch && found.whole && job_.request.repair) {
-        TF_TRY(CheckSourceReaches(first));
+        TF_TRY(CheckSourceHasAllFrom(first));
         return AppendAfter(found.whole);
       }
       TF_TRY(rewritten);
@@ -264,11 +269,21 @@ class LedgerStoreRepair {
     return source_.Frame(part_, FirstThatNeedsPeers(first)).status();
   }
 
+  // Comes before frames that may be whole are cut.
+  Status CheckSourceHasAllFrom(Version first) {
+    for (Version version = first; version <= marked_.version; version = Next(version)) {
+      TF_TRY(FrameOf(version).status());
+    }
+    return {};
+  }
+
   Result<Progress> Rebuild() {
-    TF_TRY(CheckSourceReaches(floor_));
+    TF_ASSIGN(const std::vector<std::string> files, ListFiles(disk_, log_.options().directory));
+    TF_TRY(files.empty() ? CheckSourceReaches(floor_) : CheckSourceHasAllFrom(floor_));
     return Append(std::nullopt, floor_);
   }
 
+  Disk& disk_;
   const LedgerPart part_;
   const RepairJob& job_;
   Ledger& ledger_;
@@ -332,8 +347,8 @@ Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJo
       return damage.part.value_or(part) == part;
     });
     if (!planned(index) && !suspect) continue;
-    LedgerStoreRepair repair(stores, part, job, source, pace, report.stores[index]);
-    TF_ASSIGN(result.progress[index], repair.Run(result.left.ledger));
+    LedgerStoreRepair repair(site.disk, stores, part, job, source, pace, report.stores[index]);
+    TF_ASSIGN(result.progress[index], repair.Run(result));
   }
 
   std::string what = known.state.empty() ? "" : known.state.front().message();
@@ -351,6 +366,8 @@ Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJo
   TF_CHECK(repaired->ends.size() == kStoreCount - kFirstStateStore);
   std::ranges::copy(repaired->ends, result.progress.begin() + kFirstStateStore);
   result.left.state = std::move(repaired->left);
+  if (result.obstacle.ok() && !result.left.state.empty())
+    result.obstacle = result.left.state.front();
   for (std::size_t index = kFirstStateStore; index < kStoreCount; ++index) {
     if (!planned(index)) continue;
     const CommitPoint whole = plan.report.stores[index].version;

@@ -33,6 +33,8 @@ struct Repaired {
   std::vector<Progress> progress;  // What the overall marker must now hold.
   // Damage that nothing within reach can mend, and that does not keep the stores from opening.
   KnownDamage left;
+  // Why, unless it is only that the peers have pruned those records.
+  Status obstacle;
 };
 
 // The stores have been examined and not cut, and must be opened again afterwards. kCorrupt means

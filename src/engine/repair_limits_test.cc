@@ -151,6 +151,70 @@ TEST_F(HardRepair, AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPrunin
   ExpectWhole();
 }
 
+TEST_F(HardRepair, ALedgerStoreIsNotCutWhenThePeersLackOneOfItsVersions) {
+  const std::vector<std::string> segments = FilesOf("events", "0");
+  ASSERT_OK(ledger.disk->Remove(segments[segments.size() / 2]));
+  const std::string last = *ReadRawFile(*ledger.disk, segments.back());
+  peer->lacks = [](Version version) { return version > Version{50}; };
+  ledger.Reopen();
+  EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kPruned));
+  ASSERT_EQ(FilesOf("events", "0").size(), segments.size() - 1);
+  EXPECT_EQ(*ReadRawFile(*ledger.disk, segments.back()), last);
+}
+
+TEST_F(HardRepair, DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair) {
+  DamageFrames("events", 20);
+  DamageBase("state_09");
+  peer->floor = Version{100};
+  ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_09"));
+  EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kPruned));
+  ledger.Close();
+  ASSERT_OK(ledger.disk->Remove(FilesOf("merkle", "0").back()));
+  ASSERT_NO_FATAL_FAILURE(ExpectCommitsAfterARestart());
+  ledger.Reopen();
+  EXPECT_TRUE(Names("events"));
+  EXPECT_TRUE(Names("state_09"));
+
+  peer->floor = Version{0};
+  ASSERT_OK(ledger.engine->Repair(&*peer));
+  ledger.Reopen();
+  ExpectWhole();
+}
+
+TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
+  ledger.Reopen();
+  EngineOptions options = ledger.OptionsFor("restored");
+  options.await_repair = true;
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.RestoreInto(*node, Version{30});
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
+                 Version{30});
+  ASSERT_OK(node->AttachArchive());
+  ledger.CatchUp(*node, Version{40});
+  node.reset();
+  ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/accumulator")->front(),
+                  kPageBytes + 100);
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
+
+  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ASSERT_OK(node->Repair(nullptr));
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST(LostSegment, OneThatIsRemovedBeforeTheFirstWriteIsNotMadeAgainWithAHole) {
+  const TestLedger ledger;
+  Log log(*ledger.disk, {.directory = "/log", .ledger = ledger.options.ledger, .store = "log"});
+  ASSERT_OK(log.Cut(std::nullopt));
+  const Progress first = log.Stage(Version{0}, "first").progress;
+  ASSERT_OK(log.Flush(Version{0}));
+  ASSERT_OK(log.Cut(first));
+  ASSERT_OK(ledger.disk->Remove(ListFiles(*ledger.disk, "/log")->front()));
+  log.Stage(Version{1}, "second");
+  EXPECT_TRUE(HasCode(log.Flush(Version{1}), Code::kIo));
+  EXPECT_TRUE(ListFiles(*ledger.disk, "/log")->empty());
+}
+
 TEST_F(HardRepair, DamageThatTheRepairItselfMeetsIsMendedInTheSameCall) {
   DamageFrames("write_sets", 120);
   DamageFrames("write_sets", 20);

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "engine/marker.h"
 #include "engine/site.h"
@@ -17,5 +20,10 @@ struct Visit {
 
 // Writes nothing and takes no lock.
 Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime);
+
+// A running node may replace the files that `look` lands on. So if it fails as damage or loss while
+// one of the directories is locked, it is tried again, and in the end the error is kLocked.
+Status LookBesideWriters(Disk& disk, const std::vector<std::string>& directories,
+                         const std::function<Status()>& look);
 
 }  // namespace tallyfold

@@ -149,7 +149,7 @@ Status Log::Cut(const std::optional<Progress>& keep) {
   Parts& log = *parts_;
   log.Reset(keep);
   TF_TRY(log.segments.Cut(EndSector(keep)));
-  log.writer.emplace(log.segments);
+  log.writer.emplace(log.segments, logs::SegmentWriter::Purpose::kAppend);
   log.first_error = {};
   const std::lock_guard lock(log.mutex);
   log.writable = true;

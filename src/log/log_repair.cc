@@ -172,7 +172,7 @@ Status Log::EmptySegment(std::uint64_t position) {
 Status Log::MendLabels() {
   Segments& segments = parts_->segments;
   segments.CloseAll();
-  logs::SegmentWriter writer(segments);
+  logs::SegmentWriter writer(segments, logs::SegmentWriter::Purpose::kRepair);
   const std::uint64_t end = parts_->FlushedSector();
   for (auto index = segments.IndexOf(segments.begin()); segments.StartOf(index) < end; ++index) {
     // A segment that is missing altogether must go on looking so.
@@ -200,7 +200,7 @@ Result<Progress> Log::Rewrite(const std::optional<Progress>& before, Version ver
   }
 
   // Sectors that read back right are written too, since they may be only in cache.
-  logs::SegmentWriter writer(segments);
+  logs::SegmentWriter writer(segments, logs::SegmentWriter::Purpose::kRepair);
   const std::uint64_t end = EndSector(frame);
   const AlignedBuffer buffer(std::min(end - FirstSector(frame), kRewriteSectors) * kSectorBytes);
   for (std::uint64_t first = FirstSector(frame), count = 0; first < end; first += count) {

@@ -170,10 +170,14 @@ Result<std::string> Segments::ReadLabel(std::uint64_t index) {
   return std::string(label.view());
 }
 
-Status SegmentWriter::MoveTo(std::uint64_t index) {
+Status SegmentWriter::MoveTo(std::uint64_t index, OpenMode mode) {
   if (file_ && index_ == index) return {};
   TF_TRY(SyncFile());
-  TF_ASSIGN(file_, segments_.disk().Open(segments_.PathOf(index), OpenMode::kCreate));
+  Result<std::unique_ptr<File>> opened = segments_.disk().Open(segments_.PathOf(index), mode);
+  if (mode == OpenMode::kWrite && opened.status().code() == Code::kNotFound) {
+    return Error(Code::kIo, "{} was removed while in use", segments_.PathOf(index));
+  }
+  TF_ASSIGN(file_, std::move(opened));
   index_ = index;
   // A file that exists may be one that an interrupted repair made and never synced.
   unsynced_name_ = true;
@@ -182,7 +186,7 @@ Status SegmentWriter::MoveTo(std::uint64_t index) {
 }
 
 Status SegmentWriter::WriteLabel(std::uint64_t index) {
-  TF_TRY(MoveTo(index));
+  TF_TRY(MoveTo(index, OpenMode::kCreate));
   const AlignedBuffer label(kLabelBytes);
   segments_.format().EncodeLabel(segments_.StartOf(index)).copy(label.data(), label.size());
   unsynced_.emplace_back(0, label.size());
@@ -194,7 +198,8 @@ Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
     const std::uint64_t index = segments_.IndexOf(first);
     const std::uint64_t room = (segments_.StartOf(index + 1) - first) * kSectorBytes;
     const auto piece = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
-    TF_TRY(MoveTo(index));
+    const bool may_create = purpose_ == Purpose::kRepair || first == segments_.StartOf(index);
+    TF_TRY(MoveTo(index, may_create ? OpenMode::kCreate : OpenMode::kWrite));
     unsynced_.emplace_back(segments_.OffsetOf(first), piece.size());
     TF_TRY(WriteAt(segments_.OffsetOf(first), piece));
     first += piece.size() / kSectorBytes;

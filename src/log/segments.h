@@ -67,7 +67,9 @@ class Segments {
 // Writes sectors, making segments as it needs them. For one thread at a time.
 class SegmentWriter {
  public:
-  explicit SegmentWriter(Segments& segments) : segments_(segments) {}
+  // Only a repair may make a segment again from its middle. For an append that would hide a hole.
+  enum class Purpose : std::uint8_t { kAppend, kRepair };
+  SegmentWriter(Segments& segments, Purpose purpose) : segments_(segments), purpose_(purpose) {}
 
   // `bytes` are whole sectors in an aligned buffer.
   Status Write(std::uint64_t first, std::span<const char> bytes);
@@ -77,11 +79,12 @@ class SegmentWriter {
   Status Sync();
 
  private:
-  Status MoveTo(std::uint64_t index);
+  Status MoveTo(std::uint64_t index, OpenMode mode);
   Status WriteAt(std::uint64_t offset, std::span<const char> bytes);
   Status SyncFile();
 
   Segments& segments_;
+  const Purpose purpose_;
   std::unique_ptr<File> file_;
   std::uint64_t index_ = 0;
   std::vector<std::pair<std::uint64_t, std::size_t>> unsynced_;  // Offsets and lengths in file_.

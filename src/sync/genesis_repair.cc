@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "engine/frame_source.h"
 #include "merkle/sparse_tree.h"
 
 namespace tallyfold {
@@ -28,11 +29,6 @@ Result<EntryList> EntriesUnder(const GenesisState& genesis, const Prefix& prefix
     entries.Add(around.key_hashes[i], around.keys[i], around.values[i]);
   }
   return entries;
-}
-
-Status NoPeers(Version version) {
-  return Error(Code::kCorrupt, "only peers can replace what is lost of version {}",
-               Number(version));
 }
 
 }  // namespace

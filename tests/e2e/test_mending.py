@@ -7,6 +7,7 @@ from control_group import memory_group
 from harness import (
     DENIED,
     INVALID,
+    LOCKED,
     PATIENCE_SECONDS,
     block_lines,
     open_account,
@@ -92,6 +93,18 @@ def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_
     cluster.wait_for_state("v3", "serving")
     assert "versions 0 to 81" in resync(cluster, "v3", code=DENIED).stderr
     assert list((archive / "transactions").glob("*.log"))
+
+
+def test_diff_does_not_call_a_running_node_damaged(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    open_accounts(cluster)
+    cluster.converge()
+    cluster.pause("f0")
+    segments(cluster, "f0", "events")[0].unlink()  # As a reader finds it beside pruning.
+    compare = ("diff", "--data", data_of(cluster, "f0"), "--node", "v0")
+    cluster.run(*compare, code=LOCKED)
+    cluster.kill("f0")
+    wait_for(lambda: "corrupt:" in cluster.run(*compare, code=None).stderr, "the lock to go")
 
 
 def test_a_stop_does_not_wait_for_a_repair(make_cluster):

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "support/test_ledger.h"
@@ -18,7 +19,8 @@ class TestPeer final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override {
     if (down) return Status(Code::kUnavailable, "the peer is down");
-    if (version < floor) return Status(Code::kPruned, "the peer has pruned it");
+    if (version < floor || (lacks && lacks(version)))
+      return Status(Code::kPruned, "the peer has pruned it");
     ++fetched;
     const auto snapshot = engine_->ReadAt(version);
     if (!snapshot.ok()) return snapshot.status();
@@ -36,6 +38,7 @@ class TestPeer final : public RepairSource {
   bool down = false;
   bool lying = false;
   Version floor{};
+  std::function<bool(Version)> lacks;
   std::atomic<int> parts_until_gone = 1'000'000;
   std::atomic<int> fetched = 0;
 

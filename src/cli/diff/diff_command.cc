@@ -8,6 +8,7 @@
 #include "cli/diff/difference.h"
 #include "cli/process.h"
 #include "cli/program.h"
+#include "engine/visit.h"
 #include "settlement/state_keys.h"
 #include "sync/engine_source.h"
 
@@ -62,20 +63,14 @@ Status Compare(Engine& engine, Source& there) {
   return next ? Report(*next) : Status();
 }
 
-Status Diff(const DiffArguments& arguments) {
-  const bool has_peer = !arguments.peer.node.empty();
-  if (has_peer == !arguments.other_directory.empty()) {
-    return Error(Code::kInvalid,
-                 "give either --other DIR, or --node NAME with --cluster or --config");
-  }
+Status OpenAndCompare(const DiffArguments& arguments, Disk& disk) {
   const auto runtime = NewRealRuntime();
-  const auto disk = NewRealDisk();
   const auto open = [&](const std::string& directory) {
-    return Engine::OpenReadOnly({.directory = directory, .threads = DefaultThreads()}, *disk,
+    return Engine::OpenReadOnly({.directory = directory, .threads = DefaultThreads()}, disk,
                                 *runtime);
   };
   TF_ASSIGN(const auto engine, open(arguments.directory));
-  if (has_peer) {
+  if (!arguments.peer.node.empty()) {
     TF_ASSIGN(const Target target, ResolveMember(arguments.peer));
     const Endpoint& peer = target.client.nodes[0];
     return Compare(*engine,
@@ -84,6 +79,21 @@ Status Diff(const DiffArguments& arguments) {
   TF_ASSIGN(const auto other, open(arguments.other_directory));
   EngineSource there(arguments.other_directory, *other);
   return Compare(*engine, there);
+}
+
+Status Diff(const DiffArguments& arguments) {
+  if (arguments.peer.node.empty() == arguments.other_directory.empty()) {
+    return Error(Code::kInvalid,
+                 "give either --other DIR, or --node NAME with --cluster or --config");
+  }
+  const auto disk = NewRealDisk();
+  // Only damage is in doubt: the other errors may be the peer's.
+  Status outcome;
+  TF_TRY(LookBesideWriters(*disk, {arguments.directory, arguments.other_directory}, [&] {
+    outcome = OpenAndCompare(arguments, *disk);
+    return outcome.code() == Code::kCorrupt ? outcome : Status();
+  }));
+  return outcome;
 }
 
 }  // namespace
