@@ -170,14 +170,16 @@ Result<std::string> Segments::ReadLabel(std::uint64_t index) {
   return std::string(label.view());
 }
 
+Result<std::unique_ptr<File>> SegmentWriter::Open(std::uint64_t index, OpenMode mode) const {
+  Result<std::unique_ptr<File>> opened = segments_.disk().Open(segments_.PathOf(index), mode);
+  if (mode == OpenMode::kCreate || opened.status().code() != Code::kNotFound) return opened;
+  return Error(Code::kIo, "{} was removed while in use", segments_.PathOf(index));
+}
+
 Status SegmentWriter::MoveTo(std::uint64_t index, OpenMode mode) {
   if (file_ && index_ == index) return {};
   TF_TRY(SyncFile());
-  Result<std::unique_ptr<File>> opened = segments_.disk().Open(segments_.PathOf(index), mode);
-  if (mode == OpenMode::kWrite && opened.status().code() == Code::kNotFound) {
-    return Error(Code::kIo, "{} was removed while in use", segments_.PathOf(index));
-  }
-  TF_ASSIGN(file_, std::move(opened));
+  TF_ASSIGN(file_, Open(index, mode));
   index_ = index;
   // A file that exists may be one that an interrupted repair made and never synced.
   unsynced_name_ = true;

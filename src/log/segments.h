@@ -79,6 +79,7 @@ class SegmentWriter {
   Status Sync();
 
  private:
+  Result<std::unique_ptr<File>> Open(std::uint64_t index, OpenMode mode) const;
   Status MoveTo(std::uint64_t index, OpenMode mode);
   Status WriteAt(std::uint64_t offset, std::span<const char> bytes);
   Status SyncFile();
