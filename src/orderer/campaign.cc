@@ -61,6 +61,7 @@ void Campaign::OnAppeal(Term term, Time now) {
 
 void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (hearing_ && hearing_->canvass.Add(from, answer)) highest_ = std::max(highest_, answer.term);
+  if (hearing_ && !answer.can_vote) hearing_->canvass.Reject(from);
   if (!asking_ || !asking_->Add(from, answer)) return;
   highest_ = std::max(highest_, answer.term);
   if (answer.live_stub && answer.live_stub != context_.options.self) asking_->Reject(from);

@@ -21,9 +21,10 @@ Roster::Roster(const StubContext& context, std::span<const NodeId> granters, Tim
   }
 }
 
-void Roster::NoteBallot(NodeId validator, CommitPoint committed, Time now) {
+void Roster::NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now) {
   Member& member = members_[Number(validator)];
   member.heard = now;
+  member.can_vote = can_vote;
   if (committed) member.committed = *committed;
 }
 
@@ -65,6 +66,11 @@ Version Roster::QuorumCommitted() const {
 std::size_t Roster::HeardSince(Time time) const {
   return std::ranges::count_if(members_,
                                [&](const Member& member) { return member.heard >= time; });
+}
+
+std::size_t Roster::VotersSince(Time time) const {
+  return std::ranges::count_if(
+      members_, [&](const Member& member) { return member.can_vote && member.heard >= time; });
 }
 
 void Roster::ReplaceSlowRelays() {

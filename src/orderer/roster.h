@@ -24,7 +24,7 @@ class Roster {
 
   void NoteHeard(NodeId validator, Time now) { members_[Number(validator)].heard = now; }
   // `committed` is empty unless it was reported in this term (A6).
-  void NoteBallot(NodeId validator, CommitPoint committed, Time now);
+  void NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now);
   // `delay` is from the block's cutting until its vote came.
   void NoteVote(NodeId validator, Version version, Duration delay);
 
@@ -41,6 +41,8 @@ class Roster {
   // The highest version whose marker a quorum holds (A6).
   Version QuorumCommitted() const;
   std::size_t HeardSince(Time time) const;
+  // The same, without those that last said that they cannot vote.
+  std::size_t VotersSince(Time time) const;
 
  private:
   struct Member {
@@ -48,6 +50,7 @@ class Roster {
     Version voted{};
     Version committed{};
     Duration delay{};  // Smoothed.
+    bool can_vote = true;
     bool late = false;
     std::size_t reminders = 0;  // Since it was last on time.
     Time remind_at = Time::min();

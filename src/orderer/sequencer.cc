@@ -63,7 +63,8 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
     return;
   }
   const Time now = context_.runtime.Now();
-  roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, now);
+  roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, ballot.can_vote,
+                     now);
   has_ballots_ = true;
 
   for (const auto& [header, signature] : ballot.votes) {
@@ -367,7 +368,7 @@ void Sequencer::Review(Time now) {
     standbys_at_ = now + timing.heartbeat;
     // Its own large blocks may be what holds the ballots up, and a standby's would do the same.
     const bool deaf =
-        roster_.HeardSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
+        roster_.VotersSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
     for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
       if (i == context_.rank()) continue;
       if (deaf || handover_.gives_way()) {

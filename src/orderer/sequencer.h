@@ -6,7 +6,8 @@
 // - It orders one block for each version, each on the one before.
 // - It stays within a window of the acknowledged version, which pushes overload back to clients.
 // - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
-//   that, or while it gives way to a faster one, it appeals to the standbys.
+//   that, while too few of those that it hears can vote, or while it gives way to a faster one, it
+//   appeals to the standbys.
 
 #include <cstddef>
 #include <cstdint>

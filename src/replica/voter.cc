@@ -206,6 +206,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .founding = founding(),
                       .fence = fences_.agreed(),
                       .seat = seat_};
+  answer.can_vote = CanVote();
   if (ask.raise_to) {
     answer.voted = ListVotes();
     answer.seatings = seats_.List();
@@ -244,6 +245,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
 }
 
 void Voter::Drive(bool may_vote, Version known) {
+  may_vote_ = may_vote;
   if (!open_) return;
   ForgetGivenUp();
   TrackCommitPoint();
@@ -417,6 +419,7 @@ void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
   ballot.seat = seat_;
   ballot.term = record_.term;
   ballot.committed = Report();
+  ballot.can_vote = CanVote();
   if (stub == stub_) {
     told_committed_ = ballot.committed;
     told_at_ = context_.runtime.Now();

@@ -111,6 +111,7 @@ class Voter {
   void SendGrant(std::uint64_t nonce);
   std::vector<wire::Voted> ListVotes() const;
   CommitPoint Report() const;
+  bool CanVote() const { return may_vote_ && healed() && failure_.ok(); }
   std::vector<wire::Ballot::Signed> SignVotes();
   void SendBallot(NodeId stub, wire::Ballot ballot);
 
@@ -119,6 +120,7 @@ class Voter {
   FenceKeeper& fences_;
   VoteLog log_;  // Only the writer uses it, once it is open.
   bool open_ = false;
+  bool may_vote_ = false;  // As the lifecycle last said.
 
   VoteRecord record_;     // All that has been decided, whether or not it is durable yet.
   VoteRecord unwritten_;  // What the next write adds.

@@ -21,7 +21,7 @@ void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced);
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
-void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat); }
+void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
 void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating); }
 void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again); }
@@ -44,7 +44,7 @@ void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence, m.seat, m.seatings);
+    m.certified_in, m.fence, m.seat, m.seatings, m.can_vote);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,

@@ -105,6 +105,7 @@ struct Ballot {
   std::vector<Signed> votes;
   std::optional<Certificate> certificate;  // One that the stub seems to lack.
   std::optional<Seat> seat;
+  bool can_vote = true;  // False while it heals, recovers or cannot write.
 };
 
 // A block in a validator's vote log.
@@ -141,6 +142,7 @@ struct Answer {
   Fence fence;
   std::optional<Seat> seat;
   std::vector<Seating> seatings;  // For a healer: in a first round its own, and in a second all.
+  bool can_vote = true;           // As in a ballot.
 };
 
 struct Claim {

@@ -34,6 +34,42 @@ TEST(CutOff, AStubThatSendsButHearsNoQuorumIsReplacedWithinTwoSeconds) {
   }
 }
 
+void FillDisk(Scenario& s, NodeId validator) {
+  s.disk(validator).Inject({.kind = Fault::Kind::kFail,
+                            .operations = Operations::kWrite,
+                            .times = Fault::kForever,
+                            .error = Code::kDiskFull});
+  s.PayLater(kB);
+  s.AwaitState(validator, ReplicaState::kDiskFull);
+}
+
+TEST(CutOff, AStubWhoseQuorumNeedsAValidatorThatCannotVoteIsReplacedWithinTwoSeconds) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kB);
+    FillDisk(s, kA);
+    ASSERT_TRUE(s.StubStatusOf(kStub).ordering);
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message*) {
+      return !(from == kStub && to == kD) && !(from == kD && to == kStub);
+    });
+    EXPECT_LT(TimeToPay(s, kB), seconds(2));
+  });
+}
+
+TEST(CutOff, AStubKeepsItsTermWhileNoQuorumCanVoteAnywhere) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kB);
+    const Term term = s.oracle().highest_term();
+    FillDisk(s, kA);
+    FillDisk(s, kC);
+    s.Sleep(seconds(10));
+    EXPECT_EQ(s.oracle().highest_term(), term);
+    for (const NodeId full : {kA, kC}) s.disk(full).ClearFaults();
+    s.Pay(kB);
+  });
+}
+
 TEST(CutOff, AStubKeepsItsTermWhenTheStandbyHearsNoBetter) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
