@@ -26,7 +26,8 @@ class Transport {
   virtual void Send(NodeId to, std::shared_ptr<const std::string> message) = 0;
 
   // Blocks for the peer's reply or its error. Bulk data goes this way, so that it never queues
-  // ahead of votes. No answer in time is kUnavailable.
+  // ahead of votes. No answer in time is kUnavailable. The time does not run out while a large
+  // reply keeps arriving.
   virtual Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) = 0;
 };
 

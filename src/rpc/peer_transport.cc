@@ -62,8 +62,8 @@ Result<std::string> PeerTransport::Call(NodeId to, std::string_view request, Dur
   std::future<Result<std::string>> answer;
   loop_.Run([&] { answer = peer.Call(id, std::make_shared<const std::string>(request), timeout); });
   if (!answer.valid()) return Error(Code::kUnavailable, "this node is stopping");
-  if (answer.wait_for(timeout) != std::future_status::ready) {
-    loop_.Post([&peer, id] { peer.EndCall(id, Error(Code::kUnavailable, "no answer in time")); });
+  while (answer.wait_for(timeout) != std::future_status::ready) {
+    loop_.Run([&] { peer.OnTimeout(id, timeout); });
   }
   Result<std::string> reply = answer.get();
   if (reply.ok()) return reply;

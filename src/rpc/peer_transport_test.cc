@@ -2,13 +2,17 @@
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <future>
 #include <optional>
+#include <random>
 #include <thread>
 
 #include "base/check.h"
@@ -47,6 +51,66 @@ class ReservedPort {
   std::string address_;
 };
 
+// Passes connections on to a loopback port. What comes back moves one piece after each pause.
+class NarrowPath {
+ public:
+  explicit NarrowPath(const std::string& target) : listener_(socket(AF_INET, SOCK_STREAM, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    TF_CHECK(bind(listener_, reinterpret_cast<sockaddr*>(&address), size) == 0);
+    TF_CHECK(getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &size) == 0);
+    TF_CHECK(listen(listener_, 16) == 0);
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+    address.sin_port = htons(std::stoi(target.substr(target.find(':') + 1)));
+    thread_ = std::jthread([this, address](const std::stop_token& stop) { Run(address, stop); });
+  }
+  ~NarrowPath() {
+    thread_ = {};
+    close(listener_);
+  }
+
+  const std::string& address() const { return address_; }
+  void set_pause(Duration pause) { pause_ = pause; }
+
+ private:
+  void Run(sockaddr_in target, const std::stop_token& stop) {
+    std::vector<pollfd> ends;  // In pairs: the near end, then the far one.
+    std::array<char, 32 << 10> piece{};
+    while (!stop.stop_requested()) {
+      if (pollfd waiting{listener_, POLLIN}; poll(&waiting, 1, 0) > 0) {
+        ends.push_back({accept(listener_, nullptr, nullptr), POLLIN});
+        ends.push_back({socket(AF_INET, SOCK_STREAM, 0), POLLIN});
+        TF_CHECK(connect(ends.back().fd, reinterpret_cast<sockaddr*>(&target), sizeof(target)) ==
+                 0);
+      }
+      if (poll(ends.data(), ends.size(), 10) <= 0) continue;
+      for (std::size_t from = 0; from < ends.size(); ++from) {
+        if (ends[from].revents == 0) continue;
+        const ssize_t length = read(ends[from].fd, piece.data(), piece.size());
+        if (length > 0) send(ends[from ^ 1].fd, piece.data(), length, MSG_NOSIGNAL);
+        if (from % 2 == 1) std::this_thread::sleep_for(pause_.load());
+      }
+    }
+    for (const pollfd& end : ends) close(end.fd);
+  }
+
+  const int listener_;
+  std::string address_;
+  std::atomic<Duration> pause_ = Duration{};
+  std::jthread thread_;
+};
+
+// A large reply that no compression shortens.
+const std::string& Noise() {
+  static const std::string noise = [] {
+    std::mt19937 random(1);
+    std::string bytes(16 << 20, 0);
+    std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+    return bytes;
+  }();
+  return noise;
+}
+
 class TestMember final : public Receiver {
  public:
   TestMember(const ServerOptions& options, Runtime& runtime) : server_(options, runtime) {
@@ -74,6 +138,7 @@ class TestMember final : public Receiver {
   Result<std::string> OnCall(NodeId from, std::string_view request) override {
     if (request == "prune") return Error(Code::kPruned, "long gone");
     if (request == "wait") Await(1);
+    if (request == "large") return Noise();
     return fmt::format("{}:{}", Number(from), request);
   }
 
@@ -131,6 +196,25 @@ TEST_F(PeerTransportTest, CallsKeepTheirErrorsAndDoNotHoldUpMessages) {
   auto waiting = std::async([&] { return first.transport().Call(kSecond, "wait", kPatience); });
   first.Send(kSecond, "go on");
   EXPECT_EQ(*waiting.get(), "0:wait");
+}
+
+TEST_F(PeerTransportTest, ACallOutlastsItsTimeoutWhileItsReplyArrivesButNotForATrickle) {
+  const std::string& noise = Noise();
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  ASSERT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
+
+  path.set_pause(10ms);
+  const Result<std::string> reply = first.transport().Call(kSecond, "large", 3s);
+  ASSERT_OK(reply);
+  EXPECT_TRUE(*reply == noise);
+
+  path.set_pause(250ms);
+  const Time began = runtime_->Now();
+  EXPECT_TRUE(HasCode(first.transport().Call(kSecond, "large", 1s), Code::kUnavailable));
+  EXPECT_LT(runtime_->Now() - began, kPatience);
 }
 
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {

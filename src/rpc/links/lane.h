@@ -101,6 +101,9 @@ class LaneReader {
   Result<bool> Add(std::string_view piece, PieceCodec& codec, const Deliver& deliver);
 
   std::size_t held_bytes() const { return held_bytes_; }
+  // The record that has arrived in part, if any, and how much of it is still to come.
+  const std::optional<RecordHeader>& partial() const { return header_; }
+  std::size_t missing_bytes() const { return missing_bytes_; }
   // Whether a large message is arriving.
   bool holds_room() const { return room_.has_value(); }
   // Throws that message away, with whatever of it is still to come.

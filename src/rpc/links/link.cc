@@ -276,6 +276,13 @@ void Link::Close(const Status& reason) {
   peer_.OnClosed(*this, reason);
 }
 
+std::optional<PartialReply> Link::ArrivingReply() const {
+  const LaneState& state = lanes_[Index(Lane::kCalls)];
+  const std::optional<RecordHeader>& header = state.reader.partial();
+  if (!header || header->kind != RecordHeader::Kind::kReply) return std::nullopt;
+  return PartialReply{header->call_id, state.reader.missing_bytes(), state.heard};
+}
+
 LinkFacts Link::Measure() const {
   LinkFacts facts{.round_trip = Duration::max(), .has_bbr = has_bbr_};
   for (const LaneState& state : lanes_) {

@@ -39,6 +39,13 @@ struct LinkFacts {
   bool has_bbr = false;
 };
 
+// A reply that has arrived in part.
+struct PartialReply {
+  std::uint64_t call_id = 0;
+  std::size_t missing_bytes = 0;
+  Time heard;  // When its last piece came.
+};
+
 // Only the loop's thread may call it.
 class Link final : public Strand::Owner, public std::enable_shared_from_this<Link> {
  public:
@@ -79,6 +86,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::uint64_t id() const { return id_; }
   std::size_t queued_bytes(Lane lane) const { return lanes_[Index(lane)].writer.queued_bytes(); }
   LinkFacts Measure() const;
+  std::optional<PartialReply> ArrivingReply() const;
 
  private:
   struct LaneState {

@@ -20,6 +20,8 @@ constexpr std::size_t kMostAcceptedStrands = 160;
 constexpr std::uint32_t kMostIncomingCalls = 64;
 // A request only names what it asks for.
 constexpr std::size_t kMaxRequestBytes = 64 << 10;
+// A reply must bring this much within each timeout, so that a trickle cannot hold a call for ever.
+constexpr std::size_t kLeastProgressBytes = 256 << 10;
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
 
@@ -109,6 +111,23 @@ std::future<Result<std::string>> Peer::Call(std::uint64_t id,
   const Time now = loop_.Now();
   Route(Lane::kCalls, {{Kind::kRequest, id, timeout_ms}, std::move(request), now, now + timeout});
   return answer;
+}
+
+void Peer::OnTimeout(std::uint64_t id, Duration timeout) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  PendingCall& call = found->second;
+  const std::optional<PartialReply> now =
+      call.link == nullptr ? std::nullopt : call.link->ArrivingReply();
+  const std::optional<PartialReply> before = std::exchange(call.seen, now);
+  if (now && now->heard + timeout > loop_.Now()) {
+    const bool is_new = !before || (now->call_id == id && before->call_id != id);
+    if (is_new || (now->call_id == before->call_id &&
+                   now->missing_bytes + kLeastProgressBytes <= before->missing_bytes)) {
+      return;
+    }
+  }
+  EndCall(id, Error(Code::kUnavailable, "no answer in time"));
 }
 
 void Peer::EndCall(std::uint64_t id, Result<std::string> result) {

@@ -46,11 +46,13 @@ class Peer final : public Link::Peer {
 
   void Adopt(Socket socket);
   void Send(Lane lane, std::shared_ptr<const std::string> message);
-  // The call lasts until it is answered, its link ends, or EndCall.
+  // The call lasts until it is answered, its link ends, or OnTimeout ends it.
   std::future<Result<std::string>> Call(std::uint64_t id,
                                         std::shared_ptr<const std::string> request,
                                         Duration timeout);
-  void EndCall(std::uint64_t id, Result<std::string> result);
+  // Comes each time that the call has waited for its timeout. It ends the call, unless its reply,
+  // or one reply that is ahead of that, is arriving at a fair pace.
+  void OnTimeout(std::uint64_t id, Duration timeout);
   // For good.
   void Disconnect();
 
@@ -61,8 +63,9 @@ class Peer final : public Link::Peer {
 
   struct PendingCall {
     std::promise<Result<std::string>> answer;
-    const Link* link = nullptr;  // Null while it waits for one.
-    bool answering = false;      // Its answer has begun to arrive.
+    const Link* link = nullptr;        // Null while it waits for one.
+    bool answering = false;            // Its answer has begun to arrive.
+    std::optional<PartialReply> seen;  // What was arriving at its last timeout.
   };
 
   Status Recognize(const Socket& socket) const override;
@@ -78,6 +81,7 @@ class Peer final : public Link::Peer {
   void DialSoon();
   void DialNext(const Status& last_failure);
   void GiveUpWaiting(const Status& reason);
+  void EndCall(std::uint64_t id, Result<std::string> result);
   void EndCallsOn(const Link* link, const Status& reason);
 
   PeerContext& context_;
