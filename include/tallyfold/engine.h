@@ -78,6 +78,13 @@ struct Committed {
   std::string certificate;
 };
 
+// Version 0's header, with its inclusion proof in the accumulator of a later one.
+struct OpeningProof {
+  Header header;
+  Header anchor;
+  std::vector<Hash> path;
+};
+
 // The opening state, read by key-hash prefix so that it need not fit in memory.
 struct GenesisState {
   std::size_t prefix_length = kShardBits;
@@ -177,6 +184,9 @@ class Engine {
   virtual CommitPoint floor() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
   virtual Result<Header> HeaderAt(Version version) const = 0;
+  // It works after version 0 has gone, unless the engine was restored and never given the proof, or
+  // was pruned by release 0.3.0 or an earlier one. Then it is kPruned.
+  virtual Result<OpeningProof> ProveOpening(Version anchor) const = 0;
   // Of the latest recovery, which is also logged.
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
@@ -244,6 +254,8 @@ class Engine {
   };
   // Discards what the stores hold, unless a restore of the same target is under way.
   virtual Status BeginRestore(const RestoreTarget& target) = 0;
+  // Keeps a proof whose anchor is the target or a later version, before or after the restore.
+  virtual Status KeepOpening(const OpeningProof& proof) = 0;
   virtual std::optional<RestoreTarget> restore_target() const = 0;
   virtual Result<std::vector<Prefix>> RestoredChunks() = 0;
   // The caller has proved the chunk, whose prefix is kShardBits or longer. It is durable, and

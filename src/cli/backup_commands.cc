@@ -21,6 +21,7 @@
 #include "replica/resync_request.h"
 #include "rpc/messages.h"
 #include "rpc/verifier.h"
+#include "settlement/block_limit.h"
 #include "settlement/block_run.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
@@ -58,6 +59,22 @@ Status CheckAgainst(const std::optional<Genesis>& genesis, const Committed& comm
                  Quote(genesis->ledger_id));
   }
   return header.version == Version{0} ? Status() : CheckCommitted(*genesis, committed);
+}
+
+// A restore that stops here goes on when it is run again with more memory.
+Result<std::vector<Header>> ExecuteWithin(const BlockLimit& limit, Engine& engine,
+                                          std::span<const BlockPointer> blocks) {
+  // Whatever is in a ledger restores, with the memory that the dearest legal block needs.
+  const std::uint64_t highest_bytes = BlockLimit(UINT64_MAX).cost_bytes();
+  for (const BlockPointer& block : blocks) {
+    if (std::min(CostOf(block->transactions).memory_bytes, highest_bytes) > limit.cost_bytes()) {
+      return Error(Code::kInvalid,
+                   "the block of version {} needs more than {} of memory: run the restore again "
+                   "with as much --memory as the nodes have",
+                   Number(block->version), FormatSize(limit.least_memory_bytes()));
+    }
+  }
+  return ExecuteRun(engine, blocks);
 }
 
 // With no genesis, any version 0 will do.
@@ -223,7 +240,7 @@ class BackupCommand {
         .sync = {.memory_bytes = usable_bytes_ / 4,
                  .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                  .pool = {.patience = arguments_.target.timeout}},
-        .execute = ExecuteRun,
+        .execute = std::bind_front(ExecuteWithin, BlockLimit(arguments_.memory_bytes)),
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
         .confirm_earlier = ConfirmEarlier,

@@ -19,11 +19,56 @@ std::string_view WithoutTrailingSlashes(std::string_view path) {
   return path;
 }
 
-Status Replace(File& file, std::string_view bytes) {
-  const AlignedBuffer buffer(RoundUp(bytes.size(), file.sector_bytes()));
-  std::ranges::fill(buffer.span().subspan(bytes.copy(buffer.data(), bytes.size())), '\0');
-  TF_TRY(file.Write(0, buffer.span()));
+// The bytes of a file, which may be large, in the two parts that they are held in.
+struct Parts {
+  std::string_view head;
+  std::string_view body;
+
+  std::size_t size() const { return head.size() + body.size(); }
+  // Fills the buffer from `offset`, and with zeros past the end.
+  void CopyTo(std::span<char> buffer, std::size_t offset) const {
+    for (const std::string_view part : {head, body}) {
+      const std::size_t skipped = std::min(offset, part.size());
+      offset -= skipped;
+      buffer = buffer.subspan(part.copy(buffer.data(), buffer.size(), skipped));
+    }
+    std::ranges::fill(buffer, '\0');
+  }
+};
+
+Status Replace(File& file, const Parts& bytes) {
+  const std::size_t padded = RoundUp(bytes.size(), file.sector_bytes());
+  const AlignedBuffer buffer(std::min(padded, kCopyBytes));
+  std::size_t offset = 0;
+  do {
+    const auto piece = buffer.span().first(std::min(buffer.size(), padded - offset));
+    bytes.CopyTo(piece, offset);
+    TF_TRY(file.Write(offset, piece));
+    offset += piece.size();
+  } while (offset < padded);
   return file.Truncate(bytes.size());
+}
+
+Result<bool> Holds(Disk& disk, const std::string& path, const Parts& bytes) {
+  TF_ASSIGN(const auto file, disk.Open(path, OpenMode::kRead));
+  TF_ASSIGN(const std::uint64_t size, file->Size());
+  if (size != bytes.size()) return false;
+  const AlignedBuffer stored(
+      std::min<std::size_t>(RoundUp(size, file->sector_bytes()), kCopyBytes));
+  std::string expected;
+  for (std::size_t offset = 0; offset < size; offset += stored.size()) {
+    TF_ASSIGN(const std::size_t length, file->Read(offset, stored.span()));
+    expected.resize(std::min<std::size_t>(stored.size(), size - offset));
+    bytes.CopyTo(expected, offset);
+    if (stored.view().substr(0, length) != expected) return false;
+  }
+  return true;
+}
+
+std::string SealOf(std::string_view contents) {
+  std::string seal;
+  PutFixed64(seal, Checksum(contents));
+  return seal;
 }
 
 Status UnlessMissing(const Status& status) {
@@ -190,7 +235,7 @@ Result<std::string> ReadRawFile(Disk& disk, const std::string& path) {
 
 Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes) {
   TF_ASSIGN(const auto file, disk.Open(path, OpenMode::kCreate));
-  return Replace(*file, bytes);
+  return Replace(*file, {.body = bytes});
 }
 
 std::string DraftOf(std::string_view path) { return fmt::format("{}{}", path, kDraftSuffix); }
@@ -201,10 +246,7 @@ std::string_view WithoutDraftSuffix(std::string_view path) {
 }
 
 Status OverwriteCheckedFile(File& file, std::string_view contents) {
-  std::string bytes;
-  PutFixed64(bytes, Checksum(contents));
-  bytes.append(contents);
-  TF_TRY(Replace(file, bytes));
+  TF_TRY(Replace(file, {SealOf(contents), contents}));
   return file.Sync();
 }
 
@@ -212,9 +254,9 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view co
   const std::string temporary = DraftOf(path);
   TF_ASSIGN(const auto file, disk.Open(temporary, OpenMode::kCreate));
   TF_TRY(OverwriteCheckedFile(*file, contents));
-  const Result<std::string> stored = ReadCheckedFile(disk, temporary);
+  const Result<bool> stored = Holds(disk, temporary, {SealOf(contents), contents});
   if (stored.status().code() != Code::kCorrupt) TF_TRY(stored.status());
-  if (!stored.ok() || *stored != contents) {
+  if (!stored.ok() || !*stored) {
     // Written again, the same draft would lie on the same sectors.
     TF_TRY(disk.Remove(temporary));
     return Error(Code::kIo, "{} does not read back as it was written", temporary)
@@ -225,13 +267,14 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view co
 }
 
 Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path) {
-  TF_ASSIGN(const std::string bytes, ReadRawFile(disk, path));
+  TF_ASSIGN(std::string bytes, ReadRawFile(disk, path));
   Reader reader(bytes);
   const std::uint64_t checksum = reader.ReadFixed64();
   if (!reader.ok() || checksum != Checksum(reader.rest())) {
     return Error(Code::kCorrupt, "{} fails its checksum", path).At({.file = path});
   }
-  return std::string(reader.rest());
+  bytes.erase(0, sizeof(checksum));
+  return bytes;
 }
 
 std::uint64_t Checksum(std::string_view bytes, std::uint64_t seed) {

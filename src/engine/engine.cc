@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/lifecycle.h"
+#include "engine/opening_proof.h"
 #include "engine/restore_record.h"
 #include "engine/snapshot.h"
 
@@ -37,6 +38,12 @@ class LocalEngine final : public Engine {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(version));
     TF_ASSIGN(const VersionSummary summary, pass->StoresAt(version).ledger().Summary(version));
     return summary.header;
+  }
+
+  Result<OpeningProof> ProveOpening(Version anchor) const override {
+    TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(anchor));
+    TF_ASSIGN(const VersionSummary summary, pass->StoresAt(anchor).ledger().Summary(anchor));
+    return tallyfold::ProveOpening(lifecycle_.site(), *pass, summary.header);
   }
 
   Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
@@ -112,6 +119,11 @@ class LocalEngine final : public Engine {
     TF_TRY(session->loader->BeginRestore(target));
     // Opened again, the stores leave memory for an archive, which version 0 never has.
     return target.committed.header.version == Version{0} ? Status() : Abort();
+  }
+
+  Status KeepOpening(const OpeningProof& proof) override {
+    TF_TRY(lifecycle_.CheckWritable());
+    return KeepOpeningProof(lifecycle_.site(), proof);
   }
 
   std::optional<RestoreTarget> restore_target() const override {

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/opening_proof.h"
 #include "engine/reserve.h"
 #include "log/log_files.h"
 #include "stores/built_in_state.h"
@@ -14,7 +15,9 @@ bool IsStoreFileName(std::string_view name) {
   return IsSegmentName(name) || IsBuiltInStateFileName(name);
 }
 
-bool IsTopFileName(std::string_view name) { return IsMarkerFileName(name) || name == kReserveName; }
+bool IsTopFileName(std::string_view name) {
+  return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName;
+}
 
 // A link that leads nowhere is not a directory.
 Result<bool> IsDirectory(Disk& disk, const std::string& path) {
@@ -138,6 +141,18 @@ Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, D
   TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
   if (archived) TF_TRY(AppendPaths(ArchiveOptions(options), disk, paths));
   return paths;
+}
+
+Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
+  for (const std::string& name : StoreNames()) {
+    TF_ASSIGN(const auto paths, ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreFileName));
+    for (const std::string& path : paths) {
+      const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kWrite);
+      if (file.status().code() == Code::kNotFound) continue;
+      TF_TRY(file.ok() ? (*file)->Truncate(0) : file.status());
+    }
+  }
+  return {};
 }
 
 Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {

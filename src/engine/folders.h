@@ -5,7 +5,7 @@
 // The folders belong to the operator, who may have mounted or linked any of them, and may keep
 // other things in them. The engine knows its files by their exact names, and removes only those.
 //
-//   DIR/marker.0, DIR/marker.1, DIR/reserve
+//   DIR/marker.0, DIR/marker.1, DIR/reserve, DIR/opening-proof
 //   DIR/STORE/, or another directory's STORE/    log segments, and the state's files
 //   DIR/archive/                                 all of these again
 
@@ -39,6 +39,9 @@ Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options
 Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk);
 // The engine's files, the archive's included, and those of its folders that exist.
 Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, Disk& disk);
+
+// Frees the space of the stores' files, even of those that are open.
+Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 
 // These are durable on return, and may be repeated.
 

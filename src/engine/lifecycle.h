@@ -49,11 +49,11 @@ class Lifecycle {
   const Site& site() const { return *site_; }
   const std::shared_ptr<Gate>& gate() const { return gate_; }
   Phase phase() const;
+  Status CheckWritable() const;
   RecoveryReport recovery_report() const;
   EngineStatistics statistics() const;
 
  private:
-  Status CheckWritable() const;
   // The caller holds restart_mutex_ for all of these.
   Status Restart(const RecoveryRequest& request);
   void EndSession();

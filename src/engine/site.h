@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/blocking_mutex.h"
 #include "base/worker_pool.h"
 #include "disk/guarded_disk.h"
 #include "disk/salvaging_disk.h"
@@ -32,6 +33,7 @@ struct Site {
   const std::shared_ptr<WorkerPool> workers;  // For computing.
   const std::shared_ptr<WorkerPool> writers;  // For waiting on the 22 stores' writes and syncs.
   mutable DamageLog damage;
+  mutable BlockingMutex opening_proof_mutex{runtime};  // For writing that file.
 
  private:
   Site(EngineOptions engine_options, const Site& parent);

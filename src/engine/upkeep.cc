@@ -1,10 +1,12 @@
 #include "engine/upkeep.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
 #include "engine/folders.h"
+#include "engine/opening_proof.h"
 
 namespace tallyfold {
 namespace {
@@ -142,6 +144,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
   const Version old_floor = gate_.marker()->floor;
   const auto raise = [&](Version claimed) -> Status {
     if (claimed <= old_floor) return {};
+    TF_TRY(KeepOpening());
     TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));
     TF_CHECK(floor <= claimed);
     if (floor <= old_floor) return {};
@@ -156,6 +159,19 @@ Status Upkeep::RaiseFloor(Version wanted) {
   Status raised = raise(gate_.ClaimFloor(wanted));
   gate_.ClaimFloor(Version{0});
   return raised;
+}
+
+// The file changes only when the accumulator has doubled.
+Status Upkeep::KeepOpening() {
+  TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+  const Header& newest = pass->marker->committed.header;
+  const std::uint64_t leaves = std::bit_floor(newest.accumulator_size);
+  if (leaves == opening_kept_for_) return {};
+  const Result<OpeningProof> proof = ProveOpening(site_, *pass, newest);
+  Status kept = proof.ok() ? KeepOpeningProof(site_, *proof) : proof.status();
+  if (kept.ok() || kept.code() == Code::kPruned) opening_kept_for_ = leaves;
+  // Pruning is a way out of damage to old versions. On a full disk it needs room for a base anyway.
+  return kept.code() == Code::kPruned || kept.code() == Code::kCorrupt ? Status() : kept;
 }
 
 Status Upkeep::DropFiles() {

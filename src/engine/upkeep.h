@@ -45,6 +45,7 @@ class Upkeep {
 
   void ChooseScrubStart();
   Status RaiseFloor(Version wanted);
+  Status KeepOpening();
   Status DropFiles();
   void Report(std::string_view doing, const Status& status);
 
@@ -59,6 +60,7 @@ class Upkeep {
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
   bool freeing_space_ = false;  // That has raised the floor, and its files go without a rest.
   bool files_to_drop_;
+  std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   Time rest_until_{};
   Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;

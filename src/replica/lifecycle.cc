@@ -268,8 +268,16 @@ void Lifecycle::Do(const action::WithdrawRequest& /*action*/) {
 }
 
 void Lifecycle::Do(const action::DiscardHistory& /*action*/) {
-  if (voter_.open() && !voter_.SecureCommitPoint()) return;
-  RunPlainJob([this] { return storage_.Discard(); });
+  if (!voter_.open() || voter_.SecureCommitPoint()) {
+    return RunPlainJob([this] { return storage_.Discard(); });
+  }
+  const Time now = context_.runtime.Now();
+  if (voter_.failure().code() != Code::kDiskFull || now < make_room_at_) return;
+  make_room_at_ = now + context_.timing.takeover;
+  RunJob([this] { return storage_.EmptyStores(); },
+         [this](const Status& status) {
+           if (!status.ok()) Do(action::NoteFailure{status});
+         });
 }
 
 void Lifecycle::Do(const action::BuildGenesis& /*action*/) {

@@ -126,6 +126,7 @@ class Lifecycle {
   std::size_t jobs_under_way_ = 0;
   bool disk_was_full_ = false;
   Time inspect_at_ = Time::min();
+  Time make_room_at_ = Time::min();
   Time settle_at_ = Time::min();
   EventLoop jobs_;
 };

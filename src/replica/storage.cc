@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "engine/folders.h"
 #include "replica/given_up.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
@@ -172,6 +173,11 @@ Status Storage::Discard() {
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
   return ClearResyncRequest(context_.disk, options_.directory);
+}
+
+Status Storage::EmptyStores() {
+  StopBackfill();
+  return EmptyStoreFiles(options_, context_.disk);
 }
 
 void Storage::Settle(std::vector<NodeId> peers) {

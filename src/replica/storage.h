@@ -58,6 +58,9 @@ class Storage {
   Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
   // Carries out a resync request. If the stores are not open, the request stands until they are.
   Status Discard();
+  // For a resync whose vote log has no room for the commit point: empties the stores' files, and
+  // leaves that commit point in the marker. Only Discard may follow.
+  Status EmptyStores();
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   void Settle(std::vector<NodeId> peers);
   // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).

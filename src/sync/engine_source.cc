@@ -136,6 +136,11 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
 }
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
+  // Version 0 has no records but its header, which outlasts it.
+  if (request.version == Version{0} && engine_.floor() > Version{0}) {
+    TF_ASSIGN(OpeningProof opening, engine_.ProveOpening(request.anchor));
+    return AnchoredRecords{.version = {.header = opening.header}, .path = std::move(opening.path)};
+  }
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
   AnchoredRecords records;

@@ -10,6 +10,15 @@
 namespace tallyfold {
 namespace {
 
+// The stores of a node have version 0's proof before their first chunk.
+Status SyncTo(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target) {
+  const auto keep_opening = [&] {
+    const std::optional<OpeningProof> opening = FetchOpening(session, target.committed.header);
+    return opening ? engine.KeepOpening(*opening) : Status();
+  };
+  return RestoreSnapshot(session, engine, target, {}, keep_opening);
+}
+
 // Nothing is discarded until some source has leased the new target.
 Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions options) {
   const std::optional<Committed> held = engine.committed();
@@ -21,8 +30,8 @@ Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions op
   if (options.before_restore) TF_TRY(options.before_restore(newest));
   session.runtime().Log(Severity::kInfo, fmt::format("sync: fetching a snapshot of version {}",
                                                      Number(newest.header.version)));
-  return RestoreSnapshot(session, engine,
-                         {.committed = std::move(newest), .frontier = std::move(head.frontier)});
+  return SyncTo(session, engine,
+                {.committed = std::move(newest), .frontier = std::move(head.frontier)});
 }
 
 }  // namespace
@@ -30,7 +39,7 @@ Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions op
 Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options) {
   const std::optional<Engine::RestoreTarget> begun = engine.restore_target();
   if (begun && begun->committed.header.version >= options.minimum_version) {
-    Status resumed = RestoreSnapshot(session, engine, *begun);
+    Status resumed = SyncTo(session, engine, *begun);
     if (resumed.code() != Code::kPruned) return resumed;
     session.runtime().Log(Severity::kWarning,
                           fmt::format("sync: starting over: {}", resumed.message()));
@@ -41,7 +50,8 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
 }
 
 Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
-                       const std::function<Status()>& may_write) {
+                       const std::function<Status()>& may_write,
+                       const std::function<Status()>& once_begun) {
   const Header& header = target.committed.header;
   session.pool().Reconsider();
   session.meter().Begin(SyncPhase::kSnapshot, header.version);
@@ -49,6 +59,7 @@ Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::Resto
   TF_ASSIGN(const AnchoredRecords records, FetchRecords(session, header.version, header));
 
   TF_TRY(engine.BeginRestore(target));
+  if (once_begun) TF_TRY(once_begun());
   TF_ASSIGN(const std::vector<Prefix> done, engine.RestoredChunks());
   TF_TRY(FetchChunks(session, header, done, [&](const Chunk& chunk) {
     if (may_write) TF_TRY(may_write());
@@ -87,6 +98,17 @@ Result<SnapshotHead> LeaseSnapshot(SyncSession& session, Version version, const 
   }));
   session.HoldLease(version);
   return head;
+}
+
+std::optional<OpeningProof> FetchOpening(SyncSession& session, const Header& anchor) {
+  std::optional<OpeningProof> opening;
+  session.pool().AskInPassing([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(AnchoredRecords first, source.ReadRecords({.anchor = anchor.version}, timeout));
+    TF_TRY(CheckRecords(first, Version{0}, anchor));
+    opening = {.header = first.version.header, .anchor = anchor, .path = std::move(first.path)};
+    return kHeaderBytes;
+  });
+  return opening;
 }
 
 Result<AnchoredRecords> FetchRecords(SyncSession& session, Version version, const Header& anchor) {

@@ -42,8 +42,10 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
 
 // The same for one given target, which the caller trusts. kPruned if the sources have lost it.
 // If `may_write` is set, any thread may call it before a chunk is written, and an error ends this.
+// So does one from `once_begun`, which runs when the engine has discarded what it held.
 Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
-                       const std::function<Status()>& may_write = {});
+                       const std::function<Status()>& may_write = {},
+                       const std::function<Status()>& once_begun = {});
 
 // The newest version that some of the sources offer with a good certificate.
 Result<Committed> FindNewest(SyncSession& session, const SnapshotSyncOptions& options);
@@ -53,5 +55,7 @@ Result<SnapshotHead> LeaseSnapshot(SyncSession& session, Version version, const 
 
 // A version's records, proved against the anchor.
 Result<AnchoredRecords> FetchRecords(SyncSession& session, Version version, const Header& anchor);
+// Nothing if the sources that answer at once have no proof of version 0.
+std::optional<OpeningProof> FetchOpening(SyncSession& session, const Header& anchor);
 
 }  // namespace tallyfold

@@ -74,6 +74,20 @@ Status SourcePool::Ask(const Attempt& attempt) {
   return Cancelled();
 }
 
+bool SourcePool::AskInPassing(const Attempt& attempt) {
+  std::vector<Source*> sources = InUse();
+  {
+    const std::lock_guard lock(mutex_);
+    for (const Member& member : members_) {
+      if (member.standing == Standing::kUntried) sources.push_back(member.source.get());
+    }
+  }
+  sources.resize(std::min(sources.size(), options_.active_sources));
+  return std::ranges::any_of(sources, [&](Source* source) {
+    return !cancelled() && attempt(*source, options_.first_timeout / 2).ok();
+  });
+}
+
 // Takes the active source that should answer soonest, or nothing if all of them are full.
 SourcePool::Member* SourcePool::Pick(Time now) {
   // Those that have failed lately, or are slow, get a turn only when they are the best there is.

@@ -42,6 +42,10 @@ class SourcePool {
   // kPruned if some no longer hold the version, and otherwise with kUnavailable.
   Status Ask(const Attempt& attempt);
 
+  // For what few may have and all can do without. Tries the sources that have not failed, once each
+  // and up to the number in use at once. Says whether one succeeded, and holds nothing against any.
+  bool AskInPassing(const Attempt& attempt);
+
   // Asks the sources for their offers, a few at a time, until `enough` is true of all the offers
   // so far or every source has been asked. It leaves out offers that `check` refuses.
   struct Survey {

@@ -211,7 +211,8 @@ def test_an_opening_state_that_was_not_compared_is_named(tmp_path, make_cluster,
     data, genesis = tmp_path / "restored", ("--genesis", cluster.directory / "genesis.toml")
     assert not tallyfold("restore", "--from", backups, "--data", data, *genesis).stderr
 
-    # The restored directory begins at version 1.
+    # The restored directory begins at version 1. Earlier releases kept no proof of version 0.
+    (data / "opening-proof").unlink()
     second, unproved = tmp_path / "second", "opening state was not compared"
     tallyfold("backup", "create", "--data", data, "--to", second)
     assert unproved in tallyfold("backup", "verify", second, *genesis).stdout

@@ -7,6 +7,8 @@ namespace tallyfold {
 
 std::string EncodeVersionRecords(const VersionRecords& version) {
   std::string out = EncodeHeader(version.header) + EncodeHeader(version.parent);
+  // Growing would copy the records. The spare room is for the peaks, and for a path in front.
+  out.reserve(RecordsBytes(version.records) + (8 << 10));
   PutVarint(out, version.parent_frontier.size());
   for (const Hash& peak : version.parent_frontier) PutHash(out, peak);
   PutByteList(out, version.records.transactions);

@@ -313,6 +313,10 @@ class Writer {
       session_->pool().Reconsider();
       TF_ASSIGN(AnchoredRecords genesis, FetchRecords(*session_, Version{0}, newest_.header));
       plan.genesis = {.header = genesis.version.header, .path = std::move(genesis.path)};
+    } else if (snapshot) {
+      if (std::optional<OpeningProof> opening = FetchOpening(*session_, newest_.header)) {
+        plan.genesis = {.header = opening->header, .path = std::move(opening->path)};
+      }
     }
     TF_TRY(CheckGenesisOf(context_, plan).During("the source"));
     return plan;
@@ -382,11 +386,16 @@ class Writer {
     });
   }
 
+  // They may be as large as two blocks, so nothing else is fetched while they are held.
+  Status CopyRecords(const Folder& folder, const Header& header) {
+    TF_ASSIGN(const AnchoredRecords records, FetchRecords(*session_, header.version, header));
+    return Write(folder.PathOf(kRecordsFile), wire::Encode(records));
+  }
+
   Status CopySnapshot(const Folder& folder) {
     const Header& header = folder.manifest->snapshot->header;
     session_->HoldLease(header.version);
-    TF_ASSIGN(const AnchoredRecords records, FetchRecords(*session_, header.version, header));
-    TF_TRY(Write(folder.PathOf(kRecordsFile), wire::Encode(records)));
+    TF_TRY(CopyRecords(folder, header));
     return FetchChunks(*session_, header, folder.chunks, [&](const Chunk& chunk) {
       return Write(folder.PathOf(NameOf(chunk.prefix)), wire::Encode(chunk));
     });

@@ -31,7 +31,7 @@ struct Manifest {
   // The limit that its chunks were cut to, which tells a restore how many fit in memory.
   std::uint64_t piece_bytes = 0;
   // Version 0 with its path, and no frontier. A backup has it if it has a snapshot, and its source
-  // still held that version.
+  // could still prove that version.
   std::optional<SnapshotHead> genesis;
   bool with_records = false;  // Its history has each version's records, in place of its block.
   // Set if its source pruned the rest before it was whole. Its blocks end at this version.

@@ -195,13 +195,15 @@ class Restorer {
 
   // The record comes before any change, so that no node starts on what a kill leaves of the data.
   Status PrepareToDiscard(const OthersData& data) {
-    Status status = data.is_restore ? Status() : WriteEmptyRestoreRecord(disk_, directory_);
+    const auto prepare = [&]() -> Status {
+      if (!data.is_restore) TF_TRY(WriteEmptyRestoreRecord(disk_, directory_));
+      if (!data.committed || !options_.before_discard) return {};
+      return options_.before_discard(*data.committed);
+    };
+    Status status = prepare();
     if (status.code() == Code::kDiskFull) {
-      TF_TRY(RemoveFile(disk_, JoinPath(directory_, kReserveName)));
-      status = WriteEmptyRestoreRecord(disk_, directory_);
-    }
-    if (status.ok() && data.committed && options_.before_discard) {
-      status = options_.before_discard(*data.committed);
+      status = RemoveFile(disk_, JoinPath(directory_, kReserveName));
+      if (status.ok()) status = prepare();
     }
     // The data is still whole, and may be used again.
     if (!status.ok() && !data.has_record) std::ignore = RemoveRestoreRecord(disk_, directory_);
@@ -269,6 +271,11 @@ class Restorer {
     TF_ASSIGN(const std::unique_ptr<Engine> engine, Engine::Open(engine_options_, disk_, runtime_));
     TF_TRY(WatchStoreFolders());
     if (engine->phase() != Phase::kLive) TF_TRY(LoadSnapshot(*engine));
+    const Manifest& first = *route_.start->manifest;
+    if (first.genesis && first_header().version > Version{0}) {
+      TF_TRY(
+          engine->KeepOpening({first.genesis->header, first.newest.header, first.genesis->path}));
+    }
     for (const Leg& leg : route_.legs) TF_TRY(Replay(*engine, leg));
     return {};
   }

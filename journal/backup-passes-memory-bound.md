@@ -1,0 +1,19 @@
+# Backups and restores passed their memory bound
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A snapshot at a version with 24 MiB of values took 270 MiB, with `--memory 256MiB`. A restore
+replayed blocks that were far too dear for its bound.
+
+**Cause.** Writing a checked file made two copies of it, and reading it back made two more. The restore never looked at
+a block's cost.
+
+**Fix.** Checked files are written and read back through a buffer of 1 MiB, and the records are dropped before the
+chunks are fetched. A restore exits as `invalid` at a block that it cannot hold, and can be resumed with more memory.
+
+**What is left.** A version's records arrive as one message, whose size is not known beforehand. So a backup with much
+less memory than the nodes need can still pass its bound. Refusing every bound below the network's would stop jobs that
+work, on ledgers whose blocks are small.
+
+**Test.** `test_a_snapshot_at_a_dear_version_fits_the_networks_memory` and
+`test_a_restore_stops_at_a_block_that_its_memory_cannot_hold` in `tests/e2e/test_backup_bounds.py`.

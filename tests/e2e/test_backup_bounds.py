@@ -1,0 +1,123 @@
+"""What backups and restores prove and how much memory they take, and a resync on a full disk."""
+
+import base64
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+
+import harness
+import pytest
+from harness import INVALID, MISMATCH, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+
+SANITIZED = b"libjemalloc" not in harness.BINARY.read_bytes()
+
+
+@pytest.fixture
+def pruned(make_cluster, tmp_path):
+    """A stopped ledger that has pruned version 0, and a genesis with other opening balances."""
+    cluster = make_cluster("--accounts", 10, "--retain", 4, validators=1)
+
+    def has_pruned():
+        cluster.submit([[open_account(os.urandom(8).hex(), 1)]])
+        return cluster.run("get", "--version", 0, "account", "x", code=None).returncode != 0
+
+    wait_for(has_pruned, "version 0 to be pruned")
+    cluster.down()
+    text = (cluster.directory / "genesis.toml").read_text()
+    other = tmp_path / "other.toml"
+    other.write_text(text.replace("generated_balance = 1", "generated_balance = 2"))
+    assert other.read_text() != text
+    return cluster.directory / "v0/data", other
+
+
+def test_a_pruned_nodes_backup_is_refused_for_other_opening_balances(pruned, tmp_path):
+    (data, other), backups = pruned, tmp_path / "backups"
+    tallyfold("backup", "create", "--data", data, "--to", backups)
+    tallyfold("backup", "verify", backups, "--genesis", other, code=MISMATCH)
+    restore = ("restore", "--from", backups, "--data", tmp_path / "new", "--yes")
+    tallyfold(*restore, "--genesis", other, code=MISMATCH)
+
+
+@known_issue("A ledger that an earlier release pruned cannot prove its opening state")
+def test_a_backup_with_no_proof_is_refused_for_other_opening_balances(pruned, tmp_path):
+    (data, other), backups = pruned, tmp_path / "backups"
+    (data / "opening-proof").unlink()
+    tallyfold("backup", "create", "--data", data, "--to", backups)
+    verified = tallyfold("backup", "verify", backups, "--genesis", other, code=None)
+    with promised():
+        assert verified.returncode == MISMATCH
+
+
+@pytest.fixture
+def dear(make_cluster, tmp_path):
+    """A network of 256 MiB, backed up at version 0, whose version 1 has 24 MB of values."""
+    cluster = make_cluster("--memory", "256MiB", validators=1)
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    values = (base64.b64encode(os.urandom(4_000_000)).decode() for _ in range(6))
+    block = [{"write": {"puts": [{"key": str(n), "value": v}]}} for n, v in enumerate(values)]
+    cluster.submit([block], "--as-blocks")
+    return cluster
+
+
+def peak_mib_of_a_backup(cluster, backups, memory):
+    """A small process starts it, since a child's peak counts from its parent's size."""
+    if SANITIZED:
+        pytest.skip("a sanitizer takes memory of its own")
+    launcher = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    create = ("backup", "create", "--cluster", cluster.directory, "--to", backups)
+    command = [sys.executable, "-c", launcher, harness.BINARY, *create, "--memory", memory]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    return int(result.stdout.splitlines()[-1]) / 1024
+
+
+def test_a_snapshot_at_a_dear_version_fits_the_networks_memory(dear, tmp_path):
+    assert peak_mib_of_a_backup(dear, tmp_path / "snapshot", "256MiB") <= 256
+
+
+@known_issue("A backup with less memory than the nodes have can pass its bound")
+def test_a_snapshot_at_a_dear_version_fits_any_memory(dear, tmp_path):
+    peak_mib = peak_mib_of_a_backup(dear, tmp_path / "snapshot", "64MiB")
+    with promised():
+        assert peak_mib <= 64
+
+
+def test_a_restore_stops_at_a_block_that_its_memory_cannot_hold(dear, tmp_path):
+    dear.run("backup", "create", "--to", tmp_path / "backups")
+    restore = ("restore", "--from", tmp_path / "backups", "--data", tmp_path / "new")
+    assert "version 1 needs more" in tallyfold(*restore, "--memory", "128MiB", code=INVALID).stderr
+    tallyfold(*restore, "--memory", "256MiB")
+
+
+def test_a_resync_gets_a_validator_off_a_disk_with_no_byte_free(cleanup, make_cluster, tmp_path):
+    cluster = make_cluster("--accounts", 20000)
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.converge()
+    cluster.stop("v3")
+    volume, config = tmp_path / "volume", cluster.directory / "v3/node.toml"
+    volume.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", volume]).returncode != 0:
+        pytest.skip("this user or this kernel cannot make that mount")
+    cleanup.callback(subprocess.run, ["umount", "--lazy", volume])
+    data = cluster.directory / "v3/data"
+    shutil.copytree(data, volume / "data")
+    config.write_text(
+        config.read_text().replace('data_dir = "data"', f'data_dir = "{volume}/data"')
+    )
+    (volume / "data/reserve").unlink()
+    with open(volume / "filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
+        while True:
+            filler.write(bytes(1 << 20))
+
+    cluster.run("resync", "--node", "v3", "--yes")
+    cluster.start("v3")
+    wait_for(lambda: "discarding the stores" in cluster.log("v3"), "the discard to begin")
+    wait_for(lambda: "with no commit point" in cluster.log("v3").split("discarding")[-1], "its end")
+    (volume / "filler").unlink()
+    cluster.converge()
+    assert cluster.balance("alice", "--node", "v3") == 100
