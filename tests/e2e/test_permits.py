@@ -8,6 +8,7 @@ import shutil
 import pytest
 from harness import (
     DENIED,
+    MISMATCH,
     NOT_FOUND,
     UNAVAILABLE,
     open_account,
@@ -112,6 +113,18 @@ def test_a_holder_that_has_not_yet_seen_the_stall_is_not_passed_over(network):
     network.kill(*VALIDATORS)
     empty(network, *VALIDATORS)
     assert "f0 holds version 2" in permit(network, "v0", 1, code=DENIED).stderr
+
+
+def test_another_ledgers_version_does_not_count(network, make_cluster):
+    other = make_cluster("--ledger", "other", validators=1)
+    other.submit([[open_account(str(i), 1)] for i in range(5)], "--as-blocks")
+    other.down()
+    network.down()
+    empty(network, *VALIDATORS[1:])
+    set_option(network, "f0", "data_dir", other.directory / "v0/data")
+    assert "another ledger" in network.manage("permit", code=MISMATCH).stderr
+    assert not permits_in(network)
+    assert "holds version 2" in network.manage("permit", "--without", "f0").stdout
 
 
 def test_an_unfinished_restore_is_not_an_empty_disk(network, backups):
