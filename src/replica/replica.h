@@ -57,7 +57,7 @@ struct Submission {
   // block, and the previous block's version after that.
   std::optional<Version> whole_block_after;
   // Tells a retry from another sender's identical request. An anonymous whole block that finds
-  // another just like it fails with kExists, since it may be either.
+  // another just like it fails with kUnavailable, since it may be either.
   RequestId request = RequestId::kAnonymous;
 };
 

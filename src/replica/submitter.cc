@@ -433,7 +433,7 @@ void Submitter::Trace(Candidate candidate, Time now) {
   if (!is_numbered) {
     if (credit == Credit::kOtherRequest) return candidate.otherwise(version);
     if (credit == Credit::kThisRequest && entry->anonymous) {
-      return Finish(entry, Error(Code::kExists,
+      return Finish(entry, Error(Code::kUnavailable,
                                  "version {} holds these transactions, and without a request id "
                                  "nobody can say whether they are this sender's or another's",
                                  Number(version)));

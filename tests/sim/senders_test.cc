@@ -156,9 +156,9 @@ TEST(Senders, OfTwoWhoSendOneBlockWithNoIdOnlyOneIsAcknowledged) {
       });
     }
     s.Await([&] { return answers.size() == 2; });
-    EXPECT_THAT(answers, testing::UnorderedElementsAre(Code::kOk, Code::kExists));
-    EXPECT_TRUE(
-        HasCode(s.replica(kC)->Submit(BlockOf(RequestId::kAnonymous), kPatience), Code::kExists));
+    EXPECT_THAT(answers, testing::UnorderedElementsAre(Code::kOk, Code::kUnavailable));
+    EXPECT_TRUE(HasCode(s.replica(kC)->Submit(BlockOf(RequestId::kAnonymous), kPatience),
+                        Code::kUnavailable));
     EXPECT_EQ(s.oracle().certified(), Version{2});
   });
 }
