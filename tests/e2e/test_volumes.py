@@ -333,7 +333,8 @@ def test_a_data_directory_from_a_containers_image_is_not_taken_for_another(
 ):
     cluster = make_cluster(validators=1, followers=1)
     cluster.stop("f0")
-    cluster.submit([[open_account(str(number), 1)] for number in range(40)], "--as-blocks")
+    # So many that it takes a snapshot, which begins with a rollback.
+    cluster.submit([[open_account(str(number), 1)] for number in range(100)], "--as-blocks")
     for name in ("image/data", "upper", "work", "root"):
         (tmp_path / name).mkdir(parents=True)
     layers = f"lowerdir={tmp_path}/image,upperdir={tmp_path}/upper,workdir={tmp_path}/work"
