@@ -22,6 +22,9 @@ any other process only heals again. Seats are not stored: a seat's number is at 
 On real links the earlier process was at first not always told, since its peers send everything over their newest
 link. A validator that hears no stub therefore asks a peer about its seat by a call, whose reply takes the same link.
 
+A complete search finds no fork with a superseded process and one emptied disk. Searches with two disks, or from before
+the second process starts, did not finish in 15 minutes.
+
 **What remains.** Suppose that the earlier process and one other validator are cut off before the later one
 starts, and that an emptied validator then joins them. Those three see exactly what they would if the key had
 never been copied, so no rule that lets one disk be replaced while one validator is away can refuse them. That
