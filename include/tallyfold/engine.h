@@ -31,6 +31,19 @@ struct StateOptions;
 class WorkerPool;
 using StateOpener = std::function<Result<std::unique_ptr<State>>(const StateOptions&)>;
 
+// Keeps something in memory or on disk until it is destroyed.
+class Pin {
+ public:
+  virtual ~Pin() = default;
+};
+
+// Memory that some work on an engine is about to take, beside the engine's own.
+struct MemoryNeed {
+  std::uint64_t bytes = 0;
+  bool to_commit = false;          // Otherwise it is to read.
+  std::function<bool()> given_up;  // If set, it ends the wait with kCancelled once it is true.
+};
+
 struct EngineOptions {
   std::string directory;
   // When false, a missing `directory` is kNotFound, as befits a volume that may be unmounted.
@@ -53,6 +66,9 @@ struct EngineOptions {
   // If set, a repair, in Open or in Repair, asks it often and ends with kCancelled once it is true.
   // The next one goes on from there. Any thread may call it.
   std::function<bool()> should_stop;
+  // If set, Engine::Borrow asks it, so that a host can make large work take turns. It may wait, and
+  // any thread may call it.
+  std::function<Result<std::unique_ptr<Pin>>(const MemoryNeed&)> lend;
   Tuning tuning;
   // Makes a new directory in the draft of the next data format. One that exists keeps its format.
   // The draft nearly doubles the rate of a state that is larger than memory, with a quarter of the
@@ -94,12 +110,6 @@ struct GenesisState {
 // The same for a state that does fit.
 GenesisState GenesisOf(const std::map<std::string, std::string>& entries);
 
-// Keeps something in memory or on disk until it is destroyed.
-class Pin {
- public:
-  virtual ~Pin() = default;
-};
-
 // One committed version of all the stores. Any thread may call it. A call during or after a
 // rollback or a prune gives this version's answer or an error, never another version's.
 class Snapshot {
@@ -123,6 +133,12 @@ class Snapshot {
   // The newest changes to `key` at or below this version, newest first.
   virtual Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const = 0;
 
+  // About the most memory that it takes to read this version's records, found without reading them.
+  struct ReadingBytes {
+    std::uint64_t version = 0;
+    std::uint64_t one_transaction = 0;
+  };
+  virtual Result<ReadingBytes> BytesToRead() const = 0;
   // This version's transactions, outcomes, events and write sets.
   virtual Result<BlockRecords> Records() const = 0;
   virtual Result<ByteList> Transactions() const = 0;
@@ -133,8 +149,13 @@ class Snapshot {
   virtual Result<VersionRecords> ExportRecords() const = 0;
   // The same for this version and some that follow it, in far fewer reads than one by one. The run
   // ends at `last`, at the commit point, or once it holds `limit_bytes`, and may end sooner.
-  virtual Result<std::vector<VersionRecords>> RecordsOnward(Version last,
-                                                            std::size_t limit_bytes) const = 0;
+  // It is empty if the first version's records are larger than `most_bytes`. No later one's are
+  // larger than the limit, or than 1 MiB if that is more.
+  virtual Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes,
+                                                            std::uint64_t most_bytes) const = 0;
+  Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes) const {
+    return RecordsOnward(last, limit_bytes, UINT64_MAX);
+  }
 
   // RFC 6962 proofs against this version's accumulator root.
   virtual Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const = 0;
@@ -196,6 +217,8 @@ class Engine {
   // Says that a later block will take about this much memory. If that is much, the caches of a live
   // engine are emptied for it.
   virtual Status MakeRoom(std::uint64_t bytes) = 0;
+  // Waits for the host to lend the memory, which is given back with the pin. That may be null.
+  virtual Result<std::unique_ptr<Pin>> Borrow(const MemoryNeed& need) const = 0;
   // The engine's threads, which the caller may share for execution.
   virtual WorkerPool& workers() = 0;
 

@@ -56,6 +56,11 @@ class LocalEngine final : public Engine {
     return pass->stores->state().MakeRoom(bytes);
   }
 
+  Result<std::unique_ptr<Pin>> Borrow(const MemoryNeed& need) const override {
+    const auto& lend = lifecycle_.site().options.lend;
+    return lend ? lend(need) : std::unique_ptr<Pin>();
+  }
+
   Result<Header> Initialize(const GenesisState& genesis) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
     TF_TRY(session->committer->error());

@@ -72,6 +72,11 @@ class GatedSnapshot final : public Snapshot {
     return changes;
   }
 
+  Result<ReadingBytes> BytesToRead() const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return LedgerIn(pass).BytesToRead(version());
+  }
+
   Result<BlockRecords> Records() const override {
     TF_ASSIGN(VersionRecords exported, ExportRecords());
     return std::move(exported.records);
@@ -95,13 +100,13 @@ class GatedSnapshot final : public Snapshot {
     return LedgerIn(pass).Records(version());
   }
 
-  Result<std::vector<VersionRecords>> RecordsOnward(Version last,
-                                                    std::size_t limit_bytes) const override {
+  Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes,
+                                                    std::uint64_t most_bytes) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     const OverallMarker& marker = *pass->marker;
     const bool archived = &pass->StoresAt(version()) != pass->stores;
     last = std::clamp(last, version(), archived ? marker.floor : marker.version());
-    return LedgerIn(pass).RecordsOfRun(version(), last, limit_bytes);
+    return LedgerIn(pass).RecordsOfRun(version(), last, limit_bytes, most_bytes);
   }
 
   Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const override {

@@ -14,6 +14,10 @@ namespace {
 constexpr std::size_t kMostProofs = 2 * kWindowVersions;
 // An executed transfer holds 3 to 14 KB until it commits, mostly in the buckets that it replaced.
 constexpr std::uint64_t kMemoryPerKeyBytes = 10 << 10;
+// A node that is far behind serves no clients, so it has the memory for this many more. Where
+// memory sets the network's pace, it could otherwise never gain on the others.
+constexpr std::uint64_t kLeastCatchingUpKeys = 16;
+constexpr std::uint64_t kMostCatchingUpKeys = 1'024;
 
 }  // namespace
 
@@ -317,7 +321,9 @@ void Committer::FeedPipeline() {
   costs_.erase(costs_.begin(), costs_.upper_bound(chain_.base().version));
   BlockCost held;
   for (const auto& [version, cost] : costs_) held += cost;
-  const std::uint64_t most_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
+  const bool is_far_behind = Number(certified()) > Number(chain_.base().version) + kWindowVersions;
+  std::uint64_t most_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
+  if (is_far_behind) most_keys += std::clamp(most_keys, kLeastCatchingUpKeys, kMostCatchingUpKeys);
   const std::uint64_t shared_bytes = context_.genesis.block_limit.shared_cost_bytes();
   // Nothing commits, and so no memory is freed, until the first certified version has executed.
   const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;

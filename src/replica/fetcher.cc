@@ -68,8 +68,9 @@ class Fetcher::HistoryFetch {
 
  private:
   void Run(Version after) {
-    Status status = FetchHistory(session_, {after, anchor_->header},
-                                 [this](HistoryBatch batch) { return HandOver(std::move(batch)); });
+    Status status =
+        FetchHistory(session_, {.after = after, .anchor = anchor_->header, .large_in_turn = true},
+                     [this](HistoryBatch batch) { return HandOver(std::move(batch)); });
     const std::lock_guard lock(mutex_);
     outcome_ = std::move(status);
     WakeLoop();

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/worker_pool.h"
+#include "settlement/block_limit.h"
 
 namespace tallyfold {
 namespace {
@@ -80,13 +81,14 @@ Status Pipeline::PrefetchLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
     can_prefetch_->Wait(lock, [this] {
-      return stopped_ || (!ordered_.empty() &&
+      return stopped_ || (!ordered_.empty() && !borrowing_ &&
                           Number(ordered_.front()->version) <=
                               Number(executed_) + PrefetchDepth(engine_, *ordered_.front()));
     });
     if (stopped_) return {};
     const BlockPointer block = std::move(ordered_.front());
     ordered_.pop_front();
+    if (MayNeedRoom(*block)) TF_TRY(Borrow(*block, lock));
     Prefetched prefetched{.reads = {.version = prepared_}};
     lock.unlock();
 
@@ -99,6 +101,23 @@ Status Pipeline::PrefetchLoop() {
     prefetched_.emplace(block->version, std::move(prefetched));
     can_execute_->NotifyOne();
   }
+}
+
+Status Pipeline::Borrow(const Block& block, std::unique_lock<std::mutex>& lock) {
+  borrowing_ = true;
+  lock.unlock();
+  const auto stopped = [this] {
+    const std::lock_guard relock(mutex_);
+    return stopped_;
+  };
+  Result<std::unique_ptr<Pin>> loan = engine_.Borrow(
+      {.bytes = CostOf(block.transactions).memory_bytes, .to_commit = true, .given_up = stopped});
+  lock.lock();
+  borrowing_ = false;
+  if (!ordered_.empty()) can_prefetch_->NotifyAll();
+  TF_TRY(loan.status());
+  if (!stopped_) loans_[block.version] = *std::move(loan);
+  return {};
 }
 
 Status Pipeline::ExecuteLoop() {
@@ -169,6 +188,7 @@ Status Pipeline::SyncLoop() {
 
     lock.lock();
     synced_ = version;
+    loans_.erase(version);
     if (!certified_.empty()) can_commit_->NotifyOne();
   }
 }
@@ -205,6 +225,8 @@ bool Pipeline::Stop() {
        {&can_prefetch_, &can_execute_, &can_prepare_, &can_sync_, &can_commit_}) {
     (*condition)->NotifyAll();
   }
+  // Whoever destroys the pipeline may first wait for work that needs this memory.
+  loans_.clear();
   return !std::exchange(stopped_, true);
 }
 

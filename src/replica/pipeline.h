@@ -65,6 +65,7 @@ class Pipeline {
   };
 
   Status PrefetchLoop();
+  Status Borrow(const Block& block, std::unique_lock<std::mutex>& lock);
   Status ExecuteLoop();
   Status PrepareLoop();
   void MakeRoom(Version first);
@@ -91,6 +92,9 @@ class Pipeline {
   Version synced_;
   Version marked_;  // The highest version whose marker has been started.
   std::deque<BlockPointer> ordered_;
+  bool borrowing_ = false;  // Blocks borrow in order, or a later one could keep out an earlier.
+  // Each lasts until its version has synced, which needs nothing of any other node.
+  std::map<Version, std::unique_ptr<Pin>> loans_;
   std::map<Version, Prefetched> prefetched_;
   std::vector<Executed> next_run_;
   std::size_t next_run_bytes_ = 0;

@@ -12,6 +12,12 @@ namespace {
 constexpr std::uint64_t kLeavesOfASmallVersion = 16;
 constexpr std::size_t kRunBytes = 256 << 10;
 
+Result<std::optional<Acknowledgement>> WholeReceipts(Version version, const BlockRecords& records) {
+  TF_ASSIGN(Acknowledgement found,
+            ReceiptsOf(version, records.outcomes, 0, records.transactions.size()));
+  return found;
+}
+
 }  // namespace
 
 Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
@@ -35,6 +41,7 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     std::size_t first_index, std::size_t count) {
   TF_ASSIGN(const std::shared_ptr<const Snapshot> snapshot, engine.ReadAt(block.version));
   if (snapshot->header().block != block.hash) return std::nullopt;
+  TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToRead(engine, *snapshot));
   TF_ASSIGN(const BlockRecords records, snapshot->Records());
   TF_ASSIGN(Acknowledgement found, ReceiptsOf(block.version, records.outcomes, first_index, count));
   return found;
@@ -92,19 +99,21 @@ Result<std::optional<Acknowledgement>> FindWholeBlock(const Engine& engine,
     const std::uint64_t leaves =
         end.accumulator_size - snapshot->header().accumulator_size + snapshot->transaction_count();
     if (leaves < kLeavesOfASmallVersion * (Number(last) - Number(version))) {
+      TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToRead(engine, *snapshot));
       TF_ASSIGN(const std::vector<VersionRecords> run, snapshot->RecordsOnward(last, kRunBytes));
       for (const VersionRecords& stored : run) {
         if (stored.records.transactions != transactions) continue;
-        return ReadReceipts(engine, wire::IdOf(stored.header), 0, transactions.size());
+        return WholeReceipts(stored.header.version, stored.records);
       }
       version = Next(run.back().header.version);
       continue;
     }
     version = Next(version);
     if (snapshot->transaction_count() != transactions.size()) continue;
-    TF_ASSIGN(const ByteList stored, snapshot->Transactions());
-    if (stored != transactions) continue;
-    return ReadReceipts(engine, wire::IdOf(snapshot->header()), 0, transactions.size());
+    TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToRead(engine, *snapshot));
+    TF_ASSIGN(const BlockRecords stored, snapshot->Records());
+    if (stored.transactions == transactions)
+      return WholeReceipts(snapshot->header().version, stored);
   }
   return std::nullopt;
 }

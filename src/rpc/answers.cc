@@ -22,16 +22,15 @@ namespace {
 // Keys are read at most this many at a time. In between, the reply's size is checked, and the work
 // stops if the caller has left.
 constexpr std::size_t kProvedSliceKeys = 32;
-constexpr std::size_t kRecordSliceKeys = 128;
-constexpr std::size_t kNumberSliceKeys = 2'048;
+constexpr std::size_t kPlainSliceKeys = 128;
 
-Status ReadSlice(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                 std::span<const std::string_view> state_keys, v1::GetBatchReply& reply) {
+// Reads the keys of `slice` from `first` on.
+Status ReadKeys(const Snapshot& snapshot, const v1::GetBatchRequest& slice, int first,
+                std::span<const std::string_view> state_keys, v1::GetBatchReply& reply) {
   const auto add_entry = [&](const Value& stored) {
-    const v1::Key& key = request.keys(reply.entries_size());
-    return ToEntry(key, stored, *reply.add_entries());
+    return ToEntry(slice.keys(first++), stored, *reply.add_entries());
   };
-  if (!request.prove()) {
+  if (!slice.prove()) {
     TF_ASSIGN(const std::vector<Value> values, snapshot.Get(state_keys));
     for (const Value& value : values) TF_TRY(add_entry(value));
     return {};
@@ -45,14 +44,12 @@ Status ReadSlice(const Snapshot& snapshot, const v1::GetBatchRequest& request,
   return {};
 }
 
-// Whether the entries from `first` on are sure to be small. A record may be megabytes, and so may a
-// proof of absence, which holds the values of two neighbours.
-Result<bool> AreSmall(const Snapshot& snapshot, const v1::GetBatchRequest& request, int first,
+// Whether the entries are sure to be small. A record may be megabytes, and so may a proof of
+// absence, which holds the values of two neighbours.
+Result<bool> AreSmall(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
                       std::span<const std::string_view> state_keys) {
-  const auto keys = request.keys().begin() + first;
-  if (std::any_of(keys, keys + std::ssize(state_keys), std::mem_fn(&v1::Key::has_record)))
-    return false;
-  if (!request.prove()) return true;
+  if (std::ranges::any_of(slice.keys(), &v1::Key::has_record)) return false;
+  if (!slice.prove()) return true;
   // One look costs less than a second read.
   if (state_keys.size() == 1) return false;
   TF_ASSIGN(const std::vector<Value> values, snapshot.Get(state_keys));
@@ -81,21 +78,18 @@ Status LookAtValues(const Snapshot& snapshot, std::span<const std::string_view> 
   return {};
 }
 
-}  // namespace
-
-Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                   ReadRoom::Claim& claim, v1::GetBatchReply& reply) {
-  TF_TRY(claim.Add(request.ByteSizeLong() + request.keys_size() * kEntryOverheadBytes));
+// `reply_bytes` is the size of the entries so far.
+Status AnswerSlice(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
+                   ReadRoom::Claim& claim, v1::GetBatchReply& reply, std::size_t& reply_bytes) {
   std::vector<std::string> state_keys;
-  for (const v1::Key& key : request.keys()) {
+  for (const v1::Key& key : slice.keys()) {
     TF_ASSIGN(state_keys.emplace_back(), StateKeyOf(key));
   }
   const std::vector<std::string_view> views(state_keys.begin(), state_keys.end());
-
-  std::size_t reply_bytes = 0;
+  const int earlier = reply.entries_size();
   const auto read = [&](std::span<const std::string_view> keys) -> Status {
     const int first = reply.entries_size();
-    TF_TRY(ReadSlice(snapshot, request, keys, reply));
+    TF_TRY(ReadKeys(snapshot, slice, first - earlier, keys, reply));
     std::size_t bytes = 0;
     for (int index = first; index < reply.entries_size(); ++index) {
       bytes += reply.entries(index).ByteSizeLong();
@@ -105,15 +99,24 @@ Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
     return Error(Code::kInvalid, "the reply would pass {}: ask for fewer keys at a time",
                  FormatSize(kMaxBatchReplyBytes));
   };
-  const bool has_records = std::ranges::any_of(request.keys(), &v1::Key::has_record);
-  const std::size_t unproved_keys = has_records ? kRecordSliceKeys : kNumberSliceKeys;
-  const std::size_t slice_keys = request.prove() ? kProvedSliceKeys : unproved_keys;
-  for (std::span rest(views); !rest.empty();) {
+  TF_ASSIGN(const bool small, AreSmall(snapshot, slice, views));
+  if (!small) return LookAtValues(snapshot, views, claim, read);
+  // A proof at an earlier version reads what the keys near its own held then, whatever its size.
+  return slice.prove() ? claim.Look(1, [&] { return read(views); }) : read(views);
+}
+
+}  // namespace
+
+Status AnswerBatch(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim& claim,
+                   v1::GetBatchReply& reply) {
+  TF_TRY(claim.Add(batch.keys_left() * kEntryOverheadBytes));
+  const std::size_t slice_keys = batch.prove() ? kProvedSliceKeys : kPlainSliceKeys;
+  for (std::size_t reply_bytes = 0; batch.keys_left() > 0;) {
     TF_TRY(CheckCaller(claim.call()));
-    const auto slice = rest.first(std::min(slice_keys, rest.size()));
-    rest = rest.subspan(slice.size());
-    TF_ASSIGN(const bool small, AreSmall(snapshot, request, reply.entries_size(), slice));
-    TF_TRY(small ? read(slice) : LookAtValues(snapshot, slice, claim, read));
+    TF_TRY(claim.Browse(std::min(slice_keys, batch.keys_left()), [&]() -> Status {
+      TF_ASSIGN(const v1::GetBatchRequest slice, batch.TakeKeys(slice_keys));
+      return AnswerSlice(snapshot, slice, claim, reply, reply_bytes);
+    }));
   }
   return {};
 }
@@ -122,11 +125,14 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
                          const v1::GetTransactionRequest& request, ReadRoom::Claim& claim,
                          v1::GetTransactionReply& reply) {
   StoredTransaction stored;
-  TF_TRY(claim.Look(1, [&]() -> Status {
+  TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+  TF_TRY(claim.AddWhile(reading.one_transaction, [&]() -> Status {
     TF_ASSIGN(stored, snapshot.RecordsOf(request.index()));
-    return claim.Add(2 *
-                     (stored.transaction.size() + stored.events.size() + stored.write_set.size()));
+    return {};
   }));
+  // They are held as they were read, as a message, as a leaf, and encoded.
+  TF_TRY(
+      claim.Add(4 * (stored.transaction.size() + stored.events.size() + stored.write_set.size())));
   const TransactionRecords records{stored.transaction, stored.outcome, stored.events,
                                    stored.write_set};
   reply.set_index(request.index());

@@ -7,12 +7,12 @@
 #include <cstdint>
 
 #include "replica/replica.h"
+#include "rpc/encoded_batch.h"
 #include "rpc/read_room.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 namespace tallyfold {
 
-inline constexpr int kMaxBatchKeys = 10'000;
 inline constexpr std::size_t kMaxBatchReplyBytes = 64 << 20;
 inline constexpr std::uint32_t kMaxStatementLimit = 10'000;
 // The size of a page, and of a part of the stream.
@@ -21,8 +21,8 @@ inline constexpr std::size_t kPartBytes = 1 << 20;
 inline constexpr std::size_t kEntryOverheadBytes = 384;
 
 // Fills in the entries. A reply that would pass kMaxBatchReplyBytes is kInvalid.
-Status AnswerBatch(const Snapshot& snapshot, const v1::GetBatchRequest& request,
-                   ReadRoom::Claim& claim, v1::GetBatchReply& reply);
+Status AnswerBatch(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim& claim,
+                   v1::GetBatchReply& reply);
 
 Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
                          const v1::GetTransactionRequest& request, ReadRoom::Claim& claim,

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr auto kOvertakingTime = 10ms;
 // How often a waiter looks at its patience and at overdue holders.
 constexpr auto kWaitStep = 50ms;
+constexpr auto kFirstRankPatience = 1s;
 
 }  // namespace
 
@@ -20,10 +21,18 @@ std::uint64_t Budget::Counted(std::uint64_t amount) const {
   return amount <= options_.exempt ? 0 : std::min(amount, options_.limit);
 }
 
-void Budget::EvictFor(std::uint64_t amount) {
+std::uint64_t Budget::held() {
+  const std::lock_guard lock(mutex_);
+  return held_;
+}
+
+void Budget::EvictFor(const Waiter& waiter, std::uint64_t amount) {
   std::uint64_t staying = held_;
   for (const Share* share : evictable_) staying -= share->evicted_ ? share->held_ : 0;
-  const Clock::time_point now = Clock::now();
+  Clock::time_point now = Clock::now();
+  if (waiter.rank == Rank::kFirst && now > waiter.since + kFirstRankPatience) {
+    now = Clock::time_point::max();
+  }
   // The list is in the order in which the holders began to wait for their clients.
   for (Share* share : evictable_) {
     if (staying + amount <= options_.limit) return;
@@ -57,18 +66,20 @@ void Budget::Share::ShrinkTo(std::uint64_t amount) {
   budget_.WakeFirst();
 }
 
-Status Budget::Share::Await(std::uint64_t amount, const std::function<bool()>& patient) {
+Status Budget::Share::Await(std::uint64_t amount, const std::function<bool()>& patient, Rank rank) {
   ShrinkTo(0);
   if (GrowTo(amount).ok()) return {};
   amount = budget_.Counted(amount);
 
   std::unique_lock lock(budget_.mutex_);
-  const auto self = budget_.waiters_.emplace(budget_.waiters_.end());
+  const auto self = budget_.waiters_.emplace(std::ranges::find_if(
+      budget_.waiters_, [rank](const Waiter& other) { return other.rank < rank; }));
+  self->rank = rank;
   self->since = Clock::now();
   const auto first = [&] { return self == budget_.waiters_.begin(); };
   const auto served = [&] { return first() && budget_.Fits(amount); };
   for (bool waiting = true; waiting && !served();) {
-    if (first()) budget_.EvictFor(amount);
+    if (first()) budget_.EvictFor(*self, amount);
     lock.unlock();
     waiting = patient();
     lock.lock();

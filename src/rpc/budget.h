@@ -20,11 +20,15 @@ namespace tallyfold {
 //   - Waiters are served in order, so a large one is not starved by small ones.
 //   - An amount above the limit counts as the whole budget, so every amount can be had.
 //   - A holder is evicted only if it is overdue and the first waiter needs its part.
+//   - A waiter of the first rank passes the others, and after a second counts every holder that
+//     waits for a client as overdue.
 //
 // Any thread may use the budget, and one thread at a time a share.
 class Budget {
  public:
   using Clock = std::chrono::steady_clock;
+
+  enum class Rank : std::uint8_t { kOrdinary, kFirst };
 
   struct Options {
     std::string refusal;  // The message of kOverloaded.
@@ -45,7 +49,9 @@ class Budget {
     Status GrowTo(std::uint64_t amount);
     void ShrinkTo(std::uint64_t amount);
     // Gives back what it holds, and waits for `amount` as long as `patient` says so.
-    Status Await(std::uint64_t amount, const std::function<bool()>& patient);
+    Status Await(std::uint64_t amount, const std::function<bool()>& patient,
+                 Rank rank = Rank::kOrdinary);
+    std::uint64_t held() const { return held_; }
 
     // From `due` until Reprieve or the share's end, another thread may call `evict` once, under the
     // budget's lock. That must make the holder let go soon.
@@ -67,10 +73,12 @@ class Budget {
   explicit Budget(Options options) : options_(std::move(options)) {}
 
   std::uint64_t limit() const { return options_.limit; }
+  std::uint64_t held();
 
  private:
   struct Waiter {
     Clock::time_point since;
+    Rank rank = Rank::kOrdinary;
     std::condition_variable turn;
   };
 
@@ -78,7 +86,7 @@ class Budget {
   Status Refusal() const { return {Code::kOverloaded, options_.refusal}; }
   // These need the lock.
   bool Fits(std::uint64_t more) const { return held_ + more <= options_.limit; }
-  void EvictFor(std::uint64_t amount);
+  void EvictFor(const Waiter& waiter, std::uint64_t amount);
   void WakeFirst();
 
   const Options options_;

@@ -70,7 +70,8 @@ void RunConfirmations::Confirm(const Header& header, v1::Confirmation& out) cons
 Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim) {
   Result<Header> parent = engine.HeaderAt(Previous(snapshot.header().version));
   if (parent.status().code() != Code::kPruned) return parent;
-  TF_TRY(claim.Look(1, [&]() -> Status {
+  TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+  TF_TRY(claim.AddWhile(reading.version, [&]() -> Status {
     TF_ASSIGN(const VersionRecords version, snapshot.ExportRecords());
     parent = version.parent;
     return {};

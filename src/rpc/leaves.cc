@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kPageBytes = 3 << 20;
 // For more leaves than this it is quicker to read their version whole, unless that is very large.
 constexpr std::size_t kMostSingleReads = 32;
-constexpr std::size_t kMostVersionBytes = 64 << 20;
+constexpr std::size_t kMostVersionBytes = 128 << 20;
 
 class Page {
  public:
@@ -26,25 +26,33 @@ class Page {
         reply_(reply) {}
 
   Status Fill(const Snapshot& snapshot, ReadRoom::Claim& claim) {
-    TF_TRY(AddOne(snapshot));
-    // The first leaf stands for the size of the others.
-    if (wanted() > kMostSingleReads && bytes_ * snapshot.transaction_count() <= kMostVersionBytes) {
-      TF_ASSIGN(const BlockRecords all, snapshot.Records());
-      while (wanted() > 0) {
-        Add({all.transactions[next_], all.outcomes[next_], all.events[next_],
-             all.write_sets[next_]});
-      }
-    }
-    while (wanted() > 0) TF_TRY(AddOne(snapshot));
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+    const bool whole = wanted() > kMostSingleReads && reading.version <= kMostVersionBytes;
+    // The page, with the leaf that fills it, is held beside what is read.
+    const std::size_t page_bytes =
+        std::min(reading.version, kPageBytes + reading.one_transaction / 2);
+    TF_TRY(claim.AddWhile(page_bytes + (whole ? reading.version : reading.one_transaction),
+                          [&] { return whole ? AddFromWhole(snapshot) : AddSingly(snapshot); }));
     return claim.Add(2 * bytes_);
   }
 
  private:
-  std::size_t wanted() const { return bytes_ < kPageBytes ? end_ - next_ : 0; }
+  std::size_t wanted() const { return bytes_ < kPageBytes && next_ < end_ ? end_ - next_ : 0; }
 
-  Status AddOne(const Snapshot& snapshot) {
-    TF_ASSIGN(const StoredTransaction one, snapshot.RecordsOf(next_));
-    Add({one.transaction, one.outcome, one.events, one.write_set});
+  // The first is read even if it is past the last, to say so.
+  Status AddSingly(const Snapshot& snapshot) {
+    do {
+      TF_ASSIGN(const StoredTransaction one, snapshot.RecordsOf(next_));
+      Add({one.transaction, one.outcome, one.events, one.write_set});
+    } while (wanted() > 0);
+    return {};
+  }
+
+  Status AddFromWhole(const Snapshot& snapshot) {
+    TF_ASSIGN(const BlockRecords all, snapshot.Records());
+    while (wanted() > 0) {
+      Add({all.transactions[next_], all.outcomes[next_], all.events[next_], all.write_sets[next_]});
+    }
     return {};
   }
 
@@ -83,7 +91,7 @@ Status AnswerLeaves(const Replica& replica, const Snapshot& snapshot,
   if (header.version == Version{0}) return Error(Code::kNotFound, "version 0 has no transactions");
   if (request.count() > 0) {
     Page page(request, snapshot.transaction_count(), reply);
-    TF_TRY(claim.Look(1, [&] { return page.Fill(snapshot, claim); }));
+    TF_TRY(page.Fill(snapshot, claim));
     const std::uint64_t first =
         header.accumulator_size - snapshot.transaction_count() + request.first_index();
     TF_ASSIGN(const std::vector<Hash> inclusion, snapshot.ProveInclusion(first));

@@ -25,6 +25,8 @@ using Claim = ReadRoom::Claim;
 
 // How long a read, or a stream that has not begun, waits for room.
 constexpr Duration kLongestQueueing = 5s;
+// What a transaction, a put or a delete takes in a parsed request, beside its names and value.
+constexpr std::size_t kParsedBytesPerItem = 256;
 
 template <typename Request>
 CommitPoint VersionOf(const Request& request) {
@@ -34,6 +36,8 @@ CommitPoint VersionOf(const Request& request) {
 CommitPoint VersionOf(const v1::GetTransactionRequest& request) {
   return Version{request.version()};
 }
+
+CommitPoint VersionOf(const EncodedBatch& batch) { return batch.version(); }
 
 CommitPoint VersionOf(const v1::GetLeavesRequest& request) { return Version{request.version()}; }
 
@@ -48,13 +52,6 @@ Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
     transactions.EndItem();
   }
   return transactions;
-}
-
-Status CheckKeys(const v1::GetBatchRequest& request) {
-  if (request.keys_size() > kMaxBatchKeys) {
-    return Error(Code::kInvalid, "a batch holds at most {} keys", kMaxBatchKeys);
-  }
-  return {};
 }
 
 // Reads and streams have a room each, so that neither can starve the other.
@@ -72,6 +69,11 @@ ReadRoom::Options RoomForStreams(std::uint64_t memory_bytes) {
           .looks = std::max<std::uint64_t>(memory_bytes / (256 << 20), 1),
           .bytes = memory_bytes / 16,
           .exempt_bytes = memory_bytes / 2048};
+}
+
+// A submission is parsed in a moment, and then kept in a form no larger than it came in.
+ReadRoom::Options RoomForParsing(std::uint64_t memory_bytes) {
+  return {.work = "parsing", .bytes = memory_bytes / 32, .exempt_bytes = 16 << 10};
 }
 
 Duration QueueingTime(const ServerCall& context) {
@@ -101,19 +103,23 @@ class LedgerService final : public StatusService {
   explicit LedgerService(const ServiceContext& context)
       : StatusService(context),
         replica_(*context.replica),
-        reads_(RoomForReads(context.memory_bytes)),
-        streams_(RoomForStreams(context.memory_bytes)) {
-    AddCall<v1::SubmitRequest, v1::SubmitReply>(
-        {.path = "/tallyfold.v1.Ledger/Submit",
-         .right = Right::kSubmit,
-         .kind = RequestKind::kSubmission,
-         .most_bytes = context.block_limit.most_bytes(),
-         .most_items = context.block_limit.most_keys() + kMaxBlockTransactions,
-         .before_parsing = std::bind_front(&LedgerService::MakeRoom, this)},
-        std::bind_front(&LedgerService::Submit, this));
+        most_submitted_items_(context.block_limit.most_keys() + kMaxBlockTransactions),
+        parsing_(RoomForParsing(context.memory_bytes), *context.headroom),
+        reads_(RoomForReads(context.memory_bytes), *context.headroom),
+        streams_(RoomForStreams(context.memory_bytes), *context.headroom) {
+    AddCall<std::string, v1::SubmitReply>({.path = "/tallyfold.v1.Ledger/Submit",
+                                           .right = Right::kSubmit,
+                                           .kind = RequestKind::kSubmission,
+                                           .most_bytes = context.block_limit.most_bytes()},
+                                          std::bind_front(&LedgerService::Submit, this));
     AddRead("/tallyfold.v1.Ledger/GetAccount", &LedgerService::GetAccount);
     AddRead("/tallyfold.v1.Ledger/GetRecord", &LedgerService::GetRecord);
-    AddRead("/tallyfold.v1.Ledger/GetBatch", &LedgerService::GetBatch);
+    AddCall<std::string, OutgoingMessage>(
+        {.path = "/tallyfold.v1.Ledger/GetBatch", .most_bytes = SIZE_MAX},
+        [this](ServerCall& context, const std::string& request, OutgoingMessage& out) -> Status {
+          TF_ASSIGN(const EncodedBatch batch, EncodedBatch::Of(request));
+          return Answer(&LedgerService::GetBatch, context, batch, out);
+        });
     AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
     AddRead("/tallyfold.v1.Ledger/GetStatePage", &LedgerService::GetStatePage);
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
@@ -208,7 +214,9 @@ class LedgerService final : public StatusService {
   }
 
   template <typename Reply>
-  Status GetOne(const Read& read, const v1::GetBatchRequest& batch, Reply& reply) {
+  Status GetOne(const Read& read, const v1::GetBatchRequest& request, Reply& reply) {
+    const std::string encoded = request.SerializeAsString();
+    TF_ASSIGN(const EncodedBatch batch, EncodedBatch::Of(encoded));
     v1::GetBatchReply answer;
     TF_TRY(GetBatch(read, batch, answer));
     reply.mutable_entry()->Swap(answer.mutable_entries(0));
@@ -216,8 +224,7 @@ class LedgerService final : public StatusService {
     return {};
   }
 
-  Status GetBatch(const Read& read, const v1::GetBatchRequest& request, v1::GetBatchReply& reply) {
-    TF_TRY(CheckKeys(request));
+  Status GetBatch(const Read& read, const EncodedBatch& request, v1::GetBatchReply& reply) {
     TF_TRY(AnswerBatch(read.snapshot, request, read.claim, reply));
     if (!request.prove()) return {};
     return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
@@ -247,12 +254,11 @@ class LedgerService final : public StatusService {
   Status GetReceipt(const Read& read, const v1::GetReceiptRequest& request,
                     v1::GetReceiptReply& reply) {
     TF_TRY(CheckName("client", request.client()));
-    return read.claim.Look(1, [&]() -> Status {
-      ReceiptFinder finder(*replica_.engine(), read.snapshot.header().version);
-      TF_ASSIGN(const auto receipt, finder.Find({request.client(), request.sequence()}));
-      if (receipt) ToMessage(*receipt, *reply.mutable_receipt());
-      return {};
-    });
+    const ReceiptFinder finder(*replica_.engine(), read.snapshot.header().version,
+                               [&read](std::uint64_t bytes) { return read.claim.Add(bytes); });
+    TF_ASSIGN(const auto receipt, finder.Find({request.client(), request.sequence()}));
+    if (receipt) ToMessage(*receipt, *reply.mutable_receipt());
+    return {};
   }
 
   Status GetHeader(const Read& read, const v1::GetHeaderRequest& /*request*/,
@@ -281,20 +287,26 @@ class LedgerService final : public StatusService {
     return StreamVersions(replica_, request, claim);
   }
 
-  // Whatever keeps the node from this will fail the submission too, with the right code.
-  void MakeRoom(std::size_t items, std::size_t bytes) {
-    static_cast<void>(replica_.MakeRoom(RoughCostBytes(items, bytes)));
-  }
-
-  Status Submit(const ServerCall& context, v1::SubmitRequest& request, v1::SubmitReply& reply) {
+  Status Submit(ServerCall& context, std::string& request, v1::SubmitReply& reply) {
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
-    TF_ASSIGN(Submission submission, ToSubmission(request));
-    // The message is larger than the submission, and need not wait for the commit with it.
-    request = v1::SubmitRequest();
+    TF_ASSIGN(Submission submission, Parse(context, request));
     TF_ASSIGN(const Acknowledgement done,
               replica_.Submit(std::move(submission), TimeLeft(context)));
     ToMessage(done, reply);
     return {};
+  }
+
+  Result<Submission> Parse(ServerCall& context, std::string& encoded) {
+    TF_ASSIGN(const std::size_t items,
+              CountItems(encoded, *v1::SubmitRequest::descriptor(), most_submitted_items_));
+    Claim claim(parsing_, context);
+    claim.SetPatience(QueueingTime(context));
+    // The message is held beside the bytes, and then beside the list that grows out of it.
+    TF_TRY(
+        claim.Build([&] { return claim.Add(2 * encoded.size() + items * kParsedBytesPerItem); }));
+    v1::SubmitRequest request;
+    TF_TRY(ParseRequest(encoded, request));
+    return ToSubmission(request);
   }
 
   Result<Submission> ToSubmission(const v1::SubmitRequest& request) {
@@ -319,6 +331,8 @@ class LedgerService final : public StatusService {
   Replica& replica_;
   Turnstile submissions_{"submissions", 512};
   Turnstile strangers_{"reads of version 0 by strangers", 32};
+  const std::size_t most_submitted_items_;
+  ReadRoom parsing_;
   ReadRoom reads_;
   ReadRoom streams_;
 };

@@ -28,6 +28,8 @@ struct PeerTransportOptions {
   std::size_t queue_bytes = std::size_t{16} << 20;
   // Large messages that are on their way in, from all peers together. One alone may be larger.
   std::size_t arriving_bytes = std::size_t{128} << 20;
+  // If set, it hears the size of each large message that begins to arrive, and must not block.
+  std::function<void(std::uint64_t bytes)> on_arrival;
 };
 
 // One thread starts and stops it. Any thread may call the rest.
@@ -55,7 +57,7 @@ class PeerTransport final : public Transport {
 
  private:
   const PeerTransportOptions options_;
-  Turnstile arriving_{"bytes of large messages", options_.arriving_bytes};
+  Turnstile arriving_{"bytes of large messages", options_.arriving_bytes, options_.on_arrival};
   IoLoop loop_;
   links::PeerContext context_;
   std::vector<std::unique_ptr<links::Peer>> peers_;  // Indexed by NodeId.

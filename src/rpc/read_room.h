@@ -2,10 +2,13 @@
 
 // How reads and streams stay within the node's memory.
 //
-// The stores cannot always tell how large a value or a version is without reading it. So a call
+// A call claims memory for a version, and for the pages that its keys are in, before it reads them.
+// The stores cannot always tell how large a value is without reading it. So there a call
 // looks first, and only a few may be looking at once. It then claims memory for what it found, and
 // keeps the claim until gRPC has sent the reply. If there is no room, it drops what it found, waits
 // for that much, and reads again. Looking never waits for a client or for memory.
+//
+// A claim that is larger than the whole room runs alone in it, and borrows from the headroom.
 //
 // A client that does not take what is sent to it is cancelled, once others need its room.
 
@@ -17,6 +20,7 @@
 
 #include "rpc/budget.h"
 #include "rpc/calls/server_call.h"
+#include "rpc/headroom.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
@@ -36,7 +40,11 @@ class ReadRoom {
   class Claim {
    public:
     Claim(ReadRoom& room, ServerCall& call)
-        : room_(room), call_(call), seat_(room.calls_), memory_(room.bytes_) {}
+        : room_(room),
+          call_(call),
+          seat_(room.calls_),
+          memory_(room.bytes_),
+          loan_(room.headroom_) {}
 
     ServerCall& call() const { return call_; }
 
@@ -51,32 +59,42 @@ class ReadRoom {
     Status Build(const std::function<Status()>& build);
     // For `build`: claims this much more, or fails with kOverloaded.
     Status Add(std::size_t bytes);
+    // For `build`: claims what `read` needs only while it runs, and then gives it back for the rest
+    // of the build to use.
+    Status AddWhile(std::size_t bytes, const std::function<Status()>& read);
+    // For `build`: runs `read`, which reads the pages of this many keys. It may look meanwhile.
+    Status Browse(std::size_t keys, const std::function<Status()>& read);
     // For `build`: runs `read`, which reads `count` things of unknown size, up to widest_look().
     Status Look(std::size_t count, const std::function<Status()>& read);
     std::size_t widest_look() const;
 
     // Gives back all but `bytes`.
-    void Keep(std::size_t bytes) { memory_.ShrinkTo(bytes); }
+    void Keep(std::size_t bytes);
     // The call now waits for its client to take `bytes`, until Sent or the claim's end.
     void Sending(std::size_t bytes);
     void Sent();
 
    private:
-    Status Await(Budget::Share& share, std::uint64_t amount);
+    template <typename Share>
+    Status Await(Share& share, std::uint64_t amount);
+    std::uint64_t Borrowed(std::size_t bytes) const;
 
     ReadRoom& room_;
     ServerCall& call_;
     Budget::Share seat_;
     Budget::Share memory_;
+    Headroom::Loan loan_;
     std::optional<Duration> patience_;
     std::size_t wanted_bytes_ = 0;
-    bool short_of_memory_ = false;
+    std::size_t lacking_bytes_ = 0;  // What the build wanted in all when it found no room.
   };
 
-  explicit ReadRoom(const Options& options);
+  ReadRoom(const Options& options, Headroom& headroom);
 
  private:
+  Headroom& headroom_;
   Budget calls_;
+  Budget pages_;
   Budget looks_;
   Budget bytes_;
 };

@@ -14,7 +14,7 @@ Server::Server(const ServerOptions& options, Runtime& runtime)
     : listen_address_(options.listen_address),
       access_(options.membership, options.self),
       transport_(options.peers, runtime),
-      calls_({options.memory_bytes, options.tasks}, runtime) {
+      calls_({options.memory_bytes, options.tasks, options.peers.on_arrival}, runtime) {
   // When a whole network starts, every member is in a handshake at once.
   const std::size_t handshakes =
       options.memory_bytes / kMemoryPerHandshake + options.membership.members.size();

@@ -10,6 +10,7 @@
 
 #include "replica/replica.h"
 #include "rpc/calls/service.h"
+#include "rpc/headroom.h"
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
@@ -18,6 +19,7 @@ struct ServiceContext {
   Replica* replica = nullptr;      // Null on an ordering stub, which has no ledger to answer from.
   std::uint64_t memory_bytes = 0;  // The bound on the whole process.
   BlockLimit block_limit;
+  Headroom* headroom = nullptr;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   // Empty unless the operator has allowed faults.

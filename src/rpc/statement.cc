@@ -74,7 +74,8 @@ class StatementPage {
       const Version floor = Floor();
       TF_ASSIGN(const SnapshotPointer source, replica_.ReadAt(Previous(first_)));
       if (floor > Version{0} && source->header().version <= floor) {
-        TF_TRY(claim_.Look(1, [&] { return ReadFloor(*source); }));
+        TF_ASSIGN(const Snapshot::ReadingBytes reading, source->BytesToRead());
+        TF_TRY(claim_.AddWhile(reading.version, [&] { return ReadFloor(*source); }));
         continue;
       }
       const std::size_t count = std::min(wanted(), large ? claim_.widest_look() : kLotChanges);

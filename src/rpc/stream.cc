@@ -105,15 +105,24 @@ class Stream {
     if (request_.headers_only()) {
       run.push_back({.header = snapshot.header()});
     } else {
-      TF_TRY(claim_.Build([&] {
-        return claim_.Look(1, [&]() -> Status {
-          TF_ASSIGN(auto found, snapshot.RecordsOnward(last_, kRunBytes));
-          const std::size_t path_bytes = request_.prove() ? found.size() * kPathBytes : 0;
-          TF_TRY(claim_.Add(PartEncoder::MemoryToSend(found) + path_bytes));
-          run = std::move(found);
-          return {};
-        });
+      TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+      std::size_t sending_bytes = 0;
+      TF_TRY(claim_.Build([&]() -> Status {
+        std::vector<VersionRecords> found;
+        // The look covers the small versions that may follow the first.
+        TF_TRY(claim_.AddWhile(reading.version, [&] {
+          return claim_.Look(1, [&]() -> Status {
+            TF_ASSIGN(found, snapshot.RecordsOnward(last_, kRunBytes));
+            return {};
+          });
+        }));
+        const std::size_t path_bytes = request_.prove() ? found.size() * kPathBytes : 0;
+        sending_bytes = PartEncoder::MemoryToSend(found) + path_bytes;
+        TF_TRY(claim_.Add(sending_bytes));
+        run = std::move(found);
+        return {};
       }));
+      claim_.Keep(sending_bytes);
     }
     if (request_.prove()) {
       TF_ASSIGN(confirmations_, RunConfirmations::Of(replica_, run));

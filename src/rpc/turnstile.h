@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 #include <utility>
 
@@ -26,9 +27,12 @@ class Turnstile {
     Status Take(std::uint64_t amount) {
       held_ += amount;
       const std::uint64_t inside = turnstile_.inside_ += amount;
-      if (inside <= turnstile_.limit_ || inside == held_) return {};
-      return Error(Code::kOverloaded, "{} {} are already under way", turnstile_.limit_,
-                   turnstile_.work_);
+      if (inside > turnstile_.limit_ && inside != held_) {
+        return Error(Code::kOverloaded, "{} {} are already under way", turnstile_.limit_,
+                     turnstile_.work_);
+      }
+      if (turnstile_.on_taken_) turnstile_.on_taken_(amount);
+      return {};
     }
 
    private:
@@ -36,8 +40,11 @@ class Turnstile {
     std::uint64_t held_ = 0;
   };
 
-  // `work` is a plural, such as "reads", and must outlive the turnstile.
-  Turnstile(std::string_view work, std::uint64_t limit) : work_(work), limit_(limit) {}
+  // `work` is a plural, such as "reads", and must outlive the turnstile. `on_taken` hears of each
+  // amount that is let in.
+  Turnstile(std::string_view work, std::uint64_t limit,
+            std::function<void(std::uint64_t)> on_taken = nullptr)
+      : work_(work), limit_(limit), on_taken_(std::move(on_taken)) {}
 
   std::uint64_t limit() const { return limit_; }
   bool HasRoomFor(std::uint64_t amount) const {
@@ -54,6 +61,7 @@ class Turnstile {
  private:
   const std::string_view work_;
   const std::uint64_t limit_;
+  const std::function<void(std::uint64_t)> on_taken_;
   std::atomic<std::uint64_t> inside_ = 0;
 };
 

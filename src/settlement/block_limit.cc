@@ -59,10 +59,6 @@ BlockCost CostOf(const ByteList& transactions) {
   return cost;
 }
 
-std::uint64_t RoughCostBytes(std::uint64_t keys, std::uint64_t bytes) {
-  return kCostPerKey * keys + kCostPerValueByte * bytes;
-}
-
 std::uint64_t BlockLimit::cost_bytes() const {
   const std::uint64_t resting_bytes = std::min(kRestingBytes, least_memory_bytes_ / 2);
   return std::min(least_memory_bytes_ - resting_bytes, kHighestCostBytes);

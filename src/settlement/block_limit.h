@@ -26,8 +26,6 @@ struct BlockCost {
 // Bytes that are no transaction cost nothing. CheckBlock refuses those.
 BlockCost CostOf(std::string_view transaction);
 BlockCost CostOf(const ByteList& transactions);
-// A guess for a request that is not yet parsed.
-std::uint64_t RoughCostBytes(std::uint64_t keys, std::uint64_t bytes);
 
 class BlockLimit {
  public:

@@ -309,11 +309,13 @@ Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, R
   return pending;
 }
 
-Status MakeRoomFor(Engine& engine, const Block& block) {
-  // Even if it is all keys, a block this small is not worth decoding once more.
+bool MayNeedRoom(const Block& block) {
   constexpr std::size_t kSmallBlockBytes = 256 << 10;
-  if (block.transactions.bytes().size() <= kSmallBlockBytes) return {};
-  return engine.MakeRoom(CostOf(block.transactions).memory_bytes);
+  return block.transactions.bytes().size() > kSmallBlockBytes;
+}
+
+Status MakeRoomFor(Engine& engine, const Block& block) {
+  return MayNeedRoom(block) ? engine.MakeRoom(CostOf(block.transactions).memory_bytes) : Status();
 }
 
 Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,

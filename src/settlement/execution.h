@@ -105,6 +105,8 @@ class Executor {
 
 // Tells the engine what the block will cost. Call it before planning the block.
 Status MakeRoomFor(Engine& engine, const Block& block);
+// False for a block so small that, even if it is all keys, its cost is not worth finding.
+bool MayNeedRoom(const Block& block);
 
 // Prepares the next blocks as one run. See Engine::PrepareRun.
 Result<std::vector<AppliedBlock>> PrepareBlocks(

@@ -16,6 +16,11 @@ Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view cl
   return sequence.value_or(0);
 }
 
+Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& snapshot) {
+  TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+  return engine.Borrow({.bytes = reading.version});
+}
+
 Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
                                                    const Visitor& visit) const {
   TF_ASSIGN(const Sample newest, SampleAt(Number(newest_), sender.client));
@@ -86,6 +91,13 @@ Result<Version> ReceiptFinder::FirstUse(const Sender& sender, const Sample& newe
 Result<std::optional<Receipt>> ReceiptFinder::Scan(Version version, const Sender& sender,
                                                    const Visitor& visit) const {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
+  std::unique_ptr<Pin> loan;
+  if (claim_) {
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot->BytesToRead());
+    TF_TRY(claim_(reading.version));
+  } else {
+    TF_ASSIGN(loan, BorrowToRead(engine_, *snapshot));
+  }
   TF_ASSIGN(const BlockRecords records, snapshot->Records());
   std::optional<Receipt> found;
   for (std::uint32_t index = 0; index < records.transactions.size(); ++index) {

@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "settlement/block.h"
 #include "settlement/transaction.h"
@@ -25,12 +27,19 @@ struct Receipt {
 // Zero for a client that has sent nothing.
 Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client);
 
+// Waits for the memory to read the snapshot's records. It fails with kCancelled, and never with
+// kOverloaded, which would tell a submitter that nothing was ordered.
+Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& snapshot);
+
 // Finds the transaction that used up a client's sequence number. There is no index: it searches
 // the history of the client's key, and scans one block. Any thread may call it.
 class ReceiptFinder {
  public:
-  // It sees the versions up to `newest`.
-  ReceiptFinder(const Engine& engine, Version newest) : engine_(engine), newest_(newest) {}
+  // It sees the versions up to `newest`. It borrows the memory to scan a block, unless the caller
+  // gives a way to `claim` that.
+  using Claim = std::function<Status(std::uint64_t bytes)>;
+  ReceiptFinder(const Engine& engine, Version newest, Claim claim = nullptr)
+      : engine_(engine), newest_(newest), claim_(std::move(claim)) {}
 
   // Nothing if the number is unused, and kPruned if it was used below the history floor.
   // `visit` sees every transaction that used up a number in the block that is scanned, so whoever
@@ -53,6 +62,7 @@ class ReceiptFinder {
 
   const Engine& engine_;
   const Version newest_;
+  const Claim claim_;
 };
 
 }  // namespace tallyfold

@@ -16,6 +16,10 @@ constexpr double kChunkFill = 0.9;
 constexpr std::size_t kRunBytes = 256 << 10;
 constexpr std::size_t kRecordBytesPerBlockByte = 4;
 
+std::uint64_t SmallRecordsBytes(const HistoryRequest& request) {
+  return 8 * std::clamp<std::uint64_t>(request.limit_bytes, 512 << 10, 2 << 20);
+}
+
 Result<AnchorPath> PathOf(const Header& header, const Snapshot& anchor) {
   if (header.version > anchor.header().version) {
     return Error(Code::kInvalid, "version {} is above its anchor", Number(header.version));
@@ -113,9 +117,13 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
   std::size_t bytes = 0;
   do {
     TF_ASSIGN(const auto snapshot, engine_.ReadAt(Next(previous.version)));
+    // A large version begins a batch, since only there can it have been given its memory.
+    const bool any_size = !request.only_small && batch.versions.empty();
     TF_ASSIGN(std::vector<VersionRecords> run,
               snapshot->RecordsOnward(
-                  last, std::min(kRunBytes, request.limit_bytes) * kRecordBytesPerBlockByte));
+                  last, std::min(kRunBytes, request.limit_bytes) * kRecordBytesPerBlockByte,
+                  any_size ? UINT64_MAX : SmallRecordsBytes(request)));
+    if (run.empty()) break;
     const std::size_t before = batch.versions.size();
     for (VersionRecords& read : run) {
       HistoryVersion& version = batch.versions.emplace_back(HistoryVersion{read.header});
@@ -131,7 +139,9 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
     }
     if (request.prove_each) TF_TRY(SetPaths(std::span(batch.versions).subspan(before), *anchor));
   } while (previous.version < last && bytes < request.limit_bytes && !out_of_time());
-  if (!request.prove_each) TF_TRY(SetPaths(std::span(batch.versions).last(1), *anchor));
+  if (!request.prove_each && !batch.versions.empty()) {
+    TF_TRY(SetPaths(std::span(batch.versions).last(1), *anchor));
+  }
   return batch;
 }
 

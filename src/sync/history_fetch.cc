@@ -71,9 +71,12 @@ class HistoryFetchers {
 
   Status Fetch() {
     while (std::optional<HistoryRequest> request = Claim()) {
-      while (request->after < request->last) {
-        TF_TRY(WaitForRoom(request->after));
+      for (bool large = false; request->after < request->last;) {
+        TF_ASSIGN(const bool is_next, WaitForRoom(request->after, large));
+        request->only_small = range_.large_in_turn && !is_next;
         TF_ASSIGN(HistoryBatch batch, FetchBatch(*request));
+        large = batch.versions.empty();
+        if (large) continue;
         request->after = batch.last().header.version;
         Deliver(std::move(batch), /*cut_short=*/request->after < request->last);
       }
@@ -94,19 +97,22 @@ class HistoryFetchers {
                           .with_records = range_.with_records};
   }
 
-  Status WaitForRoom(Version after) {
+  // Gives whether the consumer needs this batch next.
+  Result<bool> WaitForRoom(Version after, bool large) {
     std::unique_lock lock(mutex_);
     changed_->Wait(lock, [&] {
       return !stop_.ok() || after == consumed_ ||
-             (reads_ahead_ && ready_.size() < session_.requests());
+             (!large && reads_ahead_ && ready_.size() < session_.requests());
     });
-    return stop_;
+    TF_TRY(stop_);
+    return after == consumed_;
   }
 
   Result<HistoryBatch> FetchBatch(const HistoryRequest& request) {
     HistoryBatch batch;
     TF_TRY(session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
       TF_ASSIGN(batch, source.ReadHistory(request, timeout));
+      if (request.only_small && batch.versions.empty()) return std::size_t{0};
       TF_TRY(CheckHistory(batch, request, range_.anchor));
       return batch.bytes();
     }));

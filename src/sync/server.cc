@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kNoTimeout{};
 // On a slow disk a full batch would come too late.
 constexpr Duration kBatchTime = std::chrono::milliseconds(200);
+constexpr Duration kLongestWaitForMemory = std::chrono::seconds(10);
 
 template <typename Reply>
 Result<std::string> Encoded(const Result<Reply>& reply) {
@@ -73,14 +74,40 @@ class SyncServer::Parts {
 
   Result<std::string> Answer(NodeId, HistoryRequest request) {
     request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
-    return throttle_.Run([&] {
+    // Most versions are small, and finding a version's size takes reads of its own.
+    const bool only_small = std::exchange(request.only_small, true);
+    bool is_large = false;
+    const auto read = [&] {
       const Time deadline = runtime_.Now() + kBatchTime;
-      return Encoded(source_.ReadHistoryUntil(request, [&] { return runtime_.Now() >= deadline; }));
-    });
+      const Result<HistoryBatch> batch =
+          source_.ReadHistoryUntil(request, [&] { return runtime_.Now() >= deadline; });
+      is_large = batch.ok() && batch->versions.empty();
+      return Encoded(batch);
+    };
+    Result<std::string> small = throttle_.Run(read);
+    if (!is_large || only_small) return small;
+    request.only_small = false;
+    TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToSend(Next(request.after)));
+    return throttle_.Run(read);
   }
 
   Result<std::string> Answer(NodeId, const wire::RecordsRequest& request) {
+    TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToSend(request.version));
     return throttle_.Run([&] { return Encoded(source_.ReadRecords(request, kNoTimeout)); });
+  }
+
+  // Encoding the records takes up to half as much again as reading them. If the version cannot be
+  // read, the source says why.
+  Result<std::unique_ptr<Pin>> BorrowToSend(Version version) const {
+    const Result<std::shared_ptr<const Snapshot>> snapshot = engine_.ReadAt(version);
+    if (!snapshot.ok()) return std::unique_ptr<Pin>();
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, (*snapshot)->BytesToRead());
+    const Time deadline = runtime_.Now() + kLongestWaitForMemory;
+    Result<std::unique_ptr<Pin>> loan =
+        engine_.Borrow({.bytes = reading.version + reading.version / 2,
+                        .given_up = [&] { return runtime_.Now() > deadline; }});
+    if (loan.ok()) return loan;
+    return Error(Code::kOverloaded, "the memory to read version {} is in use", Number(version));
   }
 
   const Engine& engine_;

@@ -56,6 +56,8 @@ struct HistoryRequest {
   std::size_t limit_bytes = 0;
   bool prove_each = false;    // A path for every version, and not only for the batch's last.
   bool with_records = false;  // In place of blocks. Only a source in this process can give them.
+  // If the first version is a large one, the source may give an empty batch instead.
+  bool only_small = false;
 };
 
 struct HistoryVersion {
@@ -71,7 +73,7 @@ struct HistoryVersion {
 
 inline constexpr std::size_t kMaxBatchVersions = 256;
 
-// One or more consecutive versions.
+// Consecutive versions: one at least, unless the request was for small ones only.
 struct HistoryBatch {
   Header parent;
   std::vector<HistoryVersion> versions;

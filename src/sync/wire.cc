@@ -96,7 +96,7 @@ Result<HistoryBatch> DecodeBatch(std::string_view bytes,
   HistoryBatch batch;
   batch.parent = ReadHeader(reader);
   const std::size_t count = reader.ReadCount(kHeaderBytes);
-  if (count == 0 || count > kMaxBatchVersions) reader.Fail();
+  if (count > kMaxBatchVersions) reader.Fail();
   const HistoryVersion parent{.header = batch.parent};
   while (reader.ok() && batch.versions.size() < count) {
     const HistoryVersion& previous = batch.versions.empty() ? parent : batch.last();
@@ -136,19 +136,25 @@ void ReadFields(Reader& reader, ChunkRequest& request) {
   request.limit_bytes = reader.ReadVarint();
 }
 
+constexpr std::uint8_t kProveEach = 1;
+constexpr std::uint8_t kOnlySmall = 2;
+
 void PutFields(std::string& out, const HistoryRequest& request) {
   PutVersion(out, request.after);
   PutVersion(out, request.last);
   PutVersion(out, request.anchor);
   PutVarint(out, request.limit_bytes);
-  PutByte(out, request.prove_each ? 1 : 0);
+  PutByte(out, (request.prove_each ? kProveEach : 0) | (request.only_small ? kOnlySmall : 0));
 }
 void ReadFields(Reader& reader, HistoryRequest& request) {
   request.after = ReadVersion(reader);
   request.last = ReadVersion(reader);
   request.anchor = ReadVersion(reader);
   request.limit_bytes = reader.ReadVarint();
-  request.prove_each = reader.ReadBool();
+  const std::uint8_t flags = reader.ReadByte();
+  if (flags > (kProveEach | kOnlySmall)) reader.Fail();
+  request.prove_each = (flags & kProveEach) != 0;
+  request.only_small = (flags & kOnlySmall) != 0;
 }
 
 // An empty request of the kind with this index, if there is one.
@@ -261,6 +267,8 @@ Result<Chunk> DecodeChunk(std::string_view bytes) {
 
 std::string Encode(const HistoryBatch& batch) {
   std::string out = EncodeHeader(batch.parent);
+  // Growing by steps would hold a large block twice. What is not used costs no memory.
+  out.reserve(2 * batch.bytes());
   PutVarint(out, batch.versions.size());
   const AnchorPath no_path;
   const AnchorPath* previous = &no_path;

@@ -11,6 +11,7 @@ import tomllib
 from control_group import memory_group
 from harness import INVALID, block_lines, open_account, tallyfold
 from tallyfold.v1 import ledger_pb2 as pb
+from test_access import edit
 from test_readers import MIB, Connection, insist
 
 BOUND = 512 * MIB
@@ -134,6 +135,18 @@ def test_a_node_catches_up_on_the_dearest_blocks_within_the_bound(make_cluster, 
         node.call("Submit", transactions=block, as_block=True)
     confine(cluster, ["f0"])()
     assert cluster.converge()["version"] == 5
+
+
+def test_a_node_that_is_far_behind_fetches_one_dear_block_at_a_time(make_cluster, confine):
+    cluster = make_cluster("--memory", BOUND, validators=1, followers=1)
+    cluster.stop("f0")
+    # It asks for eight ranges of 16 versions at once.
+    edit(cluster.directory / "f0/node.toml", "threads = 2", "threads = 8")
+    node, dear = Connection(cluster), largest_values("v")[:15]
+    for number in range(16 * 8 + 70):
+        is_dear = number % 16 == 0 and number < 16 * 8
+        node.call("Submit", transactions=dear if is_dear else [], as_block=True)
+    confine(cluster, ["f0"])()
 
 
 def test_millions_of_tiny_puts_are_refused_within_the_bound(make_cluster, confine):

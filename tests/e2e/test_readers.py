@@ -78,7 +78,9 @@ class Connection:
         )
 
     def check_peak(self):
-        assert SANITIZED or self.call("GetStatus").process.peak_resident_bytes <= BOUND
+        process = self.call("GetStatus").process
+        print("peak", process.peak_resident_bytes >> 20, "MiB")
+        assert SANITIZED or process.peak_resident_bytes <= process.memory_limit_bytes
 
 
 def is_overloaded(error):
@@ -172,12 +174,12 @@ def test_batches_stay_within_the_bound_when_small_records_were_once_large(node, 
     values = [b"" if name == "absent" else name.encode() * 20 for name in names]
     assert [entry.value for entry in newest.entries] == values
 
-    ask = {"keys": [{"record": "big"}] * 3, "prove": prove, "version": VERSIONS}
+    ask = {"keys": [{"record": "big"}] * 7, "prove": prove, "version": VERSIONS}
     for call in [node.start("GetBatch", **ask) for _ in range(30)]:
         if call.exception():
             assert is_overloaded(call.exception())
         else:
-            assert [entry.value for entry in call.result().entries] == [value_at(VERSIONS)] * 3
+            assert [entry.value for entry in call.result().entries] == [value_at(VERSIONS)] * 7
     node.check_peak()
 
 
@@ -249,6 +251,8 @@ def test_the_largest_requests_succeed_on_a_node_too_small_for_them(make_cluster)
     cluster.converge()
     node = Connection(cluster)
     assert node.call("GetStatus").process.memory_limit_bytes == 64 * MIB
+    # One value is the largest submission that so little memory allows.
+    assert node.put("d", value_at(2)).version == 2
     assert len(node.call("GetBatch", keys=[{"record": "a"}] * 7, prove=True).entries) == 7
     whole = list(node.subscribe(from_version=1, to_version=1, whole_transactions=True))
     assert [part.last for part in whole] == [False, True]

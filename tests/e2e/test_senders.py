@@ -103,24 +103,29 @@ def test_far_too_many_items_are_refused_before_they_are_parsed(node):
         error = refusal(node.channel, method, one.SerializeToString() * 3_000_000)
         assert error.details().startswith("invalid: a request holds at most")
         error = refusal(node.channel, method, one.SerializeToString() * 5_000_000)
-        assert error.details().startswith("invalid: ")
+        reason = "the request is larger" if method == "Ledger/Submit" else "a request holds at most"
+        assert error.details().startswith(f"invalid: {reason}")
     node.check_peak()
 
 
 @pytest.mark.parametrize("connections", [1, 4])
-def test_every_one_of_the_largest_requests_gets_its_turn(make_cluster, connections):
-    node = Connection(make_cluster("--memory", 2 * BOUND, validators=1))
+@pytest.mark.parametrize(("bound", "largest_mib"), [(BOUND, 24), (2 * BOUND, 60)])
+def test_every_one_of_the_largest_requests_gets_its_turn(
+    make_cluster, connections, bound, largest_mib
+):
+    node = Connection(make_cluster("--memory", bound, validators=1))
     batch = pb.GetBatchRequest(keys=[{"account": "a" * 4096}] * 10_000).SerializeToString()
 
     def send(client, channel):
         insist(lambda: call(channel, "Ledger/GetBatch", batch))
         # Such blocks can outlast the stub's patience, so they are made safe to send again.
-        request = numbered(submission(60), client)
+        request = numbered(submission(largest_mib), client)
         reply = insist(lambda: call(channel, "Ledger/Submit", request))
         return pb.SubmitReply.FromString(reply).receipts[-1].version
 
     with ThreadPoolExecutor(4) as threads:
         assert len(set(threads.map(send, "abcd", crowd(node, 4, connections)))) == 4
+    node.check_peak()
 
 
 class Bottleneck:

@@ -3,6 +3,7 @@
 #include "base/coding.h"
 #include "rpc/calls/grpc_text.h"
 #include "rpc/calls/service.h"
+#include "rpc/encoded_batch.h"
 #include "rpc/grpc_library.h"
 #include "rpc/links/lane.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -25,10 +26,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
 
   std::ignore = ParseGrpcTimeout(bytes);
-  // Only a large request has its items counted.
-  std::string large(bytes);
-  large.resize(size + kSmallRequestBytes);
-  v1::SubmitRequest request;
-  std::ignore = ParseRequest(large, request);
+  std::ignore = CountItems(bytes, *v1::SubmitRequest::descriptor(), kMostPlainRequestItems);
+  Result<EncodedBatch> batch = EncodedBatch::Of(bytes);
+  while (batch.ok() && batch->keys_left() > 0 && batch->TakeKeys(2).ok()) {
+  }
   return 0;
 }

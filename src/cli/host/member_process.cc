@@ -53,6 +53,12 @@ LogSink NewMemberLog(Severity least, LogFormat format) {
   };
 }
 
+ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
+  ServerOptions options = setup.server;
+  options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
+  return options;
+}
+
 // Owns the parts of one member, and starts and stops them in order.
 class MemberProcess {
  public:
@@ -63,7 +69,8 @@ class MemberProcess {
         started_(runtime.Now()),
         validity_(*ValidityOf(setup_.member().endpoint.certificate)),
         real_disk_(NewRealDisk()),
-        server_(setup_.server, runtime) {
+        headroom_(setup_.config.memory_bytes, runtime),
+        server_(ServerOptionsOf(setup_, headroom_), runtime) {
     if (options.allow_faults) {
       faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
                       server_.transport(), runtime);
@@ -92,6 +99,7 @@ class MemberProcess {
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
                            .block_limit = limit,
+                           .headroom = &headroom_,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); }};
     if (faults_) {
@@ -127,6 +135,7 @@ class MemberProcess {
   // and the server's handlers may be waiting on the replica.
   void Stop() {
     if (faults_) faults_->Release();
+    headroom_.Stop();
     server_.transport().Disconnect();
     if (replica_) replica_->Stop();
     server_.Stop();
@@ -155,11 +164,15 @@ class MemberProcess {
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
+    options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =
         std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    // Whatever keeps the node from this will fail the work too, with the right code.
+    headroom_.SetCache(
+        [this] { static_cast<void>(replica_->MakeRoom(setup_.config.memory_bytes)); });
     return {};
   }
 
@@ -220,6 +233,7 @@ class MemberProcess {
   const Time started_;
   const Validity validity_;  // Of its own certificate.
   const std::unique_ptr<Disk> real_disk_;
+  Headroom headroom_;
   Server server_;
   std::optional<FaultSeams> faults_;
   // One of these two is set.

@@ -58,7 +58,8 @@ Admission::Admission(std::uint64_t memory_bytes)
       large_submission_{{"large submissions", 0}, kStallTime},
       questions_{{"bytes of large requests", memory_bytes / 32}, kStallTime},
       large_question_{{"large requests", 0}, kStallTime},
-      small_requests_{{"bytes of small requests", memory_bytes / 64}, 0s, false},
+      small_requests_{{"bytes of small requests", memory_bytes / 64}, 0s},
+      tiny_requests_{{"bytes of tiny requests", 1 << 20}, 0s, false},
       public_requests_{{"bytes of public requests", 1 << 20}, 0s, false} {}
 
 Admission::Room& Admission::RoomFor(RequestKind kind, std::size_t bytes) {
@@ -68,6 +69,7 @@ Admission::Room& Admission::RoomFor(RequestKind kind, std::size_t bytes) {
   if (kind == RequestKind::kSubmission) {
     return is_large(submissions_) ? large_submission_ : submissions_;
   }
+  if (bytes <= kTinyRequestBytes || kind == RequestKind::kSubscription) return tiny_requests_;
   if (bytes <= kSmallRequestBytes) return small_requests_;
   return is_large(questions_) ? large_question_ : questions_;
 }

@@ -28,8 +28,10 @@ enum class RequestKind : std::uint8_t {
   kPublic,        // Anyone may send it.
 };
 
-// A request up to this size counts only while it arrives. A submission always counts.
+// Requests up to this size have a part of their own.
 inline constexpr std::size_t kSmallRequestBytes = 64 << 10;
+// One up to this size counts only while it arrives. A submission always counts.
+inline constexpr std::size_t kTinyRequestBytes = 1 << 10;
 
 // One thread at a time may use it and its arrivals. Any thread may drop a hold.
 class Admission {
@@ -80,6 +82,7 @@ class Admission {
   Room questions_;
   Room large_question_;
   Room small_requests_;
+  Room tiny_requests_;
   Room public_requests_;
 };
 

@@ -295,11 +295,10 @@ void CallConnection::OnPrefix(Stream& stream) {
   }
   stream.missing_bytes = reader.ReadFixed32();
   if (const std::size_t most = stream.route->method.most_bytes; stream.missing_bytes > most) {
-    return Refuse(
-        stream,
-        Error(Code::kInvalid,
-              "the request is larger than {}, the most that this network's least memory allows",
-              FormatSize(most)));
+    const bool submits = stream.route->method.kind == RequestKind::kSubmission;
+    return Refuse(stream,
+                  Error(Code::kInvalid, "the request is larger than {}{}", FormatSize(most),
+                        submits ? ", the most that this network's least memory allows" : ""));
   }
   const RequestKind kind =
       stream.route->method.right == Right::kNone ? RequestKind::kPublic : stream.route->method.kind;
@@ -308,6 +307,7 @@ void CallConnection::OnPrefix(Stream& stream) {
                                [this, &stream](const Status& reason) { Refuse(stream, reason); });
   if (!arrival.ok()) return Refuse(stream, arrival.status());
   stream.arrival = *std::move(arrival);
+  if (context_.on_arrival) context_.on_arrival(stream.missing_bytes);
   stream.request.reserve(stream.missing_bytes);
 }
 

@@ -68,7 +68,9 @@ Lobby& Gallery::LobbyFor(Right right) {
 }
 
 CallServer::CallServer(const Options& options, Runtime& runtime)
-    : listed_(ForListedCallers(options), runtime), strangers_(ForStrangers(options), runtime) {
+    : context_{.on_arrival = options.on_arrival},
+      listed_(ForListedCallers(options), runtime),
+      strangers_(ForStrangers(options), runtime) {
   context_.threads.emplace();
 }
 

@@ -59,6 +59,7 @@ struct Gallery {
 
 // What the connections of one server share. Any thread may use it.
 struct CallContext {
+  std::function<void(std::uint64_t bytes)> on_arrival;
   Routes routes;
   std::optional<CallThreads> threads;
 };
@@ -69,6 +70,8 @@ class CallServer {
   struct Options {
     std::uint64_t memory_bytes = 0;      // The bound on the whole process.
     std::optional<std::uint64_t> tasks;  // The system's limit on its threads.
+    // If set, it hears the size of each request that begins to arrive, and must not block.
+    std::function<void(std::uint64_t bytes)> on_arrival;
   };
 
   CallServer(const Options& options, Runtime& runtime);

@@ -1,10 +1,11 @@
 #include "rpc/calls/service.h"
 
 #include <google/protobuf/descriptor.h>
-#include <google/protobuf/io/coded_stream.h>
 
+#include <algorithm>
 #include <string_view>
 
+#include "rpc/calls/wire_fields.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -21,57 +22,34 @@ struct Items {
   std::size_t all = 0;
 };
 
-// Gives false for what is not protobuf, or has groups, which no request uses.
-bool CountItems(std::string_view bytes, const Descriptor& type, bool is_outer, Items& items) {
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(bytes.data()),
-                                               static_cast<int>(bytes.size()));
-  enum WireType : std::uint8_t { kVarint = 0, kFixed64 = 1, kDelimited = 2, kFixed32 = 5 };
-  while (const std::uint32_t tag = input.ReadTag()) {
-    const FieldDescriptor* field = type.FindFieldByNumber(static_cast<int>(tag >> 3));
+Status AddItems(std::string_view bytes, const Descriptor& type, bool is_outer, Items& items) {
+  while (!bytes.empty()) {
+    TF_ASSIGN(const WireField found, TakeField(bytes));
+    const FieldDescriptor* field = type.FindFieldByNumber(found.number);
     // The parser keeps unknown fields too.
     if (field == nullptr || field->is_repeated()) {
       ++items.all;
       if (is_outer) ++items.outer;
     }
-    const std::uint32_t wire_type = tag & 7;
-    std::uint64_t number = 0;
-    if (wire_type == kFixed64 || wire_type == kFixed32) {
-      if (!input.Skip(wire_type == kFixed64 ? 8 : 4)) return false;
-    } else if ((wire_type != kVarint && wire_type != kDelimited) || !input.ReadVarint64(&number)) {
-      return false;
-    }
-    if (wire_type != kDelimited) continue;
-    const std::string_view value = bytes.substr(input.CurrentPosition(), number);
-    if (value.size() != number || !input.Skip(static_cast<int>(number))) return false;
     const Descriptor* inner = field == nullptr ? nullptr : field->message_type();
-    if (inner != nullptr && !CountItems(value, *inner, false, items)) return false;
+    if (inner != nullptr && found.bytes) TF_TRY(AddItems(*found.bytes, *inner, false, items));
   }
-  return true;
-}
-
-Status CheckItems(std::string_view bytes, const Descriptor& type, std::size_t most_items,
-                  const BeforeParsing& before) {
-  Items items;
-  if (bytes.size() <= kSmallRequestBytes) return {};
-  if (!CountItems(bytes, type, true, items)) {
-    return Error(Code::kInvalid, "the request cannot be parsed");
-  }
-  if (items.outer <= kMostOuterItems && items.all <= most_items) {
-    if (before) before(items.all, bytes.size());
-    return {};
-  }
-  return Error(Code::kInvalid, "a request holds at most {} items in a list, and {} in all",
-               kMostOuterItems, most_items);
+  return {};
 }
 
 }  // namespace
 
-Status ParseRequest(std::string& bytes, google::protobuf::Message& request, std::size_t most_items,
-                    const BeforeParsing& before) {
-  const std::string taken = std::exchange(bytes, {});
-  TF_TRY(CheckItems(taken, *request.GetDescriptor(), most_items, before));
-  if (request.ParseFromString(taken)) return {};
-  return Error(Code::kInvalid, "the request cannot be parsed");
+Result<std::size_t> CountItems(std::string_view bytes, const google::protobuf::Descriptor& type,
+                               std::size_t most_items) {
+  Items items;
+  TF_TRY(AddItems(bytes, type, true, items));
+  if (items.outer <= kMostOuterItems && items.all <= most_items) return items.all;
+  return Error(Code::kInvalid, "a request holds at most {} items in a list, and {} in all",
+               std::min(kMostOuterItems, most_items), most_items);
+}
+
+Status ParseRequest(std::string& bytes, google::protobuf::Message& request) {
+  return request.ParseFromString(std::exchange(bytes, {})) ? Status() : Unparseable();
 }
 
 }  // namespace tallyfold

@@ -6,6 +6,8 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include "base/check.h"
@@ -14,17 +16,16 @@
 
 namespace tallyfold {
 
-// Above every legal read.
-inline constexpr std::size_t kMostRequestItems = 500'000;
+// Above every legal request that has no list.
+inline constexpr std::size_t kMostPlainRequestItems = 64;
 
-// Hears of a large request once it is known to be within its limits, and before it is parsed.
-using BeforeParsing = std::function<void(std::size_t items, std::size_t bytes)>;
+// The entries of an encoded request's lists, and its unknown fields. Each grows tenfold when it is
+// parsed, so a request with more than `most_items` is kInvalid.
+Result<std::size_t> CountItems(std::string_view bytes, const google::protobuf::Descriptor& type,
+                               std::size_t most_items);
 
-// Empties `bytes`. A small entry of a list grows tenfold when it is parsed, so a request with far
-// too many is refused before that.
-Status ParseRequest(std::string& bytes, google::protobuf::Message& request,
-                    std::size_t most_items = kMostRequestItems,
-                    const BeforeParsing& before = nullptr);
+// Empties `bytes`.
+Status ParseRequest(std::string& bytes, google::protobuf::Message& request);
 
 // The replies of most calls are messages. A handler that must keep a claim until its reply has left
 // fills in an OutgoingMessage itself.
@@ -40,10 +41,8 @@ class Service {
     const char* path = nullptr;
     Right right = Right::kRead;  // Checked before any of the request is read.
     RequestKind kind = RequestKind::kQuestion;
-    // Beyond these a request is refused unread, or unparsed. Its kind has a limit on bytes too.
-    std::size_t most_bytes = SIZE_MAX;
-    std::size_t most_items = kMostRequestItems;
-    BeforeParsing before_parsing = nullptr;
+    // Beyond this a request is refused unread. Its kind has a limit too.
+    std::size_t most_bytes = kSmallRequestBytes;
   };
 
   enum class Manner : std::uint8_t {
@@ -71,6 +70,8 @@ class Service {
     Add<Request>(method, manner, [handle](const auto& call, Request& request) {
       Reply reply;
       const Status status = handle(*call, request, reply);
+      // The request is counted only until the call finishes.
+      static_cast<void>(Request(std::move(request)));
       call->Finish(status, status.ok() ? std::optional(ToOutgoing(reply)) : std::nullopt);
     });
   }
@@ -83,16 +84,22 @@ class Service {
         [handle](const auto& call, Request& request) { call->Finish(handle(*call, request)); });
   }
 
-  // The handler finishes the call, then or later.
+  // The handler finishes the call, then or later. A request that has lists takes much memory once
+  // it is parsed, so its handler takes it encoded, as a std::string.
   template <typename Request>
   void Add(const Method& method, Manner manner,
            const std::function<void(const std::shared_ptr<ServerCall>&, Request&)>& handle) {
-    const auto serve = [handle, method](const std::shared_ptr<ServerCall>& call,
-                                        std::string& bytes) {
-      Request request;
-      const Status parsed = ParseRequest(bytes, request, method.most_items, method.before_parsing);
-      if (!parsed.ok()) return call->Finish(parsed);
-      handle(call, request);
+    const auto serve = [handle](const std::shared_ptr<ServerCall>& call, std::string& bytes) {
+      if constexpr (std::is_same_v<Request, std::string>) {
+        std::string request = std::exchange(bytes, {});
+        handle(call, request);
+      } else {
+        Request request;
+        Status parsed = CountItems(bytes, *Request::descriptor(), kMostPlainRequestItems).status();
+        if (parsed.ok()) parsed = ParseRequest(bytes, request);
+        if (!parsed.ok()) return call->Finish(parsed);
+        handle(call, request);
+      }
     };
     TF_CHECK(routes_.emplace(method.path, Route{method, manner, serve}).second);
   }

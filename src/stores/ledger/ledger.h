@@ -67,10 +67,12 @@ class Ledger {
   Result<std::vector<Hash>> StateRoots(Version first, std::size_t count);
   // Valid while the ledger lives and the version is retained.
   Result<AccumulatorFrame> Accumulator(Version version);
+  Result<Snapshot::ReadingBytes> BytesToRead(Version version);
   Result<VersionRecords> Records(Version version);
   // See Snapshot::RecordsOnward.
   Result<std::vector<VersionRecords>> RecordsOfRun(Version first, Version last,
-                                                   std::size_t limit_bytes);
+                                                   std::size_t limit_bytes,
+                                                   std::uint64_t most_bytes = UINT64_MAX);
   Result<StoredTransaction> RecordsOf(Version version, std::size_t index);
   // The same version from memory, if it is recent.
   std::shared_ptr<const LedgerVersion> Recent(Version version) const {

@@ -13,6 +13,9 @@ using Payloads = std::array<std::string, kLedgerParts.size()>;
 
 constexpr std::size_t kVerifyReadBytes = 1 << 20;
 constexpr std::size_t kRunBytesPerReadByte = 16;
+constexpr std::size_t kSmallVersionBytes = 1 << 20;
+// A transaction has a place in each list, and its leaf and the nodes above it are computed again.
+constexpr std::uint64_t kCheckingBytesPerTransaction = 192;
 // Small versions are padded to whole sectors, so even a short run reads many times its bytes.
 constexpr std::size_t kShortRunReadBytes = 32 << 10;
 // Two batches are in memory at a time, beside the versions that the workers have unpacked.
@@ -24,8 +27,9 @@ class PayloadScanner {
   PayloadScanner(LedgerStore& store, Version first, std::size_t read_bytes)
       : store_(store), read_bytes_(read_bytes), version_(first) {}
 
-  Result<std::string> Next() {
-    Result<std::optional<Frame>> frame = NextFrame();
+  // A frame that is larger than `most_bytes` counts as missing.
+  Result<std::string> Next(std::uint64_t most_bytes = UINT64_MAX) {
+    Result<std::optional<Frame>> frame = NextFrame(most_bytes);
     if (!frame.ok()) {
       return frame.status().During(
           fmt::format("version {} of {}", Number(version_), store_.name()));
@@ -38,12 +42,12 @@ class PayloadScanner {
   }
 
  private:
-  Result<std::optional<Frame>> NextFrame() {
+  Result<std::optional<Frame>> NextFrame(std::uint64_t most_bytes) {
     if (!scanner_) {
       TF_ASSIGN(const FrameInfo first, store_.log().Find(version_));
       scanner_.emplace(store_.log(), first.position, read_bytes_);
     }
-    return scanner_->Next();
+    return scanner_->Next(most_bytes);
   }
 
   LedgerStore& store_;
@@ -61,10 +65,10 @@ class LedgerScanner {
     }
   }
 
-  Result<Payloads> Next() {
+  Result<Payloads> Next(std::uint64_t most_bytes = UINT64_MAX) {
     Payloads payloads;
     for (std::size_t i = 0; i < payloads.size(); ++i) {
-      TF_ASSIGN(payloads[i], stores_[i].Next());
+      TF_ASSIGN(payloads[i], stores_[i].Next(most_bytes));
     }
     return payloads;
   }
@@ -72,6 +76,16 @@ class LedgerScanner {
  private:
   std::deque<PayloadScanner> stores_;
 };
+
+// Of the records, once they are unpacked. The check reports a frame that has no index.
+std::uint64_t PlainBytesOf(const Payloads& payloads) {
+  std::uint64_t all = 0;
+  for (const LedgerPart part : kRecordParts) {
+    const Result<std::uint64_t> bytes = RecordCodec::PlainBytes(payloads[IndexOf(part)]);
+    if (bytes.ok()) all += *bytes;
+  }
+  return all;
+}
 
 struct CheckedVersion {
   VersionSummary summary;
@@ -151,11 +165,7 @@ class LedgerVerifier {
     for (; next_read_ <= last_ && batch.bytes < batch_bytes_; next_read_ = Next(next_read_)) {
       TF_ASSIGN(Payloads payloads, scanner_.Next());
       batch.bytes += sizeof(CheckedVersion) + payloads[IndexOf(LedgerPart::kAccumulator)].size();
-      for (const LedgerPart part : kRecordParts) {
-        // The check reports a frame that has no index.
-        const Result<std::uint64_t> bytes = RecordCodec::PlainBytes(payloads[IndexOf(part)]);
-        if (bytes.ok()) batch.bytes += *bytes;
-      }
+      batch.bytes += PlainBytesOf(payloads);
       batch.versions.push_back(std::move(payloads));
     }
     return {};
@@ -201,40 +211,82 @@ std::size_t MemoryOf(const VersionRecords& version) {
 }  // namespace
 
 Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version last,
-                                                         std::size_t limit_bytes) {
+                                                         std::size_t limit_bytes,
+                                                         std::uint64_t most_bytes) {
   std::vector<VersionRecords> run;
   std::optional<LedgerScanner> scanner;
-  const auto read = [&](Version version) -> Result<VersionRecords> {
-    if (!scanner && Recent(version) == nullptr) {
+  // Gives nothing for a version that is too large.
+  const auto read = [&](Version version) -> Result<std::optional<VersionRecords>> {
+    const std::shared_ptr<const LedgerVersion> recent = Recent(version);
+    if (recent != nullptr && RecordsBytes(recent->records) > most_bytes) return std::nullopt;
+    if (!scanner && recent == nullptr) {
       scanner.emplace(*this, version,
                       std::max(std::clamp(limit_bytes, kPageBytes, kShortRunReadBytes),
                                limit_bytes / kRunBytesPerReadByte));
     }
     if (scanner) {
-      Result<Payloads> payloads = scanner->Next();
+      Result<Payloads> payloads = scanner->Next(most_bytes);
+      if (payloads.ok() && PlainBytesOf(*payloads) > most_bytes) return std::nullopt;
       // The check takes no workers, which commits need more.
       Result<CheckedVersion> checked =
           payloads.ok() ? CheckVersion(*std::move(payloads), *this, nullptr) : payloads.status();
       if (checked.ok() && checked->summary.has_records &&
           (run.empty() || checked->parent == run.back().header)) {
         cache_.AddSummary(checked->summary);
-        return std::move(checked->stored);
+        return std::optional(std::move(checked->stored));
       }
       // Reading the version by itself tells which store is at fault, and reports the damage.
       scanner.reset();
+      if (most_bytes != UINT64_MAX) {
+        TF_ASSIGN(const Snapshot::ReadingBytes reading, BytesToRead(version));
+        if (reading.version > most_bytes) return std::nullopt;
+      }
     }
-    return Records(version);
+    TF_ASSIGN(VersionRecords alone, Records(version));
+    return std::optional(std::move(alone));
   };
 
   std::size_t bytes = 0;
   for (Version version = first; version <= last && (run.empty() || bytes < limit_bytes);
        version = Next(version)) {
-    Result<VersionRecords> records = read(version);
-    if (!records.ok() && !run.empty()) break;
-    TF_TRY(records.status());
-    bytes += MemoryOf(run.emplace_back(*std::move(records)));
+    Result<std::optional<VersionRecords>> records = read(version);
+    if (run.empty()) TF_TRY(records.status());
+    if (!records.ok() || !*records) break;
+    bytes += MemoryOf(run.emplace_back(**std::move(records)));
+    // The caller can have found room only for the first, so a large one begins a run of its own.
+    most_bytes = std::max(limit_bytes, kSmallVersionBytes);
   }
   return run;
+}
+
+Result<Snapshot::ReadingBytes> Ledger::BytesToRead(Version version) {
+  TF_ASSIGN(const VersionSummary summary, Summary(version));
+  if (!summary.has_records) return Snapshot::ReadingBytes{};
+  RecordCodec::Sizes sizes;
+  if (const std::shared_ptr<const LedgerVersion> recent = Recent(version)) {
+    const std::uint64_t bytes = RecordsBytes(recent->records);
+    if (bytes <= kSmallVersionBytes) return Snapshot::ReadingBytes{bytes, bytes};
+  }
+  for (const LedgerPart part : kRecordParts) {
+    if (const std::shared_ptr<const LedgerVersion> recent = Recent(version)) {
+      for (const ByteList* list : ListsOf(part, recent->records)) {
+        std::size_t largest = 0;
+        for (std::size_t i = 0; i < list->size(); ++i)
+          largest = std::max(largest, (*list)[i].size());
+        sizes.all_bytes += list->bytes().size();
+        sizes.largest_piece_bytes += largest;
+      }
+      continue;
+    }
+    TF_ASSIGN(const PayloadReader read, OpenFrame(part, version));
+    TF_ASSIGN(const RecordCodec::Sizes stored, Blame(part, version, RecordCodec::PlainSizes(read)));
+    sizes.all_bytes += stored.all_bytes;
+    sizes.largest_piece_bytes += stored.largest_piece_bytes;
+  }
+  // Frames are held as they are stored and unpacked. A piece is also held as lists, and as items.
+  return Snapshot::ReadingBytes{
+      .version = 2 * sizes.all_bytes + kCheckingBytesPerTransaction * summary.transaction_count,
+      .one_transaction = 3 * sizes.largest_piece_bytes};
 }
 
 Result<std::vector<Hash>> Ledger::StateRoots(Version first, std::size_t count) {

@@ -164,10 +164,18 @@ Result<std::vector<ByteList>> RecordCodec::Decode(std::string_view payload,
 }
 
 Result<std::uint64_t> RecordCodec::PlainBytes(std::string_view payload) {
-  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(ReaderOf(payload)));
-  std::uint64_t bytes = 0;
-  for (const Piece& piece : pieces) bytes += piece.plain_bytes;
-  return bytes;
+  TF_ASSIGN(const Sizes sizes, PlainSizes(ReaderOf(payload)));
+  return sizes.all_bytes;
+}
+
+Result<RecordCodec::Sizes> RecordCodec::PlainSizes(const PayloadReader& read) {
+  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(read));
+  Sizes sizes;
+  for (const Piece& piece : pieces) {
+    sizes.all_bytes += piece.plain_bytes;
+    sizes.largest_piece_bytes = std::max(sizes.largest_piece_bytes, piece.plain_bytes);
+  }
+  return sizes;
 }
 
 Result<std::vector<std::string>> RecordCodec::DecodeItems(const PayloadReader& read,

@@ -40,6 +40,12 @@ class RecordCodec {
   Result<std::vector<ByteList>> Decode(std::string_view payload, std::size_t list_count);
   // About how much memory Decode would give back.
   static Result<std::uint64_t> PlainBytes(std::string_view payload);
+  // The same without the pieces themselves, and for the largest piece alone.
+  struct Sizes {
+    std::uint64_t all_bytes = 0;
+    std::uint64_t largest_piece_bytes = 0;
+  };
+  static Result<Sizes> PlainSizes(const PayloadReader& read);
   // One transaction's item from each list.
   Result<std::vector<std::string>> DecodeItems(const PayloadReader& read, std::size_t list_count,
                                                std::size_t index);

@@ -6,16 +6,13 @@
 #include <new>
 #include <utility>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "stores/paged/tree/prefetch.h"
-
-// Null unless the program uses jemalloc, which keeps freed pages for a while.
-extern "C" [[gnu::weak]] int mallctl(const char*, void*, std::size_t*, void*, std::size_t);
 
 namespace tallyfold::paged {
 namespace {
 
-constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 constexpr std::size_t kHugePageBytes = 2 << 20;
 // Below this, partly used regions and slabs would be too much of the memory.
 constexpr std::size_t kLeastPooledBytes = 12 << 20;
@@ -83,7 +80,7 @@ void BlockPool::ReleaseEmpty() {
     madvise(region.data(), region.size(), MADV_NOHUGEPAGE);
   for (void* const slab : empty_slabs_) madvise(slab, kSlabBytes, MADV_DONTNEED);
   // Large blocks, and all of a small pool's, came from the general allocator.
-  if (mallctl != nullptr) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+  PurgeFreedPages();
 }
 
 BlockPool::Slab* BlockPool::TakeEmptySlab() {

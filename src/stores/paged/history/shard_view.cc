@@ -176,6 +176,10 @@ void ShardView::Adopt(Entry& entry, std::string_view key, std::string_view value
 }
 
 Status ShardView::Rewind(std::span<Entry* const> entries) {
+  return RewindKeeping(entries, Values::kKeepSmall);
+}
+
+Status ShardView::RewindKeeping(std::span<Entry* const> entries, Values values) {
   std::vector<std::string_view> chains;
   chains.reserve(entries.size());
   for (const Entry* entry : entries) chains.push_back(entry->chain);
@@ -198,7 +202,8 @@ Status ShardView::Rewind(std::span<Entry* const> entries) {
     entry.value_hash = Sha256(value);
     entry.size_bytes = key.size() + value.size();
     entry.form = Entry::Form::kOutside;
-    if (entry.size_bytes <= kKeptValueBytes) Adopt(entry, key, value);
+    if (values == Values::kKeepSmall && entry.size_bytes <= kKeptValueBytes)
+      Adopt(entry, key, value);
   }));
   for (std::size_t i = 0; i < replaced.size(); ++i) {
     if (DigestOf(replaced[i]->value_hash) != digests[i]) return WrongValue(shard_);
@@ -315,7 +320,8 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
   return changes;
 }
 
-Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pieces) {
+Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pieces,
+                                                  Values values) {
   std::vector<BucketHandle*> handles;
   std::vector<Wanted> splits;
   for (OldPiece* piece : pieces) {
@@ -334,6 +340,7 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
 
   Buckets buckets{.starts = {0}};
   buckets.entries.reserve(pieces.size() * shard_.options().tuning.bucket_keys);
+  if (!images.empty()) buckets.last_image = images.back().data();
   auto image = images.begin();
   for (const OldPiece* piece : pieces) {
     if (piece->bucket) buckets_.push_back(piece->bucket->bucket);
@@ -347,7 +354,7 @@ Result<ShardView::Buckets> ShardView::ReadBuckets(std::span<OldPiece* const> pie
   for (Entry& entry : buckets.entries) {
     if (!entry.chain.empty()) changed.push_back(&entry);
   }
-  TF_TRY(Rewind(changed));
+  TF_TRY(RewindKeeping(changed, values));
   if (std::ranges::all_of(buckets.entries, &Entry::present)) return buckets;
 
   std::size_t kept = 0;
@@ -403,7 +410,9 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
   }
   if (descent.bucket) bucket_pieces.push_back(&*descent.bucket);
   TF_TRY(ResolveTiers(tier_pieces));
-  TF_ASSIGN(Buckets buckets, ReadBuckets(bucket_pieces));
+  const std::size_t kept_bytes = bytes_.size();
+  const std::size_t kept_buckets = buckets_.size();
+  TF_ASSIGN(Buckets buckets, ReadBuckets(bucket_pieces, Values::kHashOnly));
   HashValues(buckets.entries);
 
   OldPath path{.reached_bucket = descent.bucket.has_value()};
@@ -417,6 +426,19 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
     path.siblings.push_back(fold.result());
   }
   if (path.reached_bucket) path.entries.assign(buckets.of(next).begin(), buckets.of(next).end());
+
+  // A view may give many paths, so it keeps only the bucket that each ends in, which was read last.
+  const bool in_cache = path.reached_bucket && descent.bucket->bucket;
+  buckets_.erase(buckets_.begin() + static_cast<std::ptrdiff_t>(kept_buckets),
+                 buckets_.end() - (in_cache ? 1 : 0));
+  if (path.reached_bucket && !in_cache) {
+    // That one is an image from the log. Emptying the others moves nothing that entries point to.
+    for (std::size_t i = kept_bytes; i < bytes_.size(); ++i) {
+      if (bytes_[i].data() != buckets.last_image) std::string().swap(bytes_[i]);
+    }
+  } else {
+    bytes_.resize(kept_bytes);
+  }
   return path;
 }
 
@@ -429,7 +451,7 @@ Status ShardView::Scan(std::uint64_t first, std::uint64_t last,
   const std::size_t kept_buckets = buckets_.size();
   while (true) {
     std::vector<OldPiece> pieces = shard_.tree().OldBuckets(bound, first, last, batch);
-    TF_ASSIGN(Buckets buckets, ReadBuckets(PointersTo(std::span(pieces))));
+    TF_ASSIGN(Buckets buckets, ReadBuckets(PointersTo(std::span(pieces)), Values::kKeepSmall));
     TF_ASSIGN(const bool more, visit(buckets));
     bytes_.resize(kept_bytes);
     buckets_.resize(kept_buckets);

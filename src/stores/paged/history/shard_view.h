@@ -70,6 +70,7 @@ class ShardView {
     std::vector<Place> places;
     std::vector<Entry> entries;
     std::vector<std::size_t> starts;
+    const char* last_image = nullptr;  // The bytes of the last of them that came from the log.
 
     std::span<Entry> of(std::size_t index) {
       return std::span(entries).subspan(starts[index], starts[index + 1] - starts[index]);
@@ -100,8 +101,10 @@ class ShardView {
   // Makes those ascending keyless entries inline whose keys the base has. A key never changes, and
   // the base is read in runs, where the log would take a read for each.
   Status TakeKeysFromBase(std::span<Entry> entries);
+  enum class Values : std::uint8_t { kKeepSmall, kHashOnly };
+  Status RewindKeeping(std::span<Entry* const> entries, Values values);
   void Adopt(Entry& entry, std::string_view key, std::string_view value);
-  Result<Buckets> ReadBuckets(std::span<OldPiece* const> pieces);
+  Result<Buckets> ReadBuckets(std::span<OldPiece* const> pieces, Values values);
   Status ResolveTiers(std::span<OldPiece* const> pieces);
 
   Shard& shard_;

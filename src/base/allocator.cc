@@ -1,0 +1,56 @@
+#include "base/allocator.h"
+
+#include <fmt/format.h>
+#include <sys/types.h>
+#include <unistd.h>
+
+#include <cstddef>
+#include <fstream>
+
+// Null unless the program uses jemalloc.
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, std::size_t*, void*, std::size_t);
+
+namespace tallyfold {
+namespace {
+
+constexpr const char* kPurgeAllArenas = "arena.4096.purge";
+
+template <typename T>
+T Setting(const char* name) {
+  T value{};
+  std::size_t size = sizeof(value);
+  mallctl(name, &value, &size, nullptr, 0);
+  return value;
+}
+
+// The arena for very large allocations, which comes after these, keeps no freed pages anyway.
+void KeepFreedPagesFor(ssize_t milliseconds) {
+  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &milliseconds, sizeof(milliseconds));
+  for (unsigned arena = 0; arena < Setting<unsigned>("opt.narenas"); ++arena) {
+    mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &milliseconds,
+            sizeof(milliseconds));
+  }
+}
+
+}  // namespace
+
+std::uint64_t ResidentBytes() {
+  std::uint64_t total_pages = 0;
+  std::uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * static_cast<std::uint64_t>(getpagesize());
+}
+
+void PurgeFreedPages() {
+  if (mallctl != nullptr) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+}
+
+EagerPurging::EagerPurging() {
+  if (mallctl != nullptr) KeepFreedPagesFor(0);
+}
+
+EagerPurging::~EagerPurging() {
+  if (mallctl != nullptr) KeepFreedPagesFor(Setting<ssize_t>("opt.dirty_decay_ms"));
+}
+
+}  // namespace tallyfold
