@@ -10,9 +10,11 @@ import pytest
 import tomllib
 from control_group import memory_group
 from harness import INVALID, block_lines, open_account, tallyfold
+from known_issues import known_issue, promised
 from tallyfold.v1 import ledger_pb2 as pb
 from test_access import edit
 from test_readers import MIB, Connection, insist
+from test_senders import Bottleneck
 
 BOUND = 512 * MIB
 
@@ -125,6 +127,26 @@ def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_clus
     with ThreadPoolExecutor(4) as threads:
         assert sorted(threads.map(send, range(4))) == [1, 2, 3, 4]
     check()
+
+
+@known_issue("Dear blocks that arrive while another commits pass the bound on memory")
+def test_dear_blocks_that_arrive_during_a_slow_commit_stay_within_the_bound(make_cluster, cleanup):
+    cluster = make_cluster("--memory", BOUND, "--allow-faults")
+    entry = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][1]
+    slow, other = Connection(cluster), Connection(cluster, entry=entry)
+    block = largest_values("v")
+
+    # A submission of its own is on its way in, and one of its stores is slow.
+    link = Bottleneck(slow, allowed=63 * MIB)
+    cleanup.callback(link.released.set)
+    own = link.stall(pb.SubmitRequest(transactions=block))
+    cleanup.callback(own.cancel)
+    cluster.fault("v0", "hold op=write path=/data/write")
+    for _ in range(12):
+        insist(lambda: other.call("Submit", transactions=block, as_block=True))
+        peak = slow.call("GetStatus").process.peak_resident_bytes
+        with promised():
+            assert peak <= BOUND
 
 
 def test_a_node_catches_up_on_the_dearest_blocks_within_the_bound(make_cluster, confine):
