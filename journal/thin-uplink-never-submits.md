@@ -10,7 +10,7 @@ commands, and never grew in the Python client.
 **Fix.** After two attempts in a row run out of time, one goes at a time, and its time doubles up to the
 timeout. `settle()` starts from what the earlier attempts showed.
 
-That alone failed one run in two for the commands: copies that were given up went on filling the link. So a
+That alone failed now and then in both clients: copies that were given up went on filling the link. So a
 request of 1 MiB or more gets one second copy at most, and none once an attempt is lost.
 
 **Test.** `test_copies_of_a_request_stop_crowding_one_link` in `tests/e2e/test_client_refusals.py`.

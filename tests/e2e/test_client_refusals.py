@@ -23,6 +23,7 @@ from tallyfold import (
     Transfer,
     UnavailableError,
     Versioned,
+    Write,
 )
 from tallyfold.v1 import ledger_pb2 as pb
 from test_readers import Connection
@@ -339,3 +340,28 @@ def test_copies_of_a_request_stop_crowding_one_link(view, sender):
         with view.client(timeout_seconds=60, attempt_seconds=3) as client:
             assert client.transfer("alice", "carol", 1).ok
     assert view.cluster.balance("carol") == 1
+
+
+@pytest.mark.parametrize("sender", ["command", "python"])
+def test_a_large_request_goes_alone_once_an_attempt_is_lost(view, sender):
+    calls, on_link, company = itertools.count(), set(), []
+
+    def lose_the_first_then_be_slow(method, is_wanted):
+        if method != "Submit":
+            return
+        if next(calls) == 0:
+            raise ConnectionError("lost")
+        company.extend(on_link)
+        on_link.add(me := object())
+        time.sleep(2)  # Late, and well within an attempt's time.
+        on_link.remove(me)
+
+    for relay in view.relays:
+        relay.delay = lose_the_first_then_be_slow
+    if sender == "command":
+        put = {"write": {"puts": [{"key": "k", "value": "AAAA" * 2**19}]}}
+        view.run("submit", "-", "--timeout", "180s", input=block_lines([[put]]))
+    else:
+        with view.client(timeout_seconds=180, attempt_seconds=60) as client:
+            assert client.submit([Write({"k": bytes(3 * 2**19)})])[0].ok
+    assert not company

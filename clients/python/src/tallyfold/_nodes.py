@@ -48,6 +48,9 @@ _FIRST_LATENESS_SECONDS = 0.5
 _MOST_ATTEMPTS_AT_ONCE = 4
 # After this many attempts in a row have run out of time, they may be crowding one thin link.
 _SILENCES_OF_A_CROWD = 2
+# A copy of a request of this much work, about 1 MiB, fills such a link long after it is given up.
+# So it gets one second copy at most, and none once an attempt is lost.
+_LARGE_WORK_SECONDS = 0.3
 
 
 class SilenceError(errors.UnavailableError):
@@ -354,7 +357,10 @@ class Nodes:
                 raise errors.UnavailableError("the client is closed")
             if now >= deadline and not attempts.began:
                 raise failures.give_up(self._timeout_seconds)
-            most = 1 if tries.silences >= _SILENCES_OF_A_CROWD else _MOST_ATTEMPTS_AT_ONCE
+            if work_seconds >= _LARGE_WORK_SECONDS:
+                most = 1 if tries.attempts > len(attempts.began) else 2
+            else:
+                most = 1 if tries.silences >= _SILENCES_OF_A_CROWD else _MOST_ATTEMPTS_AT_ONCE
             if now >= deadline or len(attempts.began) >= most:
                 start_at = math.inf
             elif now >= start_at and to_ask:
