@@ -58,6 +58,23 @@ Result<std::vector<Folder>> ListFolders(const EngineOptions& options, Disk& disk
   return folders;
 }
 
+// The directory's archive as a folder of it, if that holds an engine's files. A link of that name
+// may otherwise lead to anything of the operator's.
+Result<std::optional<Folder>> ArchiveFolderOf(const EngineOptions& options, Disk& disk) {
+  const EngineOptions archive = ArchiveOptions(options);
+  TF_ASSIGN(const std::optional<PathFacts> facts, FactsOf(disk, archive.directory));
+  if (!facts || !disk.List(archive.directory).ok()) return std::nullopt;
+  TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
+  if (markers.empty()) {
+    TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
+    if (stores.empty()) return std::nullopt;
+  }
+  return Folder{.store = std::string(*PathBelow(options.directory, archive.directory)),
+                .path = archive.directory,
+                .facts = *facts,
+                .placed = facts->is_mount_point || facts->kind == PathFacts::Kind::kLink};
+}
+
 // A file that is damaged says no more than one that is missing, and is written again.
 Result<std::optional<Owner>> ReadOwner(Disk& disk, const Folder& folder) {
   const Result<std::string> bytes = ReadCheckedFile(disk, folder.owner_path());
@@ -122,12 +139,30 @@ Status CheckOwner(const EngineOptions& options, Disk& disk,
     return {};
   }
   TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options, disk));
-  if (std::ranges::find(held, folder.store) == held.end()) return {};
+  const bool is_store = std::ranges::count(StoreNames(), folder.store) > 0;
+  if (is_store && std::ranges::count(held, folder.store) == 0) return {};
   return Error(Code::kLocked,
                "{} holds data of {}, and nothing shows that it is that of {}. Give the {} store "
                "another place, or empty that folder if no node needs it",
                folder.path, owner ? "the data directory " + owner->directory : "some node",
                options.directory, folder.store);
+}
+
+// A discard or a prune deletes the archive too, wherever it or its stores lie.
+Status CheckArchiveOwners(const EngineOptions& options, Disk& disk,
+                          const std::optional<OverallMarker>& found) {
+  const auto check = [&](const EngineOptions& holder, const Folder& folder) -> Status {
+    if (!folder.placed) return {};
+    TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
+    return owner ? CheckOwner(holder, disk, found, folder, owner) : Status();
+  };
+  TF_ASSIGN(const std::optional<Folder> archive, ArchiveFolderOf(options, disk));
+  if (!archive) return {};
+  TF_TRY(check(options, *archive));
+  const EngineOptions inner = ArchiveOptions(options);
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(inner, disk));
+  for (const Folder& folder : folders) TF_TRY(check(inner, folder));
+  return CheckArchiveOwners(inner, disk, found);
 }
 
 Status Sign(const EngineOptions& options, Disk& disk, const Folder& folder) {
@@ -142,6 +177,22 @@ Status Sign(const EngineOptions& options, Disk& disk, const Folder& folder) {
   return written == owner ? Status() : WriteOwner(disk, folder, owner);
 }
 
+// An archive never stops its engine, so one that cannot be signed now is signed at the next start.
+void SignArchives(const EngineOptions& options, Disk& disk) {
+  const Result<std::optional<Folder>> archive = ArchiveFolderOf(options, disk);
+  if (!archive.ok() || !*archive) return;
+  const auto sign = [&](const EngineOptions& holder, Folder folder) {
+    folder.was_mounted = folder.facts.is_mount_point;  // It needs no note.
+    if (folder.placed) std::ignore = Sign(holder, disk, folder);
+  };
+  sign(options, **archive);
+  const EngineOptions inner = ArchiveOptions(options);
+  if (const Result<std::vector<Folder>> folders = ListFolders(inner, disk); folders.ok()) {
+    for (const Folder& folder : *folders) sign(inner, folder);
+  }
+  SignArchives(inner, disk);
+}
+
 }  // namespace
 
 Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
@@ -152,7 +203,9 @@ Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
     TF_TRY(CheckMounted(folder, owner));
     if (folder.placed) TF_TRY(CheckOwner(options, disk, found, folder, owner));
   }
-  return {};
+  // An archive that cannot be read is the engine's to report.
+  Status archives = CheckArchiveOwners(options, disk, found);
+  return archives.code() == Code::kLocked ? archives : Status();
 }
 
 bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std::string& store,
@@ -191,6 +244,10 @@ Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, Folder
     const Status status = Sign(options, disk, folder);
     if (status.code() != Code::kDiskFull) TF_TRY(status);
   }
+  // An archive that is built while its engine runs is signed by its own recovery, as it is
+  // attached.
+  const EngineOptions outer{.directory = ParentOf(options.directory)};
+  SignArchives(ArchiveOptions(outer).directory == options.directory ? outer : options, disk);
   return {};
 }
 

@@ -4,7 +4,7 @@
 //
 // A folder is *placed* if it is configured to be elsewhere, or is a link or a mount point. The data
 // directory's lock does not cover it, two directories may name it, and its volume may be away. So
-// a writer locks it too, and leaves two signs:
+// a writer locks it too, and leaves two signs. An archive that is placed gets the first:
 //
 //   FOLDER/owner         the path of the data directory that uses it
 //   DIR/STORE.mounted    empty, and there if a volume was mounted on the folder itself

@@ -3,7 +3,8 @@
 import re
 import shutil
 
-from harness import DENIED, LOCKED, MISMATCH, open_account, tallyfold, wait_for
+import pytest
+from harness import DENIED, LOCKED, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
 
 
 def pay(cluster, name, count):
@@ -82,6 +83,31 @@ def test_an_archive_that_has_lost_its_markers_is_still_at_stake(make_cluster, tm
     assert "versions 1 to 99" in cluster.run(*restore, code=DENIED).stderr
 
 
+@pytest.mark.parametrize("linked", ["before it is built", "afterwards", "only one store"])
+def test_a_drill_on_a_copy_spares_the_originals_linked_archive(make_cluster, tmp_path, linked):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "account", 100)
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    data, cold = cluster.directory / "f0/data", tmp_path / "cold"
+    if linked == "before it is built":
+        cold.mkdir()
+        (data / "archive").symlink_to(cold)
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
+    cluster.down()
+    if linked != "before it is built":
+        moved = data / ("archive" if linked == "afterwards" else "archive/events")
+        moved.rename(cold)
+        moved.symlink_to(cold)
+        cluster.up()
+        cluster.down()
+
+    shutil.copytree(data, tmp_path / "drill", symlinks=True)
+    restore = ("restore", "--from", tmp_path / "backups", "--yes", "--last-copy")
+    tallyfold(*restore, "--data", tmp_path / "drill", code=LOCKED)
+    assert "versions 0 to 100" in tallyfold("verify", "--data", data).stdout
+
+
 def test_a_copy_is_verified_by_its_own_stores_alone(make_cluster, tmp_path):
     cluster = make_cluster(validators=1)
     pay(cluster, "account", 2)
@@ -94,6 +120,12 @@ def test_a_copy_is_verified_by_its_own_stores_alone(make_cluster, tmp_path):
     config.write_text(config.read_text().replace("[storage.paths]", placed))
     cluster.up()
     cluster.down()
+
+    # Without the configuration a restore cannot reach that store, and must leave all as it was.
+    tallyfold("backup", "create", "--data", data, "--to", tmp_path / "backups")
+    restore = ("restore", "--from", tmp_path / "backups", "--data", data, "--yes", "--last-copy")
+    tallyfold(*restore, code=NOT_FOUND)
+    tallyfold("verify", "--data", data)
 
     shutil.copytree(data, copy)
     assert str(volume / "events") in tallyfold("verify", "--data", copy, code=LOCKED).stderr

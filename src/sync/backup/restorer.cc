@@ -85,10 +85,12 @@ class Restorer {
       if (!disk_.List(volume).ok()) continue;
       TF_ASSIGN(locks_.emplace_back(), disk_.Watch(volume));
     }
-    // MakeWay reports a marker that cannot be read, and a folder that is missing.
+    // MakeWay reports a marker that cannot be read.
     const Result<MarkerFiles> marker = MarkerFiles::Read(disk_, directory_);
-    TF_ASSIGN(placed_locks_, HoldPlacedFolders(engine_options_, disk_,
-                                               marker.ok() ? marker->found() : std::nullopt));
+    const std::optional<OverallMarker> found = marker.ok() ? marker->found() : std::nullopt;
+    // The discard would refuse a missing folder too, but only after the record has hidden the data.
+    TF_TRY(CheckStoreFolders(engine_options_, disk_, found));
+    TF_ASSIGN(placed_locks_, HoldPlacedFolders(engine_options_, disk_, found));
     return WatchStoreFolders();
   }
 
