@@ -11,7 +11,10 @@ commands, and never grew in the Python client.
 timeout. `settle()` starts from what the earlier attempts showed.
 
 That alone failed now and then in both clients: copies that were given up went on filling the link. So a
-request of 1 MiB or more gets one second copy at most, and none once an attempt is lost.
+request of 1 MiB or more gets one second copy at most, and none once an attempt is lost. So does the read that proves it.
+
+A node ends a reply that is taken slowly when another reader needs its memory. Two clients on thin links can
+thus make each other start again, which costs them time.
 
 **Test.** `test_copies_of_a_request_stop_crowding_one_link` in `tests/e2e/test_client_refusals.py`.
 

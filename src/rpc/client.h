@@ -81,7 +81,7 @@ class Client {
                return (Stub(channel).*method)(&context, request, &replies[node].emplace());
              },
          .check = [&](std::size_t node) { return check ? check(*replies[node]) : Status(); },
-         .bytes = request.ByteSizeLong(),
+         .bytes = request.ByteSizeLong() + expected_reply_bytes_,
          .hedge = may_hedge && options_.hedge});
     if (!verdict.status.ok()) return {verdict.status, verdict.in_doubt};
     return {*std::move(replies[current_]), verdict.in_doubt};
@@ -90,6 +90,8 @@ class Client {
   // The node that gave the last reply, or whose reply is being checked. It is asked first.
   std::size_t current() const { return current_; }
   void MoveTo(std::size_t node);
+  // A large reply takes as long as a large request, and its copies crowd a link as much.
+  void ExpectRepliesOf(std::size_t bytes) { expected_reply_bytes_ = bytes; }
   // Attempts beyond each request's first.
   std::uint64_t retries() const { return retries_; }
 
@@ -116,6 +118,7 @@ class Client {
   // client that is late because its machine is busy must not make one for each second attempt.
   std::map<std::size_t, Channel> channels_;
   std::optional<Duration> usual_;  // How long answers take, smoothed.
+  std::size_t expected_reply_bytes_ = 0;
   std::uint64_t retries_ = 0;
 };
 

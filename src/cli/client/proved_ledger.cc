@@ -151,7 +151,7 @@ Result<bool> ProvedLedger::Writes(Version version, const v1::Key& key) {
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
                                      const v1::SubmitReply& reply, std::size_t node) {
-  leaves_.MoveTo(node);
+  TurnTo(node, transactions);
   const std::size_t count = transactions.size();
   const Version version{reply.version()};
   const bool in_place =
@@ -167,7 +167,7 @@ Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after
 
 Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumbers& used,
                                         const v1::SubmitReply& reply, std::size_t node) {
-  leaves_.MoveTo(node);
+  TurnTo(node, transactions);
   TF_TRY(CheckRecords(transactions, /*as_block=*/false, reply));
   UsedNumbers shown;
   Version newest = acknowledged_;
@@ -183,6 +183,12 @@ Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumber
   for (const auto& [client, last] : shown) used[client] = last;
   acknowledged_ = newest;
   return {};
+}
+
+void ProvedLedger::TurnTo(std::size_t node, const ByteList& transactions) {
+  leaves_.MoveTo(node);
+  // A leaf holds its transaction, and what that wrote.
+  leaves_.ExpectRepliesOf(2 * transactions.bytes().size());
 }
 
 Status ProvedLedger::CheckRecords(const ByteList& transactions, bool as_block,

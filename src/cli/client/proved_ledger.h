@@ -61,6 +61,8 @@ class ProvedLedger {
   Result<Recorded> InPage(std::size_t offset) const;
   Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
   Status ReadSequences(std::span<const std::string_view> clients, Sequences& sequences);
+  // Prepares to ask that node for the records of these transactions.
+  void TurnTo(std::size_t node, const ByteList& transactions);
   Status CheckRecords(const ByteList& transactions, bool as_block, const v1::SubmitReply& reply);
   Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
                        std::uint64_t used);
