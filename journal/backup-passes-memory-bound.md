@@ -11,6 +11,9 @@ a block's cost.
 **Fix.** Checked files are written and read back through a buffer of 1 MiB, and the records are dropped before the
 chunks are fetched. A restore exits as `invalid` at a block that it cannot hold, and can be resumed with more memory.
 
+`backup create` also gives freed pages back at once, at some cost in time that was not measured. That case now takes
+183 MiB.
+
 **What is left.** A version's records arrive as one message, whose size is not known beforehand. So a backup with much
 less memory than the nodes need can still pass its bound. Refusing every bound below the network's would stop jobs that
 work, on ledgers whose blocks are small.

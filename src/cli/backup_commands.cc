@@ -6,6 +6,7 @@
 #include <random>
 #include <utility>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/client/export_call.h"
@@ -297,6 +298,9 @@ class BackupCommand {
   }
 
   Status CreateFrom(Sources sources, const CreateOptions& options) {
+    // A large reply is copied several times in a moment, and each copy that is freed must go at
+    // once.
+    const EagerPurging purging;
     TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
     EndBar();
     PrintLine(arguments_.json ? FormatJson(ToJson(backup)) : Describe(backup));
