@@ -68,8 +68,7 @@ std::unique_ptr<RepairSource> NewArchiveSource(const Site& archive_site, RepairS
   return std::make_unique<ArchiveSource>(archive_site, peers);
 }
 
-Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
-                                              const Header& floor_header) {
+Result<OverallMarker> ReadArchiveMarker(const Site& archive_site, const Header& floor_header) {
   TF_ASSIGN(const MarkerFiles files,
             MarkerFiles::Read(archive_site.disk, archive_site.options.directory));
   const std::optional<OverallMarker>& marker = files.found();
@@ -77,7 +76,13 @@ Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
     return Error(Code::kMismatch, "the archive does not end with the header of version {}",
                  Number(floor_header.version));
   }
-  TF_ASSIGN(Survey opened, OpenCommitted(archive_site, *marker));
+  return *marker;
+}
+
+Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
+                                              const Header& floor_header) {
+  TF_ASSIGN(const OverallMarker marker, ReadArchiveMarker(archive_site, floor_header));
+  TF_ASSIGN(Survey opened, OpenCommitted(archive_site, marker));
   return std::shared_ptr<StoreSet>(std::move(opened.stores));
 }
 
@@ -88,9 +93,22 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
   return recovered.damage;
 }
 
-bool ArchiveHoldsData(const Site& archive_site) {
-  const auto stores = ListStoresWithData(archive_site.options, archive_site.disk);
-  return !stores.ok() || !stores->empty();
+Status MarkOlderArchive(const Site& archive_site, ArchiveState state) {
+  const std::string& directory = archive_site.options.directory;
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(archive_site.disk, directory));
+  if (!files.found()) return Error(Code::kCorrupt, "{} has lost its overall marker", directory);
+  OverallMarker marker = *files.found();
+  marker.archive = state;
+  return files.Write(marker);
+}
+
+bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk) {
+  for (;; archive_options = ArchiveOptions(archive_options)) {
+    const auto stores = ListStoresWithData(archive_options, disk);
+    if (!stores.ok() || !stores->empty()) return true;
+    const Status listed = disk.List(archive_options.directory).status();
+    if (!listed.ok()) return listed.code() != Code::kNotFound && listed.code() != Code::kInvalid;
+  }
 }
 
 bool ArchiveMayBeAway(const Site& archive_site) {

@@ -2,7 +2,11 @@
 
 // The archive is a second engine, in a folder of the first, that holds the history below a
 // restored engine's floor. Someone else builds it with the ordinary commit code. Once its last
-// header is the floor's, one write of the overall marker attaches it, and it never changes again.
+// header is the floor's, one write of the overall marker attaches it, and its versions never change
+// again.
+//
+// An archive that does not reach version 0 may later be given an archive of its own in the same
+// way. So history is extended downwards without deleting or rewriting any.
 
 #include <memory>
 
@@ -10,7 +14,9 @@
 
 namespace tallyfold {
 
-// Opens the archive for reading. kMismatch unless it ends with `floor_header`.
+// The archive's marker. kMismatch unless it ends with `floor_header`.
+Result<OverallMarker> ReadArchiveMarker(const Site& archive_site, const Header& floor_header);
+// Opens such an archive for reading.
 Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site, const Header& floor_header);
 
 // Recovers the archive, which must not be open, and closes it again.
@@ -21,8 +27,14 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request);
 // open.
 std::unique_ptr<RepairSource> NewArchiveSource(const Site& archive_site, RepairSource* peers);
 
-// False only if none of its stores has a file.
-bool ArchiveHoldsData(const Site& archive_site);
+// Durably says in an archive's marker whether it has an archive of its own.
+Status MarkOlderArchive(const Site& archive_site, ArchiveState state);
+
+// False only if none of its stores has a file, nor those of any archive within it.
+bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk);
+inline bool ArchiveHoldsData(const Site& archive_site) {
+  return ArchiveHoldsData(archive_site.options, archive_site.disk);
+}
 
 // Whether its name is there with nothing behind it, like a link or a mount point with no volume.
 bool ArchiveMayBeAway(const Site& archive_site);

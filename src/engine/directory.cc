@@ -62,29 +62,43 @@ Result<Inspection> Inspect(const Visit& visit) {
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
   inspection.floor = inspection.floor_on_disk = marker.floor;
-  if (marker.archive == ArchiveState::kAttached) {
-    const Result<MarkerFiles> archive =
-        MarkerFiles::Read(visit.site->disk, ArchiveOptions(visit.site->options).directory);
-    if (archive.ok() && archive->found()) {
-      inspection.floor = inspection.floor_on_disk = archive->found()->floor;
-    } else if (ArchiveHoldsData(*visit.site->Archive())) {
-      inspection.floor_on_disk = Version{0};
+  for (EngineOptions level = visit.site->options; marker.archive == ArchiveState::kAttached;) {
+    level = ArchiveOptions(level);
+    const Result<MarkerFiles> archive = MarkerFiles::Read(visit.site->disk, level.directory);
+    if (!archive.ok() || !archive->found()) {
+      if (ArchiveHoldsData(level, visit.site->disk)) inspection.floor_on_disk = Version{0};
+      break;
     }
+    inspection.floor = inspection.floor_on_disk = archive->found()->floor;
+    if (archive->found()->archive != ArchiveState::kAttached) break;
   }
   return inspection;
 }
 
-// Returns the number of transactions.
-Result<std::uint64_t> VerifyStores(StoreSet& stores) {
-  const OverallMarker& marker = stores.opened_at();
+struct VerifiedStores {
+  std::uint64_t transactions = 0;
+  OverallMarker marker;
+  std::optional<VersionSummary> seam;  // Of the floor, if an archive ends there.
+};
+
+Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marker) {
   const Header& header = marker.committed.header;
-  TF_ASSIGN(const std::uint64_t transactions, VerifyLedger(stores.ledger(), marker.floor, header));
-  TF_ASSIGN(const Hash root, stores.state().Verify(header.version));
+  TF_ASSIGN(const Survey survey, SurveyStores(site, marker, Access::kReadOnly));
+  TF_TRY(survey.plan.damage);
+  Ledger& ledger = survey.stores->ledger();
+  TF_TRY(ledger.Resume(header).status());
+  VerifiedStores verified{.marker = marker};
+  // The state goes first, since a running node soon replaces its files.
+  TF_ASSIGN(const Hash root, survey.stores->state().VerifyUnresumed(marker.floor, header.version));
+  TF_ASSIGN(verified.transactions, VerifyLedger(ledger, marker.floor, header));
   if (root != header.state_root) {
     return Error(Code::kCorrupt, "the state's values give root {}, and the overall marker has {}",
                  ToHex(root), ToHex(header.state_root));
   }
-  return transactions;
+  if (marker.archive == ArchiveState::kAttached) {
+    TF_ASSIGN(verified.seam, ledger.Summary(marker.floor));
+  }
+  return verified;
 }
 
 Result<Verification> Verify(const Visit& visit) {
@@ -96,18 +110,20 @@ Result<Verification> Verify(const Visit& visit) {
   Verification verification{.committed = marker.committed,
                             .floor = marker.floor,
                             .marker_copy_lost = visit.marker_copy_lost};
-  TF_ASSIGN(Survey opened, OpenCommitted(*visit.site, marker));
-  TF_ASSIGN(verification.transactions, VerifyStores(*opened.stores));
+  TF_ASSIGN(VerifiedStores verified, VerifyStores(*visit.site, marker));
+  verification.transactions = verified.transactions;
 
-  if (marker.archive == ArchiveState::kAttached) {
-    TF_ASSIGN(const VersionSummary seam, opened.stores->ledger().Summary(marker.floor));
-    opened.stores.reset();
-    const std::unique_ptr<Site> archive_site = visit.site->Archive();
-    const Result<std::shared_ptr<StoreSet>> archive = OpenArchive(*archive_site, seam.header);
-    const Result<std::uint64_t> older = archive.ok() ? VerifyStores(**archive) : archive.status();
+  std::vector<std::unique_ptr<Site>> sites;  // Each reads through the one before it.
+  for (std::unique_ptr<Site> site = visit.site->Archive(); verified.seam;) {
+    const VersionSummary seam = *verified.seam;
+    const Result<OverallMarker> archived = ReadArchiveMarker(*site, seam.header);
+    Result<VerifiedStores> older =
+        archived.ok() ? VerifyStores(*site, *archived) : archived.status();
     TF_TRY(older.status().During("in the archive"));
-    verification.transactions += *older - seam.transaction_count;
-    verification.floor = (*archive)->opened_at().floor;
+    verified = *std::move(older);
+    verification.transactions += verified.transactions - seam.transaction_count;
+    verification.floor = verified.marker.floor;
+    sites.push_back(std::exchange(site, site->Archive()));
   }
   verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
   return verification;

@@ -67,7 +67,7 @@ Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
   TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
   if (!markers.empty()) return true;
   TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
-  return !stores.empty();
+  return stores.empty() ? HasArchiveFiles(archive, disk) : true;
 }
 
 }  // namespace
@@ -137,9 +137,11 @@ Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk) {
 
 Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, Disk& disk) {
   std::vector<std::string> paths;
-  TF_TRY(AppendPaths(options, disk, paths));
-  TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
-  if (archived) TF_TRY(AppendPaths(ArchiveOptions(options), disk, paths));
+  for (EngineOptions level = options;; level = ArchiveOptions(level)) {
+    TF_TRY(AppendPaths(level, disk, paths));
+    TF_ASSIGN(const bool archived, HasArchiveFiles(level, disk));
+    if (!archived) break;
+  }
   return paths;
 }
 
@@ -177,6 +179,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledge
   TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
   if (files.found() && files.found()->identity.ledger != ledger) return {};
 
+  TF_TRY(RemoveArchive(archive, disk, ledger));
   TF_TRY(RemoveStoreFiles(archive, disk));
   for (const std::string& name : StoreNames()) {
     TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));

@@ -17,6 +17,15 @@ Status Pruned(Version version, Version floor) {
 
 }  // namespace
 
+StoreSet& View::StoresAt(Version version) const {
+  StoreSet* found = stores;
+  if (!HasArchive()) return *found;
+  for (const std::shared_ptr<StoreSet>& archive : archives->open) {
+    if (version <= archive->opened_at().version()) found = archive.get();
+  }
+  return *found;
+}
+
 Gate::Gate(Runtime& runtime) : runtime_(runtime), changed_(runtime.NewCondition()) {
   view_.marker = std::make_shared<const OverallMarker>();
 }
@@ -124,14 +133,16 @@ Gate::Summary Gate::Summarize() const {
   if (summary.committed) summary.floor = view_.floor();
   summary.archive_unopened = view_.LacksArchive();
   if (view_.HasArchive()) {
-    for (const Store* store : view_.archive->stores()) summary.archive_bytes += store->disk_bytes();
+    for (const std::shared_ptr<StoreSet>& archive : view_.archives->open) {
+      for (const Store* store : archive->stores()) summary.archive_bytes += store->disk_bytes();
+    }
   }
   return summary;
 }
 
-std::shared_ptr<StoreSet> Gate::archive() const {
+Archives Gate::archives() const {
   const std::lock_guard lock(mutex_);
-  return view_.archive;
+  return view_.archives ? *view_.archives : Archives{};
 }
 
 void Gate::Publish(OverallMarker marker) {
@@ -141,9 +152,11 @@ void Gate::Publish(OverallMarker marker) {
   view_.marker.swap(shared);
 }
 
-void Gate::SetArchive(std::shared_ptr<StoreSet> archive) {
+void Gate::SetArchives(Archives archives) {
+  std::shared_ptr<const Archives> shared;
+  if (!archives.open.empty()) shared = std::make_shared<const Archives>(std::move(archives));
   const std::lock_guard lock(mutex_);
-  view_.archive.swap(archive);
+  view_.archives.swap(shared);
 }
 
 void Gate::Close() {

@@ -10,27 +10,43 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "engine/store_set.h"
 
 namespace tallyfold {
 
+// The archives that are open, the newest first. Each ends with the floor of the one before it.
+struct Archives {
+  std::vector<std::shared_ptr<StoreSet>> open;
+  bool lacks_older = false;  // The last of them has an archive of its own, which is not open.
+};
+
 // What readers may see at one moment.
 struct View {
   std::shared_ptr<const OverallMarker> marker;
   StoreSet* stores = nullptr;
-  std::shared_ptr<StoreSet> archive;
+  std::shared_ptr<const Archives> archives;  // Null if none is open.
   // Counts the times that every version was discarded, after which a number may be used again.
   std::uint64_t history = 0;
 
   // The rest need a live marker.
 
-  bool HasArchive() const { return archive && marker->archive == ArchiveState::kAttached; }
-  bool LacksArchive() const { return !archive && marker->archive == ArchiveState::kAttached; }
-  Version floor() const { return HasArchive() ? archive->opened_at().floor : marker->floor; }
-  // The archive ends with the main stores' floor, and unlike them always has its records.
-  StoreSet& StoresAt(Version version) const {
-    return HasArchive() && version <= marker->floor ? *archive : *stores;
+  bool HasArchive() const { return archives && marker->archive == ArchiveState::kAttached; }
+  bool LacksArchive() const {
+    return marker->archive == ArchiveState::kAttached && (!archives || archives->lacks_older);
+  }
+  Version floor() const {
+    return HasArchive() ? archives->open.back()->opened_at().floor : marker->floor;
+  }
+  // An archive ends with the floor of the stores above it, and unlike them always has its records.
+  StoreSet& StoresAt(Version version) const;
+  // The lowest and the highest version of one of the sets that StoresAt gives.
+  Version FloorOf(const StoreSet& set) const {
+    return &set == stores ? marker->floor : set.opened_at().floor;
+  }
+  Version NewestOf(const StoreSet& set) const {
+    return &set == stores ? marker->version() : set.opened_at().version();
   }
 };
 
@@ -75,9 +91,9 @@ class Gate : public std::enable_shared_from_this<Gate> {
   Summary Summarize() const;
 
   // For the engine's own steps, which never run beside a Close.
-  std::shared_ptr<StoreSet> archive() const;
+  Archives archives() const;
   void Publish(OverallMarker marker);
-  void SetArchive(std::shared_ptr<StoreSet> archive);
+  void SetArchives(Archives archives);
   // Holds new readers back, and waits for the rest. The stores may then be destroyed.
   void Close();
   // Each of these ends the wait.

@@ -11,7 +11,6 @@ namespace tallyfold {
 
 Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
     : site_(std::move(site)),
-      archive_site_(site_->Archive()),
       access_(access),
       gate_(std::make_shared<Gate>(site_->runtime)),
       reserve_(*site_),
@@ -19,7 +18,7 @@ Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
 
 Lifecycle::~Lifecycle() {
   EndSession();
-  gate_->SetArchive(nullptr);
+  gate_->SetArchives({});
   gate_->Refuse(Error(Code::kNotReady, "the engine has been closed"));
 }
 
@@ -45,7 +44,7 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   report_ = std::move(survey.plan.report);
   report_.marker_copy_lost = marker_copy_lost;
   gate_->Publish(marker);
-  TF_TRY(ResumeArchive({}));
+  TF_TRY(ResumeArchives({}));
   gate_->Open(*session_->stores);
   return {};
 }
@@ -80,7 +79,7 @@ Status Lifecycle::Discard() {
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   const bool was_full = statistics().error.code() == Code::kDiskFull;
   EndSession();
-  if (request.repair || request.discard) gate_->SetArchive(nullptr);
+  if (request.repair || request.discard) gate_->SetArchives({});
 
   Status status = CheckSameDirectory();
   if (status.ok() && was_full) status = reserve_.ReleaseIfNeeded();
@@ -88,7 +87,9 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
   if (status.code() == Code::kDiskFull) {
     EndSession();
     status = reserve_.Release();
-    if (status.ok()) status = BeginSession(request);
+    RecoveryRequest last_try = request;
+    last_try.reserve_spent = true;
+    if (status.ok()) status = BeginSession(last_try);
   }
   if (status.ok()) return {};
 
@@ -123,7 +124,7 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   informed.last_durable = gate_->marker();
   std::unique_ptr<RepairSource> archive;
   if (request.repair && informed.last_durable->archive == ArchiveState::kAttached) {
-    archive = NewArchiveSource(*archive_site_, request.peers);
+    archive = NewArchiveSource(ArchiveSite(0), request.peers);
     informed.peers = archive.get();
   }
   TF_ASSIGN(Recovered recovered, Recover(*site_, informed));
@@ -151,54 +152,96 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
     session_ = std::move(session);
     failure_ = {};
   }
-  TF_TRY(ResumeArchive(request));
+  TF_TRY(ResumeArchives(request));
   TF_TRY(TakeReserve());
   gate_->Open(stores);
   if (phase() == Phase::kLive) StartUpkeep();
   return {};
 }
 
-// An archive that is lost costs only the old history, so it never stops the engine.
-Status Lifecycle::ResumeArchive(const RecoveryRequest& request) {
+const Site& Lifecycle::ArchiveSite(std::size_t depth) {
+  const std::lock_guard lock(mutex_);
+  while (archive_sites_.size() <= depth) {
+    archive_sites_.push_back((archive_sites_.empty() ? site_ : archive_sites_.back())->Archive());
+  }
+  return *archive_sites_[depth];
+}
+
+Status Lifecycle::ResumeArchives(const RecoveryRequest& request) {
   if (gate_->marker()->archive != ArchiveState::kAttached) {
-    gate_->SetArchive(nullptr);
-    archive_site_->damage.Clear();
+    gate_->SetArchives({});
+    const std::lock_guard lock(mutex_);
+    for (const std::unique_ptr<Site>& archive_site : archive_sites_) archive_site->damage.Clear();
     return {};
   }
-  if (gate_->archive() != nullptr) return {};
+  while (true) {
+    const std::size_t depth = gate_->archives().open.size();
+    if (depth > 0 && !gate_->archives().lacks_older) return {};
+    TF_TRY(ResumeNextArchive(request));
+    if (gate_->archives().open.size() == depth) return {};
+  }
+}
 
-  const bool repair = request.repair && !archive_site_->damage.known().empty();
-  if (ArchiveMayBeAway(*archive_site_)) {
+// An archive that is lost costs only the old history, so it never stops the engine.
+Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
+  const std::size_t depth = gate_->archives().open.size();
+  const Site& archive_site = ArchiveSite(depth);
+  const bool repair = request.repair && !archive_site.damage.known().empty();
+  if (ArchiveMayBeAway(archive_site)) {
     const Status away =
         Error(Code::kCorrupt, "{} holds no archive: mount its volume, or remove it if that is lost",
-              archive_site_->options.directory);
-    archive_site_->damage.AddState(away);
+              archive_site.options.directory);
+    archive_site.damage.AddState(away);
     return repair ? away : Status();
   }
-  Status status = repair ? RecoverArchive(*archive_site_, request) : Status();
-  if (repair && status.ok()) {
+  Status status;
+  if (repair) {
+    const std::unique_ptr<RepairSource> older =
+        NewArchiveSource(ArchiveSite(depth + 1), request.peers);
+    RecoveryRequest informed = request;
+    if (ArchiveHoldsData(ArchiveSite(depth + 1))) informed.peers = older.get();
+    status = RecoverArchive(archive_site, informed);
     const std::lock_guard lock(mutex_);
-    ++repairs_;
+    if (status.ok()) ++repairs_;
   }
   if (status.ok()) {
-    const Result<std::shared_ptr<StoreSet>> archive = OpenArchiveAtFloor();
-    if (archive.ok()) gate_->SetArchive(*archive);
-    status = archive.status();
+    const Result<Archives> archives = WithNextArchive();
+    if (archives.ok()) gate_->SetArchives(*archives);
+    status = archives.status();
   }
   if (!ArchiveIsLost(status)) return status;
   // Only an archive with nothing left in it is given up, to be fetched again (H1).
-  if (!repair || request.peers == nullptr || ArchiveHoldsData(*archive_site_)) {
-    if (archive_site_->damage.known().empty()) archive_site_->damage.AddState(status);
+  if (!repair || request.peers == nullptr || ArchiveHoldsData(archive_site)) {
+    if (archive_site.damage.known().empty()) archive_site.damage.AddState(status);
     return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
   }
-  archive_site_->damage.Clear();
-  return session_->committer->Amend(
-      [](OverallMarker& marker) { marker.archive = ArchiveState::kDropped; });
+  archive_site.damage.Clear();
+  return GiveUpNextArchive();
 }
 
-Result<std::shared_ptr<StoreSet>> Lifecycle::OpenArchiveAtFloor() {
-  TF_ASSIGN(const VersionSummary floor, session_->stores->ledger().Summary(gate_->marker()->floor));
-  return OpenArchive(*archive_site_, floor.header);
+Result<Archives> Lifecycle::WithNextArchive() {
+  Archives archives = gate_->archives();
+  const bool first = archives.open.empty();
+  StoreSet& above = first ? *session_->stores : *archives.open.back();
+  TF_ASSIGN(const VersionSummary floor,
+            above.ledger().Summary(first ? gate_->marker()->floor : above.opened_at().floor));
+  TF_ASSIGN(std::shared_ptr<StoreSet> next,
+            OpenArchive(ArchiveSite(archives.open.size()), floor.header));
+  archives.lacks_older = next->opened_at().archive == ArchiveState::kAttached;
+  archives.open.push_back(std::move(next));
+  return archives;
+}
+
+Status Lifecycle::GiveUpNextArchive() {
+  Archives archives = gate_->archives();
+  if (archives.open.empty()) {
+    return session_->committer->Amend(
+        [](OverallMarker& marker) { marker.archive = ArchiveState::kDropped; });
+  }
+  TF_TRY(MarkOlderArchive(ArchiveSite(archives.open.size() - 1), ArchiveState::kNone));
+  archives.lacks_older = false;
+  gate_->SetArchives(std::move(archives));
+  return {};
 }
 
 Status Lifecycle::AttachArchive() {
@@ -206,20 +249,23 @@ Status Lifecycle::AttachArchive() {
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
   // The pass keeps the floor's files from a prune, and the marker's write checks the floor again.
   TF_ASSIGN(const Gate::Pass pass, gate_->Enter());
-  if (pass->HasArchive()) return {};
-  TF_TRY(RecoverArchive(*archive_site_, {}));
-  TF_ASSIGN(const std::shared_ptr<StoreSet> archive, OpenArchiveAtFloor());
+  const std::size_t depth = pass->archives ? pass->archives->open.size() : 0;
+  const Site& archive_site = ArchiveSite(depth);
+  if (depth > 0 && (site_->options.retained_versions || !ArchiveHoldsData(archive_site))) return {};
+  TF_TRY(RecoverArchive(archive_site, {}));
+  TF_ASSIGN(const Archives archives, WithNextArchive());
+  if (depth > 0) TF_TRY(MarkOlderArchive(ArchiveSite(depth - 1), ArchiveState::kAttached));
   Status attached;
   TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
-    if (marker.floor != archive->opened_at().version() ||
+    if (marker.floor != archives.open.front()->opened_at().version() ||
         marker.archive == ArchiveState::kDropped) {
       attached = Error(Code::kMismatch, "pruning has moved the floor past the archive");
       return;
     }
     marker.archive = ArchiveState::kAttached;
-    gate_->SetArchive(archive);
+    gate_->SetArchives(archives);
   }));
-  if (attached.ok()) archive_site_->damage.Clear();
+  if (attached.ok()) archive_site.damage.Clear();
   return attached;
 }
 
@@ -283,10 +329,6 @@ EngineStatistics Lifecycle::statistics() const {
       .marker_writes = commit_counters_.marker_writes,
       .scrub = {.passes = scrub_counters_.passes, .checked_bytes = scrub_counters_.checked_bytes},
       .damage = site_->damage.known().List()};
-  for (Damage& damage : archive_site_->damage.known().List()) {
-    damage.store.insert(0, "archive/");
-    statistics.damage.push_back(std::move(damage));
-  }
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;
   statistics.floor = seen.floor;
@@ -294,6 +336,14 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.disk_bytes = seen.archive_bytes;
 
   const std::lock_guard lock(mutex_);
+  std::string folder;
+  for (const std::unique_ptr<Site>& archive_site : archive_sites_) {
+    folder += "archive/";
+    for (Damage& damage : archive_site->damage.known().List()) {
+      damage.store.insert(0, folder);
+      statistics.damage.push_back(std::move(damage));
+    }
+  }
   statistics.recoveries = recoveries_;
   statistics.repairs = repairs_;
   statistics.error = failure_;

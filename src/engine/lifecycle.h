@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "base/blocking_mutex.h"
 #include "engine/loader.h"
@@ -58,16 +59,20 @@ class Lifecycle {
   Status Restart(const RecoveryRequest& request);
   void EndSession();
   Status BeginSession(const RecoveryRequest& request);
-  Status ResumeArchive(const RecoveryRequest& request);
-  Result<std::shared_ptr<StoreSet>> OpenArchiveAtFloor();
+  Status ResumeArchives(const RecoveryRequest& request);
+  // These are of the archive that comes after those that are open.
+  Status ResumeNextArchive(const RecoveryRequest& request);
+  Result<Archives> WithNextArchive();
+  Status GiveUpNextArchive();
   Status CheckSameDirectory() const;
 
   // Any thread may call these.
+  const Site& ArchiveSite(std::size_t depth);
   Status TakeReserve();
   Status KeepReserve();
 
   const std::unique_ptr<Site> site_;
-  const std::unique_ptr<Site> archive_site_;
+  std::vector<std::unique_ptr<Site>> archive_sites_;  // By depth. It only grows, under mutex_.
   const Access access_;
   const std::shared_ptr<Gate> gate_;
   std::unique_ptr<DirectoryLock> directory_lock_;

@@ -209,6 +209,11 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
   return files;
 }
 
+bool MarkerFiles::FoundInBoth(const OverallMarker& marker) const {
+  return found_ && !copy_lost_ && second_copy_ == Condition::kCurrent &&
+         EncodeBody(*found_) == EncodeBody(marker);
+}
+
 Status MarkerFiles::Write(const OverallMarker& marker) {
   if (error_.ok() && found_ && files_[first_copy_] == nullptr) error_ = SettleDoubt();
   if (error_.ok()) error_ = WriteCopy(first_copy_, marker);

@@ -115,6 +115,9 @@ class MarkerFiles {
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
   bool copy_lost() const { return copy_lost_; }
+  // Whether Read found this marker in both copies. It is then durable, since no copy is written
+  // until the other has been synced.
+  bool FoundInBoth(const OverallMarker& marker) const;
 
   // Durable in both copies on return. After an error the outcome is unknown, and every later
   // write fails: only reading the files again settles it (C4).

@@ -89,7 +89,12 @@ class Recovery {
   Status RecoverLive() {
     TF_TRY(Plan());
     if (plan_.needs_peers && !request_.repair && !site_.options.await_repair) return plan_.damage;
-    TF_TRY(WriteMarker());
+    // A copy-on-write file system takes space even to overwrite the marker. Reads need not wait for
+    // that (C6), and the error that stays in the marker's files holds back every commit.
+    const Status written = WriteMarker();
+    const bool can_read = written.code() == Code::kDiskFull && request_.reserve_spent &&
+                          plan_.damage.ok() && result_.marker_files.FoundInBoth(marker());
+    if (!can_read) TF_TRY(written);
 
     // Damage that reads have met waits for a call to Repair, but a restart takes up a repair.
     const bool resumes_repair = site_.damage.known().empty() && !marker().repairs.empty();

@@ -56,20 +56,18 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     const Hash key_hash = Sha256(key);
-    StoreSet& stores = pass->StoresAt(version());
-    TF_ASSIGN(std::vector<Change> changes,
-              stores.Watch(stores.state().Changes(version(), key_hash, limit)));
-    const Version seam = pass->marker->floor;
-    StoreSet& older_stores = pass->StoresAt(seam);
-    if (&older_stores == &stores) return changes;
-
-    // A change at the main stores' floor only stands for the history that the archive has.
-    if (!changes.empty() && changes.back().version == seam) changes.pop_back();
-    if (changes.size() == limit) return changes;
-    TF_ASSIGN(std::vector<Change> older, older_stores.Watch(older_stores.state().Changes(
-                                             seam, key_hash, limit - changes.size())));
-    std::ranges::move(older, std::back_inserter(changes));
-    return changes;
+    std::vector<Change> changes;
+    for (Version newest = version();;) {
+      StoreSet& stores = pass->StoresAt(newest);
+      TF_ASSIGN(std::vector<Change> found,
+                stores.Watch(stores.state().Changes(newest, key_hash, limit - changes.size())));
+      std::ranges::move(found, std::back_inserter(changes));
+      newest = pass->FloorOf(stores);
+      if (&pass->StoresAt(newest) == &stores) return changes;
+      // A change at the floor of these stores only stands for the history that their archive has.
+      if (!changes.empty() && changes.back().version == newest) changes.pop_back();
+      if (changes.size() == limit) return changes;
+    }
   }
 
   Result<ReadingBytes> BytesToRead() const override {
@@ -103,9 +101,7 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes,
                                                     std::uint64_t most_bytes) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    const OverallMarker& marker = *pass->marker;
-    const bool archived = &pass->StoresAt(version()) != pass->stores;
-    last = std::clamp(last, version(), archived ? marker.floor : marker.version());
+    last = std::clamp(last, version(), pass->NewestOf(pass->StoresAt(version())));
     return LedgerIn(pass).RecordsOfRun(version(), last, limit_bytes, most_bytes);
   }
 

@@ -97,7 +97,8 @@ Time Upkeep::Watch() {
     Report("checking its files", status);
   }
   // The archive takes no commits, so trouble there need not stop any.
-  if (const std::shared_ptr<StoreSet> archive = gate_.archive()) {
+  const Archives archives = gate_.archives();
+  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
     const Status checked = archive->CheckFiles();
     if (checked.code() == Code::kIo) {
       archive->NoteDamage(Status(Code::kCorrupt, checked.message()).At(checked.location()));
@@ -177,7 +178,7 @@ Status Upkeep::KeepOpening() {
 Status Upkeep::DropFiles() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool archive_dropped = marker->archive == ArchiveState::kDropped;
-  if (archive_dropped) gate_.SetArchive(nullptr);
+  if (archive_dropped) gate_.SetArchives({});
   gate_.WaitForEarlierPasses();
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
@@ -213,12 +214,15 @@ void Upkeep::ChooseScrubStart() {
   stores_.state().StartScrubAt(static_cast<double>(offset) / static_cast<double>(left_bytes));
 }
 
-// A pass has four stages: the ledger stores and the state, and then the same of the archive.
+// A pass has two stages, the ledger stores and the state, and then the same two of each archive.
 Time Upkeep::Scrub() {
-  const std::shared_ptr<StoreSet> archive = gate_.archive();
+  const Archives archives = gate_.archives();
+  const std::size_t stages = 2 + 2 * std::max<std::size_t>(archives.open.size(), 1);
   const std::uint64_t budget_bytes =
       std::clamp<std::uint64_t>(site_.options.scrub_bytes_per_second / 4, 64 << 10, 4 << 20);
-  StoreSet* stores = scrub_stage_ < 2 ? &stores_ : archive.get();
+  const std::size_t depth = scrub_stage_ / 2;
+  StoreSet* stores = &stores_;
+  if (depth > 0) stores = depth <= archives.open.size() ? archives.open[depth - 1].get() : nullptr;
   Result<State::ScrubStep> step = State::ScrubStep{};
   if (stores != nullptr) {
     step = scrub_stage_ % 2 == 0 ? stores->ledger().Scrub(budget_bytes)
@@ -230,7 +234,7 @@ Time Upkeep::Scrub() {
 
   std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
   pass_bytes_ += charged_bytes;
-  if ((!step.ok() || step->pass_ended) && ++scrub_stage_ == 4) {
+  if ((!step.ok() || step->pass_ended) && ++scrub_stage_ >= stages) {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;

@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 
 // In takeover times. A rumour reaches a thousand members in about a third of this.
 constexpr int kRumourLife = 30;
+constexpr int kLongestWait = 3;
 constexpr std::size_t kMostRumours = 8192;
 
 Hash IdentityOf(const Genesis& genesis) {
@@ -59,6 +60,8 @@ void Census::OnInventory(NodeId from, const wire::Inventory& inventory) {
     const Time said = now - milliseconds(std::min(age_ms, life_ms)) - context_.timing.heartbeat;
     Update(rumours_, member, {said, holding});
   }
+  informed_ = informed_ || inventory.is_answer;
+  ListKeepers();
 }
 
 void Census::Drive(Time now) {
@@ -66,15 +69,28 @@ void Census::Drive(Time now) {
   swap_at_ = now + context_.timing.takeover;
   const Time oldest = now - kRumourLife * context_.timing.takeover;
   std::erase_if(rumours_, [&](const auto& rumour) { return rumour.second.time < oldest; });
-  context_.keepers.clear();
-  for (const auto& [member, rumour] : rumours_) {
-    if (rumour.holding.custody == Custody::kKeeps) context_.keepers.push_back(member);
-  }
+  ListKeepers();
   if (const std::optional<NodeId> validator = context_.RandomValidator()) {
     wire::Inventory question{.nonce = Nonce()};
     question.rumours.emplace();
     Send(*validator, std::move(question));
   }
+}
+
+void Census::ListKeepers() {
+  const Holding own = describe_().holding;
+  context_.keepers.clear();
+  for (const auto& [member, rumour] : rumours_) {
+    const Holding& theirs = rumour.holding;
+    if (theirs.custody == Custody::kKeeps ||
+        (own.versions && theirs.versions && theirs.versions->first < own.versions->first)) {
+      context_.keepers.push_back(member);
+    }
+  }
+}
+
+bool Census::IsInformed(Time now) const {
+  return informed_ || now >= began_ + kLongestWait * context_.timing.takeover;
 }
 
 std::vector<NodeId> Census::Members() const {

@@ -31,6 +31,8 @@ class Census {
   void Drive(Time now);
   void Ask(NodeId member) { Send(member, {.nonce = Nonce()}); }
 
+  // Whether a validator has told it what the others hold, or has had the time to.
+  bool IsInformed(Time now) const;
   // The other validators, and then the followers that it has heard of lately.
   std::vector<NodeId> Members() const;
   // What this node holds, and then what they were last said to.
@@ -56,6 +58,7 @@ class Census {
 
   // It encodes the time, so an answer says when its question was sent.
   std::uint64_t Nonce() const;
+  void ListKeepers();
   void Send(NodeId to, wire::Inventory inventory);
 
   Context& context_;
@@ -64,6 +67,7 @@ class Census {
   const Time began_;
   const std::uint64_t first_nonce_;
   Time swap_at_;
+  bool informed_ = false;
 
   std::map<NodeId, Origin> origins_;
   std::map<NodeId, Dated> answers_;

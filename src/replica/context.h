@@ -55,7 +55,8 @@ class Context {
     CommitPoint committed;
   };
   std::map<NodeId, Peer> peers;
-  std::vector<NodeId> keepers;  // Members that are said to keep all their history. See census.h.
+  // Members that are said to keep all their history, or to hold more than this one. See census.h.
+  std::vector<NodeId> keepers;
   ReplicaCounters counters;
   Origins origins{MemoryShare(128, 256 << 10, 16 << 20)};
   WorkerPool* workers = nullptr;  // The engine's, once it is open.

@@ -355,7 +355,7 @@ void Lifecycle::Do(const action::HaltAsDamaged& action) {
 
 // After it has caught up, and again whenever some member holds history that it lacks.
 void Lifecycle::Settle(Time now) {
-  if (now < settle_at_) return;
+  if (now < settle_at_ || !census_.IsInformed(now)) return;
   const bool first = settle_at_ == Time::min();
   settle_at_ = now + kSettleRest * context_.timing.takeover;
   const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {

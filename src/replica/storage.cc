@@ -8,7 +8,9 @@
 #include "replica/given_up.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
+#include "settlement/block_limit.h"
 #include "settlement/block_run.h"
+#include "settlement/execution.h"
 #include "sync/backfill.h"
 #include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
@@ -25,8 +27,10 @@ constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
 constexpr int kLockPatience = 5;
 
+constexpr int kMostRestDoublings = 8;
+
 constexpr std::string_view kNoSource =
-    "no peer held them when it filled in its history. If one does now, a resync fetches them";
+    "no member that answers holds them. It fetches them as soon as one does";
 
 EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping) {
   EngineOptions options = context.options.engine;
@@ -35,6 +39,24 @@ EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& s
   options.await_repair = true;
   options.should_stop = [&stopping] { return stopping.load(); };
   return options;
+}
+
+// A large block does not fit in an archive's share of the memory, so the main engine gives way to
+// it as it would to one of its own.
+Result<std::unique_ptr<Pin>> MakeRoomToReplay(Engine& engine, SyncSession& session,
+                                              std::span<const HistoryVersion> versions) {
+  std::uint64_t bytes = 0;
+  for (const HistoryVersion& version : versions) {
+    if (version.block == nullptr || !MayNeedRoom(*version.block)) continue;
+    bytes = std::max(bytes, CostOf(version.block->transactions).memory_bytes);
+  }
+  if (bytes == 0) return std::unique_ptr<Pin>();
+  TF_ASSIGN(
+      std::unique_ptr<Pin> loan,
+      engine.Borrow({.bytes = bytes, .given_up = [&] { return session.pool().cancelled(); }}));
+  // Trouble in the main stores is for their own commits to report, and must not cost the archive.
+  std::ignore = engine.MakeRoom(bytes);
+  return loan;
 }
 
 bool IsDamaged(const Engine& engine) {
@@ -184,16 +206,18 @@ void Storage::Settle(std::vector<NodeId> peers) {
   std::unique_lock lock(mutex_);
   const Session finished = std::exchange(sync_, nullptr);
   const bool backfilling = backfill_thread_ != nullptr && !backfill_cancelled_;
+  backfill_peers_ = std::move(peers);
   lock.unlock();
   if (finished) finished->ReleaseLease();
+  // One that was begun before the node had a window would never be finished, nor pruned.
+  if (options_.retained_versions) std::ignore = AbandonBackfill(context_.disk, options_);
   if (backfilling || options_.retained_versions || engine()->floor() <= Version{0}) return;
 
   StopBackfill();
   lock.lock();
   backfill_cancelled_ = false;
   lock.unlock();
-  backfill_thread_ =
-      context_.runtime.Spawn("backfill", [this, peers = std::move(peers)] { RunBackfill(peers); });
+  backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
 }
 
 void Storage::YieldSpace() {
@@ -201,10 +225,11 @@ void Storage::YieldSpace() {
   // An engine that is open holds the lock already.
   const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
   if (!lock.ok()) return;
-  const Result<bool> abandoned = AbandonBackfill(context_.disk, options_);
-  if (!abandoned.ok() || !*abandoned) return;
+  const Result<std::uint64_t> deleted_bytes = AbandonBackfill(context_.disk, options_);
+  if (!deleted_bytes.ok() || *deleted_bytes == 0) return;
   context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
-  WaitForMoreSpace();
+  outgrown_bytes_ = *deleted_bytes;
+  NoteDeletedBackfill();
 }
 
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
@@ -235,46 +260,50 @@ Status Storage::GiveUpLedger() {
   return WriteGivenUp(context_.disk, options_.directory, given_up());
 }
 
-void Storage::RunBackfill(const std::vector<NodeId>& peers) {
-  while (true) {
-    const Status status = BackfillIfItMayFit(peers);
-    if (status.code() == Code::kCancelled) break;
+void Storage::RunBackfill() {
+  std::unique_lock lock(mutex_);
+  Time due = std::max(backfill_at_, context_.runtime.Now());
+  while (!backfill_ended_->WaitUntil(lock, due, [this] { return backfill_cancelled_; })) {
+    const std::vector<NodeId> peers = backfill_peers_;
+    lock.unlock();
+    const Status status = TryBackfill(peers);
     const bool falls_short = status.ok() && engine()->floor() > Version{0};
     const std::string obstacle(falls_short ? kNoSource : status.message());
-    if (!status.ok() && obstacle != backfill_obstacle()) {
+    const bool cancelled = status.code() == Code::kCancelled;
+    if (!status.ok() && !cancelled && obstacle != backfill_obstacle()) {
       context_.Log(Severity::kWarning, "fetching older history: {}", obstacle);
     }
-    std::unique_lock lock(mutex_);
-    backfill_obstacle_ = obstacle;
-    if (status.ok()) break;
-    const Time retry_at = context_.runtime.Now() + kBackfillRest * context_.timing.takeover;
-    if (backfill_ended_->WaitUntil(lock, retry_at, [this] { return backfill_cancelled_; })) break;
+    lock.lock();
+    if (!cancelled) backfill_obstacle_ = obstacle;
+    if (status.ok() || cancelled) break;
+    due = std::max(backfill_at_, context_.runtime.Now() + kBackfillRest * context_.timing.takeover);
   }
-  Session finished;
-  const std::lock_guard lock(mutex_);
-  finished = std::exchange(backfill_, nullptr);
+  const Session finished = std::exchange(backfill_, nullptr);
   backfill_cancelled_ = true;  // So that a later call to Settle may start another.
+  lock.unlock();               // Destroying a session may block.
 }
 
-Status Storage::BackfillIfItMayFit(const std::vector<NodeId>& peers) {
-  TF_ASSIGN(const std::uint64_t free_bytes, context_.disk.FreeBytes(options_.directory));
-  if (free_bytes >= backfill_needs_bytes_) {
-    const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
-    Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun);
-    if (status.code() != Code::kDiskFull) return status;
-    session->ReleaseLease();
-    session->meter().Begin(SyncPhase::kIdle, std::nullopt);
-    WaitForMoreSpace();
-  }
-  return Error(Code::kDiskFull,
-               "it would take the disk space that commits need, and is tried again once {} is free",
-               FormatSize(backfill_needs_bytes_));
+Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
+  const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
+  bool fetched = false;
+  const auto make_room = [&](std::span<const HistoryVersion> versions) {
+    fetched = true;
+    return MakeRoomToReplay(*engine(), *session, versions);
+  };
+  const std::uint64_t outgrown_before = outgrown_bytes_;
+  Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
+                           {&outgrown_bytes_, make_room});
+  if (status.code() != Code::kDiskFull) return status;
+  session->ReleaseLease();
+  session->meter().Begin(SyncPhase::kIdle, std::nullopt);
+  if (fetched || outgrown_bytes_ != outgrown_before) NoteDeletedBackfill();
+  return status;
 }
 
-// What did not fit once would not fit again.
-void Storage::WaitForMoreSpace() {
-  const Result<std::uint64_t> free_bytes = context_.disk.FreeBytes(options_.directory);
-  if (free_bytes.ok()) backfill_needs_bytes_ = *free_bytes + *free_bytes / 4;
+// A quota, or a lack of inodes, does not show in the free space. Only another attempt can tell.
+void Storage::NoteDeletedBackfill() {
+  const int rest = kBackfillRest << std::min(deleted_backfills_++, kMostRestDoublings);
+  backfill_at_ = context_.runtime.Now() + rest * context_.timing.takeover;
 }
 
 void Storage::CancelBackfill() {

@@ -75,9 +75,9 @@ class Storage {
                      std::size_t requests, int patience);
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status GiveUpLedger();
-  void RunBackfill(const std::vector<NodeId>& peers);
-  Status BackfillIfItMayFit(const std::vector<NodeId>& peers);
-  void WaitForMoreSpace();
+  void RunBackfill();
+  Status TryBackfill(const std::vector<NodeId>& peers);
+  void NoteDeletedBackfill();
   void CancelBackfill();  // Needs mutex_.
   void StopBackfill();
 
@@ -92,15 +92,18 @@ class Storage {
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next four.
+  mutable std::mutex mutex_;  // Guards the next five.
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
+  std::vector<NodeId> backfill_peers_;
   bool backfill_cancelled_ = false;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;
-  std::uint64_t backfill_needs_bytes_ =
-      0;  // Free, before it tries again. Only that thread, if it runs.
+  // Only that thread may use these, if it runs.
+  std::uint64_t outgrown_bytes_ = 0;  // As for Backfill.
+  int deleted_backfills_ = 0;
+  Time backfill_at_ = Time::min();
 };
 
 }  // namespace tallyfold::replica

@@ -159,6 +159,12 @@ class State {
 
   // Checks every committed byte, and recomputes the root at `version` from the stored values.
   virtual Result<Hash> Verify(Version version) = 0;
+  // The same for a read-only state, in place of Resume, and nothing else may follow it. It need not
+  // hold the whole state at once, and may fail with kOverloaded if its memory does not suffice.
+  virtual Result<Hash> VerifyUnresumed(Version floor, Version version) {
+    const Result<Hash> root = Resume(floor, version);
+    return root.ok() ? Verify(version) : root;
+  }
 
   struct ScrubStep {
     std::uint64_t checked_bytes = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <set>
 #include <span>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "disk/stoppable_disk.h"
 #include "engine/folders.h"
 #include "engine/marker.h"
 #include "engine/store_set.h"
@@ -19,35 +21,55 @@
 namespace tallyfold {
 namespace {
 
-// Whether the archive's directory is the backfill's to write and to delete.
-Result<bool> IsUnattached(Disk& disk, const EngineOptions& options) {
-  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, options.directory));
-  return files.found() && files.found()->archive == ArchiveState::kNone;
+// The first engine, going down from the main one, whose marker is `wanted`. Nothing
+// if the attached archives end before one is.
+Result<std::optional<std::pair<EngineOptions, OverallMarker>>> FindEngine(
+    Disk& disk, EngineOptions options, const std::function<bool(const OverallMarker&)>& wanted) {
+  for (;; options = ArchiveOptions(options)) {
+    TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, options.directory));
+    if (!files.found()) return std::nullopt;
+    if (wanted(*files.found())) return std::pair(std::move(options), *files.found());
+    if (files.found()->archive != ArchiveState::kAttached) return std::nullopt;
+  }
 }
 
-// Rule H4. The archive's own bytes count as usable, so the margin does not shrink as it grows.
-Result<std::uint64_t> MarginBytes(const Engine& engine, Disk& disk, const EngineOptions& options) {
+Result<std::uint64_t> BytesIn(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::vector<std::string> paths, ListFiles(disk, directory));
+  std::uint64_t total_bytes = 0;
+  for (const std::string& path : paths) {
+    TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
+    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
+    total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
+// Rule H4. `room_bytes` counts the unfinished archive's own bytes as well as the free ones, so the
+// margin does not shrink as it grows.
+std::uint64_t MarginBytes(const Engine& engine, std::uint64_t room_bytes) {
   constexpr std::uint64_t kShare = 10;
   const EngineStatistics statistics = engine.statistics();
   std::uint64_t state_bytes = 0;
   for (std::size_t store = kFirstStateStore; store < statistics.stores.size(); ++store) {
     state_bytes += statistics.stores[store].disk_bytes;
   }
-  TF_ASSIGN(std::uint64_t usable_bytes, disk.FreeBytes(options.directory));
-  usable_bytes += statistics.disk_bytes;
-  TF_ASSIGN(const std::vector<std::string> paths,
-            ListFiles(disk, ArchiveOptions(options).directory));
-  for (const std::string& path : paths) {
-    TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
-    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
-    usable_bytes += size_bytes;
-  }
-  return std::max(usable_bytes / kShare, state_bytes);
+  return std::max((room_bytes + statistics.disk_bytes) / kShare, state_bytes);
 }
 
-// The floors below `floor` that the sources claim. An archive cannot be extended downwards, so
-// the answer of a few sources is taken only if it reaches genesis.
-Result<std::set<Version>> LowerFloors(SyncSession& session, Version floor) {
+Status LacksRoom(std::uint64_t needed_bytes) {
+  return Error(Code::kDiskFull,
+               "it would take the disk space that commits need, and is tried again once {} is free",
+               FormatSize(needed_bytes));
+}
+
+struct Offered {
+  std::set<Version> floors;
+  bool all_answered = false;
+};
+
+// The floors below `floor` that the sources claim. Each archive costs a copy of the state, so the
+// answer of a few sources is taken only if it reaches genesis.
+Result<Offered> LowerFloors(SyncSession& session, Version floor) {
   session.pool().Reconsider();
   session.meter().Begin(SyncPhase::kChoosing, std::nullopt);
   const auto reaches_genesis = [](const std::vector<Offer>& offers) {
@@ -66,10 +88,11 @@ Result<std::set<Version>> LowerFloors(SyncSession& session, Version floor) {
       (!reaches_genesis(survey.offers) && survey.silent > silence_allowed)) {
     return survey.error;
   }
-  return floors;
+  return Offered{std::move(floors), survey.silent == 0};
 }
 
 struct Goal {
+  const BackfillLimits& limits;
   Header anchor;
   ReplayPolicy replay;
   std::function<Status()> check_room;
@@ -81,12 +104,17 @@ Status Continue(SyncSession& session, Engine& archive, const Goal& goal) {
   if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
     TF_TRY(RestoreSnapshot(session, archive, *target, goal.check_room));
   }
-  const HistoryRange range{.after = archive.committed()->header.version, .anchor = goal.anchor};
+  const HistoryRange range{
+      .after = archive.committed()->header.version, .anchor = goal.anchor, .large_in_turn = true};
   return FetchHistory(session, range, [&](const HistoryBatch& batch) {
     for (std::span rest(batch.versions); !rest.empty();) {
       const auto part = rest.first(std::min(rest.size(), goal.versions_per_check));
       rest = rest.subspan(part.size());
       TF_TRY(goal.check_room());
+      std::unique_ptr<Pin> room;
+      if (goal.limits.make_room) {
+        TF_ASSIGN(room, goal.limits.make_room(part));
+      }
       TF_TRY(ReplayHistory(archive, part, goal.replay));
     }
     return goal.check_room();
@@ -101,76 +129,127 @@ Status StartAt(SyncSession& session, Engine& archive, Version floor, const Goal&
   return Continue(session, archive, goal);
 }
 
-Status Build(SyncSession& session, Engine& archive, const std::set<Version>& floors,
-             const Goal& goal) {
+// Whether an archive that cannot go on must wait, and not make way for one from a higher floor.
+// What it has fetched may be the only copy, unless every member has pruned those versions by
+// choice.
+bool MustWait(const Engine& archive, const Offered& offered) {
+  const Version lowest = *offered.floors.begin();
+  if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
+    return lowest <= target->committed.header.version;
+  }
+  const std::optional<Committed> reached = archive.committed();
+  return reached && (lowest <= reached->header.version || !offered.all_answered ||
+                     archive.floor() == Version{0});
+}
+
+Status Build(SyncSession& session, Engine& archive, const Offered& offered, const Goal& goal) {
   Status status(Code::kPruned, "no source holds the older history");
   if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, goal);
-  for (const Version floor : floors) {
-    if (status.code() == Code::kPruned) status = StartAt(session, archive, floor, goal);
+  for (const Version floor : offered.floors) {
+    if (status.code() != Code::kPruned) break;
+    if (MustWait(archive, offered)) {
+      return Error(Code::kUnavailable,
+                   "it keeps what it has fetched, and waits for a member that holds the rest");
+    }
+    status = StartAt(session, archive, floor, goal);
   }
   return status;
 }
 
 // The archive may have lain on the disk for days, unread and unscrubbed, so it is read back.
 Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
-                      const std::set<Version>& floors, const Goal& goal) {
+                      const Offered& offered, const Goal& goal) {
   TF_TRY(goal.check_room());
   {
     TF_ASSIGN(const std::unique_ptr<Engine> archive,
               Engine::Open(options, disk, session.runtime()));
-    TF_TRY(Build(session, *archive, floors, goal));
+    TF_TRY(Build(session, *archive, offered, goal));
   }
   session.ReleaseLease();
   session.meter().Begin(SyncPhase::kVerifying, goal.anchor.version);
-  return VerifyDirectory(options, disk, session.runtime()).status();
+  StoppableDisk stoppable(disk, [&session] { return session.pool().cancelled(); });
+  const Status verified = VerifyDirectory(options, stoppable, session.runtime()).status();
+  // A check that was cut short says nothing of the archive.
+  return verified.ok() || stoppable.Check().ok() ? verified : stoppable.Check();
+}
+
+Status Attach(SyncSession& session, Engine& engine) {
+  TF_TRY(engine.AttachArchive());
+  session.meter().Begin(SyncPhase::kIdle, std::nullopt);
+  if (const CommitPoint floor = engine.floor()) {
+    session.runtime().Log(
+        Severity::kInfo,
+        fmt::format("sync: history now reaches back to version {}", Number(*floor)));
+  }
+  return {};
 }
 
 }  // namespace
 
 Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options,
-                const RunExecutor& execute) {
+                const RunExecutor& execute, const BackfillLimits& limits) {
   const CommitPoint floor = engine.floor();
   if (!floor) return Error(Code::kNotReady, "the engine has no version to fill in behind");
   if (options.retained_versions || *floor == Version{0}) return {};
+  if (engine.statistics().archive_unopened) return {};
 
-  Runtime& runtime = session.runtime();
-  EngineOptions archive_options = ArchiveOptions(options);
-  archive_options.await_repair = false;
-  TF_ASSIGN(const bool unattached, IsUnattached(disk, options));
-  if (!unattached) return {};
-  TF_ASSIGN(const std::set<Version> floors, LowerFloors(session, *floor));
-  if (floors.empty()) return {};
+  TF_ASSIGN(const auto lowest, FindEngine(disk, options, [&](const OverallMarker& marker) {
+              return marker.floor == *floor;
+            }));
+  if (!lowest || lowest->second.archive == ArchiveState::kDropped) return {};
+  // An earlier attempt failed after its marker had reached the disk.
+  if (lowest->second.archive == ArchiveState::kAttached) return Attach(session, engine);
+  EngineOptions archive_options = ArchiveOptions(lowest->first);
+  archive_options.draft_format = lowest->second.draft_format;
+  TF_ASSIGN(const Offered offered, LowerFloors(session, *floor));
+  if (offered.floors.empty()) return {};
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
-  TF_ASSIGN(const std::uint64_t margin_bytes, MarginBytes(engine, disk, options));
+  TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(options.directory));
+  TF_ASSIGN(const std::uint64_t fetched_bytes, BytesIn(disk, archive_options.directory));
+  room_bytes += fetched_bytes;
+  const std::uint64_t margin_bytes = MarginBytes(engine, room_bytes);
+  // What did not fit once would not fit again.
+  std::uint64_t* const outgrown_bytes = limits.outgrown_bytes;
+  const auto needed_after = [&](std::uint64_t bytes) { return margin_bytes + bytes + bytes / 4; };
+  if (outgrown_bytes != nullptr && fetched_bytes == 0 &&
+      room_bytes < needed_after(*outgrown_bytes)) {
+    return LacksRoom(needed_after(*outgrown_bytes));
+  }
   const auto check_room = [&]() -> Status {
     TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(options.directory));
     if (free_bytes >= margin_bytes) return {};
-    return Error(Code::kDiskFull, "it does not fit beside the {} that is left for commits",
-                 FormatSize(margin_bytes));
+    return LacksRoom(margin_bytes);
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
   const Status built = BuildAndVerify(
-      session, archive_options, disk, floors,
-      {anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
-  if (built.code() == Code::kDiskFull) TF_TRY(AbandonBackfill(disk, options).status());
+      session, archive_options, disk, offered,
+      {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
+  if (built.code() == Code::kDiskFull) {
+    TF_ASSIGN(const std::uint64_t deleted_bytes, AbandonBackfill(disk, options));
+    if (outgrown_bytes != nullptr) *outgrown_bytes = deleted_bytes;
+    return LacksRoom(needed_after(deleted_bytes));
+  }
   // Nothing in an archive that is not attached is worth a repair: the next attempt starts again.
-  if (built.code() == Code::kCorrupt) TF_TRY(DiscardDirectory(archive_options, disk, runtime));
+  if (built.code() == Code::kCorrupt) {
+    TF_TRY(DiscardDirectory(archive_options, disk, session.runtime()));
+  }
   TF_TRY(built.During("filling in older history"));
-  TF_TRY(engine.AttachArchive());
-  session.meter().Begin(SyncPhase::kIdle, std::nullopt);
-  runtime.Log(Severity::kInfo, fmt::format("sync: history now reaches back to version {}",
-                                           Number(engine.floor().value_or(*floor))));
-  return {};
+  return Attach(session, engine);
 }
 
-Result<bool> AbandonBackfill(Disk& disk, const EngineOptions& options) {
-  const std::string directory = ArchiveOptions(options).directory;
-  if (!disk.List(directory).ok()) return false;
-  TF_ASSIGN(const bool unattached, IsUnattached(disk, options));
-  if (unattached) TF_TRY(RemoveArchive(options, disk, options.ledger));
-  return unattached;
+Result<std::uint64_t> AbandonBackfill(Disk& disk, const EngineOptions& options) {
+  if (!disk.List(ArchiveOptions(options).directory).ok()) return std::uint64_t{0};
+  TF_ASSIGN(const auto found, FindEngine(disk, options, [](const OverallMarker& marker) {
+              return marker.archive == ArchiveState::kNone;
+            }));
+  if (!found) return std::uint64_t{0};
+  const EngineOptions& lowest = found->first;
+  // Its size only paces the next attempt, which is no reason to leave the disk full.
+  const Result<std::uint64_t> bytes = BytesIn(disk, ArchiveOptions(lowest).directory);
+  TF_TRY(RemoveArchive(lowest, disk, options.ledger));
+  return bytes.ok() ? *bytes : 0;
 }
 
 }  // namespace tallyfold

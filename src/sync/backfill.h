@@ -8,9 +8,16 @@
 // recovers like any engine, so a backfill resumes wherever it stopped, and readers see none of it
 // until the main engine attaches it with one marker write.
 //
+// If a peer later offers history below an attached archive, that archive is given one of its own.
+//
 // H4  It leaves commits a tenth of the space that the ledger can use, or room for the state to
 //     double if that is more. Where the history does not fit beside that, it deletes what it has
 //     fetched and fails with kDiskFull.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
 
 #include "sync/history_replay.h"
 #include "sync/session.h"
@@ -18,16 +25,25 @@
 
 namespace tallyfold {
 
+struct BackfillLimits {
+  // The size of the last archive that was deleted for lack of space. A backfill begins none unless
+  // a quarter more than that would fit, and updates it when it deletes one.
+  std::uint64_t* outgrown_bytes = nullptr;
+  // Called before these versions are replayed. What it gives is held until they have committed.
+  std::function<Result<std::unique_ptr<Pin>>(std::span<const HistoryVersion>)> make_room;
+};
+
 // `options` are the main engine's, with the memory and threads that the archive may use.
 //
-// Success means that there is nothing more to do: the history is attached, the engine has a
-// retention window, or no source holds anything below its floor. After an error, call it again
-// later. It must have returned before the main engine begins another restore.
+// It adds one archive. Success means that there is nothing more to do with these sources: the
+// history is attached, the engine has a retention window, or no source holds anything below its
+// floor. After an error, call it again later. It must have returned before the main engine begins
+// another restore.
 Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options,
-                const RunExecutor& execute);
+                const RunExecutor& execute, const BackfillLimits& limits = {});
 
-// Frees the space of an archive that has not been attached, and says whether there was one. No
-// backfill may be running.
-Result<bool> AbandonBackfill(Disk& disk, const EngineOptions& options);
+// Deletes an archive that has not been attached, and gives the bytes that it held. No backfill may
+// be running.
+Result<std::uint64_t> AbandonBackfill(Disk& disk, const EngineOptions& options);
 
 }  // namespace tallyfold

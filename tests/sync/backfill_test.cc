@@ -1,7 +1,10 @@
 #include "sync/backfill.h"
 
 #include "base/check.h"
+#include "disk/files.h"
+#include "engine/marker.h"
 #include "sync/sweep.h"
+#include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {
@@ -84,6 +87,133 @@ TEST(Backfill, ReachesAsFarAsThePeersDo) {
   });
 }
 
+// The same ledger as one of this shape with no window, but holding only its newest versions.
+std::unique_ptr<ServingLedger> Pruned(Runtime& runtime, LedgerShape shape, std::uint64_t retained) {
+  shape.engine.retained_versions = retained;
+  auto ledger = std::make_unique<ServingLedger>(runtime, shape);
+  runtime.Sleep(std::chrono::minutes(1));
+  return ledger;
+}
+
+Interceptor StallsAt(Version version) {
+  return [version](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+    const auto* history = std::get_if<HistoryRequest>(&request);
+    if (history != nullptr && history->after >= version) return Error(Code::kIo, "gone");
+    return forward(request);
+  };
+}
+
+TEST_P(BackfillSweep, AnExtensionAppearsAllAtOnceAndCostsNothingThatWasAttached) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 5};
+    ServingLedger keeper(runtime, shape);
+    const auto pruned = Pruned(runtime, shape, 4);
+    const Version floor = *pruned->node().engine().floor();
+    ASSERT_GT(floor, Version{0});
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, Version{4}));
+      ASSERT_OK(FillIn(node, pruned->Peers(1)));
+      const auto extend = [&] { return FillIn(node, keeper.Peers(2)); };
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, extend));
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_TRUE(
+          HoldsFrom(node, keeper.model(), node.engine().floor() < floor ? Version{0} : floor));
+      ASSERT_OK(extend());
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+    });
+  });
+}
+
+TEST(Backfill, GoesFurtherBackEachTimeThatAPeerDoes) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 60};
+    ServingLedger keeper(runtime, shape);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, Version{55}));
+    for (const std::uint64_t retained : {20, 40}) {
+      const auto pruned = Pruned(runtime, shape, retained);
+      ASSERT_OK(FillIn(node, pruned->Peers(2)));
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), *pruned->node().engine().floor()));
+    }
+    EXPECT_FALSE(FillIn(node, keeper.Peers(1, StallsAt(Version{0}))).ok());
+    const CommitPoint floor = node.engine().floor();
+    EXPECT_GT(*AbandonBackfill(node.disk(), node.options()), 0);
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), *floor));
+    ASSERT_OK(FillIn(node, keeper.Peers(2)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+    EXPECT_EQ(InspectDirectory(node.options(), node.disk(), runtime)->floor, Version{0});
+
+    const auto ours = *node.engine().ReadAt(keeper.model().tip());
+    const auto theirs = *keeper.node().engine().ReadAt(keeper.model().tip());
+    for (const std::string& key : keeper.model().Keys()) {
+      EXPECT_EQ(*ours->Changes(key, 100), *theirs->Changes(key, 100)) << key;
+    }
+    for (std::uint64_t leaf = 0; leaf < ours->header().accumulator_size; ++leaf) {
+      EXPECT_EQ(*ours->ProveInclusion(leaf), *theirs->ProveInclusion(leaf));
+    }
+    ASSERT_OK(node.engine().Discard());
+    EXPECT_TRUE(ListFiles(node.disk(), ArchiveOptions(node.options()).directory)->empty());
+  });
+}
+
+TEST(Backfill, KeepsWhatItFetchedFromAKeeperThatIsAway) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 60};
+    ServingLedger keeper(runtime, shape);
+    const auto pruned = Pruned(runtime, shape, 10);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, keeper.model().tip()));
+    EXPECT_FALSE(FillIn(node, keeper.Peers(1, StallsAt(Version{16}))).ok());
+    EXPECT_TRUE(HasCode(FillIn(node, pruned->Peers(2)), Code::kUnavailable));
+
+    const std::uint64_t chunk_bytes = keeper.chunk_bytes();
+    ASSERT_OK(FillIn(node, keeper.Peers(1)));
+    EXPECT_EQ(keeper.chunk_bytes(), chunk_bytes) << "it began again";
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+  });
+}
+
+TEST(Backfill, CancellingEndsTheFinalCheckAndKeepsTheArchive) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 20});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    SyncSession session(runtime, ledger.Peers(1), SmallSyncOptions());
+    // The check is the first to read the archive's events.
+    node.disk().Inject(
+        {.kind = Fault::Kind::kHold, .operations = Operations::kRead, .path = "/archive/events"});
+    Status outcome;
+    std::unique_ptr<Thread> filling = runtime.Spawn("backfill", [&] {
+      outcome = Backfill(session, node.engine(), node.disk(), node.options(), ExecuteRun);
+    });
+    runtime.Sleep(std::chrono::seconds(30));
+    EXPECT_EQ(session.progress().phase, SyncPhase::kVerifying);
+    session.Cancel();
+    node.disk().Release();
+    filling.reset();
+    EXPECT_TRUE(HasCode(outcome, Code::kCancelled));
+
+    const std::uint64_t chunk_bytes = ledger.chunk_bytes();
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    EXPECT_EQ(ledger.chunk_bytes(), chunk_bytes) << "it began again";
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Backfill, AnArchiveHasTheFormatOfItsDirectory) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    const bool draft = node.options().draft_format;
+    node.options().draft_format = !draft;
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    EXPECT_EQ(MarkerFiles::Read(node.disk(), archive)->found()->draft_format, draft);
+  });
+}
+
 TEST(Backfill, WaitsForPeersThatAreSilentAndSkipsARetentionWindow) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20});
@@ -104,13 +234,8 @@ TEST(Backfill, DamageToAnUnfinishedArchiveIsNeverAttached) {
       ServingLedger ledger(runtime, {.seed = seed, .accounts = 40, .versions = 30});
       TestNode node(runtime, seed);
       ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
-      const Interceptor stalls = [](const wire::Request& request,
-                                    const Forward& forward) -> Result<std::string> {
-        const auto* history = std::get_if<HistoryRequest>(&request);
-        if (history != nullptr && history->after >= Version{16}) return Error(Code::kIo, "gone");
-        return forward(request);
-      };
-      ASSERT_TRUE(HasCode(FillIn(node, ledger.Peers(1, stalls)), Code::kUnavailable));
+      ASSERT_TRUE(
+          HasCode(FillIn(node, ledger.Peers(1, StallsAt(Version{16}))), Code::kUnavailable));
       const Result<std::string> flipped = node.disk().FlipStoredBit("/archive/");
       ASSERT_OK(flipped);
       SCOPED_TRACE(*flipped);

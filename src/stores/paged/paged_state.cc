@@ -34,6 +34,7 @@ constexpr std::size_t kRecentCrowns = 64;
 constexpr std::uint64_t kMemoryPerMemoByte = 128;
 constexpr std::size_t kProofMemoBytes = 256 << 10;
 constexpr std::size_t kMostBucketKeys = 1024;
+constexpr std::uint64_t kLeastVerifyBytes = 16 << 20;
 
 // Buckets are not evicted while anything else refers to them.
 struct PrefetchPin final : Pin {
@@ -331,17 +332,36 @@ class PagedState final : public State {
   Result<Hash> Verify(Version version) override {
     TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
     const Version floor = floor_;
-    TF_ASSIGN(const FrameInfo first, merkle_.log().Find(floor));
-    TF_TRY(merkle_.log().CheckLabels(first.position));
-    TF_TRY(CheckHistory(options_, merkle_.log(), shards_, floor, version, interrupted_));
-    TF_TRY(EachShard([&](std::size_t index) -> Status {
-      TF_TRY(CheckShardFiles(*shards_[index], floor, interrupted_));
-      TF_ASSIGN(const Subtree root, RecomputeRoot(*shards_[index], version, interrupted_));
-      if (root == crown->shard(index)) return {};
-      return Error(Code::kCorrupt, "its values do not give the root of version {}",
-                   Number(version));
+    TF_TRY(VerifyLogs(floor, version));
+    TF_TRY(EachShard([&](std::size_t index) {
+      return VerifyShard(*shards_[index], floor, version, crown->shard(index));
     }));
     return crown->root();
+  }
+
+  // A reader cannot write out the buckets that replay changes, and the writer may have had far more
+  // memory. So each shard is resumed, checked and dropped, as many at a time as turn out to fit.
+  Result<Hash> VerifyUnresumed(Version floor, Version version) override {
+    TF_ASSIGN(const Crown crown, ReadCrown(version));
+    std::array<bool, kShardCount> verified{};
+    const std::uint64_t room_bytes = std::max(options_.memory_bytes / 2, kLeastVerifyBytes);
+    for (std::size_t tasks = kShardCount;; tasks /= 4) {
+      const auto verify = [&](std::size_t index) -> Status {
+        if (verified[index]) return {};
+        Shard shard(options_, index);
+        TF_TRY(shard.Examine(shards_[index]->log().tip()).status());
+        shard.LimitReplay(room_bytes / tasks);
+        TF_TRY(shard.Resume(version));
+        TF_TRY(VerifyShard(shard, floor, version, crown.shard(index)));
+        verified[index] = true;
+        return {};
+      };
+      const Status status = EachShard(verify, tasks);
+      if (status.ok()) break;
+      if (status.code() != Code::kOverloaded || tasks == 1) return status;
+    }
+    TF_TRY(VerifyLogs(floor, version));
+    return crown.root();
   }
 
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
@@ -364,6 +384,19 @@ class PagedState final : public State {
  private:
   bool IsTooWide(std::size_t keys) const {
     return paged::IsTooWide(options_.memory_bytes, keys, key_count());
+  }
+
+  Status VerifyLogs(Version floor, Version version) {
+    TF_ASSIGN(const FrameInfo first, merkle_.log().Find(floor));
+    TF_TRY(merkle_.log().CheckLabels(first.position));
+    return CheckHistory(options_, merkle_.log(), shards_, floor, version, interrupted_);
+  }
+
+  Status VerifyShard(Shard& shard, Version floor, Version version, const Subtree& wanted) {
+    TF_TRY(CheckShardFiles(shard, floor, interrupted_));
+    TF_ASSIGN(const Subtree root, RecomputeRoot(shard, version, interrupted_));
+    if (root == wanted && shard.tree().summary().root == wanted) return {};
+    return Error(Code::kCorrupt, "its values do not give the root of version {}", Number(version));
   }
 
   Status Evacuate(std::size_t index) {

@@ -69,6 +69,8 @@ class Shard final : public LogStore {
   };
   // Rebuilds the tree at `version` from the checkpoint, or else the base, and the log.
   Status Resume(Version version, Pages pages = Pages::kTrust);
+  // Makes a later Resume fail with kOverloaded once its changed buckets pass this many bytes.
+  void LimitReplay(std::uint64_t most_dirty_bytes) { most_dirty_bytes_ = most_dirty_bytes; }
   // Starts or takes up a load, and returns the chunks that are durable.
   Result<std::vector<Prefix>> BeginLoad(Version version);
   // Any thread may call it.
@@ -129,6 +131,7 @@ class Shard final : public LogStore {
   Tree tree_;
   Checkpoints checkpoints_;
   std::uint64_t replayed_versions_ = 0;
+  std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;
 
   mutable std::mutex base_mutex_;

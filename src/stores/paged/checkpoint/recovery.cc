@@ -276,6 +276,10 @@ Status Shard::Replay(Version version) {
 // Even that goes on in memory if the disk is full (C6).
 Result<bool> Shard::MustShedDirtyBuckets() const {
   const Tree::Summary tree = tree_.summary();
+  if (tree.dirty_bytes > most_dirty_bytes_) {
+    return Error(Code::kOverloaded,
+                 "the changes since its checkpoint do not fit in this memory: allow more");
+  }
   const std::size_t limit_bytes = std::max(tree.cache_limit_bytes / 4 * 3, kLeastShedBytes);
   if (options_.read_only || tree.dirty_bytes <= limit_bytes) return false;
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));

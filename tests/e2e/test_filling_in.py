@@ -1,0 +1,72 @@
+"""A node with no retention window ends up with all the history that any member holds."""
+
+import base64
+import os
+import subprocess
+import sys
+
+from harness import BINARY, wait_for
+from test_history import await_pruning, edit
+from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
+
+
+def puts(keys, value_bytes):
+    def value():
+        return base64.b64encode(os.urandom(value_bytes)).decode()
+
+    return {"write": {"puts": [{"key": key, "value": value()} for key in keys]}}
+
+
+def test_history_goes_further_back_once_its_only_holder_returns(make_cluster):
+    cluster = make_cluster("--retain", 20, "--segment-size", "64KiB", followers=2)
+    for name in ("f0", "f1"):
+        cluster.stop(name)
+        edit(cluster.directory / name / "node.toml", r"^retain_versions.*", "")
+    wipe(cluster, "f1")
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    open_accounts(cluster)
+    for lot in range(1, 11):
+        last = pay_bob(cluster, 8) + 7
+        wait_for(lambda last=last: cluster.nodes()["f0"]["version"] >= last, f"f0 to hold {lot}")
+    await_pruning(cluster, 40)
+    cluster.stop("f0")
+
+    cluster.start("f1")
+    wait_for(lambda: "history now reaches back" in cluster.log("f1"), "the validators' history")
+    assert floor_of(cluster, "f1") > 0
+    cluster.start("f0")
+    wait_for(lambda: floor_of(cluster, "f1") == 0, "the rest of the history")
+    cluster.stop("f1")
+    cluster.start("f1")
+    cluster.wait_for_state("f1", "serving")
+    for paid in (1, 70, 80):
+        assert cluster.balance("bob", "--node", "f1", "--version", last - 80 + paid) == paid
+
+
+def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_cluster):
+    cluster = make_cluster("--allow-faults", validators=1, followers=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 20)
+    last = cluster.converge()["version"]
+    cluster.fault("f0", "hold op=create path=/archive")
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
+    cluster.fault("f0", "fail op=write path=archive/events error=full")
+    cluster.fault("f0", "release")
+    wait_for(lambda: "space that commits need" in cluster.log("f0"), "the write to fail")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
+
+
+def test_verify_keeps_to_its_memory_on_the_directory_of_a_larger_node(make_cluster):
+    cluster = make_cluster("--memory", "8GiB", validators=1)
+    blocks = [[puts((f"k{n}-{i}" for i in range(40_000)), 8)] for n in range(80)]
+    cluster.submit(blocks, "--as-blocks")
+    cluster.kill("v0")
+    # A process inherits the peak of the one that forks it, so a small one does that.
+    measure = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], stdout=2, check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10)"
+    )
+    verify = (BINARY, "verify", "--data", data_of(cluster, "v0"), "--memory", "128MiB")
+    assert int(subprocess.check_output([sys.executable, "-c", measure, *verify])) <= 128

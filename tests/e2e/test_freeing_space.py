@@ -1,0 +1,72 @@
+"""A retention window is the way out of a full disk."""
+
+import shutil
+import time
+
+from harness import wait_for
+from known_issues import known_issue, promised
+from test_filling_in import puts
+from test_history import edit
+from test_sync import data_of, floor_of
+from test_volumes import add_below, mount  # noqa: F401
+
+
+def serves_soon(cluster, name, version):
+    """Pruning has had its chance once the floor has risen, and a few seconds have passed."""
+    wait_for(lambda: floor_of(cluster, name), f"{name} to raise its floor")
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        node = cluster.nodes()[name]
+        if node["state"] == "serving" and node["version"] >= version:
+            return True
+        time.sleep(0.2)
+    return False
+
+
+def rewrite_records(cluster, times, keys, value_bytes):
+    blocks = [[puts((f"k{i}" for i in range(keys)), value_bytes)] for _ in range(times)]
+    return cluster.submit(blocks, "--node", "v0", "--as-blocks")[-1]["version"]
+
+
+@known_issue("A smaller segment size does not apply to existing logs")
+def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cluster):
+    cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
+    rewrite_records(cluster, 100, 64, 4000)
+    cluster.converge()
+    cluster.fault("f0", "full")
+    last = rewrite_records(cluster, 5, 64, 4000)
+    cluster.wait_for_state("f0", "disk_full")
+    cluster.stop("f0")
+    config = cluster.directory / "f0/node.toml"
+    add_below(config, "data_dir =", 'retain_versions = 10\nsegment_size = "1MiB"')
+    cluster.start("f0")
+    came_back = serves_soon(cluster, "f0", last)
+    with promised():
+        assert came_back
+
+
+@known_issue("A full volume that holds only state shards cannot be pruned")
+def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    mount("-t", "tmpfs", "-o", "size=1m", "tmpfs", volume)
+    options = ("--accounts", 20_000, "--segment-size", "64KiB")
+    cluster = make_cluster(*options, validators=1, followers=1)
+    cluster.stop("f0")
+    shutil.move(data_of(cluster, "f0") / "state_03", volume)
+    config = cluster.directory / "f0/node.toml"
+    edit(config, r"^\[storage.paths\]", f'[storage.paths]\nstate_03 = "{volume}"')
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    rewrite_records(cluster, 60, 160, 400)
+    cluster.converge()
+    with open(volume / "other", "wb", buffering=0) as other:
+        other.write(bytes(shutil.disk_usage(volume).free))
+    last = rewrite_records(cluster, 2, 160, 400)
+    cluster.wait_for_state("f0", "disk_full")
+    cluster.stop("f0")
+    add_below(config, "data_dir =", "retain_versions = 5")
+    cluster.start("f0")
+    came_back = serves_soon(cluster, "f0", last)
+    with promised():
+        assert came_back
