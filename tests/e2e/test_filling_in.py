@@ -47,7 +47,7 @@ def test_history_goes_further_back_once_its_only_holder_returns(make_cluster):
 def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_cluster):
     cluster = make_cluster("--allow-faults", validators=1, followers=1)
     open_accounts(cluster)
-    pay_bob(cluster, 20)
+    pay_bob(cluster, 300)
     last = cluster.converge()["version"]
     cluster.fault("f0", "hold op=create path=/archive")
     cluster.run("resync", "--node", "f0", "--yes")
