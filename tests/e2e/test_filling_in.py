@@ -7,7 +7,8 @@ import sys
 
 from harness import BINARY, wait_for
 from test_history import await_pruning, edit
-from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
+from test_readers import MIB, SANITIZED
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
 
 
 def puts(keys, value_bytes):
@@ -58,6 +59,30 @@ def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_clus
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
 
 
+def test_the_cache_gives_way_to_a_large_block_of_older_history(make_cluster):
+    options = ("--memory", "256MiB", "--accounts", 3_000_000, "--name-digits", 64, "--allow-faults")
+    cluster = make_cluster(*options, validators=1, followers=1)
+    keys = [f"{n:05x}" for n in range(288_000)]
+    cluster.submit([[puts(keys[n::28], 0) for n in range(28)]], "--as-blocks")
+    open_accounts(cluster)
+    pay_bob(cluster, 100)
+    last = cluster.converge()["version"]
+    cluster.stop("f0")
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    cluster.fault("f0", "hold op=create path=/archive")
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
+    cluster.wait_for_state("f0", "serving")
+    load = ("--rate", 2000, "--read-rate", 20_000, "--seconds", 9, "--skew", "uniform", "--quiet")
+    cluster.run("load", "--node", "f0", *load)
+    cluster.fault("f0", "release")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
+    peak_bytes = int(status_of(cluster, "f0")["process"]["peak_resident_bytes"])
+    print("peak", peak_bytes // MIB, "MiB")
+    assert SANITIZED or peak_bytes <= 256 * MIB
+
+
 def test_verify_keeps_to_its_memory_on_the_directory_of_a_larger_node(make_cluster):
     cluster = make_cluster("--memory", "8GiB", validators=1)
     blocks = [[puts((f"k{n}-{i}" for i in range(40_000)), 8)] for n in range(80)]
@@ -69,4 +94,5 @@ def test_verify_keeps_to_its_memory_on_the_directory_of_a_larger_node(make_clust
         "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10)"
     )
     verify = (BINARY, "verify", "--data", data_of(cluster, "v0"), "--memory", "128MiB")
-    assert int(subprocess.check_output([sys.executable, "-c", measure, *verify])) <= 128
+    peak_mebibytes = int(subprocess.check_output([sys.executable, "-c", measure, *verify]))
+    assert SANITIZED or peak_mebibytes <= 128
