@@ -19,3 +19,6 @@ release ends that.
 **Test.** `test_a_network_goes_on_from_each_and_earlier_releases_then_refuse_them` in `tests/e2e/test_upgrade.py`, on directories saved from 0.3.0.
 
 **Cost.** After one start there is no way back to 0.3.0 but a backup or a resync.
+
+**What no fix can reach.** The earlier releases' `permit`, `resync` and `halt clear` on a stopped node never read the marker. They
+still leave their request, or remove the halt record, and the node then checks each as it would this release's.

@@ -145,8 +145,7 @@ TEST_F(Restore, ALostArchiveCostsOnlyTheOlderHistory) {
   Reopen();
   EXPECT_EQ(node->floor(), kTarget);
   EXPECT_EQ(node->statistics().damage.size(), 1);
-  EXPECT_TRUE(HasCode(node->ReadAt(Previous(kTarget)), Code::kCorrupt));
-  ledger.ExpectMatchesModel(*node);
+  ledger.ExpectMatchesModel(*node, /*below_floor=*/Code::kCorrupt);
 
   BuildArchive(kTarget);
   ASSERT_OK(node->AttachArchive());

@@ -1,6 +1,7 @@
 #include "replica/setbacks.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallyfold::replica {
 namespace {
@@ -10,7 +11,7 @@ constexpr int kFirstRepairRest = 30;
 constexpr int kFailuresForgotten = 60;
 
 constexpr std::size_t kRepairRestDoublings = 5;
-constexpr std::size_t kMostMended = 1024;
+constexpr std::size_t kMostRemembered = 1024;
 
 // Whether a failure ends by itself, once there is space or peers answer.
 bool IsWorthWaitingOut(Code code) {
@@ -23,11 +24,12 @@ bool IsWorthWaitingOut(Code code) {
 void Setbacks::NoteFailure(const Status& error, Version committed, Time now) {
   if (committed != failed_at_ || now > forget_at_) {
     failures_ = 0;
-    mended_.clear();
+    dealt_with_.clear();
   }
   failed_at_ = committed;
   forget_at_ = now + kFailuresForgotten * timing_.takeover;
   trouble_ = error;
+  last_damage_ = error.code() == Code::kCorrupt ? std::optional(error.message()) : std::nullopt;
   const std::size_t earlier = IsWorthWaitingOut(error.code()) ? waits_++ : failures_++;
   retry_at_ = now + (exhausted() ? timing_.takeover : timing_.Backoff(earlier));
 }
@@ -43,6 +45,7 @@ void Setbacks::Forget() {
 }
 
 void Setbacks::PostponeRepair(Time now, std::size_t damages) {
+  ExcuseNewDamage();
   unmended_ = damages;
   const int doubled = 1 << std::min(vain_repairs_++, kRepairRestDoublings);
   repair_at_ = now + doubled * kFirstRepairRest * timing_.takeover;
@@ -50,9 +53,13 @@ void Setbacks::PostponeRepair(Time now, std::size_t damages) {
 
 void Setbacks::NoteRepaired() {
   vain_repairs_ = 0;
-  if (mended_.size() == kMostMended) mended_.clear();
-  if (trouble_.code() != Code::kCorrupt || failures_ == 0) return;
-  if (mended_.insert(trouble_.message()).second) --failures_;
+  ExcuseNewDamage();
+}
+
+void Setbacks::ExcuseNewDamage() {
+  if (dealt_with_.size() == kMostRemembered) dealt_with_.clear();
+  const std::optional<std::string> damage = std::exchange(last_damage_, std::nullopt);
+  if (damage && failures_ > 0 && dealt_with_.insert(*damage).second) --failures_;
 }
 
 void Setbacks::NoteDamages(std::size_t damages) {

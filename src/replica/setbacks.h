@@ -5,6 +5,7 @@
 // between, must halt the node. It is pure: every time is an argument.
 
 #include <cstddef>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,11 +35,13 @@ class Setbacks {
   // `damages` counts the places that are known to be damaged, and a new one ends the rest.
   void PostponeRepair(Time now, std::size_t damages);
   void NoteDamages(std::size_t damages);
-  // Damage that has been mended counts as a failure only if it had been mended before.
   void NoteRepaired();
   bool RepairIsDue(Time now) const { return vain_repairs_ == 0 || now >= repair_at_; }
 
  private:
+  // Damage that a repair has mended or left counts as a failure only when it is met again.
+  void ExcuseNewDamage();
+
   const Timing timing_;
   const std::size_t limit_;
 
@@ -49,7 +52,8 @@ class Setbacks {
   Time forget_at_ = Time::min();
   Time retry_at_ = Time::min();
 
-  std::set<std::string> mended_;  // The errors of damage that was mended, among these failures.
+  std::optional<std::string> last_damage_;  // The last failure, if it was damage.
+  std::set<std::string> dealt_with_;
   std::size_t vain_repairs_ = 0;
   std::size_t unmended_ = 0;
   Time repair_at_;

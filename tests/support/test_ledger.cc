@@ -106,7 +106,7 @@ bool TestLedger::Eventually(const std::function<bool()>& condition) const {
   return true;
 }
 
-void TestLedger::ExpectMatchesModel(const Engine& subject) const {
+void TestLedger::ExpectMatchesModel(const Engine& subject, Code below_floor) const {
   ASSERT_TRUE(subject.committed().has_value());
   const Version last = subject.committed()->header.version;
   const Version floor = *subject.floor();
@@ -121,8 +121,7 @@ void TestLedger::ExpectMatchesModel(const Engine& subject) const {
   }
   EXPECT_TRUE(HasCode(subject.ReadAt(Next(last)), Code::kNotYetCommitted));
   if (floor > Version{0}) {
-    const Code refusal = subject.statistics().archive_unopened ? Code::kCorrupt : Code::kPruned;
-    EXPECT_TRUE(HasCode(subject.ReadAt(Previous(floor)), refusal));
+    EXPECT_TRUE(HasCode(subject.ReadAt(Previous(floor)), below_floor));
   }
 }
 

@@ -33,7 +33,7 @@ class TestLedger {
   void RestoreInto(Engine& target, Version version, bool with_records = true) const;
 
   // Compares every kind of read with the model, at each version from the floor upwards.
-  void ExpectMatchesModel(const Engine& subject) const;
+  void ExpectMatchesModel(const Engine& subject, Code below_floor = Code::kPruned) const;
   void ExpectMatchesModel() const { ExpectMatchesModel(*engine); }
 
   // The options of another engine of the same ledger on the same disk.

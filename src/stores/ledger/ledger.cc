@@ -181,7 +181,9 @@ Status Ledger::DropBelow(Version floor) {
 Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   const LedgerPart part = kLedgerParts[scrub_part_];
   const Log& log = store(part).log();
-  const std::uint64_t end = log.flushed_position();
+  // Commits may add to a store faster than the scrub reads it.
+  if (!scrub_end_) scrub_end_ = log.flushed_position();
+  const std::uint64_t end = *scrub_end_;
   const std::uint64_t from =
       std::max({scrub_position_, floor_positions_[scrub_part_], log.begin_position()});
   // A segment's label lies before its first sector, which may be below the floor.
@@ -206,6 +208,7 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   }
   if (scrub_position_ >= end) {
     scrub_position_ = 0;
+    scrub_end_.reset();
     scrub_part_ = (scrub_part_ + 1) % kLedgerParts.size();
     step.pass_ended = scrub_part_ == 0;
   }

@@ -124,6 +124,7 @@ class Ledger {
   std::array<std::uint64_t, kLedgerParts.size()> floor_positions_{};
   std::size_t scrub_part_ = 0;
   std::uint64_t scrub_position_ = 0;
+  std::optional<std::uint64_t> scrub_end_;  // Of that store, when the scrub came to it.
 };
 
 // Reads every version from `floor` to the marker's `last`, recomputes the accumulator and checks

@@ -37,6 +37,8 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
   Result<std::uint64_t> checked = std::uint64_t{0};
   switch (part_) {
     case Part::kLog:
+      // Commits may add to the log faster than the scrub reads it.
+      log_end_ = std::min(log_end_, shard_->log().flushed_position());
       // The log before the base is about to go, and nothing reads it.
       if (cursor_ == 0)
         TF_TRY(shard_->Blame(shard_->log().CheckLabels(shard_->base()->log_position())));
@@ -118,8 +120,12 @@ Result<std::uint64_t> StateScrubber::CheckMerkle(const Log& merkle, Version floo
                                                  std::uint64_t budget_bytes) {
   // The frames before the floor are about to go, and nothing reads them.
   TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
-  if (merkle_position_ == 0) TF_TRY(merkle.CheckLabels(first.position));
+  if (merkle_position_ == 0) {
+    TF_TRY(merkle.CheckLabels(first.position));
+    merkle_end_ = merkle.flushed_position();
+  }
   merkle_position_ = std::max(merkle_position_, first.position);
+  if (merkle_position_ >= merkle_end_) return std::uint64_t{0};
   return ScrubLog(merkle, merkle_position_, budget_bytes);
 }
 

@@ -49,6 +49,7 @@ class StateScrubber {
   std::size_t shard_index_ = 0;
   std::optional<ShardScrubber> shard_;
   std::uint64_t merkle_position_ = 0;
+  std::uint64_t merkle_end_ = 0;  // As it was when this pass came to it.
 };
 
 // The shard's root at `version`, from its stored keys and values and no stored hash.
