@@ -70,9 +70,8 @@ class LocalEngine final : public Engine {
   }
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
-    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
-    TF_TRY(session->committer->error());
-    return session->stores->Watch(session->stores->state().ReadTip(key_hashes));
+    TF_ASSIGN(const Gate::Pass pass, lifecycle_.EnterAtTip());
+    return pass->stores->Watch(pass->stores->state().ReadTip(key_hashes));
   }
 
   Result<Header> Prepare(const ExecutedBlock& block) override {

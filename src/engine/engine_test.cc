@@ -269,6 +269,21 @@ TEST(Engine, ADiscardIsNoWayIntoTheDraftFormat) {
   EXPECT_FALSE(MarkerFiles::Read(*ledger.disk, ledger.options.directory)->found()->draft_format);
 }
 
+TEST(Engine, AReadOfTheTipBesideARollbackGetsAValueOrAnError) {
+  TestLedger ledger;
+  ledger.Start();
+  const std::array key{Sha256("m/ledger")};
+  std::atomic<bool> done = false;
+  const auto reader = ledger.runtime->Spawn("reader", [&] {
+    while (!done) {
+      const Result<std::vector<Value>> read = ledger.engine->ReadTip(key);
+      EXPECT_TRUE(read.ok() ? read->front().has_value() : HasCode(read, Code::kNotReady));
+    }
+  });
+  for (int rollbacks = 0; rollbacks < 10; ++rollbacks) EXPECT_OK(ledger.engine->Abort());
+  done = true;
+}
+
 TEST(Engine, DiscardEndsEverySnapshot) {
   TestLedger ledger;
   ledger.Start();

@@ -152,7 +152,10 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
     session_ = std::move(session);
     failure_ = {};
   }
-  TF_TRY(ResumeArchives(request));
+  // An archive that cannot be mended does not undo a repair of the main stores.
+  const Status resumed = ResumeArchives(request);
+  if (!recovered.repaired || resumed.code() != Code::kCorrupt) TF_TRY(resumed);
+  if (!resumed.ok()) TF_TRY(ResumeArchives({}));
   TF_TRY(TakeReserve());
   gate_->Open(stores);
   if (phase() == Phase::kLive) StartUpkeep();
@@ -309,6 +312,16 @@ Result<Session*> Lifecycle::Writable(Phase needed) {
                  PhaseName(needed));
   }
   return session_.get();
+}
+
+Result<Gate::Pass> Lifecycle::EnterAtTip() {
+  TF_TRY(CheckWritable());
+  if (phase() == Phase::kEmpty) return Error(Code::kNotReady, "the engine is empty");
+  TF_ASSIGN(Gate::Pass pass, gate_->Enter());
+  const std::lock_guard lock(mutex_);
+  if (session_ == nullptr) return Error(Code::kNotReady, "the engine is recovering");
+  TF_TRY(session_->committer->error());
+  return pass;
 }
 
 Phase Lifecycle::phase() const {

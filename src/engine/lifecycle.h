@@ -41,6 +41,8 @@ class Lifecycle {
 
   // The session, if the engine is writable and in this phase.
   Result<Session*> Writable(Phase phase);
+  // For a read of the prepared versions, which any thread may make, even beside a recovery.
+  Result<Gate::Pass> EnterAtTip();
   // kDiskFull, with nothing latched, until the reserve is back (C6).
   Status AdmitBlock();
   // Starts the background work of a live engine.

@@ -197,8 +197,10 @@ class Recovery {
       TF_TRY(repaired.status());
       result_.repaired = repaired->left.empty() || !repaired->left.Includes(known);
       site_.damage.Replace(repaired->left);
-      // Only whoever asked for the repair needs to know why some damage was left.
-      return request_.repair ? repaired->obstacle : Status();
+      // What is left fails a repair that was asked for, unless it has mended something else: that
+      // may be what stopped the commits. Peers that are silent are always worth another try.
+      const bool in_vain = !result_.repaired || obstacle == Code::kUnavailable;
+      return request_.repair && in_vain ? repaired->obstacle : Status();
     }
   }
 

@@ -119,10 +119,21 @@ TEST_F(HardRepair, OneShardIsMendedThoughAnotherCannotBe) {
   peer->floor = Version{100};
   ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_09"));
   ASSERT_TRUE(Names("state_02"));
-  EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kPruned));
+  EXPECT_OK(ledger.engine->Repair(&*peer));
   EXPECT_TRUE(Names("state_09"));
   EXPECT_FALSE(Names("state_02"));
+  EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kPruned));
   ExpectCommitsAfterARestart();
+}
+
+TEST_F(HardRepair, WithNoPeersTheStateIsMendedBesideRecordsThatCannotBe) {
+  DamageFrames("transactions", 20);
+  DamageFrames("state_02", 10);
+  ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_02"));
+  ASSERT_TRUE(Names("transactions"));
+  EXPECT_OK(ledger.engine->Repair(nullptr));
+  EXPECT_FALSE(Names("state_02"));
+  EXPECT_TRUE(Names("transactions"));
 }
 
 TEST_F(HardRepair, TheMerkleStoreIsNotCutWhenAShardsFrameIsLost) {

@@ -222,6 +222,15 @@ TEST_F(Repair, AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp) {
   EXPECT_TRUE(HasCode(node->Repair(&peer), Code::kCorrupt));
   EXPECT_TRUE(HasCode(node->ReadAt(Version{5}), Code::kCorrupt));
   EXPECT_TRUE(ListFiles(*ledger.disk, archive)->empty());
+  ledger.CatchUp(*node, Version{40});
+  node.reset();
+
+  // A repair that mends the main stores succeeds all the same.
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/events"));
+  EngineOptions patient = options;
+  patient.await_repair = true;
+  node = *Engine::Open(patient, *ledger.disk, *ledger.runtime);
+  EXPECT_OK(node->Repair(&peer));
   node.reset();
 
   ASSERT_OK(CopyAll(*ledger.disk, "/volume", *ledger.disk, archive));
