@@ -1,5 +1,7 @@
 #include "engine/marker.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "disk/fault_disk.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
@@ -131,6 +133,23 @@ std::unique_ptr<Disk> StopBetweenTheCopies(Runtime& runtime) {
   EXPECT_EQ(VersionIn(*memory, "marker.0"), Version{6});
   EXPECT_EQ(VersionIn(*memory, "marker.1"), Version{5});
   return memory;
+}
+
+// Known issue: The version that `inspect` shows after a crash can fall
+TEST(Marker, AnInterruptedRecoveryOnAFullDiskKeepsTheCopyThatItAdopted) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  Version lowest{6};
+  for (std::uint64_t seed = 0; seed < 20 * kMostSteps; ++seed) {
+    const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
+    const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
+    ASSERT_OK(disk->SetQuota(*disk->Usage()));
+    disk->Inject({.kind = Fault::Kind::kPowerCut, .after = seed % kMostSteps});
+    if (MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)).ok()) disk->CutPower();
+    disk->Restart();
+    lowest = std::min(lowest, MarkerFiles::Read(*disk, kDirectory)->found()->version());
+  }
+  ASSERT_GE(lowest, Version{5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lowest, Version{6}), "lowest");
 }
 
 TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {

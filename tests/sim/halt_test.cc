@@ -1,6 +1,7 @@
 // A halt, between its decision and its record, on disks that are full, slow, hung or failing (A4).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/scenario.h"
@@ -112,6 +113,19 @@ TEST(Halt, Gap35_ARefusedRecordIsShownAndTriedAgain) {
     ExpectHalting(s, "injected failure");
     s.disk(kD).ClearFaults();
     ExpectTheEvidenceToLast(s);
+  });
+}
+
+// Known issue: A halt that cannot be written is forgotten at a restart
+TEST(Halt, OneThatTheDiskRefusedOutlastsARestart) {
+  Scenario::Run([](Scenario& s) {
+    HaltWith(s, Always(Fault::Kind::kFail));
+    ExpectHalting(s, "injected failure");
+    s.Stop(kD, Ending::kPowerCut);
+    s.disk(kD).ClearFaults();
+    s.Start(kD);
+    s.Await([&] { return s.StatusOf(kD).halt || s.StatusOf(kD).state == ReplicaState::kServing; });
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(s.StatusOf(kD).halt) << "forgotten", "forgotten");
   });
 }
 
