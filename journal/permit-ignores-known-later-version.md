@@ -15,5 +15,4 @@ to any later version that is proved, so a restart forgets nothing.
 **Test.** `test_a_version_that_only_a_vote_log_knows_of_is_not_given_up` in `tests/e2e/test_permits.py`.
 `Permits.ALaterVersionThatWasOnceHeardOfOutlastsARestart` in the simulation.
 
-`test_nodes_restored_to_earlier_versions_wait_for_the_newest` used to be given such permits. It now expects
-them to be denied.
+`test_nodes_restored_to_earlier_versions_wait_for_the_newest` used to be given such permits. It now expects them to be denied, and then puts them in place as files.

@@ -20,7 +20,8 @@ single validator, and its successor would stop for nothing. So a seat names the 
 any other process only heals again. Seats are not stored: a seat's number is at least its term, which is.
 
 On real links the earlier process was at first not always told, since its peers send everything over their newest
-link. A validator that hears no stub therefore asks a peer about its seat by a call, whose reply takes the same link.
+link. A validator that hears no stub therefore asks a peer about its seat by a call, whose reply takes the same link. That call
+was at first taken for a sync request, which showed as a test that sometimes failed. It now opens with a byte of its own.
 
 A complete search finds no fork with a superseded process and one emptied disk. Searches with two disks, or from before
 the second process starts, did not finish in 15 minutes.

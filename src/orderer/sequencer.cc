@@ -57,7 +57,10 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
-  if (!context_.genesis.IsValidator(from)) return;
+  if (!context_.genesis.IsValidator(from)) {
+    if (ballot.certificate) EndIfReturned(from, *ballot.certificate);
+    return;
+  }
   if (ballot.term > term_) {
     ended_ = fmt::format("{} is at term {}", context_.genesis.Describe(from), Number(ballot.term));
     return;
@@ -80,21 +83,24 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
     if (slot != nullptr && slot->block->hash == offered->header.block &&
         CheckCertificate(context_.genesis, *offered, &context_.workers).ok()) {
       Publish(*offered, now);
-    } else if (HasReturned(*offered)) {
-      context_.returned = *offered;
-      ended_ = fmt::format("{} has come back with version {}", context_.genesis.Describe(from),
-                           Number(offered->header.version));
+    } else {
+      EndIfReturned(from, *offered);
     }
   }
 }
 
 // Only after permits can an earlier term have certified more than this one inherited. Validators
 // that have followed it would never vote for this term's blocks.
-bool Sequencer::HasReturned(const Certificate& offered) {
+void Sequencer::EndIfReturned(NodeId from, const Certificate& offered) {
   const Term own = certificate_ ? certificate_->term : Term{0};
-  return !ended_ && own < term_ && offered.term < term_ && EraOf(offered.term) >= EraOf(own) &&
-         offered.header.version > inherited_head_ && !fence_.Voids(offered) &&
-         CheckCertificate(context_.genesis, offered, &context_.workers).ok();
+  const bool has_returned = !ended_ && own < term_ && offered.term < term_ &&
+                            EraOf(offered.term) >= EraOf(own) &&
+                            offered.header.version > inherited_head_ && !fence_.Voids(offered) &&
+                            CheckCertificate(context_.genesis, offered, &context_.workers).ok();
+  if (!has_returned) return;
+  context_.returned = offered;
+  ended_ = fmt::format("{} has come back with version {}", context_.genesis.Describe(from),
+                       Number(offered.header.version));
 }
 
 void Sequencer::OnOffer(NodeId from, wire::Offer offer) {

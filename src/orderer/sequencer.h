@@ -59,7 +59,7 @@ class Sequencer {
   Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
   bool WindowHasRoom(Time now);
 
-  bool HasReturned(const Certificate& offered);
+  void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void FetchInherited(Time now);

@@ -21,7 +21,7 @@ constexpr std::uint64_t kMostCatchingUpKeys = 1'024;
 
 }  // namespace
 
-Committer::Committer(Context& context, const FenceKeeper& fences)
+Committer::Committer(Context& context, FenceKeeper& fences)
     : context_(context),
       fences_(fences),
       chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
@@ -123,6 +123,11 @@ bool Committer::AddAncestor(const Committed& committed) {
 
 std::optional<Version> Committer::doubted() const {
   return doubt_ ? std::optional(doubt_->header.version) : std::nullopt;
+}
+
+bool Committer::is_passed_over() const {
+  return committed_ && order_.head.version < committed_->header.version &&
+         EraOf(order_.term) > EraOf(TermOf(*committed_));
 }
 
 void Committer::Resolve(const Header& own) {
@@ -273,6 +278,11 @@ void Committer::CompareWithVotes(const Certificate& votes) {
 void Committer::Convict(HaltReason reason, const Header& own, const Header& signed_header,
                         const Certificate& others) {
   if (verdict_) return;
+  // A node that was restored from a backup has no fence, but this shows that there was one.
+  if (reason == HaltReason::kContradicted && EraOf(others.term) < EraOf(TermOf(*committed_))) {
+    fences_.Learn(FenceOf(*committed_));
+    if (fence().Voids(others)) return;
+  }
   const auto describe = [](const Header& header) {
     return fmt::format("version {} with state root {} and accumulator root {}",
                        Number(header.version), ToHex(header.state_root),

@@ -27,7 +27,7 @@ namespace tallyfold::replica {
 // Runs on the replica's loop.
 class Committer {
  public:
-  Committer(Context& context, const FenceKeeper& fences);
+  Committer(Context& context, FenceKeeper& fences);
 
   // Takes the engine's commit point, which recovery or a restore may have moved.
   void Adopt(std::optional<Committed> committed);
@@ -56,6 +56,8 @@ class Committer {
   // A certified version below the commit point, whose own header Resolve is waiting for.
   std::optional<Version> doubted() const;
   bool owes_proof() const { return owes_proof_; }
+  // Whether a stub of a later era is going on from below the commit point, which it may give up.
+  bool is_passed_over() const;
   void Resolve(const Header& own);
 
   Fence fence() const { return fences_.fence(); }
@@ -117,7 +119,7 @@ class Committer {
   void OnCommitted(const Committed& committed);
 
   Context& context_;
-  const FenceKeeper& fences_;
+  FenceKeeper& fences_;
   Fence applied_;
   Chain chain_;
   std::optional<Committed> committed_;

@@ -4,6 +4,15 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "replica/era.h"
+
+namespace tallyfold {
+
+Fence FenceOf(const Committed& committed) {
+  return {Term{EraOf(TermOf(committed)) << kEraShift}, committed.header.version};
+}
+
+}  // namespace tallyfold
 
 namespace tallyfold::replica {
 namespace {

@@ -31,6 +31,9 @@ struct Fence {
   friend auto operator<=>(const Fence&, const Fence&) = default;
 };
 
+// What a commit point shows by itself: the eras before its own ended no later than its version.
+Fence FenceOf(const Committed& committed);
+
 namespace replica {
 
 struct FenceRecord {

@@ -74,6 +74,13 @@ std::string Healer::obstacle() const {
   if (first.suffices() && rounds_->second() != nullptr) {
     return "healing, in round two: " + Headcount(context_.genesis, *rounds_->second()).Describe();
   }
+  const Version reached = Highest(rounds_->first(), &wire::Answer::reached);
+  if (voter_.permit() && reached > voter_.held()) {
+    return fmt::format(
+        "a validator was restored from backups that reached version {}, so the ledger cannot go on "
+        "from {}: restore that version, or go back",
+        Number(reached), Number(voter_.held()));
+  }
   if (voter_.permit_failure().ok()) return first.Describe();
   return fmt::format("{}; {}", voter_.permit_failure().message(), first.Describe());
 }
@@ -146,8 +153,8 @@ void Healer::DriveRounds(Time now) {
   step_ = Step::kCatchingUp;
 }
 
-// The node need not wait for round two to begin catching up. While it waits for a permit, or for
-// the version that one names, it follows every report.
+// The node need not wait for round two to begin catching up. Among too many blank disks it follows
+// every report, but only once it has a permit, which says what was given up before.
 void Healer::FollowFirstRound() {
   const Answers& first = rounds_->first();
   const Headcount count(context_.genesis, first);
@@ -156,7 +163,8 @@ void Healer::FollowFirstRound() {
   }
   const bool hears_more = Highest(first, &wire::Answer::committed) >
                           std::max(target_.version(), CommitPoint(Version{0}));
-  const bool waits = count.too_blank() || (count.has_quorum() && SeeksPermittedVersion());
+  const bool waits =
+      voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
   if (!(count.suffices() && !target_.version()) && !(waits && hears_more)) return;
   if (const std::optional<NodeId> liar = target_.Raise(first_ask_, first)) {
     rounds_->RejectFirst(*liar);
@@ -177,6 +185,7 @@ void Healer::UsePermit() {
       std::max(target_.version(), Highest(answers, &wire::Answer::committed)) > voter_.held()) {
     return;
   }
+  if (Highest(rounds_->first(), &wire::Answer::reached) > voter_.held()) return;
   voter_.UsePermit(Highest(answers, &wire::Answer::term));
   context_.loop.Post([] {});  // Its own answers have changed.
 }

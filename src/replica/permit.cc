@@ -9,7 +9,7 @@
 namespace tallyfold::replica {
 namespace {
 
-// Both files hold a version, and in format 2 a term after it.
+// Both files hold a version, and in format 2 a term and a fence after it.
 constexpr std::uint8_t kFormatWithoutTerm = 1;
 constexpr std::uint8_t kFormatWithTerm = 2;
 
@@ -17,11 +17,15 @@ std::string PathOf(const std::string& directory) { return JoinPath(directory, "p
 std::string PathOfReached(const std::string& directory) { return JoinPath(directory, "reached"); }
 
 Status Write(Disk& disk, const std::string& path, const Permit& permit) {
-  const bool has_term = permit.term != Term{0};
+  const bool has_term = permit != Permit{permit.version};
   std::string contents;
   PutByte(contents, has_term ? kFormatWithTerm : kFormatWithoutTerm);
   PutVarint(contents, Number(permit.version));
-  if (has_term) PutVarint(contents, Number(permit.term));
+  if (has_term) {
+    PutVarint(contents, Number(permit.term));
+    PutVarint(contents, Number(permit.fence.term));
+    PutVarint(contents, Number(permit.fence.version));
+  }
   return WriteCheckedFile(disk, path, contents);
 }
 
@@ -33,7 +37,10 @@ Result<std::optional<Permit>> Read(Disk& disk, const std::string& path) {
   const std::uint8_t format = reader.ReadByte();
   if (format != kFormatWithoutTerm && format != kFormatWithTerm) reader.Fail();
   Permit permit{Version{reader.ReadVarint()}};
-  if (format == kFormatWithTerm) permit.term = Term{reader.ReadVarint()};
+  if (format == kFormatWithTerm) {
+    permit.term = Term{reader.ReadVarint()};
+    permit.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
+  }
   TF_TRY(reader.Finish(path));
   return permit;
 }
@@ -64,9 +71,10 @@ Status ForgetReached(Disk& disk, const std::string& directory) {
   return RemoveFile(disk, PathOfReached(directory));
 }
 
-Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term) {
+Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term,
+                   const Fence& fence) {
   TF_TRY(CheckPermit(disk, directory, version));
-  return Write(disk, PathOf(directory), {version, term});
+  return Write(disk, PathOf(directory), {version, term, fence});
 }
 
 Result<std::optional<Permit>> ReadPermit(Disk& disk, const std::string& directory) {

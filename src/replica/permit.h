@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "replica/certificate.h"
+#include "replica/fence.h"
 #include "tallyfold/disk.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
@@ -17,6 +17,7 @@ namespace tallyfold::replica {
 struct Permit {
   Version version{};
   Term term{};  // Where the new era begins (see era.h). With 0, it follows the highest term heard.
+  Fence fence;  // What the ledger had given up before, which the blank disks have forgotten.
 
   // Whether this is how a disk is told that its ledger is new. Copies of such a disk are easily
   // made, so it counts only among validators of which none has committed anything.
@@ -36,7 +37,8 @@ Result<Version> ReadReached(Disk& disk, const std::string& directory);
 Status ForgetReached(Disk& disk, const std::string& directory);
 
 // Replaces any earlier permit. kDenied if that note is of a later version.
-Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term = {});
+Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term = {},
+                   const Fence& fence = {});
 // Nothing if there is none. One that is damaged is kCorrupt.
 Result<std::optional<Permit>> ReadPermit(Disk& disk, const std::string& directory);
 Status ClearPermit(Disk& disk, const std::string& directory);

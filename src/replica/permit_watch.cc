@@ -9,7 +9,7 @@ std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::St
   if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
   if (standing.known <= permit->version) return permit;
   if (permit->founds()) return std::nullopt;
-  return Permit{standing.known, permit->term};
+  return Permit{standing.known, permit->term, permit->fence};
 }
 
 }  // namespace
@@ -20,6 +20,11 @@ PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.
 
 Status PermitWatch::Load() {
   TF_ASSIGN(permit_, Look({}));
+  // `permit` refuses to pass over a damaged note, so the node need not.
+  const Result<Version> reached = ReadReached(context_.disk, context_.options.engine.directory);
+  if (reached.status().code() != Code::kCorrupt) {
+    TF_ASSIGN(reached_, reached);
+  }
   return {};
 }
 
@@ -52,7 +57,7 @@ Result<std::optional<Permit>> PermitWatch::Look(const Standing& standing) const 
     if (revised == *found) return revised;
   }
   if (revised) {
-    TF_TRY(WritePermit(context_.disk, directory, revised->version, revised->term));
+    TF_TRY(WritePermit(context_.disk, directory, revised->version, revised->term, revised->fence));
   } else {
     TF_TRY(ClearPermit(context_.disk, directory));
   }

@@ -28,6 +28,8 @@ class PermitWatch {
   void Drive(Time now, const Standing& standing);
 
   const std::optional<Permit>& permit() const { return permit_; }
+  // The version that NoteReached left, or 0.
+  Version reached() const { return reached_; }
   // Why the last look failed, if it did.
   const Status& failure() const { return failure_; }
 
@@ -36,6 +38,7 @@ class PermitWatch {
 
   Context& context_;
   std::optional<Permit> permit_;
+  Version reached_{};
   Status failure_;
   bool looking_ = false;
   Time look_at_ = Time::min();

@@ -78,6 +78,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
 Time Protocol::Drive() {
   const Time now = context_.runtime.Now();
   relay_.Drive(now);
+  voter_.LearnFenceOfPermit();
   committer_.Drive(voter_.term());
   const bool was_attached = committer_.attached();
   lifecycle_.Drive(now);

@@ -68,7 +68,8 @@ class ThreadedReplica final : public Replica {
   }
 
   Result<std::string> OnCall(NodeId from, std::string_view request) override {
-    if (!IsSyncRequest(request)) return AnswerAboutSeat(from, request);
+    if (request.starts_with(replica::kSeatCall)) return AnswerAboutSeat(from, request.substr(1));
+    if (!IsSyncRequest(request)) return Error(Code::kInvalid, "a member sent an unknown request");
     // What is committed proves itself, so a node that is still starting may pass it on (A5).
     if (Status refusal = Refusal();
         refusal.code() == Code::kHalted || refusal.code() == Code::kCancelled) {
@@ -196,7 +197,7 @@ class ThreadedReplica final : public Replica {
   Result<std::string> AnswerAboutSeat(NodeId from, std::string_view request) {
     const Result<wire::Message> message = wire::Decode(context_.genesis, request);
     const auto* const seated = message.ok() ? std::get_if<wire::Seated>(&*message) : nullptr;
-    if (seated == nullptr) return Error(Code::kInvalid, "a member sent an unknown request");
+    if (seated == nullptr) return Error(Code::kInvalid, "a member sent a malformed seat");
     return Await<Result<std::string>>(context_.runtime, [&](const auto& done) {
       const auto reply = [this, from, own = *seated, done] {
         done(protocol_.seat_probe().Reply(from, own));

@@ -22,7 +22,7 @@ void SeatProbe::Drive(Time now, bool hears_a_stub) {
   calling_ = true;
   caller_.Post([this, peer = *peer, question = wire::Encode(wire::Seated{*own}), takeover] {
     const Result<std::string> reply =
-        context_.messenger.transport().Call(peer, *question, takeover / 2);
+        context_.messenger.transport().Call(peer, kSeatCall + *question, takeover / 2);
     context_.loop.Post([this, reply] {
       calling_ = false;
       if (!reply.ok()) return;

@@ -8,6 +8,9 @@
 
 namespace tallyfold::replica {
 
+// Opens a call about a seat, which no sync request does. A wire::Seated follows.
+inline constexpr char kSeatCall = 0;
+
 // Runs on the replica's loop, and has a thread of its own once it has something to ask.
 class SeatProbe {
  public:

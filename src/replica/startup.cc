@@ -44,6 +44,8 @@ std::string Startup::obstacle() const {
     return fmt::format("it is ahead of the quorum, and has yet to show that it shares version {}",
                        Number(*committer_.doubted()));
   }
+  if (committer_.is_passed_over())
+    return "it holds later versions than the stub, and is offering them";
   std::string obstacle = healer_
                              ? healer_->obstacle()
                              : Headcount(context_.genesis, hearing_->canvass.replies()).Describe() +

@@ -27,7 +27,8 @@ class Startup {
   // Whether the node may vote and serve, once it has reached the target. A validator that loses its
   // vote log is unfinished again.
   bool finished() const {
-    return (healer_ ? voter_.healed() : target().has_value()) && !committer_.owes_proof();
+    return (healer_ ? voter_.healed() : target().has_value()) && !committer_.owes_proof() &&
+           !committer_.is_passed_over();
   }
   // Why it has not finished.
   std::string obstacle() const;

@@ -207,6 +207,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .fence = fences_.agreed(),
                       .seat = seat_};
   answer.can_vote = CanVote();
+  answer.reached = permit_.reached();
   if (ask.raise_to) {
     answer.voted = ListVotes();
     answer.seatings = seats_.List();
@@ -222,7 +223,13 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
 }
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
-  if (!open_ || !context_.is_validator()) return;
+  if (!open_) return;
+  if (!context_.is_validator()) {
+    if (committer_.is_passed_over() && committer_.newest()) {
+      context_.messenger.Send(bulletin.stub, wire::Ballot{.certificate = *committer_.newest()});
+    }
+    return;
+  }
   if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
   if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
       promise_ && promise_->claim.term == bulletin.term) {
@@ -355,6 +362,10 @@ void Voter::RemoveOldGenerations() {
       context_.Log(Severity::kWarning, "trimming the vote log: {}", removed.message());
     }
   });
+}
+
+void Voter::LearnFenceOfPermit() {
+  if (open_ && permit()) fences_.Learn(permit()->fence);
 }
 
 void Voter::UsePermit(Term highest) {

@@ -64,6 +64,8 @@ class Voter {
   Version held() const { return committer_.chain().base().version; }
 
   void RaiseTerm(Term term);
+  // It must come before anything else acts on a permit.
+  void LearnFenceOfPermit();
   // Clears the blank mark, and begins an era. `highest` is the highest term that it has heard of.
   void UsePermit(Term highest);
   void BeginHealing();

@@ -44,7 +44,7 @@ void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence, m.seat, m.seatings, m.can_vote);
+    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,

@@ -142,7 +142,8 @@ struct Answer {
   Fence fence;
   std::optional<Seat> seat;
   std::vector<Seating> seatings;  // For a healer: in a first round its own, and in a second all.
-  bool can_vote = true;           // As in a ballot.
+  Version reached{};     // By backups that it was restored from, and has no certificate of.
+  bool can_vote = true;  // As in a ballot.
 };
 
 struct Claim {

@@ -19,6 +19,12 @@ def start(cluster, *names):
         cluster.start(name)
 
 
+def empty(cluster, *names):
+    for name in names:
+        shutil.rmtree(cluster.directory / name / "data")
+        (cluster.directory / name / "data").mkdir()
+
+
 def restore(cluster, backups, name, *options):
     cluster.run("restore", "--from", backups, "--node", name, "--yes", *options)
 
@@ -41,9 +47,7 @@ def stopped(make_cluster, backups):
 
 
 def revive_without_v3_and_f0(cluster, backups):
-    for name in WENT_ON:
-        shutil.rmtree(cluster.directory / name / "data")
-        (cluster.directory / name / "data").mkdir()
+    empty(cluster, *WENT_ON)
     restore(cluster, backups, "v0")
     cluster.manage("permit", "--without", "v3,f0")
     start(cluster, *WENT_ON, *STUBS)
@@ -80,6 +84,26 @@ def test_a_returning_validator_halts_alone_and_rejoins_after_a_resync(stopped, b
     stopped.stop("v0")
     open_one(stopped, "needs-v3")
     assert stopped.balance("new", "--node", "v3") == 1
+
+
+@pytest.mark.parametrize("survivor", ["follower", "backup"])
+def test_the_old_history_does_not_return_after_a_second_loss(stopped, backups, tmp_path, survivor):
+    go_back_without_v3(stopped, backups)
+    start(stopped, *STUBS, "f0", *WENT_ON)
+    open_one(stopped, "new")
+    wait_for(lambda: stopped.nodes()["f0"]["version"] == 2, "the follower to commit")
+    stopped.run("backup", "create", "--to", tmp_path / "later")
+    stopped.down()
+    empty(stopped, *WENT_ON)
+    if survivor == "backup":
+        empty(stopped, "f0")
+        restore(stopped, tmp_path / "later", "v0")
+
+    start(stopped, "v3", *STUBS, "f0", *WENT_ON)
+    wait_for(lambda: "blank disks" in stopped.nodes()["v1"]["reason"], "v1 to hear a quorum")
+    assert "holds version 2" in stopped.manage("permit").stdout
+    assert open_one(stopped, "newer") == 3
+    assert (stopped.balance("new"), stopped.balance("old0")) == (1, None)
 
 
 def go_back_without_v3(cluster, backups):

@@ -115,6 +115,20 @@ def test_a_holder_that_has_not_yet_seen_the_stall_is_not_passed_over(network):
     assert "f0 holds version 2" in permit(network, "v0", 1, code=DENIED).stderr
 
 
+def test_one_node_that_went_back_gives_up_nothing_that_others_hold(network, backups):
+    network.down()
+    restore(network, backups, "f0", "--go-back", "--version", 1)
+    empty(network, "v1", "v2", "v3")
+    assert "v0 holds version 2" in permit(network, "v1", 1, code=DENIED).stderr
+    assert "holds version 2" in network.manage("permit").stdout
+
+
+def test_a_ledger_that_is_going_on_takes_no_permit_for_a_version_that_nobody_has(network):
+    network.up()
+    assert "would stop the validator" in permit(network, "v0", 100, code=DENIED).stderr
+    assert not permits_in(network)
+
+
 def test_another_ledgers_version_does_not_count(network, make_cluster):
     other = make_cluster("--ledger", "other", validators=1)
     other.submit([[open_account(str(i), 1)] for i in range(5)], "--as-blocks")

@@ -79,14 +79,20 @@ def test_a_half_restored_node_does_not_start_until_its_restore_is_finished(lost,
 
 
 def test_nodes_restored_to_earlier_versions_wait_for_the_newest(lost, backups):
-    for name, version in zip(VALIDATORS, (5, 2, 3, 4), strict=True):
+    versions = dict(zip(VALIDATORS, (5, 2, 3, 4), strict=True))
+    permits = {}
+    for name in VALIDATORS:
         empty(lost, name)
+    for name, version in versions.items():
+        tallyfold("permit", "--config", lost.directory / name / "node.toml", "--version", version)
+        permits[name] = (lost.directory / name / "data/permit").read_bytes()
+    for name, version in versions.items():
         warning = restore(lost, backups, name, "--version", version).stderr
         assert ("the ledger reached version 5" in warning) == (version < 5)
-        # It gets no permit to go on from its own version.
-        permit = ("permit", "--config", lost.directory / name / "node.toml", "--version")
-        tallyfold(*permit, version, code=DENIED if version < 5 else 0)
-        tallyfold(*permit, 5)
+        permit = ("permit", "--config", lost.directory / name / "node.toml", "--version", version)
+        tallyfold(*permit, code=DENIED if version < 5 else 0)
+        # Not even a permit for the node's own version lets it go on from there.
+        (lost.directory / name / "data/permit").write_bytes(permits[name])
     for name in ("v1", "v2", "v3", "stub0"):
         lost.start(name)
 

@@ -128,6 +128,42 @@ TEST(Permits, LaterVersionsThatReturnBeforeTheNextCommitAreKept) {
   });
 }
 
+TEST(Permits, AFollowerThatReturnsBeforeTheNextCommitBringsItsVersionsBack) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, 3));
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : {kA, kB, kC, kD}) {
+      s.Wipe(validator);
+      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
+    }
+    s.Bring({kA, kB, kC, kD, kStub});
+    s.Sleep(seconds(1));
+    s.Start(kFollower);
+    s.AwaitServing(s.replicas(), Version{3});
+    EXPECT_EQ(s.Pay(kB), Version{4});
+  });
+}
+
+TEST(Permits, NoneIsUsedBelowAVersionThatAnotherValidatorsBackupsReached) {
+  Scenario::Run([](Scenario& s) {
+    for (const NodeId validator : {kA, kB, kC, kD}) {
+      s.Wipe(validator);
+      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
+    }
+    ASSERT_OK(replica::NoteReached(s.disk(kA), kData, Version{5}));
+    s.StartAll();
+    s.Sleep(seconds(1));
+    for (const NodeId validator : {kB, kC, kD}) {
+      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
+    }
+    s.Sleep(seconds(5));
+    EXPECT_THAT(s.StatusOf(kB).reason, HasSubstr("backups that reached version 5"));
+    EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);
+  });
+}
+
 TEST(Permits, OneThatCannotBeReadIsNamed) {
   Scenario::Run([](Scenario& s) {
     for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);

@@ -146,6 +146,26 @@ TEST(Seats, AStubCountsNoVoteOfASupersededProcess) {
   });
 }
 
+TEST(Seats, AProcessThatGetsNoMessagesFindsOutByACall) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    wire::Seat seat;
+    s.on_message = [&](NodeId from, NodeId, const wire::Message& message) {
+      if (from != kA || !Is<wire::Ballot>(&message)) return;
+      seat = std::get<wire::Ballot>(message).seat.value_or(seat);
+    };
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    s.on_message = nullptr;
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      return to != kA || message == nullptr;
+    });
+    const wire::Seated later{{kA, {seat.number + 1, wire::BootId{1}}, seat.boot}};
+    for (const NodeId peer : {kB, kC, kD}) s.network().Inject(kA, peer, wire::Encode(later));
+    s.AwaitState(kA, ReplicaState::kStarting);
+    EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("another process has the same key"));
+  });
+}
+
 TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

@@ -36,6 +36,7 @@ std::optional<Path> ConfigIn(const Path& directory, const Member& member) {
 struct Inquiry {
   bool going_on = false;  // So no permit can give anything up, and the ledger is always ahead.
   std::vector<std::pair<std::string, Reach>> nodes;
+  Fence fence;  // The latest that the network has agreed on.
 
   CommitPoint HighestHeld() const {
     CommitPoint highest;
@@ -50,10 +51,17 @@ struct Inquiry {
     return era;
   }
 
-  Status CheckNoneIsAhead(Version version) const {
+  Status Check(Version version) const {
     const auto ahead =
         std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.known; });
-    if (going_on || ahead == nodes.end() || ahead->second.known <= version) return {};
+    if (ahead == nodes.end()) return {};
+    if (going_on && version > ahead->second.known) {
+      return Error(
+          Code::kDenied,
+          "the ledger is going on at version {}, and a permit for {} would stop the validator",
+          Number(ahead->second.known), Number(version));
+    }
+    if (going_on || ahead->second.known <= version) return {};
     const auto& [name, reach] = *ahead;
     if (reach.held == reach.known) {
       return Error(Code::kDenied,
@@ -91,13 +99,20 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
                         const Locate& locate, const std::set<std::string>& without) {
   TF_ASSIGN(const Genesis genesis, network.ToGenesis());
   Inquiry inquiry{.going_on = IsGoingOn(genesis, members)};
-  Fence fence;
+  Fence intended;
+  std::size_t gone_back = 0;
   for (const Sighting& sighting : members) {
     const std::optional<Path> config_path = locate(*sighting.member);
-    if (config_path && !without.contains(sighting.member->endpoint.name)) {
-      fence = std::max(fence, FindFence(*config_path));
-    }
+    if (!config_path || without.contains(sighting.member->endpoint.name)) continue;
+    const replica::FenceRecord fences = FindFences(genesis, *config_path);
+    inquiry.fence = std::max(inquiry.fence, fences.agreed);
+    if (sighting.member->role != Role::kValidator || fences.intended <= fences.agreed) continue;
+    intended = std::max(intended, fences.intended);
+    ++gone_back;
   }
+  // A restore's word is the network's only once a quorum has gone back.
+  const bool goes_back = gone_back >= genesis.quorum() && intended > inquiry.fence;
+  const Fence fence = goes_back ? intended : inquiry.fence;
   Names unknown;
   Status first;
   for (const Sighting& sighting : members) {
@@ -125,10 +140,9 @@ Result<NodeConfig> LoadValidator(const Path& config_path) {
                RoleName(setup.member().role));
 }
 
-Status GivePermit(const NodeConfig& validator, Version version, Term era) {
-  TF_TRY(replica::WritePermit(*NewRealDisk(), validator.data_dir, version, era));
-  PrintLine(fmt::format("If its disk is blank, {} may go on once it holds version {}",
-                        validator.name, Number(version)));
+Status GivePermit(const NodeConfig& validator, Version version, Term era, const Fence& fence) {
+  TF_TRY(replica::WritePermit(*NewRealDisk(), validator.data_dir, version, era, fence));
+  PrintLine(fmt::format("{} may go on once it holds version {}", validator.name, Number(version)));
   return {};
 }
 
@@ -157,8 +171,8 @@ Status PermitValidator(const Path& config_path, Version version, const Names& wi
   };
   TF_ASSIGN(const Inquiry inquiry,
             Inquire(target.network, SurveyNetwork(target), locate, left_out));
-  TF_TRY(inquiry.CheckNoneIsAhead(version));
-  return GivePermit(validator, version, inquiry.NewEra());
+  TF_TRY(inquiry.Check(version));
+  return GivePermit(validator, version, inquiry.NewEra(), inquiry.fence);
 }
 
 Status PermitCluster(const Path& directory, const Network& network, const Names& without) {
@@ -173,7 +187,7 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
   if (!highest) {
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
-  TF_TRY(inquiry.CheckNoneIsAhead(*highest));
+  TF_TRY(inquiry.Check(*highest));
 
   // One validator that cannot take its permit stops them all.
   std::vector<NodeConfig> validators;
@@ -187,7 +201,8 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
     }
   }
   const Term era = inquiry.NewEra();
-  for (const NodeConfig& validator : validators) TF_TRY(GivePermit(validator, *highest, era));
+  for (const NodeConfig& validator : validators)
+    TF_TRY(GivePermit(validator, *highest, era, inquiry.fence));
   return {};
 }
 

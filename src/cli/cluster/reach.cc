@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cli/config/member_setup.h"
 #include "engine/restore_record.h"
+#include "replica/era.h"
 #include "replica/given_up.h"
 #include "replica/permit.h"
 #include "replica/vote_log.h"
@@ -61,11 +62,15 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
   return {};
 }
 
+bool IsOfAnotherLedger(const Genesis& genesis, const Inspection& found) {
+  return found.identity &&
+         *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()};
+}
+
 Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options,
                             const Fence& fence, Disk& disk) {
   TF_ASSIGN(const Inspection found, InspectDirectory(options, disk, *NewRealRuntime()));
-  if (found.identity &&
-      *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()}) {
+  if (IsOfAnotherLedger(genesis, found)) {
     return Error(Code::kMismatch, "{} holds another ledger", options.directory);
   }
   Reach reach;
@@ -94,11 +99,20 @@ Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
   return reach;
 }
 
-Fence FindFence(const Path& config_path) {
+replica::FenceRecord FindFences(const Genesis& genesis, const Path& config_path) {
   const Result<NodeConfig> config = LoadNodeConfig(config_path);
   if (!config.ok() || config->data_dir.empty()) return {};
-  const Result<replica::FenceRecord> record = replica::ReadFence(*NewRealDisk(), config->data_dir);
-  return record.ok() ? std::max(record->agreed, record->intended) : Fence{};
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<Inspection> found = InspectDirectory({config->data_dir}, *disk, *NewRealRuntime());
+  if (found.ok() && IsOfAnotherLedger(genesis, *found)) return {};
+  const Result<replica::FenceRecord> read = replica::ReadFence(*disk, config->data_dir);
+  replica::FenceRecord record = read.ok() ? *read : replica::FenceRecord{};
+  // A backup carries no fence.
+  if (found.ok() && found->committed &&
+      EraOf(TermOf(*found->committed)) > EraOf(record.agreed.term)) {
+    record.agreed = FenceOf(*found->committed);
+  }
+  return record;
 }
 
 }  // namespace tallyfold

@@ -22,7 +22,8 @@ struct Reach {
 Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
                         const std::optional<Path>& config_path, const Fence& fence);
 
-// The one that a member on this machine goes by. None if it cannot be read.
-Fence FindFence(const Path& config_path);
+// What a member on this machine knows to have been given up, and what it means to. Nothing if that
+// cannot be read.
+replica::FenceRecord FindFences(const Genesis& genesis, const Path& config_path);
 
 }  // namespace tallyfold
