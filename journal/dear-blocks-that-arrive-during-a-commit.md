@@ -11,7 +11,7 @@ sets, and in three frames. A validator also copies it for its vote log. Beside t
 the messages that it passes on, the next blocks in its chain, and one more twice over while it is decoded. In that test a
 node also read whole earlier versions, to look for its own block.
 
-**What was fixed.** Those reads, parsing and serving history now take turns with the commit, and freed pages go back at once
+**What was fixed.** Those reads, parsing and serving history now take turns with the commit, and freed pages go back sooner
 ([the design](headroom.md)). The three nodes then peaked between 402 and 489 MiB in four runs on a busy machine, which is no
 clear margin. So that test is not in the suite.
 

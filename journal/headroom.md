@@ -10,8 +10,9 @@ goes first, and holds its loan only until its own stores have synced: holding it
 that needs history before it can vote. Messages on their way in cannot wait, so a sixth is left for them.
 
 **The cache.** It is emptied when the process's resident size says so, and not by an estimate, which would have emptied it
-for every 4 MiB record on a small node. A thread looks every 50 ms, only while there is large work. For that time jemalloc
-keeps no freed pages, which had been up to a third of a peak.
+for every 4 MiB record on a small node. A thread looks every 50 ms, only while there is large work. Above half of the bound it
+also returns jemalloc's freed pages at each look. Returning each page as it was freed came first, and was taken out: it tripled
+a stub's processor time while large blocks arrived, and four of them at once then missed their deadline on a busy machine.
 
 **Not built.** Shrinking the cache by the amount that is lent frees almost no slab. Watching the resident size at all times
 would make a node whose state nearly fills its memory lose its cache again and again.

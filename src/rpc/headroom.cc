@@ -1,7 +1,6 @@
 #include "rpc/headroom.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/allocator.h"
@@ -118,19 +117,17 @@ void Headroom::Alert(std::uint64_t expected_bytes) {
 }
 
 void Headroom::Keep() {
-  std::optional<EagerPurging> purging;
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     alert_ = Budget::Clock::now() < alert_until_ || budget_.held() > 0;
     if (!alert_) {
-      purging.reset();
       wake_.wait(lock, [this] { return alert_ || stopping_; });
       continue;
     }
     const std::uint64_t expected_bytes = std::exchange(expected_bytes_, 0);
     const bool may_empty = blocks_ == 0;
     lock.unlock();
-    if (!purging) purging.emplace();
+    if (ResidentBytes() > memory_bytes_ / 2) PurgeFreedPages();
     if (may_empty) MakeRoomFor(expected_bytes);
     lock.lock();
     wake_.wait_for(lock, kLookInterval, [this] { return expected_bytes_ > 0 || stopping_; });

@@ -10,7 +10,7 @@
 //   - A sixth of the room is never lent. It is for a large message on its way in, which cannot
 //   wait.
 //   - The cache is emptied if the process would otherwise come near its bound.
-//   - Meanwhile the allocator keeps no freed pages.
+//   - Meanwhile, above half of the bound, the allocator keeps freed pages only for a moment.
 
 #include <condition_variable>
 #include <cstdint>

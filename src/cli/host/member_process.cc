@@ -55,6 +55,8 @@ LogSink NewMemberLog(Severity least, LogFormat format) {
 
 ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
   ServerOptions options = setup.server;
+  // A stub has no cache to give up.
+  if (setup.member().role == Role::kStub) return options;
   options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
   return options;
 }
