@@ -157,7 +157,9 @@ class LedgerStoreRepair {
       return Rewrite(frame->previous(), version, version);
     }
 
-    // The checksums hold, so either the frame is wrong in itself or only the read failed.
+    // The checksums hold. If the header vouches for the frame too, only a read had failed, and the
+    // frame is its own source.
+    if (ledger_.Records(version).ok()) return Rewrite(frame->previous(), version, version);
     TF_ASSIGN(const std::string payload,
               damage.part ? source_.Frame(part_, version) : source_.FrameFromPeers(part_, version));
     TF_TRY(Note(frame->previous(), version));

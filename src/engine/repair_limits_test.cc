@@ -192,6 +192,20 @@ TEST_F(HardRepair, DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair) {
   ExpectWhole();
 }
 
+TEST_F(HardRepair, RememberedDamageGoesOnceItsFileIsPutBack) {
+  ASSERT_OK(CopyAll(*ledger.disk, ledger.PathOf("events"), *ledger.disk, "/saved"));
+  DamageFrames("events", 20);
+  ledger.Reopen();
+  ASSERT_TRUE(HasCode((*ledger.engine->ReadAt(Version{20}))->Records(), Code::kCorrupt));
+  ASSERT_TRUE(HasCode(ledger.engine->Repair(nullptr), Code::kCorrupt));
+  ledger.Close();
+  ASSERT_OK(RemoveAll(*ledger.disk, ledger.PathOf("events")));
+  ASSERT_OK(CopyAll(*ledger.disk, "/saved", *ledger.disk, ledger.PathOf("events")));
+  ledger.Reopen();
+  ASSERT_OK(ledger.engine->Repair(nullptr));
+  ExpectWhole();
+}
+
 TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
   ledger.Reopen();
   EngineOptions options = ledger.OptionsFor("restored");

@@ -169,9 +169,15 @@ Status Upkeep::KeepOpening() {
   const std::uint64_t leaves = std::bit_floor(newest.accumulator_size);
   if (leaves == opening_kept_for_) return {};
   const Result<OpeningProof> proof = ProveOpening(site_, *pass, newest);
+  if (proof.ok()) unwritten_opening_.reset();
   Status kept = proof.ok() ? KeepOpeningProof(site_, *proof) : proof.status();
+  // Pruning is the way out of a full disk, so the proof waits for the room that it makes.
+  if (proof.ok() && kept.code() == Code::kDiskFull) {
+    unwritten_opening_ = *proof;
+    kept = {};
+  }
   if (kept.ok() || kept.code() == Code::kPruned) opening_kept_for_ = leaves;
-  // Pruning is a way out of damage to old versions. On a full disk it needs room for a base anyway.
+  // It is also a way out of damage to old versions.
   return kept.code() == Code::kPruned || kept.code() == Code::kCorrupt ? Status() : kept;
 }
 
@@ -188,6 +194,8 @@ Status Upkeep::DropFiles() {
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
+  if (unwritten_opening_ && KeepOpeningProof(site_, *unwritten_opening_).ok())
+    unwritten_opening_.reset();
   TF_ASSIGN(const bool all_dropped, stores_.Watch(stores_.state().DropBelow(marker->floor)));
   files_to_drop_ = !all_dropped;
   if (all_dropped) freeing_space_ = false;

@@ -61,6 +61,7 @@ class Upkeep {
   bool freeing_space_ = false;  // That has raised the floor, and its files go without a rest.
   bool files_to_drop_;
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
+  std::optional<OpeningProof> unwritten_opening_;
   Time rest_until_{};
   Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;

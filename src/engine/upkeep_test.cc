@@ -131,6 +131,21 @@ TEST_F(Pruning, GetsAFullDiskCommittingAgain) {
   ExpectWholeAfterRestart();
 }
 
+TEST_F(Pruning, BeginsOnADiskWithNoByteFreeAndStillKeepsTheProofOfVersionZero) {
+  ledger.Start();
+  ledger.CommitBlocks(60);
+  ledger.Close();
+  ASSERT_OK(ledger.disk->Remove(ledger.PathOf("reserve")));
+  ASSERT_OK(ledger.disk->SetQuota(*ledger.disk->Usage()));
+  ledger.options.retained_versions = 4;
+  ledger.Reopen();
+  ASSERT_TRUE(
+      ledger.Eventually([&] { return ledger.disk->Stat(ledger.PathOf("opening-proof")).ok(); }));
+  ledger.Reopen();
+  EXPECT_GT(ledger.engine->floor(), Version{0});
+  EXPECT_OK(ledger.engine->ProveOpening(Version{60}));
+}
+
 TEST_F(Pruning, DropsTheArchiveOnceTheWindowHasPassedIt) {
   ledger.Start();
   ledger.CommitBlocks(10);
