@@ -78,6 +78,10 @@ TEST(LostMessages, NothingPassesAWholeBlockThatTheStubMaySendBackOrThatNamesAFut
       s.PayLater(kA);
       s.Sleep(milliseconds(450));
       EXPECT_EQ(offers.size(), after == Version{1} ? 1 : 0);
+      // By now a block that was never offered has been refused, and one that was still holds the
+      // line.
+      s.Sleep(milliseconds(450));
+      EXPECT_EQ(offers.size(), 1);
       s.on_message = nullptr;
       s.Heal();
       s.Pay(kA);
