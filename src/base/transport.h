@@ -29,6 +29,10 @@ class Transport {
   // ahead of votes. No answer in time is kUnavailable. The time does not run out while a large
   // reply keeps arriving.
   virtual Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) = 0;
+
+  // Never blocks. Ends this process's links for good, if there are such things, so that nothing
+  // goes to it that another process with its key should get.
+  virtual void Withdraw() {}
 };
 
 // What a transport delivers to, from any of its threads.

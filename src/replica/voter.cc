@@ -105,6 +105,7 @@ void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
       Severity::kError,
       "another process has the same key and has taken over, so this one takes no further part");
   superseded_ = true;
+  context_.messenger.transport().Withdraw();
   BeginHealing();
 }
 

@@ -36,6 +36,12 @@ void PeerTransport::Disconnect() {
   });
 }
 
+void PeerTransport::Withdraw() {
+  loop_.Post([this] {
+    for (const auto& peer : peers_) peer->Disconnect();
+  });
+}
+
 void PeerTransport::Stop() {
   Disconnect();
   loop_.Stop();

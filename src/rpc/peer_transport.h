@@ -51,6 +51,7 @@ class PeerTransport final : public Transport {
 
   void Send(NodeId to, std::shared_ptr<const std::string> message) override;
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override;
+  void Withdraw() override;
 
   // Indexed by NodeId.
   std::vector<PeerTraffic> Traffic();

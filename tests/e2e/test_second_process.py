@@ -1,5 +1,6 @@
 """One validator's key in two processes."""
 
+import json
 import shutil
 
 from harness import NOT_READY, open_account, reserved_ports, spawn, wait_for
@@ -24,6 +25,13 @@ def test_the_earlier_process_stands_down_until_it_is_restarted(make_cluster, cle
     wait_for(lambda: "another process" in cluster.nodes()["v0"]["reason"], "v0 to stand down")
     cluster.run("get", "--node", "v0", "account", "alice", code=NOT_READY)
     cluster.submit([[open_account("bob", 1)]], "--node", "v1")
+
+    # Peers send over their newest link, so one that it kept could swallow the other's messages.
+    def links():
+        peers = json.loads(cluster.run("status", "--node", "v0", "--json").stdout)["peers"]
+        return [peer["name"] for peer in peers if peer.get("linked")]
+
+    wait_for(lambda: not links(), "v0 to end its links")
 
     second.kill()
     cluster.stop("v0")
