@@ -38,7 +38,8 @@ class ArchiveSource final : public RepairSource {
   }
 
  private:
-  // Null unless the archive ends with this version, and opens.
+  // Null unless the archive ends with this version, and opens, if need be after a repair of its
+  // own.
   StoreSet* EndingWith(Version version) {
     const std::lock_guard lock(mutex_);
     if (!std::exchange(looked_, true)) {
@@ -47,7 +48,10 @@ class ArchiveSource final : public RepairSource {
     }
     if (!last_ || last_->version != version) return nullptr;
     if (stores_ == nullptr) {
-      const Result<std::shared_ptr<StoreSet>> opened = OpenArchive(site_, *last_);
+      Result<std::shared_ptr<StoreSet>> opened = OpenArchive(site_, *last_);
+      if (opened.status().code() == Code::kCorrupt && RepairArchive(site_, peers_).ok()) {
+        opened = OpenArchive(site_, *last_);
+      }
       if (opened.ok()) stores_ = *opened;
       if (!opened.ok()) last_.reset();
     }
@@ -100,6 +104,13 @@ Status MarkOlderArchive(const Site& archive_site, ArchiveState state) {
   OverallMarker marker = *files.found();
   marker.archive = state;
   return files.Write(marker);
+}
+
+Status RepairArchive(const Site& archive_site, RepairSource* peers) {
+  const std::unique_ptr<Site> older_site = archive_site.Archive();
+  ArchiveSource older(*older_site, peers);
+  return RecoverArchive(archive_site,
+                        {.repair = true, .peers = ArchiveHoldsData(*older_site) ? &older : peers});
 }
 
 bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk) {

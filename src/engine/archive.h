@@ -22,6 +22,9 @@ Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site, const He
 // Recovers the archive, which must not be open, and closes it again.
 Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request);
 
+// The same with a repair, which draws on any older archive and then on `peers`, which may be null.
+Status RepairArchive(const Site& archive_site, RepairSource* peers);
+
 // Answers a repair of the main stores. The archive ends with their floor, which no peer may hold
 // any more, so it is asked first for that version. `peers` may be null. The archive must not be
 // open.

@@ -199,11 +199,7 @@ Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
   }
   Status status;
   if (repair) {
-    const std::unique_ptr<RepairSource> older =
-        NewArchiveSource(ArchiveSite(depth + 1), request.peers);
-    RecoveryRequest informed = request;
-    if (ArchiveHoldsData(ArchiveSite(depth + 1))) informed.peers = older.get();
-    status = RecoverArchive(archive_site, informed);
+    status = RepairArchive(archive_site, request.peers);
     const std::lock_guard lock(mutex_);
     if (status.ok()) ++repairs_;
   }

@@ -220,6 +220,9 @@ TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
   ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/accumulator")->front(),
                   kPageBytes + 100);
   ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
+  // The archive must first mend itself, from its write sets.
+  ASSERT_OK(
+      ledger.disk->Remove(ListFiles(*ledger.disk, options.directory + "/archive/merkle")->front()));
 
   node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
   ASSERT_OK(node->Repair(nullptr));

@@ -201,8 +201,13 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   if (lowest->second.archive == ArchiveState::kAttached) return Attach(session, engine);
   EngineOptions archive_options = ArchiveOptions(lowest->first);
   archive_options.draft_format = lowest->second.draft_format;
-  TF_ASSIGN(const Offered offered, LowerFloors(session, *floor));
-  if (offered.floors.empty()) return {};
+  // An archive that an earlier attempt finished needs no source, and may be the only copy by now.
+  const Result<MarkerFiles> begun = MarkerFiles::Read(disk, archive_options.directory);
+  Offered offered;
+  if (!begun.ok() || !begun->found() || begun->found()->commit_point() != floor) {
+    TF_ASSIGN(offered, LowerFloors(session, *floor));
+    if (offered.floors.empty()) return {};
+  }
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
   TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(options.directory));

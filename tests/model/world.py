@@ -43,7 +43,8 @@ class World:
     def heed(self, complaint: str) -> None:
         """A client says `pruned` only once every node has. So if it gave up with that answer from
         the others, it is waiting for the member that is out, and must succeed once that is back."""
-        if "pruned: " in complaint:
+        whole = {node for node, floor in self.holdings.keepers().items() if floor == 0}
+        if "pruned: " in complaint and whole <= self.harmed:
             self.end_outage()
 
     def scratch(self, name: str) -> Path:

@@ -201,6 +201,25 @@ TEST(Backfill, CancellingEndsTheFinalCheckAndKeepsTheArchive) {
   });
 }
 
+TEST(Backfill, AttachesAFinishedArchiveThatNoPeerHoldsAnyMore) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{8}));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    // As if it had been killed just before the marker's write.
+    MarkerFiles files = *MarkerFiles::Read(node.disk(), node.options().directory);
+    OverallMarker marker = *files.found();
+    marker.archive = ArchiveState::kNone;
+    ASSERT_OK(files.Write(marker));
+    ASSERT_OK(node.PowerCycle());
+    ASSERT_EQ(node.engine().floor(), Version{8});
+
+    ASSERT_OK(FillIn(node, {}));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
 TEST(Backfill, AnArchiveHasTheFormatOfItsDirectory) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20});
