@@ -1,5 +1,8 @@
 // A copy-on-write file system, such as btrfs, needs space even to overwrite the overall marker.
 
+#include <gtest/gtest-spi.h>
+
+#include "disk/files.h"
 #include "faults/scenarios.h"
 
 namespace tallyfold {
@@ -20,6 +23,21 @@ TEST(FullDisk, AMarkerThatCannotBeOverwrittenStopsCommitsButNotReads) {
 
     Inject(rig, "clear");
     rig.RecoverAndCheck();
+  });
+}
+
+// Known issue: A full btrfs volume stops recovery if the marker's copies differ
+TEST(FullDisk, NorDoesOneWhoseCopiesDifferStopReads) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    ASSERT_OK(Booted(4)(rig));
+    const std::string older = *ReadRawFile(rig.files(), PathOf("marker.1"));
+    ASSERT_OK(rig.CommitBlocks(1));
+    rig.Stop();
+    ASSERT_OK(WriteRawFile(rig.files(), PathOf("marker.1"), older));
+    Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
+    const Status opened = rig.Open();
+    ASSERT_TRUE(opened.ok() || opened.code() == Code::kDiskFull);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opened.ok()) << "no recovery", "no recovery");
   });
 }
 
