@@ -10,8 +10,8 @@ submission to its first caller.
 
 **Fix.** A refused submission ends as `DidNotRun(BlockedError)`. A submission keeps its ending, and its thread
 owns it until a call returns that ending. `UnsettledError` and `InDoubt` have their own `settle()`. A thread
-with no submission may still finish another's, because programs on thread pools do that. Where it could mistake
-the receipts for its own, it gets `BlockedError`.
+with no submission could at first still finish another's, which
+[was wrong too](interrupted-thread-gets-anothers-receipt.md).
 
 Letting the next submission settle the earlier one was rejected: a program that retries on any error would then
 pay twice.

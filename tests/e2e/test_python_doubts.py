@@ -13,8 +13,10 @@ from dataclasses import replace
 
 import pytest
 from harness import PATIENCE_SECONDS, wait_for
+from known_issues import known_issue, promised
 from relay import Refusal, Relay, failing, honest
 from tallyfold import (
+    BlockedError,
     Client,
     DidNotRun,
     Header,
@@ -90,8 +92,10 @@ def test_a_thread_is_never_given_another_threads_receipt(relay):
         assert isinstance(other.submit(client.send, [pay("carol")]).result(), DidNotRun)
         assert type(other.submit(client.settle).exception()) is type(refused)
 
-        # A thread with no payment of its own may finish it, and takes nothing from the owner.
-        (receipt,) = settled(client.settle)
+        # Any thread may finish it through the error, and takes nothing from the owner.
+        with pytest.raises(BlockedError) as blocked:
+            client.settle()
+        (receipt,) = settled(blocked.value.settle)
         assert receipt.ok
         assert other.submit(client.settle).result() == []
         assert owner.submit(client.settle).result() == [receipt]
@@ -109,9 +113,8 @@ def test_settle_waits_for_a_submission_that_another_thread_has_under_way(relay):
             client.settle()
 
 
-def test_settle_tells_the_truth_wherever_a_submission_is_interrupted(relay):
-    client, reader = relay.client(), relay.client()
-    paid = int(client.submit([pay("bob", 1)])[0].ok)
+def interrupted_everywhere(client, operations):
+    """Submits again and again, with an interrupt at each place in turn. Gives each answer."""
     files = ("client.py", "_submitter.py", "_submission.py", "_turns.py", "endings.py")
     for place in itertools.count():
         places = itertools.count()
@@ -123,17 +126,103 @@ def test_settle_tells_the_truth_wherever_a_submission_is_interrupted(relay):
                     raise KeyboardInterrupt
 
         try:
-            sys.setprofile(interrupt)
-            receipts = client.submit([pay("bob", 1)])
-        except KeyboardInterrupt:
-            receipts = client.settle()
-        finally:
-            sys.setprofile(None)
-        paid += len(receipts)
-        assert reader.balance("bob").value == paid, place
+            try:
+                sys.setprofile(interrupt)
+                answer = client.submit(operations)
+            except KeyboardInterrupt:
+                answer = client.settle()
+            finally:
+                sys.setprofile(None)
+        except BlockedError as error:
+            answer = error
+        yield answer
         if next(places) <= place:
             break
     assert place > 10
+
+
+def test_settle_tells_the_truth_wherever_a_submission_is_interrupted(relay):
+    client, reader = relay.client(), relay.client()
+    paid = int(client.submit([pay("bob", 1)])[0].ok)
+    for place, receipts in enumerate(interrupted_everywhere(client, [pay("bob", 1)])):
+        paid += len(receipts)
+        assert reader.balance("bob").value == paid, place
+
+
+def in_doubt(relay, send, payee):
+    relay.tamper = failing("Submit", LOST)
+    doubt = send([pay(payee)])
+    relay.tamper = honest
+    assert isinstance(doubt, InDoubt)
+    return doubt
+
+
+def on(thread, call):
+    return lambda *arguments: thread.submit(call, *arguments).result()
+
+
+def test_no_interrupt_gives_a_thread_the_receipt_of_anothers_doubt(relay):
+    client = relay.client(timeout_seconds=3)
+    with ThreadPoolExecutor(1) as other:
+        in_doubt(relay, on(other, client.send), "bob")
+        for answer in interrupted_everywhere(client, [pay("carol")]):
+            assert answer == [] or isinstance(answer, BlockedError)
+
+
+@pytest.mark.parametrize("finished", [False, True])
+def test_an_interrupted_payment_is_not_given_the_receipt_of_the_one_before(relay, finished):
+    def interrupted():
+        yield pay("carol")
+        raise KeyboardInterrupt
+
+    client = relay.client(timeout_seconds=3)
+    doubt = in_doubt(relay, client.send, "bob")
+    if finished:
+        with ThreadPoolExecutor(1) as other:
+            settled(on(other, doubt.settle))
+    with pytest.raises(KeyboardInterrupt):
+        client.submit(interrupted())
+    if finished:
+        assert client.settle() == []
+    else:
+        with pytest.raises(BlockedError):
+            client.settle()
+        assert settled(client.settle) == doubt.settle()
+
+
+def test_the_owner_gets_its_receipt_while_the_thread_that_finished_it_is_in_doubt(relay):
+    client = relay.client(timeout_seconds=3)
+    in_doubt(relay, client.send, "carol")
+    with ThreadPoolExecutor(1) as other:
+        blocked = on(other, client.send)([pay("bob")]).cause
+        (receipt,) = settled(on(other, blocked.settle))
+        in_doubt(relay, on(other, client.send), "bob")
+        assert client.settle() == [receipt]
+
+
+def refuse_payments(method, request):
+    if method == "Submit" and any(each.HasField("transfer") for each in request.transactions):
+        raise Refusal("invalid")
+
+
+def test_replaying_a_batch_that_is_called_invalid_says_what_ran(relay):
+    first = relay.client(name="payroll").submit([Open("dave"), pay("bob"), Write()])
+    client, relay.rewrite = relay.client(name="payroll"), refuse_payments
+    with pytest.raises(SequenceError) as refused:
+        client.submit([Open("dave"), pay("bob"), pay("carol")], first_sequence=1)
+    assert refused.value.receipts == [*first[:2], None]
+    assert client.submit([Open("erin")])[0].ok
+
+
+@pytest.mark.parametrize("first_sequence", [None, 1])
+def test_an_invalid_request_in_doubt_ends_when_its_number_was_taken(relay, first_sequence):
+    client, _ = relay.client(name="payroll", timeout_seconds=3), hold_back(relay)
+    assert isinstance(client.send([pay("bob")] * 2, first_sequence=first_sequence), InDoubt)
+    relay.rewrite = refuse_payments
+    relay.client(name="payroll").submit([Open("dave")])
+    with pytest.raises(SequenceError) as refused:
+        settled(client.settle)
+    assert refused.value.receipts == [None] * 2
 
 
 def test_a_batch_that_may_have_run_is_in_doubt_while_it_cannot_be_looked_up(relay):
@@ -161,11 +250,6 @@ def test_settle_runs_none_of_a_batch_whose_number_was_taken_meanwhile(relay):
 def test_a_refused_request_that_is_in_doubt_is_given_up_for_good(relay):
     client, held = relay.client(timeout_seconds=3), hold_back(relay)
     assert isinstance(client.send([pay("bob")] * 2), InDoubt)
-
-    def refuse_payments(method, request):
-        if method == "Submit" and request.transactions[0].HasField("transfer"):
-            raise Refusal("invalid")
-
     relay.rewrite = refuse_payments
     with pytest.raises(InvalidError):
         settled(client.settle)
@@ -175,21 +259,31 @@ def test_a_refused_request_that_is_in_doubt_is_given_up_for_good(relay):
     assert client.submit([pay("carol")])[0].ok
 
 
+def prepare_to_go_back(cluster, image):
+    """Gives a function that takes the ledger back to where it is now."""
+    data = cluster.directory / "v0/data"
+    cluster.down()
+    shutil.copytree(data, image)
+    cluster.up()
+
+    def go_back():
+        cluster.down()
+        shutil.rmtree(data)
+        shutil.copytree(image, data)
+        for member in ("stub0", "stub1", "v0"):
+            cluster.start(member)
+
+    return go_back
+
+
 @pytest.mark.parametrize("name", [None, "payroll"])
 def test_a_payment_that_is_disowned_after_going_back_never_runs(relay, tmp_path, name):
-    cluster, data = relay.cluster, relay.cluster.directory / "v0/data"
-    cluster.down()
-    shutil.copytree(data, tmp_path / "image")
-    cluster.up()
+    cluster, go_back = relay.cluster, prepare_to_go_back(relay.cluster, tmp_path / "image")
     client = relay.client(name=name, timeout_seconds=3)
     wait_for(lambda: isinstance(client.send([pay("bob")]), Ran) or settled(client.settle), "bob")
     first_name, held = client.name, hold_back(relay)
     assert isinstance(client.send([pay("carol")]), InDoubt)
-    cluster.down()
-    shutil.rmtree(data)
-    shutil.copytree(tmp_path / "image", data)
-    for member in ("stub0", "stub1", "v0"):
-        cluster.start(member)
+    go_back()
     cluster.submit([[]] * 20, "--as-blocks", "--node", "v0")
     relay.rewrite = honest
 
@@ -210,6 +304,20 @@ def test_a_payment_that_is_disowned_after_going_back_never_runs(relay, tmp_path,
         relay.client(name=name).submit([pay("bob")], first_sequence=1)
         assert settled(client.settle)[0].ok
         assert cluster.balance("carol", "--node", "v0") == 10
+
+
+@known_issue("A Python client that outlives going back distrusts the nodes")
+def test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version(relay, tmp_path):
+    cluster, go_back = relay.cluster, prepare_to_go_back(relay.cluster, tmp_path / "image")
+    cluster.submit([[]] * 20, "--as-blocks", "--node", "v0")
+    client = relay.client(name="payroll")
+    assert client.submit([pay("bob")])[0].ok
+    go_back()
+    cluster.submit([[]], "--as-blocks", "--node", "v0")
+    ending = client.send([pay("carol")])
+    assert isinstance(ending, DidNotRun)
+    with promised():
+        assert isinstance(ending.cause, SequenceError)
 
 
 def test_malformed_input_is_refused_before_anything_is_sent(relay):

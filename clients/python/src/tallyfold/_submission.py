@@ -13,6 +13,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from tallyfold import errors
+from tallyfold._coding import encode_transaction
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
 from tallyfold._reads import Reads, as_number
@@ -82,12 +83,13 @@ class Courier:
         try:
             return Ran(self._send(request, doubt, deadline))
         except errors.TallyfoldError as error:
-            if doubt.attempts == 0 or (
-                isinstance(error, errors.InvalidError)
-                and self._use_up(request.transactions, deadline)
-            ):
+            if doubt.attempts == 0:
                 return DidNotRun(error)
-            raise
+            if not isinstance(error, errors.InvalidError):
+                raise
+            if self._use_up(request.transactions, deadline):
+                return DidNotRun(error)
+        return Ran(self._compare(request.transactions, request.request_id, deadline))
 
     def _deliver_repeat(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
         transactions, doubt = submission.request.transactions, submission.doubt
@@ -98,14 +100,13 @@ class Courier:
                 raise errors.DivergedError(f"the next sequence of {name!r} fell to {following}")
             return DidNotRun(not_next(name, first, following, len(transactions)))
 
-        # Numbers that are already used cannot run, so sending them alone only compares them.
         used, rest = transactions[: following - first], transactions[following - first :]
-        receipts = self._send(pb.SubmitRequest(transactions=used), Doubt(), deadline)
+        receipts = self._compare(used, 0, deadline)
         unsent: list[Receipt | None] = [None] * len(rest)
         if None in receipts:
             if doubt.attempts > 0:
                 self._use_up(rest, deadline)
-                return Ran(self._send(submission.request, doubt, deadline))
+                return Ran(self._compare(transactions, 0, deadline))
             message = (
                 f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "
                 "another transaction, so nothing was run"
@@ -122,6 +123,31 @@ class Courier:
             return ending
         message = f"the first {len(receipts)} had run, and the rest were refused: {ending.cause}"
         return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
+
+    def _compare(
+        self, used: Sequence[pb.Transaction], request_id: int, deadline: float
+    ) -> list[Receipt | None]:
+        """The receipts of those that ran. Their numbers are used, so sending them runs nothing."""
+        request = pb.SubmitRequest(transactions=used, request_id=request_id)
+        try:
+            return self._send(request, Doubt(), deadline)
+        except errors.InvalidError:
+            pass  # That does not show that none of them ran.
+        if half := len(used) // 2:
+            parts = used[:half], used[half:]
+            return [each for part in parts for each in self._compare(part, request_id, deadline)]
+        look_up = partial(self._look_up, used[0])
+        receipt = self._nodes.ask(look_up, version=Existence.KNOWN, deadline=deadline)
+        if receipt is not None:
+            self.acknowledged = max(self.acknowledged, receipt.version)
+        return [receipt]
+
+    def _look_up(self, used: pb.Transaction, node: Node, seconds: float) -> Receipt | None:
+        receipt = self._reads.receipt(node, seconds, used.client, used.sequence)
+        found = self._reads.transaction(node, seconds, receipt.version, receipt.index)
+        if encode_transaction(found.transaction) != encode_transaction(used):
+            return None
+        return replace(receipt, replayed=True)
 
     def _use_up(self, transactions: Sequence[pb.Transaction], deadline: float) -> bool:
         """Leaves none of their numbers free. Returns whether writes of nothing took them all."""

@@ -2,6 +2,7 @@
 
 - Only the caller whose submission is in doubt hears of a doubt. Any other is refused as blocked.
 - A submission keeps its ending, so whoever finishes it takes nothing from its owner.
+- No thread is given another's receipts, unless it asks the error or ending that stands for them.
 - A thread owns its submission until a call returns the ending to it. That is noted last, with no
   call after it, because Python raises KeyboardInterrupt only at calls and in loops.
 """
@@ -9,7 +10,7 @@
 import secrets
 import threading
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -41,8 +42,14 @@ def _random_name() -> str:
 class _Caller(threading.local):
     # The submission whose ending this thread has yet to get.
     own: Submission | None = None
-    # The submission that this thread's last one was refused for.
-    blocked_by: Submission | None = None
+    # It called `submit`, which has neither made a submission nor returned.
+    unsent: bool = False
+
+    def move_on(self) -> Submission | None:
+        """Gives up an ending that some call has returned. Returns what is still to be settled."""
+        if self.own is not None and self.own.told:
+            self.own = None
+        return self.own
 
 
 class Submitter:
@@ -70,30 +77,34 @@ class Submitter:
 
     def submit(
         self,
-        operations: Sequence[Operation],
+        operations: Iterable[Operation],
         first_sequence: int | None,
         present: Callable[[Ending], T],
     ) -> T:
         """Returns what `present` makes of the ending."""
+        self._caller.unsent = True
+        self._caller.move_on()
+        batch = list(operations)
         deadline = self._nodes.new_deadline()
-        begin = partial(self._begin, operations, first_sequence, deadline)
+        begin = partial(self._begin, batch, first_sequence, deadline)
         try:
             submission, ending = self._turns.take(deadline, begin)
         except errors.TallyfoldError as error:
-            return present(DidNotRun(error))
+            submission, ending = None, DidNotRun(error)
         return self._tell(submission, ending, present)
 
     def settle(self) -> list[Receipt]:
-        """Finishes this thread's submission. A thread with none may finish another's in its place,
-        unless it could take the receipts for those of a payment of its own."""
-        own = self._caller.own
-        if own is None or own.told:
+        """Finishes this thread's submission, and never another's: an interrupt may come just
+        before `submit` begins, so any thread could take the receipts for its own payment's."""
+        if self._caller.unsent:
+            earlier = self._caller.move_on()
+        elif self._caller.own is not None:
+            return self._settle(self._caller.own)
+        else:
             # Only between turns does an open submission mean a doubt.
-            other = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
-            if other is not None and (own is not None or other is self._caller.blocked_by):
-                raise self._blocked(other, "the submission in doubt is another thread's")
-            own = own or other
-        return [] if own is None else self._settle(own)
+            earlier = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
+        ending = Ran([]) if earlier is None else DidNotRun(self._blocked(earlier))
+        return self._tell(None, ending, receipts_of)
 
     def _settle(self, submission: Submission) -> list[Receipt]:
         deadline = self._nodes.new_deadline()
@@ -108,37 +119,41 @@ class Submitter:
     def _tell(
         self, submission: Submission | None, ending: Ending, present: Callable[[Ending], T]
     ) -> T:
-        if submission is None or isinstance(ending, InDoubt):
+        if isinstance(ending, InDoubt):
             return present(ending)
-        kept = None if self._caller.own is submission else self._caller.own
+        caller, refusal = self._caller, None
         try:
             answer = present(ending)
-        except errors.TallyfoldError:
-            submission.told, self._caller.own = True, kept
-            raise
-        submission.told, self._caller.own = True, kept
+        except errors.TallyfoldError as error:
+            refusal = error
+        if submission is None:
+            caller.unsent = False
+        else:
+            submission.told = True
+            if caller.own is submission:
+                caller.own = None
+        if refusal is not None:
+            raise refusal
         return answer
 
     def _in_doubt(self, submission: Submission, cause: errors.TallyfoldError) -> InDoubt:
         return InDoubt(cause, partial(self._settle, submission))
 
-    def _blocked(self, by: Submission, message: str) -> errors.BlockedError:
+    def _blocked(self, by: Submission) -> errors.BlockedError:
+        message = "nothing was sent: an earlier submission awaits this error's settle()"
         return errors.BlockedError(message, partial(self._settle, by))
 
     def _begin(
         self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
     ) -> tuple[Submission | None, Ending]:
         """Raises only if nothing was sent."""
-        own = self._caller.own
-        if own is not None and own.told:
-            self._caller.own = own = None
-        self._caller.blocked_by = earlier = own or self._open
-        if earlier is not None:
-            raise self._blocked(earlier, "nothing was sent: an earlier submission awaits settle()")
+        if (earlier := self._caller.move_on() or self._open) is not None:
+            raise self._blocked(earlier)
         if not operations:
             return None, Ran([])
         submission = self._prepare(operations, first_sequence, deadline)
         self._caller.own = self._open = submission
+        self._caller.unsent = False
         return submission, self._finish(submission, deadline)
 
     def _prepare(

@@ -105,11 +105,11 @@ class Client:
         A program that must survive its own crash chooses `first_sequence` itself, and after a
         restart submits the same operations under the same numbers.
         """
-        return self._submitter.submit(list(operations), first_sequence, receipts_of)
+        return self._submitter.submit(operations, first_sequence, receipts_of)
 
     def send(self, operations: Iterable[Operation], *, first_sequence: int | None = None) -> Ending:
         """As `submit`, but returns how the submission ended: `Ran`, `DidNotRun` or `InDoubt`."""
-        return self._submitter.submit(list(operations), first_sequence, lambda ending: ending)
+        return self._submitter.submit(operations, first_sequence, lambda ending: ending)
 
     def settle(self) -> list[Receipt]:
         """Finishes this thread's submission that is in doubt or was interrupted, and returns its
