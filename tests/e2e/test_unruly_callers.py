@@ -124,6 +124,28 @@ def test_a_request_that_cannot_be_parsed_is_invalid(node, method, size):
     assert error.details() == "invalid: the request cannot be parsed"
 
 
+def test_idle_streams_under_a_limit_on_tasks_shut_out_no_reads(make_cluster, cleanup):
+    cluster = make_cluster("--memory", BOUND, validators=1)
+    cluster.stop("v0")
+    group = cleanup.enter_context(task_group(256))
+    cleanup.callback(cluster.manage, "stop", "v0", code=None)
+    group.run("cluster", "start", "--dir", cluster.directory, "v0")
+    cluster.converge()
+    node = Connection(cluster)
+    node.put("k", b"v")
+
+    subscribe = node.channel.unary_stream(SERVICE + "Subscribe")
+    request = pb.SubscribeRequest(from_version=1).SerializeToString()
+    for _ in range(64):
+        stream = subscribe(request)
+        cleanup.callback(stream.cancel)
+        assert pb.VersionPart.FromString(next(stream)).version == 1
+    assert is_overloaded(subscribe(request, timeout=PATIENCE_SECONDS).exception())
+    assert node.call("GetRecord", key="k").entry.found
+    assert node.call("GetStatus").process.peak_resident_bytes > 0
+    assert node.put("k", b"w").version == 2
+
+
 @pytest.mark.parametrize("lowered_later", [False, True])
 def test_a_burst_of_calls_under_a_limit_on_tasks_is_refused_in_part(
     make_cluster, cleanup, lowered_later

@@ -328,7 +328,7 @@ void CallConnection::OnRequest(Stream& stream) {
   if (route.manner != Service::Manner::kBlocking) return route.serve(stream.call, request);
 
   // The call counts until its handler has returned and its reply has left, whichever is later.
-  const auto running = gallery_.LobbyFor(route.method.right).Enter(loop().Now());
+  const auto running = gallery_.LobbyFor(route.method).Enter(loop().Now());
   Status started = running.status();
   if (started.ok()) {
     started = context_.threads->Run([&route, call = stream.call, request = std::move(request),
@@ -387,7 +387,7 @@ void CallConnection::AwaitClient(Stream& stream) {
     bytes += message.size();
     if (!message.hold) unclaimed_bytes += message.size();
   }
-  stream.untaken = gallery_.LobbyFor(stream.route->method.right)
+  stream.untaken = gallery_.LobbyFor(stream.route->method)
                        .AwaitClient({loop().Now() + TimeToTake(bytes), unclaimed_bytes,
                                      [this, id = stream.id] { Cancel(id); }});
 }
@@ -454,7 +454,7 @@ void CallConnection::Forget(std::int32_t id) {
   if (stream == nullptr) return;
   if (stream->call) stream->call->over_ = true;
   LeaveSeat(*stream);
-  if (stream->untaken) gallery_.LobbyFor(stream->route->method.right).Taken(*stream->untaken);
+  if (stream->untaken) gallery_.LobbyFor(stream->route->method).Taken(*stream->untaken);
   questions_ -= stream->questions;
   streams_.erase(id);
 }

@@ -17,26 +17,45 @@ constexpr std::uint64_t kMostReads = 512;
 constexpr std::uint64_t kMostSubmissions = 640;
 constexpr std::uint64_t kMostAdminCalls = 128;
 constexpr std::uint64_t kMostStrangersCalls = 400;
+constexpr std::uint64_t kMostStreams = 128;
 constexpr std::uint64_t kMostCalls =
     kMostReads + kMostSubmissions + kMostAdminCalls + kMostStrangersCalls;
 // Of a limit on tasks, calls leave this many to the rest of the node, or half of a low one.
 constexpr std::uint64_t kOwnTasks = 128;
 
-// Where the system allows few threads, each kind of call gets its share of them.
-Lobby::Options LobbyOf(std::string_view work, std::uint64_t calls,
-                       const CallServer::Options& options) {
+std::uint64_t ThreadsForCalls(const CallServer::Options& options) {
   const std::uint64_t tasks = options.tasks.value_or(UINT64_MAX);
-  const std::uint64_t threads = std::min(tasks - std::min(kOwnTasks, tasks / 2), kMostCalls);
-  return {work, std::max<std::uint64_t>(calls * threads / kMostCalls, 1),
+  return tasks - std::min(kOwnTasks, tasks / 2);
+}
+
+// A refused call can soon try again, but a stream's place may never come free. So streams get up
+// to half of the threads.
+std::uint64_t ThreadsForStreams(const CallServer::Options& options) {
+  return std::min(kMostStreams, ThreadsForCalls(options) / 2);
+}
+
+Lobby::Options LobbyWith(std::string_view work, std::uint64_t places,
+                         const CallServer::Options& options) {
+  return {std::make_shared<Turnstile>(work, std::max<std::uint64_t>(places, 1)),
           options.memory_bytes / 64};
 }
 
-Gallery::Options ForListedCallers(const CallServer::Options& options) {
+// Where the system allows few threads, each other kind of call gets its share of the rest.
+Lobby::Options LobbyOf(std::string_view work, std::uint64_t calls,
+                       const CallServer::Options& options) {
+  const std::uint64_t threads =
+      std::min(ThreadsForCalls(options) - ThreadsForStreams(options), kMostCalls);
+  return LobbyWith(work, calls * threads / kMostCalls, options);
+}
+
+Gallery::Options ForListedCallers(const CallServer::Options& options,
+                                  const Lobby::Options& streams) {
   Gallery::Options gallery{
       .name = "calls",
       .connections = WithinFileLimit(options.memory_bytes / kMemoryPerListedConnection, 4),
       .memory_bytes = options.memory_bytes,
       .reads = LobbyOf("calls that read", kMostReads, options),
+      .streams = streams,
       .submissions = LobbyOf("calls that submit", kMostSubmissions, options),
       .administration = LobbyOf("calls of admins", kMostAdminCalls, options)};
   // A backup asks for several large replies at once.
@@ -45,11 +64,12 @@ Gallery::Options ForListedCallers(const CallServer::Options& options) {
 }
 
 // They can have no right but to read.
-Gallery::Options ForStrangers(const CallServer::Options& options) {
+Gallery::Options ForStrangers(const CallServer::Options& options, const Lobby::Options& streams) {
   return {.name = "strangers",
           .connections = WithinFileLimit(options.memory_bytes / kMemoryPerStrangersConnection, 8),
           .memory_bytes = options.memory_bytes,
-          .reads = LobbyOf("calls without a listed certificate", kMostStrangersCalls, options)};
+          .reads = LobbyOf("calls without a listed certificate", kMostStrangersCalls, options),
+          .streams = streams};
 }
 
 }  // namespace
@@ -58,19 +78,22 @@ Gallery::Gallery(const Options& options, Runtime& runtime)
     : admission(options.memory_bytes),
       connections(options.connections),
       reads(options.reads),
+      streams(options.streams),
       submissions(options.submissions),
       administration(options.administration),
       loop(options.name, runtime) {}
 
-Lobby& Gallery::LobbyFor(Right right) {
-  if (right == Right::kSubmit) return submissions;
-  return right == Right::kAdminister ? administration : reads;
+Lobby& Gallery::LobbyFor(const Service::Method& method) {
+  if (method.kind == RequestKind::kSubscription) return streams;
+  if (method.right == Right::kSubmit) return submissions;
+  return method.right == Right::kAdminister ? administration : reads;
 }
 
 CallServer::CallServer(const Options& options, Runtime& runtime)
     : context_{.on_arrival = options.on_arrival},
-      listed_(ForListedCallers(options), runtime),
-      strangers_(ForStrangers(options), runtime) {
+      streams_(LobbyWith("streams", ThreadsForStreams(options), options)),
+      listed_(ForListedCallers(options, streams_), runtime),
+      strangers_(ForStrangers(options, streams_), runtime) {
   context_.threads.emplace();
 }
 

@@ -38,17 +38,18 @@ struct Gallery {
     std::string_view name;
     std::size_t connections = 0;
     std::uint64_t memory_bytes = 0;
-    Lobby::Options reads, submissions, administration;
+    Lobby::Options reads, streams, submissions, administration;
   };
 
   Gallery(const Options& options, Runtime& runtime);
 
-  // Each right has its own, so the use of one cannot shut out another.
-  Lobby& LobbyFor(Right right);
+  // Each right has its own, so the use of one cannot shut out another. So have streams, which
+  // keep their places for as long as they like.
+  Lobby& LobbyFor(const Service::Method& method);
 
   Admission admission;
   Crowd connections;
-  Lobby reads, submissions, administration;
+  Lobby reads, streams, submissions, administration;
   // For each call that has no thread, how to end it. Oldest first.
   std::list<std::function<void()>> seats;
   // The frames that wait for a socket, for each connection that has any, and in all.
@@ -86,6 +87,7 @@ class CallServer {
  private:
   std::vector<std::unique_ptr<Service>> services_;
   CallContext context_;
+  const Lobby::Options streams_;  // Both galleries share these places.
   Gallery listed_;
   Gallery strangers_;
 };

@@ -13,7 +13,7 @@ Duration TimeToTake(std::size_t bytes) {
 }
 
 Result<std::shared_ptr<void>> Lobby::Enter(Time now) {
-  while (!places_.HasRoomFor(1) || bytes_ > most_bytes_) {
+  while (!places_->HasRoomFor(1) || bytes_ > most_bytes_) {
     const auto stalled =
         std::ranges::find_if(untaken_, [now](const Reply& reply) { return reply.due <= now; });
     if (stalled == untaken_.end()) break;
@@ -25,7 +25,7 @@ Result<std::shared_ptr<void>> Lobby::Enter(Time now) {
     return Error(Code::kOverloaded, "{} of replies are waiting for their callers",
                  FormatSize(bytes_));
   }
-  auto place = std::make_shared<Turnstile::Pass>(places_);
+  auto place = std::make_shared<Turnstile::Pass>(*places_);
   TF_TRY(place->Take(1));
   return std::shared_ptr<void>(std::move(place));
 }

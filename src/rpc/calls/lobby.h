@@ -5,7 +5,6 @@
 #include <functional>
 #include <list>
 #include <memory>
-#include <string_view>
 
 #include "rpc/turnstile.h"
 #include "tallyfold/runtime.h"
@@ -21,8 +20,8 @@ Duration TimeToTake(std::size_t bytes);
 class Lobby {
  public:
   struct Options {
-    std::string_view work;  // A plural, which must outlive the lobby.
-    std::uint64_t calls = 0;
+    // Several lobbies may share them.
+    std::shared_ptr<Turnstile> places = std::make_shared<Turnstile>("calls", 0);
     std::uint64_t reply_bytes = UINT64_MAX;  // No call starts while more than this are untaken.
   };
 
@@ -34,7 +33,7 @@ class Lobby {
   using Untaken = std::list<Reply>::iterator;
 
   explicit Lobby(const Options& options)
-      : places_(options.work, options.calls), most_bytes_(options.reply_bytes) {}
+      : places_(options.places), most_bytes_(options.reply_bytes) {}
 
   // Gives a place, or fails with kOverloaded.
   Result<std::shared_ptr<void>> Enter(Time now);
@@ -43,7 +42,7 @@ class Lobby {
   void Taken(Untaken reply);
 
  private:
-  Turnstile places_;
+  const std::shared_ptr<Turnstile> places_;
   const std::uint64_t most_bytes_;
   std::uint64_t bytes_ = 0;
   std::list<Reply> untaken_;  // Oldest first.
