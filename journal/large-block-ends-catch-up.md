@@ -14,5 +14,6 @@ arriving. The reply must bring 256 KiB within each timeout, so a peer that trick
 
 **Test.** `PeerTransportTest.ACallOutlastsItsTimeoutWhileItsReplyArrivesButNotForATrickle`.
 
-**Cost.** A slow peer can hold one request for as long as its reply takes at that least pace, and a fetch that is
+**Cost.** A slow peer can hold one request for as long as its reply takes at that least pace (but see
+[one-slow-peer-holds-catch-up.md](one-slow-peer-holds-catch-up.md)), and a fetch that is
 cancelled waits for the reply that is under way.

@@ -217,6 +217,28 @@ TEST_F(PeerTransportTest, ACallOutlastsItsTimeoutWhileItsReplyArrivesButNotForAT
   EXPECT_LT(runtime_->Now() - began, kPatience);
 }
 
+TEST_F(PeerTransportTest, TwoRepliesThatCrawlAreGivenUpAndTheThirdIsAwaited) {
+  const std::string& noise = Noise();
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  const auto fetch = [&] {
+    path.set_pause({});
+    EXPECT_TRUE(first.transport().Call(kSecond, "open the lane", kPatience).ok());
+    path.set_pause(60ms);  // About 1 MiB in each timeout.
+    auto reply = std::async([&] { return first.transport().Call(kSecond, "large", 2s); });
+    if (reply.wait_for(7s) != std::future_status::ready) path.set_pause({});
+    return reply.get();
+  };
+  EXPECT_TRUE(HasCode(fetch(), Code::kUnavailable));
+  EXPECT_TRUE(HasCode(fetch(), Code::kUnavailable));
+  const Result<std::string> third = fetch();
+  ASSERT_OK(third);
+  EXPECT_TRUE(*third == noise);
+  EXPECT_TRUE(HasCode(fetch(), Code::kUnavailable));
+}
+
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
   TestMember first(OptionsOf(kFirst), *runtime_);
   TestMember second(OptionsOf(kSecond), *runtime_);

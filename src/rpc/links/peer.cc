@@ -22,6 +22,9 @@ constexpr std::uint32_t kMostIncomingCalls = 64;
 constexpr std::size_t kMaxRequestBytes = 64 << 10;
 // A reply must bring this much within each timeout, so that a trickle cannot hold a call for ever.
 constexpr std::size_t kLeastProgressBytes = 256 << 10;
+// A reply crawls if it would need more than this many further timeouts.
+constexpr std::size_t kMostTimeoutsToGo = 8;
+constexpr int kMostCrawlersGivenUp = 2;
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
 
@@ -122,12 +125,29 @@ void Peer::OnTimeout(std::uint64_t id, Duration timeout) {
   const std::optional<PartialReply> before = std::exchange(call.seen, now);
   if (now && now->heard + timeout > loop_.Now()) {
     const bool is_new = !before || (now->call_id == id && before->call_id != id);
-    if (is_new || (now->call_id == before->call_id &&
-                   now->missing_bytes + kLeastProgressBytes <= before->missing_bytes)) {
-      return;
+    if (is_new) return;
+    if (now->call_id == before->call_id) {
+      const std::size_t progress =
+          before->missing_bytes - std::min(before->missing_bytes, now->missing_bytes);
+      if (progress >= kLeastProgressBytes) {
+        if (now->call_id == id && now->missing_bytes > kMostTimeoutsToGo * progress) {
+          OnCrawl(*call.link, now->missing_bytes);
+        }
+        return;
+      }
     }
   }
   EndCall(id, Error(Code::kUnavailable, "no answer in time"));
+}
+
+void Peer::OnCrawl(const Link& link, std::size_t missing_bytes) {
+  auto& crawlers = context_.crawlers;
+  if (crawlers.count >= kMostCrawlersGivenUp) return;
+  ++crawlers.count;
+  crawlers.missing_bytes = std::max(crawlers.missing_bytes, missing_bytes);
+  // Only the link's end stops the reply, which would take room from the next peer's.
+  const auto open = std::ranges::find(links_, link.id(), &Link::id);
+  if (open != links_.end()) (*open)->Close(Error(Code::kUnavailable, "a reply came too slowly"));
 }
 
 void Peer::EndCall(std::uint64_t id, Result<std::string> result) {
@@ -173,6 +193,7 @@ void Peer::OnRecord(Link& link, const RecordHeader& header, std::string body) {
     case Kind::kRequest:
       return Answer(link, header, std::move(body));
     case Kind::kReply:
+      if (body.size() >= context_.crawlers.missing_bytes) context_.crawlers = {};
       return EndCall(header.call_id, std::move(body));
     case Kind::kFailure:
       return EndCall(header.call_id, DecodeFailure(body));

@@ -36,6 +36,11 @@ struct PeerContext {
   std::size_t queue_bytes = 0;
   std::optional<CallThreads> threads;  // For name servers and for the receiver's calls.
   Receiver* receiver = nullptr;
+  // The replies that were given up as too slow, until one as large has come from any peer.
+  struct {
+    int count = 0;
+    std::size_t missing_bytes = 0;  // The most that one of them lacked.
+  } crawlers;
 };
 
 // One other member: its links, what waits for one, and the calls to it. Only the loop's thread may
@@ -51,7 +56,8 @@ class Peer final : public Link::Peer {
                                         std::shared_ptr<const std::string> request,
                                         Duration timeout);
   // Comes each time that the call has waited for its timeout. It ends the call, unless its reply,
-  // or one reply that is ahead of that, is arriving at a fair pace.
+  // or one reply that is ahead of that, is arriving at a fair pace. A reply that is far from its
+  // end at that pace is given up too, but not a third in a row: then no peer seems to be faster.
   void OnTimeout(std::uint64_t id, Duration timeout);
   // For good.
   void Disconnect();
@@ -81,6 +87,7 @@ class Peer final : public Link::Peer {
   void DialSoon();
   void DialNext(const Status& last_failure);
   void GiveUpWaiting(const Status& reason);
+  void OnCrawl(const Link& link, std::size_t missing_bytes);
   void EndCall(std::uint64_t id, Result<std::string> result);
   void EndCallsOn(const Link* link, const Status& reason);
 
