@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 constexpr auto kOvertakingTime = 10ms;
 // How often a waiter looks at its patience and at overdue holders.
 constexpr auto kWaitStep = 50ms;
-constexpr auto kFirstRankPatience = 1s;
+constexpr auto kUrgentPatience = 1s;
 
 }  // namespace
 
@@ -26,11 +26,39 @@ std::uint64_t Budget::held() {
   return held_;
 }
 
-void Budget::EvictFor(const Waiter& waiter, std::uint64_t amount) {
+std::optional<Budget::Rank> Budget::waiting() {
+  const std::lock_guard lock(mutex_);
+  return waiters_.empty() ? std::nullopt : std::optional(waiters_.front().rank);
+}
+
+std::uint64_t Budget::HeldForClients() const {
+  std::uint64_t all = 0;
+  for (const Share* share : evictable_) all += share->held_;
+  return all;
+}
+
+bool Budget::MayOverdraw(const Waiter& waiter) const {
+  return waiter.rank != Rank::kOrdinary &&
+         HeldForClients() + waiter.amount <= options_.limit + options_.overdraft;
+}
+
+bool Budget::CanServe(const Waiter& waiter) const {
+  for (const Waiter& earlier : waiters_) {
+    if (&earlier == &waiter) break;
+    const bool may_pass = options_.pass_the_stuck && earlier.rank == Rank::kOrdinary &&
+                          HeldForClients() + Counted(earlier.amount) > options_.limit;
+    if (!may_pass) return false;
+  }
+  return Fits(Counted(waiter.amount)) || (MayOverdraw(waiter) && held_ == HeldForClients());
+}
+
+void Budget::EvictFor(const Waiter& waiter) {
+  const std::uint64_t amount = Counted(waiter.amount);
   std::uint64_t staying = held_;
   for (const Share* share : evictable_) staying -= share->evicted_ ? share->held_ : 0;
   Clock::time_point now = Clock::now();
-  if (waiter.rank == Rank::kFirst && now > waiter.since + kFirstRankPatience) {
+  if (waiter.rank != Rank::kOrdinary && now > waiter.since + kUrgentPatience &&
+      !MayOverdraw(waiter)) {
     now = Clock::time_point::max();
   }
   // The list is in the order in which the holders began to wait for their clients.
@@ -69,27 +97,27 @@ void Budget::Share::ShrinkTo(std::uint64_t amount) {
 Status Budget::Share::Await(std::uint64_t amount, const std::function<bool()>& patient, Rank rank) {
   ShrinkTo(0);
   if (GrowTo(amount).ok()) return {};
-  amount = budget_.Counted(amount);
 
   std::unique_lock lock(budget_.mutex_);
   const auto self = budget_.waiters_.emplace(std::ranges::find_if(
       budget_.waiters_, [rank](const Waiter& other) { return other.rank < rank; }));
   self->rank = rank;
+  self->amount = amount;
   self->since = Clock::now();
   const auto first = [&] { return self == budget_.waiters_.begin(); };
-  const auto served = [&] { return first() && budget_.Fits(amount); };
+  const auto served = [&] { return budget_.CanServe(*self); };
   for (bool waiting = true; waiting && !served();) {
-    if (first()) budget_.EvictFor(*self, amount);
+    if (first()) budget_.EvictFor(*self);
     lock.unlock();
     waiting = patient();
     lock.lock();
     if (waiting) self->turn.wait_for(lock, kWaitStep, served);
   }
-  if (served()) held_ = amount;
+  if (served()) held_ = budget_.Counted(amount);
   budget_.held_ += held_;
   budget_.waiters_.erase(self);
   budget_.WakeFirst();
-  return held_ == amount ? Status() : budget_.Refusal();
+  return held_ > 0 ? Status() : budget_.Refusal();
 }
 
 void Budget::Share::EvictAfter(Clock::time_point due, std::function<void()> evict) {

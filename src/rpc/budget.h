@@ -20,21 +20,26 @@ namespace tallyfold {
 //   - Waiters are served in order, so a large one is not starved by small ones.
 //   - An amount above the limit counts as the whole budget, so every amount can be had.
 //   - A holder is evicted only if it is overdue and the first waiter needs its part.
-//   - A waiter of the first rank passes the others, and after a second counts every holder that
-//     waits for a client as overdue.
+//   - A waiter passes those of lower rank. Above the ordinary rank it never waits long for a
+//   client:
+//     it overdraws if that is enough, and otherwise counts all as overdue after a second.
 //
 // Any thread may use the budget, and one thread at a time a share.
 class Budget {
  public:
   using Clock = std::chrono::steady_clock;
 
-  enum class Rank : std::uint8_t { kOrdinary, kFirst };
+  enum class Rank : std::uint8_t { kOrdinary, kUrgent, kFirst };
 
   struct Options {
     std::string refusal;  // The message of kOverloaded.
     std::uint64_t limit = 0;
     // A share up to this size is not counted, and so never waits.
     std::uint64_t exempt = 0;
+    // How far an urgent waiter may pass the limit, beside holders that all wait for their clients.
+    std::uint64_t overdraft = 0;
+    // Whether others may pass an ordinary waiter that cannot fit until a client has moved.
+    bool pass_the_stuck = false;
   };
 
   // Gives back what it holds when it is destroyed.
@@ -74,11 +79,14 @@ class Budget {
 
   std::uint64_t limit() const { return options_.limit; }
   std::uint64_t held();
+  // The highest rank that waits, if any does.
+  std::optional<Rank> waiting();
 
  private:
   struct Waiter {
     Clock::time_point since;
     Rank rank = Rank::kOrdinary;
+    std::uint64_t amount = 0;  // As it was asked for.
     std::condition_variable turn;
   };
 
@@ -86,7 +94,10 @@ class Budget {
   Status Refusal() const { return {Code::kOverloaded, options_.refusal}; }
   // These need the lock.
   bool Fits(std::uint64_t more) const { return held_ + more <= options_.limit; }
-  void EvictFor(const Waiter& waiter, std::uint64_t amount);
+  std::uint64_t HeldForClients() const;
+  bool MayOverdraw(const Waiter& waiter) const;
+  bool CanServe(const Waiter& waiter) const;
+  void EvictFor(const Waiter& waiter);
   void WakeFirst();
 
   const Options options_;

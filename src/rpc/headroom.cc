@@ -21,8 +21,11 @@ constexpr std::uint64_t kCopiesOfAMessage = 3;
 Budget::Options BudgetOf(std::uint64_t memory_bytes, std::uint64_t small_bytes) {
   const BlockLimit limit(memory_bytes);
   const std::uint64_t bytes = limit.cost_bytes() - limit.most_bytes();
-  return {fmt::format("the {} of memory for large work is in use", FormatSize(bytes)), bytes,
-          std::min(small_bytes, bytes / 2)};
+  return {.refusal = fmt::format("the {} of memory for large work is in use", FormatSize(bytes)),
+          .limit = bytes,
+          .exempt = std::min(small_bytes, bytes / 2),
+          .overdraft = limit.most_bytes(),
+          .pass_the_stuck = true};
 }
 
 }  // namespace
@@ -55,8 +58,9 @@ Status Headroom::Loan::GrowTo(std::uint64_t bytes) {
   return {};
 }
 
-Status Headroom::Loan::Await(std::uint64_t bytes, const std::function<bool()>& patient) {
-  TF_TRY(share_.Await(bytes, patient));
+Status Headroom::Loan::Await(std::uint64_t bytes, const std::function<bool()>& patient,
+                             Budget::Rank rank) {
+  TF_TRY(share_.Await(bytes, patient, rank));
   if (share_.held() == 0) return {};
   headroom_.Alert(0);
   headroom_.MakeRoomFor(bytes);
@@ -93,7 +97,8 @@ Result<std::unique_ptr<Pin>> Headroom::Lend(const MemoryNeed& need) {
       return !stopping_;
     };
     auto loan = std::make_unique<Loan>(*this);
-    if (!loan->Await(need.bytes, [&] { return wanted() && running(); }).ok()) return given_up();
+    const auto patient = [&] { return wanted() && running(); };
+    if (!loan->Await(need.bytes, patient, Budget::Rank::kUrgent).ok()) return given_up();
     return std::unique_ptr<Pin>(std::move(loan));
   }
   // The engine leaves room for ordinary blocks, so they never wait for a reader.

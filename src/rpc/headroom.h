@@ -6,9 +6,10 @@
 // shares that room: a dear block, a large reply, the parsing of a large submission, and any read of
 // a large version. Each borrows what it will use before it starts, and otherwise waits.
 //
-//   - A block goes first. It waits for work that is under way, but only a moment for a client.
-//   - A sixth of the room is never lent. It is for a large message on its way in, which cannot
-//   wait.
+//   - A block goes first, and then the node's own reads, for a peer or for a submission's answer.
+//     These wait for work that is under way, but only a moment for a client.
+//   - A sixth of the room is for a large message on its way in, which cannot wait. It is lent only
+//     to spare a reply on its way out.
 //   - The cache is emptied if the process would otherwise come near its bound.
 //   - Meanwhile, above half of the bound, the allocator keeps freed pages only for a moment.
 
@@ -17,6 +18,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "rpc/budget.h"
 #include "tallyfold/engine.h"
@@ -34,7 +36,8 @@ class Headroom {
 
     // As those of Budget::Share. The first two may wait for the disk, to empty the cache.
     Status GrowTo(std::uint64_t bytes);
-    Status Await(std::uint64_t bytes, const std::function<bool()>& patient);
+    Status Await(std::uint64_t bytes, const std::function<bool()>& patient,
+                 Budget::Rank rank = Budget::Rank::kOrdinary);
     void ShrinkTo(std::uint64_t bytes) { share_.ShrinkTo(bytes); }
     Budget::Share& share() { return share_; }
 
@@ -55,6 +58,8 @@ class Headroom {
   Result<std::unique_ptr<Pin>> Lend(const MemoryNeed& need);
   // Says that a message of this size has begun to arrive. It never waits.
   void Expect(std::uint64_t bytes);
+  // The highest rank that waits for a loan, if any does.
+  std::optional<Budget::Rank> waiting() { return budget_.waiting(); }
 
  private:
   class BlockLoan;

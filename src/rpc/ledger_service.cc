@@ -60,6 +60,7 @@ ReadRoom::Options RoomForReads(std::uint64_t memory_bytes) {
           .calls = 256,
           .looks = std::max<std::uint64_t>(memory_bytes / (128 << 20), 2),
           .bytes = memory_bytes / 32,
+          .working_bytes = memory_bytes / 32,
           .exempt_bytes = 64 << 10};
 }
 
@@ -73,7 +74,7 @@ ReadRoom::Options RoomForStreams(std::uint64_t memory_bytes) {
 
 // A submission is parsed in a moment, and then kept in a form no larger than it came in.
 ReadRoom::Options RoomForParsing(std::uint64_t memory_bytes) {
-  return {.work = "parsing", .bytes = memory_bytes / 32, .exempt_bytes = 16 << 10};
+  return {.work = "parsing", .working_bytes = memory_bytes / 32, .exempt_bytes = 16 << 10};
 }
 
 Duration QueueingTime(const ServerCall& context) {
@@ -255,7 +256,7 @@ class LedgerService final : public StatusService {
                     v1::GetReceiptReply& reply) {
     TF_TRY(CheckName("client", request.client()));
     const ReceiptFinder finder(*replica_.engine(), read.snapshot.header().version,
-                               [&read](std::uint64_t bytes) { return read.claim.Add(bytes); });
+                               [&read](std::uint64_t bytes) { return read.claim.Work(bytes); });
     TF_ASSIGN(const auto receipt, finder.Find({request.client(), request.sequence()}));
     if (receipt) ToMessage(*receipt, *reply.mutable_receipt());
     return {};
@@ -302,11 +303,15 @@ class LedgerService final : public StatusService {
     Claim claim(parsing_, context);
     claim.SetPatience(QueueingTime(context));
     // The message is held beside the bytes, and then beside the list that grows out of it.
-    TF_TRY(
-        claim.Build([&] { return claim.Add(2 * encoded.size() + items * kParsedBytesPerItem); }));
-    v1::SubmitRequest request;
-    TF_TRY(ParseRequest(encoded, request));
-    return ToSubmission(request);
+    Submission submission;
+    TF_TRY(claim.Build([&]() -> Status {
+      TF_TRY(claim.Work(2 * encoded.size() + items * kParsedBytesPerItem));
+      v1::SubmitRequest request;
+      TF_TRY(ParseRequest(encoded, request));
+      TF_ASSIGN(submission, ToSubmission(request));
+      return {};
+    }));
+    return submission;
   }
 
   Result<Submission> ToSubmission(const v1::SubmitRequest& request) {

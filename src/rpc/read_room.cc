@@ -1,6 +1,8 @@
 #include "rpc/read_room.h"
 
 #include <algorithm>
+#include <chrono>
+#include <utility>
 
 #include "base/text.h"
 #include "rpc/calls/lobby.h"
@@ -12,6 +14,8 @@ namespace {
 // A key's page is held as it was read and unpacked.
 constexpr std::uint64_t kBrowsingBytesPerKey = 8 << 10;
 constexpr std::uint64_t kMostUncountedKeys = 4;
+// A stream keeps its loan from other calls for this long, so that reading again is worth its while.
+constexpr std::chrono::seconds kStreamsTurn(1);
 
 }  // namespace
 
@@ -24,7 +28,10 @@ ReadRoom::ReadRoom(const Options& options, Headroom& headroom)
       looks_({fmt::format("too many {} are waiting for the stores", options.work), options.looks}),
       bytes_({fmt::format("the {} of memory for {} is in use", FormatSize(options.bytes),
                           options.work),
-              options.bytes, options.exempt_bytes}) {}
+              options.bytes, options.exempt_bytes}),
+      working_({fmt::format("the {} of working memory for {} is in use",
+                            FormatSize(options.working_bytes), options.work),
+                options.working_bytes, options.exempt_bytes}) {}
 
 Status ReadRoom::Claim::Enter() {
   return seat_.Await(1, [] { return false; });
@@ -49,28 +56,45 @@ Status ReadRoom::Claim::Build(const std::function<Status()>& build) {
   // A build that grows in steps has shown only a part of its need. Doubling keeps its tries few.
   for (std::size_t factor = 1;; factor = 2) {
     wanted_bytes_ = 0;
-    lacking_bytes_ = 0;
+    need_ = {};
+    lacking_ = false;
     Status built = build();
-    if (lacking_bytes_ == 0) return built;
+    working_.ShrinkTo(0);
+    built_at_ = Budget::Clock::now();
+    if (!lacking_) return built;
     Keep(0);
-    TF_TRY(Await(memory_, factor * lacking_bytes_));
-    TF_TRY(Await(loan_, Borrowed(factor * lacking_bytes_)));
+    TF_TRY(Await(memory_, factor * need_.memory));
+    TF_TRY(Await(loan_, std::max(need_.loan, Borrowed(factor * need_.memory))));
+    // It comes last, so that its holders never wait for what a client can hold.
+    TF_TRY(Await(working_, need_.working));
   }
+}
+
+Status ReadRoom::Claim::Grow(const Need& need) {
+  need_ = {.memory = std::max(need_.memory, need.memory),
+           .working = std::max(need_.working, need.working),
+           .loan = std::max(need_.loan, need.loan)};
+  Status grown = memory_.GrowTo(need_.memory);
+  if (grown.ok()) grown = loan_.GrowTo(need_.loan);
+  if (grown.ok()) grown = working_.GrowTo(need_.working);
+  if (!grown.ok()) lacking_ = true;
+  return grown;
 }
 
 Status ReadRoom::Claim::Add(std::size_t bytes) {
   wanted_bytes_ += bytes;
-  Status grown = memory_.GrowTo(wanted_bytes_);
-  if (grown.ok()) grown = loan_.GrowTo(Borrowed(wanted_bytes_));
-  if (!grown.ok()) lacking_bytes_ = wanted_bytes_;
-  return grown;
+  return Grow({.memory = wanted_bytes_, .loan = Borrowed(wanted_bytes_)});
+}
+
+Status ReadRoom::Claim::Work(std::size_t bytes) {
+  const std::size_t all = wanted_bytes_ + bytes;
+  if (room_.working_.limit() == 0) return Grow({.memory = all, .loan = Borrowed(all)});
+  return Grow(bytes > room_.working_.limit() ? Need{.loan = all} : Need{.working = bytes});
 }
 
 Status ReadRoom::Claim::AddWhile(std::size_t bytes, const std::function<Status()>& read) {
-  TF_TRY(Add(bytes));
-  Status status = read();
-  wanted_bytes_ -= bytes;
-  return status;
+  TF_TRY(Work(bytes));
+  return read();
 }
 
 void ReadRoom::Claim::Keep(std::size_t bytes) {
@@ -94,17 +118,38 @@ std::size_t ReadRoom::Claim::widest_look() const {
   return std::max<std::size_t>(room_.looks_.limit() / 2, 1);
 }
 
-void ReadRoom::Claim::Sending(std::size_t bytes) {
-  const Budget::Clock::time_point due = Budget::Clock::now() + TimeToTake(bytes);
-  for (Budget::Share* share : {&seat_, &memory_, &loan_.share()}) {
-    share->EvictAfter(due, [this] { call_.TryCancel(); });
-  }
+void ReadRoom::Claim::EvictWhenDue(Budget::Share& share) {
+  share.EvictAfter(due_, [this] { call_.TryCancel(); });
 }
 
-void ReadRoom::Claim::Sent() {
-  seat_.Reprieve();
-  memory_.Reprieve();
-  loan_.share().Reprieve();
+void ReadRoom::Claim::Sending(std::size_t bytes) {
+  due_ = Budget::Clock::now() + TimeToTake(bytes);
+  for (Budget::Share* share : {&seat_, &memory_, &loan_.share()}) EvictWhenDue(*share);
+}
+
+bool ReadRoom::Claim::ShouldGiveWay() const {
+  const std::optional<Budget::Rank> waiting = room_.headroom_.waiting();
+  return waiting &&
+         (*waiting != Budget::Rank::kOrdinary || Budget::Clock::now() > built_at_ + kStreamsTurn);
+}
+
+Status ReadRoom::Claim::Write(std::string part, const std::function<void()>& forget) {
+  const std::size_t bytes = part.size();
+  bool can_give_way = forget && loan_.share().held() > 0;
+  due_ = Budget::Clock::now() + TimeToTake(bytes);
+  EvictWhenDue(seat_);
+  EvictWhenDue(memory_);
+  if (!can_give_way) EvictWhenDue(loan_.share());
+  const std::function<void()> give_way = [&] {
+    if (!can_give_way || !ShouldGiveWay()) return;
+    can_give_way = false;
+    forget();
+    loan_.ShrinkTo(Borrowed(bytes));
+    EvictWhenDue(loan_.share());
+  };
+  Status written = call_.Write(std::move(part), can_give_way ? give_way : nullptr);
+  for (Budget::Share* share : {&seat_, &memory_, &loan_.share()}) share->Reprieve();
+  return written;
 }
 
 }  // namespace tallyfold

@@ -9,6 +9,7 @@
 // for that much, and reads again. Looking never waits for a client or for memory.
 //
 // A claim that is larger than the whole room runs alone in it, and borrows from the headroom.
+// Memory that is needed only during a build may have a part of its own, which no client can hold.
 //
 // A client that does not take what is sent to it is cancelled, once others need its room.
 
@@ -16,6 +17,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "rpc/budget.h"
@@ -33,7 +35,8 @@ class ReadRoom {
     std::uint64_t calls = 0;
     std::uint64_t looks = 0;
     std::uint64_t bytes = 0;
-    std::uint64_t exempt_bytes = 0;  // A call that needs no more never waits for memory.
+    std::uint64_t working_bytes = 0;  // For Work. If there are none, it uses `bytes`.
+    std::uint64_t exempt_bytes = 0;   // A call that needs no more never waits for memory.
   };
 
   // What one call holds. One thread at a time may use it.
@@ -44,6 +47,7 @@ class ReadRoom {
           call_(call),
           seat_(room.calls_),
           memory_(room.bytes_),
+          working_(room.working_),
           loan_(room.headroom_) {}
 
     ServerCall& call() const { return call_; }
@@ -59,8 +63,9 @@ class ReadRoom {
     Status Build(const std::function<Status()>& build);
     // For `build`: claims this much more, or fails with kOverloaded.
     Status Add(std::size_t bytes);
-    // For `build`: claims what `read` needs only while it runs, and then gives it back for the rest
-    // of the build to use.
+    // For `build`: as Add, for what it needs only until its next Add or Work.
+    Status Work(std::size_t bytes);
+    // For `build`: Work, and then `read`.
     Status AddWhile(std::size_t bytes, const std::function<Status()>& read);
     // For `build`: runs `read`, which reads the pages of this many keys. It may look meanwhile.
     Status Browse(std::size_t keys, const std::function<Status()>& read);
@@ -70,11 +75,23 @@ class ReadRoom {
 
     // Gives back all but `bytes`.
     void Keep(std::size_t bytes);
-    // The call now waits for its client to take `bytes`, until Sent or the claim's end.
+    // The call now waits for its client to take `bytes`, until the claim's end.
     void Sending(std::size_t bytes);
-    void Sent();
+    // Returns once a stream's client has taken `part`. If others need the loan meanwhile, it calls
+    // `forget`, if set, which must free all that was built.
+    Status Write(std::string part, const std::function<void()>& forget);
 
    private:
+    // What a build has needed of each budget, at the most.
+    struct Need {
+      std::uint64_t memory = 0;
+      std::uint64_t working = 0;
+      std::uint64_t loan = 0;
+    };
+
+    Status Grow(const Need& need);
+    void EvictWhenDue(Budget::Share& share);
+    bool ShouldGiveWay() const;
     template <typename Share>
     Status Await(Share& share, std::uint64_t amount);
     std::uint64_t Borrowed(std::size_t bytes) const;
@@ -83,10 +100,14 @@ class ReadRoom {
     ServerCall& call_;
     Budget::Share seat_;
     Budget::Share memory_;
+    Budget::Share working_;
     Headroom::Loan loan_;
     std::optional<Duration> patience_;
     std::size_t wanted_bytes_ = 0;
-    std::size_t lacking_bytes_ = 0;  // What the build wanted in all when it found no room.
+    Need need_;
+    bool lacking_ = false;  // Whether the build found no room.
+    Budget::Clock::time_point built_at_;
+    Budget::Clock::time_point due_;
   };
 
   ReadRoom(const Options& options, Headroom& headroom);
@@ -97,6 +118,7 @@ class ReadRoom {
   Budget pages_;
   Budget looks_;
   Budget bytes_;
+  Budget working_;
 };
 
 }  // namespace tallyfold

@@ -70,5 +70,37 @@ TEST_F(ReadRoomTest, ADearBlockWaitsForWorkAndCancelsACallThatWaitsForItsClient)
   EXPECT_TRUE(HasCode(ClaimBytes(read, 9 * kMiB), Code::kOverloaded));
 }
 
+TEST_F(ReadRoomTest, APeersReadCancelsACallThatWaitsForItsClientOnlyIfItMust) {
+  ReadRoom::Claim read(reads_, *call_);
+  ASSERT_OK(ClaimBytes(read, 60 * kMiB));
+  read.Sending(std::size_t{1} << 40);
+  EXPECT_OK(headroom_.Lend({.bytes = 100 * kMiB}).status());
+  EXPECT_FALSE(call_->IsCancelled());
+
+  auto peer = std::async([this] { return headroom_.Lend({.bytes = 101 * kMiB}); });
+  while (!call_->IsCancelled()) std::this_thread::sleep_for(10ms);
+  read.Keep(0);
+  EXPECT_OK(peer.get().status());
+}
+
+TEST_F(ReadRoomTest, WorkThatFitsPassesWorkThatWaitsForAClient) {
+  ReadRoom parsing({.work = "parsing", .working_bytes = 8 * kMiB}, headroom_);
+  const auto parse = [&](std::size_t bytes, std::optional<Duration> patience) {
+    ReadRoom::Claim claim(parsing, *call_);
+    claim.SetPatience(patience);
+    return claim.Build([&] { return claim.Work(bytes); });
+  };
+  ReadRoom::Claim read(reads_, *call_);
+  ASSERT_OK(ClaimBytes(read, 60 * kMiB));
+  read.Sending(std::size_t{1} << 40);
+  auto large = std::async(std::launch::async, parse, 100 * kMiB, std::nullopt);
+  while (!headroom_.waiting()) std::this_thread::sleep_for(10ms);
+  std::this_thread::sleep_for(50ms);  // At first any newcomer may pass.
+  EXPECT_OK(parse(kMiB, 0s));
+  EXPECT_OK(parse(20 * kMiB, 0s));
+  read.Keep(0);
+  EXPECT_OK(large.get());
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -1,7 +1,9 @@
 #include "rpc/stream.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -100,29 +102,35 @@ class Stream {
     }
   }
 
+  Result<std::vector<VersionRecords>> ReadRecords(const Snapshot& snapshot, Version last) {
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
+    std::vector<VersionRecords> run;
+    std::size_t sending_bytes = 0;
+    TF_TRY(claim_.Build([&]() -> Status {
+      std::vector<VersionRecords> found;
+      // The look covers the small versions that may follow the first.
+      TF_TRY(claim_.AddWhile(reading.version, [&] {
+        return claim_.Look(1, [&]() -> Status {
+          TF_ASSIGN(found, snapshot.RecordsOnward(last, kRunBytes));
+          return {};
+        });
+      }));
+      const std::size_t path_bytes = request_.prove() ? found.size() * kPathBytes : 0;
+      sending_bytes = PartEncoder::MemoryToSend(found) + path_bytes;
+      TF_TRY(claim_.Add(sending_bytes));
+      run = std::move(found);
+      return {};
+    }));
+    claim_.Keep(sending_bytes);
+    return run;
+  }
+
   Status ReadRun(const Snapshot& snapshot) {
     std::vector<VersionRecords> run;
     if (request_.headers_only()) {
       run.push_back({.header = snapshot.header()});
     } else {
-      TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
-      std::size_t sending_bytes = 0;
-      TF_TRY(claim_.Build([&]() -> Status {
-        std::vector<VersionRecords> found;
-        // The look covers the small versions that may follow the first.
-        TF_TRY(claim_.AddWhile(reading.version, [&] {
-          return claim_.Look(1, [&]() -> Status {
-            TF_ASSIGN(found, snapshot.RecordsOnward(last_, kRunBytes));
-            return {};
-          });
-        }));
-        const std::size_t path_bytes = request_.prove() ? found.size() * kPathBytes : 0;
-        sending_bytes = PartEncoder::MemoryToSend(found) + path_bytes;
-        TF_TRY(claim_.Add(sending_bytes));
-        run = std::move(found);
-        return {};
-      }));
-      claim_.Keep(sending_bytes);
+      TF_ASSIGN(run, ReadRecords(snapshot, last_));
     }
     if (request_.prove()) {
       TF_ASSIGN(confirmations_, RunConfirmations::Of(replica_, run));
@@ -151,17 +159,27 @@ class Stream {
                       {.transaction_count = snapshot.transaction_count(),
                        .first_index = is_first_ ? request_.from_index() : 0,
                        .whole_transactions = request_.whole_transactions()});
+    // A version that is large enough to borrow is a run of its own.
+    bool forgotten = false;
+    const std::function<void()> forget = [&] {
+      std::ignore = std::exchange(unsent_.back().records, {});
+      parts.Forget();
+      forgotten = true;
+    };
     while (!parts.done()) {
+      if (std::exchange(forgotten, false)) {
+        TF_ASSIGN(std::vector<VersionRecords> again, ReadRecords(snapshot, next_));
+        unsent_.back().records = std::move(again.front().records);
+      }
       TF_ASSIGN(std::string part, parts.Next());
       if (parts.done()) unsent_.pop_back();
       if (unsent_.empty()) claim_.Keep(part.size());
-      claim_.Sending(part.size());
-      TF_TRY(claim_.call().Write(std::move(part)));
-      claim_.Sent();
+      const bool can_forget = !parts.done() && unsent_.size() == 1;
+      TF_TRY(claim_.Write(std::move(part), can_forget ? forget : nullptr));
+      // A stream that has begun waits for its turn however long that takes.
+      claim_.SetPatience(std::nullopt);
     }
     if (unsent_.empty()) claim_.Keep(0);
-    // A stream that has begun waits for its turn however long that takes.
-    claim_.SetPatience(std::nullopt);
     return {};
   }
 

@@ -29,6 +29,8 @@ class PartEncoder {
   // There is always one part at least.
   Result<std::string> Next();
   bool done() const { return done_; }
+  // Frees what Next can make again from the version's records.
+  void Forget() { std::string().swap(in_pieces_); }
 
  private:
   Status AddTransactions(std::string& part);

@@ -27,12 +27,18 @@ void ServerCall::OnConnection(Action action) {
   });
 }
 
-Status ServerCall::Write(std::string message) {
+Status ServerCall::Write(std::string message, const std::function<void()>& meanwhile) {
+  constexpr std::chrono::milliseconds kStep(50);
   TF_TRY(CheckRight());
   // Dropping the promise ends the wait.
   auto hold = std::make_shared<std::promise<void>>();
   const std::future<void> dropped = hold->get_future();
   Send({std::move(message), std::move(hold)});
+  if (meanwhile) {
+    do {
+      meanwhile();
+    } while (dropped.wait_for(kStep) == std::future_status::timeout);
+  }
   dropped.wait();
   return IsCancelled() ? Error(Code::kCancelled, "the reader has gone") : Status();
 }

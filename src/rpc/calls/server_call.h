@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -47,8 +48,8 @@ class ServerCall : public std::enable_shared_from_this<ServerCall> {
   Status CheckRight() const { return caller_.Require(right_); }
 
   // Returns once the message has left the node. It fails if the caller has gone, or has lost its
-  // right. It is not for the loop's thread.
-  Status Write(std::string message);
+  // right. It is not for the loop's thread. It calls `meanwhile`, if set, at once and then often.
+  Status Write(std::string message, const std::function<void()>& meanwhile = nullptr);
 
   // These do not wait. Only the handler may finish its call.
   void Send(OutgoingMessage message);

@@ -1,0 +1,22 @@
+# Slow clients held the budget for large work
+
+**Found by.** An independent model tester of the gRPC port, soon after [the budget](headroom.md) came in. No release had it.
+
+**How it showed.** Two subscribers took a 60 MiB version at 1 MB/s. A validator could not fetch that version from their
+nodes, and nothing committed for two minutes. One such subscriber shut out retries, large submissions and backups. Receipts
+of a dozen bytes waited behind one large reply, and blocks of 48 MiB cancelled a 60 MiB reply at every try.
+
+**Cause.** A stream kept its loan until its last part had left, and only blocks could end that. Whoever waited for the loan
+headed a queue that nobody could pass, and held its kind's whole room meanwhile. Memory for reading a version was claimed in
+the room of the replies, which clients hold.
+
+**Fix.** A stream drops its records when another needs the budget, and reads them again later. Reads for a peer or for a
+submission's answer rank just below blocks. Both may use the last sixth beside a reply on its way out, and cancel it only if
+that is not enough. Work that fits passes work that waits for a client. Reading and parsing have room that no client holds.
+
+**Test.** `tests/e2e/test_thin_links.py`, and the last two tests in `src/rpc/read_room_test.cc`.
+
+**Not built.** A finished reply cannot be dropped and made again, so work near the limit still cancels one. Not counting it
+would pass the bound.
+
+**Cost.** Another 32nd of the memory for reads. A contended stream may read its version once for each part.
