@@ -8,7 +8,8 @@ others took permits for 10 on their own machines, and all went on from there.
 **Cause.** Only the local command read the note of version 20.
 
 **Fix.** A validator gives that note in its answers. No permit is used below it, and the status says why.
+Every node also shows it in its status, as the gauge `noted_version`, so the command is denied on any machine. Without that,
+a follower's note counted for nothing elsewhere.
 
 **Test.** `Permits.NoneIsUsedBelowAVersionThatAnotherValidatorsBackupsReached` in the simulation.
-
-The command itself still gives such a permit, since the note is not in a node's status.
+`test_a_version_that_backups_on_another_host_reached_is_not_given_up` in `tests/e2e/test_permits.py`.

@@ -11,5 +11,3 @@ to a fresh read, and the next payment gave that version up.
 The stub begins again from it.
 
 **Test.** `Permits.AFollowerThatReturnsBeforeTheNextCommitBringsItsVersionsBack` in the simulation.
-
-**What remains.** Between hearing a quorum and the stub's first bulletin, such a node may still serve.

@@ -90,6 +90,10 @@ void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
   if (attached()) FollowStub(bulletin.head);
 }
 
+void Committer::OnAnswer(NodeId validator, const wire::Answer& answer) {
+  reports_[validator] = {answer.term, answer.committed.value_or(Version{0})};
+}
+
 void Committer::AddBlock(BlockPointer block) {
   chain_.AddStray(std::move(block), context_.runtime.Now());
 }
@@ -126,8 +130,17 @@ std::optional<Version> Committer::doubted() const {
 }
 
 bool Committer::is_passed_over() const {
-  return committed_ && order_.head.version < committed_->header.version &&
-         EraOf(order_.term) > EraOf(TermOf(*committed_));
+  if (!committed_) return false;
+  const Version own = committed_->header.version;
+  const std::uint64_t own_era = EraOf(TermOf(*committed_));
+  if (order_.head.version < own && EraOf(order_.term) > own_era) return true;
+  // Until it hears an era's stub, the validators' answers show where that may begin.
+  const auto is_behind = [&](const auto& entry) {
+    const Report& report = entry.second;
+    return report.committed < own && EraOf(report.term) > std::max(own_era, EraOf(order_.term));
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(reports_, is_behind),
+                                context_.genesis.over_a_third());
 }
 
 void Committer::Resolve(const Header& own) {

@@ -38,6 +38,7 @@ class Committer {
   bool attached() const { return pipeline_ != nullptr; }
 
   void OnBulletin(const wire::Bulletin& bulletin, Term lowest_term);
+  void OnAnswer(NodeId validator, const wire::Answer& answer);
   // For a header that more than a third are said to have signed.
   void CompareWithVotes(const Certificate& votes);
   void AddBlock(BlockPointer block);
@@ -56,7 +57,7 @@ class Committer {
   // A certified version below the commit point, whose own header Resolve is waiting for.
   std::optional<Version> doubted() const;
   bool owes_proof() const { return owes_proof_; }
-  // Whether a stub of a later era is going on from below the commit point, which it may give up.
+  // Whether a later era is going on from below the commit point, which it may give up.
   bool is_passed_over() const;
   void Resolve(const Header& own);
 
@@ -100,6 +101,11 @@ class Committer {
     bool checked = false;
   };
 
+  struct Report {
+    Term term{};
+    Version committed{};
+  };
+
   void AddProof(Proof proof);
   void DropSpareProof();
   bool Check(Proof& proof);
@@ -129,6 +135,7 @@ class Committer {
   std::optional<Proof> doubt_;
   bool owes_proof_ = false;
   Order order_;
+  std::map<NodeId, Report> reports_;  // From each validator's last answer.
   std::optional<BlockId> missing_;
   LatencyHistogram latency_;
 

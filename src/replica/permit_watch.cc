@@ -19,7 +19,9 @@ PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.
 }
 
 Status PermitWatch::Load() {
-  TF_ASSIGN(permit_, Look({}));
+  if (context_.is_validator()) {
+    TF_ASSIGN(permit_, Look({}));
+  }
   // `permit` refuses to pass over a damaged note, so the node need not.
   const Result<Version> reached = ReadReached(context_.disk, context_.options.engine.directory);
   if (reached.status().code() != Code::kCorrupt) {

@@ -120,6 +120,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.certified = committer_.certified();
   status.ordered = std::max(committer_.order().head.version, status.certified);
   status.acknowledged = submitter_.acknowledged();
+  status.noted = std::max(voter_.reached(), storage_.given_up());
   status.term = voter_.term();
   status.healed = voter_.healed();
   status.blank = voter_.blank() && !voter_.founding();
@@ -183,6 +184,7 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (wire::IsGivenUp(answer, fences_.fence())) return;
   if (Startup* const startup = lifecycle_.startup()) startup->OnAnswer(from, answer);
   if (!is_validator) return;
+  committer_.OnAnswer(from, answer);
   context_.peers[from].committed = answer.committed;
   if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
   reads_.OnAnswer(from, answer);

@@ -45,7 +45,7 @@ std::string Startup::obstacle() const {
                        Number(*committer_.doubted()));
   }
   if (committer_.is_passed_over())
-    return "it holds later versions than the stub, and is offering them";
+    return "it holds later versions than the network went on from, and offers them to the stub";
   std::string obstacle = healer_
                              ? healer_->obstacle()
                              : Headcount(context_.genesis, hearing_->canvass.replies()).Describe() +

@@ -110,6 +110,7 @@ struct ReplicaStatus {
   Version ordered{};       // The newest block that it has heard of.
   Version certified{};     // The newest certificate that it has.
   Version acknowledged{};  // The newest marker that it knows a quorum to hold.
+  Version noted{};         // The newest that it held before a snapshot, or that its backups had.
   Term term{};
   bool healed = false;         // A validator has, since it started (A8).
   bool blank = false;          // A validator's disk is (A9).

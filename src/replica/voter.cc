@@ -34,8 +34,8 @@ Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
 
 Result<VoteRecord> Voter::Recover(CommitPoint marked) {
   TF_TRY(fences_.Load());
-  if (!context_.is_validator()) return VoteRecord{};
   TF_TRY(permit_.Load());
+  if (!context_.is_validator()) return VoteRecord{};
   return log_.Recover(marked);
 }
 

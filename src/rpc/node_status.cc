@@ -190,6 +190,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
     ToMessage(status.backfill, *out.mutable_backfill());
   DescribeCounters(status.counters, *out.mutable_counters());
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
+                              {"noted_version", Number(status.noted)},
                               {"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());

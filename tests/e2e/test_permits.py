@@ -258,3 +258,69 @@ def test_a_follower_that_remembers_later_terms_hears_the_revived_network(network
     network.manage("permit")
     network.up()
     assert open_one(network, "new", "--node", "f0") == 3
+
+
+@pytest.fixture
+def hosts(tmp_path, base_port, adopt, backups):
+    """v0, v2 and f0 here, and v1, v3 and f1 there, stopped at version 3 with a backup of 1."""
+    here, there = map(adopt, plan_two_hosts(tmp_path / "plan", base_port, "--followers", 2))
+    here.up("--no-wait")
+    there.up()
+    open_one(there, "early")
+    there.converge()
+    there.run("backup", "create", "--to", backups, "--since", 0)
+    open_one(there, "later")
+    open_one(there, "last")
+    there.converge()
+    here.down()
+    there.down()
+    return here, there
+
+
+def start_at(cluster, **versions):
+    start(cluster, *versions)
+    wait_for(
+        lambda: versions.items() <= {n: s["version"] for n, s in cluster.nodes().items()}.items(),
+        "the nodes to open",
+    )
+
+
+@pytest.mark.parametrize("restored", ["v1", "f1"])
+def test_a_version_that_backups_on_another_host_reached_is_not_given_up(hosts, backups, restored):
+    here, there = hosts
+    tallyfold("backup", "create", "--to", backups, "--data", there.directory / "v1/data")
+    [manifest] = backups.glob("*3/manifest")
+    manifest.write_bytes(b"lost")
+    empty(here, "v0", "v2", "f0")
+    empty(there, "v1", "v3", "f1")
+    restore(there, backups, restored, "--version", 1)
+    start_at(there, **{restored: 1})
+    gone = ",".join({"v1", "v3", "f1"} - {restored})
+    refusal = permit(here, "v0", 1, "--without", gone, code=DENIED).stderr
+    assert f"{restored} knows that the ledger reached version 3" in refusal
+    assert not permits_in(here)
+
+
+@known_issue("A permit does not know what only other machines saw given up")
+def test_a_history_that_was_given_up_on_another_host_does_not_count(hosts, backups):
+    here, there = hosts
+    empty(here, "v0", "v2", "f0")
+    empty(there, "v1", "f1")
+    restore(here, backups, "v0")
+    here.manage("permit", "--without", "v1,v3,f1")
+    permit(there, "v1", 1, "--without", "v0,v2,v3,f0")
+    start(here, "v0", "v2", "stub0")
+    start(there, "v1", "f1")
+    assert open_one(here, "new") == 2
+    wait_for(lambda: there.nodes()["f1"]["version"] == 2, "the follower to commit")
+    here.down()
+    there.down()
+
+    empty(here, "v0", "v2")
+    empty(there, "v1")
+    start_at(there, v3=3, f1=2)
+    permit(there, "v1", 2, "--without", "v0,v2,f0")
+    answer = permit(here, "v0", 2, "--without", "v1", code=None)
+    with promised():
+        assert "v3 holds version 3" not in answer.stderr
+    assert answer.returncode == 0

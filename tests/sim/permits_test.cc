@@ -128,16 +128,62 @@ TEST(Permits, LaterVersionsThatReturnBeforeTheNextCommitAreKept) {
   });
 }
 
+// Everyone commits version 3, and all but `kept` are stopped.
+void CommitAndStopAllBut(Scenario& s, std::optional<NodeId> kept = {}) {
+  s.BringAll();
+  s.AwaitServing(s.replicas(), s.Pay(kA, 3));
+  for (const NodeId member : {kA, kB, kC, kD, kStub, kStandby, kFollower}) {
+    if (member != kept) s.Stop(member, Ending::kClean);
+  }
+}
+
+void WipeAndPermit(Scenario& s, const std::vector<NodeId>& validators) {
+  for (const NodeId validator : validators) {
+    s.Wipe(validator);
+    ASSERT_OK(CreateDirectories(s.disk(validator), kData));
+    ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
+  }
+}
+
+TEST(Permits, NodesThatWereLeftOutDoNotServeBeforeTheyHearAStub) {
+  Scenario::Run([](Scenario& s) {
+    CommitAndStopAllBut(s);
+    WipeAndPermit(s, {kA, kB, kC});
+    s.Bring({kA, kB, kC});
+    // Or the others would fetch its versions, with no stub.
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      return from != kD || Is<wire::Ask>(message) || Is<wire::Inventory>(message);
+    });
+    for (const NodeId member : {kFollower, kD}) {
+      s.Start(member);
+      s.Sleep(seconds(3));
+      EXPECT_TRUE(HasCode(s.replica(member)->ReadFresh(kPatience), Code::kNotReady));
+      EXPECT_THAT(s.StatusOf(member).reason, HasSubstr("it holds later versions"));
+    }
+    s.Heal();
+    s.Start(kStub);
+    s.AwaitServing(s.replicas(), Version{3});
+    EXPECT_EQ(s.Pay(kB), Version{4});
+  });
+}
+
+TEST(Permits, AFollowerThatWasCutOffAnswersNoFreshReadBeforeItHearsAStub) {
+  Scenario::Run([](Scenario& s) {
+    CommitAndStopAllBut(s, kFollower);
+    s.Isolate({kFollower});
+    WipeAndPermit(s, {kA, kB, kC, kD});
+    s.Bring({kA, kB, kC, kD});
+    s.Heal();
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
+    s.Start(kStub);
+    s.AwaitServing(s.replicas(), Version{3});
+  });
+}
+
 TEST(Permits, AFollowerThatReturnsBeforeTheNextCommitBringsItsVersionsBack) {
   Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    s.AwaitServing(s.replicas(), s.Pay(kA, 3));
-    s.StopAll(Ending::kClean);
-    for (const NodeId validator : {kA, kB, kC, kD}) {
-      s.Wipe(validator);
-      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
-    }
+    CommitAndStopAllBut(s);
+    WipeAndPermit(s, {kA, kB, kC, kD});
     s.Bring({kA, kB, kC, kD, kStub});
     s.Sleep(seconds(1));
     s.Start(kFollower);

@@ -30,6 +30,9 @@ Result<Reach> ReachOfAnswer(const v1::NodeStatus& status) {
   if (status.name().empty()) return Error(Code::kUnavailable, "it does not answer");
   Reach reach{.known = Version{std::max(status.version(), status.certified())},
               .term = Term{status.term()}};
+  if (const auto noted = status.gauges().find("noted_version"); noted != status.gauges().end()) {
+    reach.known = std::max(reach.known, Version{noted->second});
+  }
   const std::string& phase = status.storage().phase();
   if (status.has_version()) {
     reach.held = Version{status.version()};
