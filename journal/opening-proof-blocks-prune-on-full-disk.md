@@ -12,3 +12,5 @@ keeps that proof.
 **Test.** `BeginsOnADiskWithNoByteFreeAndStillKeepsTheProofOfVersionZero` in `src/engine/upkeep_test.cc`.
 
 **Cost.** A crash between the two loses that node's proof, though no history.
+
+The first attempt left the half-written file behind, which the sweep `Gap32_PruningThatStopsHalfwayLeaksNoSpace` caught.

@@ -78,7 +78,10 @@ Status KeepOpeningProof(const Site& site, const OpeningProof& proof) {
   const Result<std::string> kept = ReadCheckedFile(site.disk, PathIn(site));
   // An earlier run may have been killed before the name was durable.
   if (kept.ok() && *kept == bytes) return site.disk.SyncDirectory(site.options.directory);
-  return WriteCheckedFile(site.disk, PathIn(site), bytes);
+  Status written = WriteCheckedFile(site.disk, PathIn(site), bytes);
+  // Pruning goes on without the file, so no later try may come to reuse the draft.
+  if (written.code() == Code::kDiskFull) TF_TRY(RemoveFile(site.disk, DraftOf(PathIn(site))));
+  return written;
 }
 
 }  // namespace tallyfold
