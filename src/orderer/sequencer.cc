@@ -57,10 +57,7 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
-  if (!context_.genesis.IsValidator(from)) {
-    if (ballot.certificate) EndIfReturned(from, *ballot.certificate);
-    return;
-  }
+  if (!context_.genesis.IsValidator(from)) return;
   if (ballot.term > term_) {
     ended_ = fmt::format("{} is at term {}", context_.genesis.Describe(from), Number(ballot.term));
     return;

@@ -83,7 +83,7 @@ void Origins::NoteCertified(Term term, Version version) {
 
 bool Origins::IsCertified(Term term, Version version) const {
   const auto found = certified_.find(term);
-  return found != certified_.end() && found->second >= version;
+  return found != certified_.end() && found->second >= version && !fence_.Voids(version, term);
 }
 
 std::optional<RequestId> Origins::RequestOf(Version version, std::uint32_t index) const {

@@ -21,6 +21,7 @@
 
 #include "base/coding.h"
 #include "replica/certificate.h"
+#include "replica/fence.h"
 
 namespace tallyfold {
 
@@ -59,6 +60,8 @@ class Origins {
 
   void Learn(const OriginFacts& facts);
   void NoteCertified(Term term, Version version);
+  // What this voids was given up, and counts as never certified (A11).
+  void SetFence(const Fence& fence) { fence_ = fence; }
 
   // Whether that term's order is the ledger's, as far as this version.
   bool IsCertified(Term term, Version version) const;
@@ -83,6 +86,7 @@ class Origins {
   std::map<Key, Known> known_;
   std::size_t bytes_ = 0;
   Version first_unlogged_{UINT64_MAX};
+  Fence fence_;
   std::map<Term, Version> certified_;
   std::map<Term, Version> unlogged_certified_;
 };

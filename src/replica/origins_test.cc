@@ -72,5 +72,16 @@ TEST(Origins, TheLogGetsEachFactOnceAndKeepsOnlyTheNewest) {
   EXPECT_EQ(recovered.RequestOf(Version{1}, 0), std::nullopt);
 }
 
+TEST(Origins, AHistoryThatWasGivenUpHasNoSay) {
+  Origins origins(1 << 20);
+  for (const std::uint64_t term : {1U, 9U}) {
+    origins.Learn({.origins = {{Term{term}, Version{5}, std::nullopt, {{0, RequestId{term}}}}},
+                   .certified = {{Term{term}, Version{5}}}});
+  }
+  origins.SetFence({Term{9}, Version{4}});
+  EXPECT_EQ(origins.RequestOf(Version{5}, 0), RequestId{9});
+  EXPECT_TRUE(origins.IsCertified(Term{1}, Version{4}));
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -207,6 +207,7 @@ Time Protocol::DriveClients(Time now) {
   const Status refusal = RefusalOf(standing_.state, standing_.reason);
   // Submissions outlast a rollback, since they may already be ordered.
   if (lifecycle_.halt()) submitter_.FailAll(refusal);
+  context_.origins.SetFence(fences_.fence());
   submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr, voter_.term());
   if (!refusal.ok()) {
     reads_.FailAll(refusal);

@@ -45,7 +45,8 @@ std::string Startup::obstacle() const {
                        Number(*committer_.doubted()));
   }
   if (committer_.is_passed_over())
-    return "it holds later versions than the network went on from, and offers them to the stub";
+    return "it holds later versions than the network went on from, which the next commit may give "
+           "up";
   std::string obstacle = healer_
                              ? healer_->obstacle()
                              : Headcount(context_.genesis, hearing_->canvass.replies()).Describe() +

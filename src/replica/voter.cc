@@ -224,13 +224,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
 }
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
-  if (!open_) return;
-  if (!context_.is_validator()) {
-    if (committer_.is_passed_over() && committer_.newest()) {
-      context_.messenger.Send(bulletin.stub, wire::Ballot{.certificate = *committer_.newest()});
-    }
-    return;
-  }
+  if (!open_ || !context_.is_validator()) return;
   if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
   if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
       promise_ && promise_->claim.term == bulletin.term) {

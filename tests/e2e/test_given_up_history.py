@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from harness import HALTED, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
 
 WENT_ON = ("v0", "v1", "v2")
 STUBS = ("stub0", "stub1")
@@ -130,3 +131,23 @@ def test_a_vote_log_that_outlived_going_back_stalls_nobody(stopped, backups):
     assert open_one(stopped, "new") == 2
     stopped.wait_for_state("v3", "serving")
     restart_each_and_commit(stopped)
+
+
+@known_issue("A shorter given-up history stops blank validators after a second loss")
+def test_a_shorter_given_up_history_misleads_no_blank_validator(stopped, backups, tmp_path):
+    go_back_without_v3(stopped, backups)
+    start(stopped, *STUBS, *WENT_ON)
+    stopped.submit([[open_account(f"new{i}", 1)] for i in range(GIVEN_UP + 5)], "--as-blocks")
+    stopped.run("backup", "create", "--to", tmp_path / "later")
+    stopped.down()
+    empty(stopped, *WENT_ON)
+    restore(stopped, tmp_path / "later", "v0")
+    stopped.manage("permit")
+
+    start(stopped, "v3", "v1", "v2", *STUBS)
+    wait_for(lambda: stopped.nodes()["v1"]["version"] == 1 + GIVEN_UP, "v1 to follow v3")
+    stopped.start("v0")
+    settled = ("serving", "halted", "stranded")
+    wait_for(lambda: stopped.nodes()["v1"]["state"] in settled, "v1 to settle")
+    with promised():
+        assert stopped.nodes()["v1"]["state"] == "serving"

@@ -112,6 +112,21 @@ TEST_P(Returning, AForgottenValidatorDoesNotUndoGoingBack) {
   Scenario::Run(body, GetParam());
 }
 
+// It may be gone again, or have pruned, before anyone has fetched its versions.
+TEST(Fence, AFollowerThatReturnsBeforeTheNextCommitNeitherServesNorHoldsItUp) {
+  Scenario::Run([](Scenario& s) {
+    LoseVersionsUpTo(s, Version{80});
+    Permit(s);
+    s.Bring({kA, kB, kC, kStub});
+    s.Sleep(seconds(1));
+    s.Start(kFollower);
+    s.Sleep(seconds(3));
+    EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("it holds later versions"));
+    EXPECT_EQ(Write(s, kA), Next(kKept));
+    AwaitContradiction(s, kFollower);
+  });
+}
+
 TEST(Fence, ANodeThatAloneWentBackFollowsTheQuorum) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

@@ -175,20 +175,6 @@ TEST(Permits, AFollowerThatWasCutOffAnswersNoFreshReadBeforeItHearsAStub) {
     s.Bring({kA, kB, kC, kD});
     s.Heal();
     EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
-    s.Start(kStub);
-    s.AwaitServing(s.replicas(), Version{3});
-  });
-}
-
-TEST(Permits, AFollowerThatReturnsBeforeTheNextCommitBringsItsVersionsBack) {
-  Scenario::Run([](Scenario& s) {
-    CommitAndStopAllBut(s);
-    WipeAndPermit(s, {kA, kB, kC, kD});
-    s.Bring({kA, kB, kC, kD, kStub});
-    s.Sleep(seconds(1));
-    s.Start(kFollower);
-    s.AwaitServing(s.replicas(), Version{3});
-    EXPECT_EQ(s.Pay(kB), Version{4});
   });
 }
 
