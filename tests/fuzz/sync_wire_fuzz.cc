@@ -26,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (const auto& batch : {wire::DecodeHistoryBatch(bytes), wire::DecodeRecordsBatch(bytes)}) {
     if (!batch.ok()) continue;
     TF_CHECK(wire::Encode(*batch) == bytes);
-    const Header& last = batch->last().header;
+    // A source answers a request for small versions with none if the next is large.
+    const Header& last = batch->versions.empty() ? batch->parent : batch->last().header;
     std::ignore =
         CheckHistory(*batch, {.after = batch->parent.version, .last = last.version}, last);
   }
