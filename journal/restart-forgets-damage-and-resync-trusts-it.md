@@ -17,3 +17,5 @@ history until the new copy has been read back, on twice the disk, and was not bu
 **Test.** `DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair` in `src/engine/repair_limits_test.cc`.
 
 **Cost.** One more marker write in a repair, and one repair after each start of a damaged node.
+
+At first the log line for remembered damage to the state did not name its store, which a chaos run reported as damage that nobody had caused.

@@ -85,8 +85,10 @@ void DamageLog::Recall(const std::vector<DamageNote>& notes) {
           store < kLedgerParts.size() ? std::optional(kLedgerParts[store]) : std::nullopt;
       AddLedger({.part = part, .version = version, .position = position, .cause = cause});
     } else {
-      AddState(Status(Code::kCorrupt, cause)
-                   .At({.store = store < kStoreCount ? StoreNames()[store] : ""}));
+      const Status error(Code::kCorrupt, cause);
+      AddState(store < kStoreCount
+                   ? error.At({.store = StoreNames()[store]}).During(StoreNames()[store])
+                   : error);
     }
   }
 }

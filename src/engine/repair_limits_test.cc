@@ -185,6 +185,7 @@ TEST_F(HardRepair, DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair) {
   ledger.Reopen();
   EXPECT_TRUE(Names("events"));
   EXPECT_TRUE(Names("state_09"));
+  EXPECT_THAT(ledger.engine->statistics().damage.back().cause, testing::HasSubstr("state_09"));
 
   peer->floor = Version{0};
   ASSERT_OK(ledger.engine->Repair(&*peer));

@@ -12,9 +12,9 @@ from test_volumes import add_below, mount  # noqa: F401
 
 
 def serves_soon(cluster, name, version):
-    """Pruning has had its chance once the floor has risen, and a few seconds have passed."""
-    wait_for(lambda: floor_of(cluster, name), f"{name} to raise its floor")
-    deadline = time.monotonic() + 10
+    """Failed commits may keep even the floor from rising, which is the same broken promise."""
+    wait_for(lambda: floor_of(cluster, name) is not None, f"{name} to open its stores")
+    deadline = time.monotonic() + 30
     while time.monotonic() < deadline:
         node = cluster.nodes()[name]
         if node["state"] == "serving" and node["version"] >= version:
