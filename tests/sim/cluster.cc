@@ -240,7 +240,13 @@ Status Cluster::RestoreFromBackup(NodeId id) {
     member.disk->ClearFaults();
     restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
   }
-  if (!restored.ok()) Wipe(id);
+  if (member.wrong && restored.code() == Code::kMismatch) {
+    // A member that executes wrongly cannot reach the certified headers.
+    Wipe(id);
+  } else if (!restored.ok()) {
+    oracle_.Report("P5: {} cannot finish a restore on a sound disk: {}", genesis_.Describe(id),
+                   restored.ToString());
+  }
   TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
   return restored;
 }

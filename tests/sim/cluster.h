@@ -78,7 +78,7 @@ class Cluster {
 
   // Adds what a running replica has committed to the cluster's backups.
   Status BackUp(NodeId member);
-  // Empties a stopped replica's disk and restores a backup there, as far as its faults allow.
+  // Empties a stopped replica's disk and restores a backup there, twice if a fault stops the first.
   Status RestoreFromBackup(NodeId member);
 
   ReplicaOptions OptionsOf(NodeId member) const;

@@ -50,7 +50,7 @@ class Meter {
   Duration longest_pause_{};
 };
 
-// The parameter is the number of validators. The largest takes minutes, so it runs only by hand.
+// The parameter is the number of validators.
 class Restarts : public testing::TestWithParam<std::size_t> {
  protected:
   static void Run(const std::function<void(Scenario&, Meter&)>& body) {
@@ -65,7 +65,10 @@ class Restarts : public testing::TestWithParam<std::size_t> {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Few, Restarts, testing::Values(7));
-INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Restarts, testing::Values(120));
+// These take over a minute each, and show a sanitizer no code that the few do not.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+INSTANTIATE_TEST_SUITE_P(Many, Restarts, testing::Values(120));
+#endif
 
 TEST_P(Restarts, AllThatMayBeSparedShareTheirChangesOfTerm) {
   Run([](Scenario& s, Meter& meter) {
