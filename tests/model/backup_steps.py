@@ -94,9 +94,7 @@ def verify_strangers(world: World, random: Random) -> None:
     text = (world.cluster.directory / "genesis.toml").read_text()
     genesis.write_text(text.replace(f"balance = {GENESIS_BALANCE}", "balance = 5"))
     world.shelf.clear()
-    source = random.choice(NODES)
-    had_genesis = source not in world.holdings.windows and world.floor(source) == 0
-    create(world, source)
+    create(world, random.choice(NODES))
     backups, other = world.shelf.directory, ("--genesis", genesis)
     commands: list[tuple[object, ...]] = [
         ("verify", "--data", empty),
@@ -106,9 +104,7 @@ def verify_strangers(world: World, random: Random) -> None:
     ]
     for command in random.sample(commands, len(commands)):
         result = world.program.run(*command)
-        # Only a source that still has version 0 can prove it, and then the command must say so.
-        admitted = "opening state was not compared" in result.output + result.errors
-        require(result.code != Exit.OK or (admitted and not had_genesis), "backup", str(result))
+        require(result.code != Exit.OK, "backup", str(result))
 
 
 def create(world: World, node: str | None, *options: object) -> Result:

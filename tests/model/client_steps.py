@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -14,6 +15,7 @@ import tallyfold
 from . import orders
 from .history import Receipt
 from .python_client import connect, submit
+from .submit_command import awaits_holder
 from .verdicts import PATIENCE_SECONDS, Violation, require
 from .world import World
 
@@ -22,14 +24,24 @@ def client_restarts(world: World, random: Random) -> None:
     """A program sends its recorded batch again after a crash, and then another in its place."""
     name, batch = orders.unique_name("program"), orders.operations(random)
     world.history.allow(batch)
-    for _ in range(2):
-        with connect(world.cluster.directory, name) as client:
-            submit(world, client, batch, first_sequence=1)
-    # The model allows neither the line that was inserted to run, nor the last to run again.
     with connect(world.cluster.directory, name) as client:
-        with contextlib.suppress(tallyfold.SequenceError):
-            submit(world, client, [orders.payment(random), *batch], first_sequence=1)
-            raise Violation("conflict", f"{name} took other content under its used numbers")
+        submit(world, client, batch, first_sequence=1)
+    waits = partial(awaits_holder, world, batch)
+
+    def restart() -> None:
+        with connect(world.cluster.directory, name) as client:
+            submit(world, client, batch, first_sequence=1, give_up=waits)
+        # The model allows neither the line that was inserted to run, nor the last to run again.
+        with connect(world.cluster.directory, name) as client:
+            with contextlib.suppress(tallyfold.SequenceError):
+                other = [orders.payment(random), *batch]
+                submit(world, client, other, first_sequence=1, give_up=waits)
+                raise Violation("conflict", f"{name} took other content under its used numbers")
+
+    try:
+        restart()
+    except (tallyfold.UnsettledError, tallyfold.UnavailableError):
+        world.owed.append(restart)
 
 
 def clients_share_name(world: World, random: Random) -> None:

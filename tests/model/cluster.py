@@ -13,7 +13,7 @@ from tallyfold.v1.status_pb2 import NodeStatus
 
 from .api import Connection
 from .program import Exit, Program, Result
-from .verdicts import PATIENCE_SECONDS, require
+from .verdicts import PATIENCE_SECONDS, require, wait_for
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
 FOLLOWER = "f0"
@@ -96,6 +96,12 @@ class Cluster:
         for pid in filter(None, map(self.pid, members)):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
+
+    def restart(self, *members: str) -> None:
+        """Kills them, and starts them in this order while they may still hold their directories."""
+        self.send(signal.SIGKILL, *members)
+        wait_for(lambda: not any(map(self.pid, members)), f"{members} to end")
+        self.start(*members)
 
     def kill(self, *members: str) -> None:
         """Returns once they have ended, which is a moment after they let go of their pid files."""

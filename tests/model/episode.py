@@ -4,7 +4,6 @@ import contextlib
 import threading
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from functools import partial
 from random import Random
 
 from . import orders
@@ -92,12 +91,7 @@ class Episode:
                 outage = random.choice(OUTAGES)
                 self.outages[outage.__name__] += 1
                 stack.enter_context(outage(self._world, random.choice(MEMBERS)))
-            self._world.end_outage = partial(self._end_outage, stack, threading.current_thread())
             step.take(self._world, random)
         self._world.audit()
-
-    def _end_outage(self, outage: contextlib.ExitStack, owner: threading.Thread) -> None:
-        """The audit replaces a node that its peers have left behind meanwhile."""
-        if threading.current_thread() is owner:
-            outage.close()
-            self._world.audit()
+        while self._world.owed:
+            self._world.owed.pop()()

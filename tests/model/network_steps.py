@@ -18,8 +18,7 @@ def lose_power_everywhere(world: World, random: Random) -> None:
     cluster = world.cluster
     for cut in [world.program.start("fault", *cluster.at(each), "power-cut") for each in MEMBERS]:
         cut.result()
-    cluster.kill(*MEMBERS)
-    cluster.start(*random.sample(MEMBERS, len(MEMBERS)))
+    cluster.restart(*random.sample(MEMBERS, len(MEMBERS)))
     payroll.judge(sending.result())
     payroll.finish()
 
@@ -48,11 +47,11 @@ def forget_in_turn(world: World, random: Random) -> None:
     world.record.note("fault", fault="forgetting", version=version, seen=world.history.newest)
     world.harmed = frozenset([FOLLOWER])
     cluster.send(signal.SIGSTOP, FOLLOWER)
-    cluster.kill(*STUBS, *VALIDATORS)
-    cluster.start(*VALIDATORS)
+    cluster.kill(*STUBS)
+    cluster.restart(*VALIDATORS)
 
     for node in VALIDATORS:
-        world.wait_until_serving(node)
+        world.wait_until_serving(node, away=FOLLOWER)
     for node in random.sample(VALIDATORS, len(VALIDATORS)):
         cluster.kill(node)
         shutil.rmtree(cluster.data(node))
@@ -61,7 +60,7 @@ def forget_in_turn(world: World, random: Random) -> None:
             cluster.empty_disk(node)
         world.holdings.forget(node)
         cluster.start(node)
-        world.wait_until_serving(node)
+        world.wait_until_serving(node, away=FOLLOWER)
     cluster.start(*STUBS)
     Payroll(world, random, [orders.payment(random)]).finish()
     cluster.send(signal.SIGCONT, FOLLOWER)

@@ -56,8 +56,8 @@ def resync_together(world: World, random: Random) -> None:
         asking = [("resync", "--config", cluster.config(node), "--yes") for node in nodes]
         results = [run.result() for run in [world.program.start(*command) for command in asking]]
     time.sleep(random.uniform(0, 0.5))
-    with killed(world, random.choice(nodes)):
-        pass
+    with harming(world, node := random.choice(nodes), "kill"):
+        cluster.restart(node)
     agreed = [node for node, result in zip(nodes, results, strict=True) if result.code == Exit.OK]
     _wait_until_resynced(world, *agreed)
     _check_still_held(world, random, min(keepers.values()))

@@ -90,8 +90,9 @@ class Running:
 
 
 class Program:
-    def __init__(self, path: Path, record: Record, on_unavailable: Callable[[str], None]) -> None:
-        self._path, self._record, self._on_unavailable = path, record, on_unavailable
+    def __init__(self, path: Path, record: Record, way_round: Callable[[str], str | None]) -> None:
+        """`way_round` may name the node to ask after a command has ended with this complaint."""
+        self._path, self._record, self._way_round = path, record, way_round
 
     def start(self, *arguments: object, source: IO[bytes] | None = None) -> Running:
         return Running([str(self._path), *map(str, arguments)], self._record, source)
@@ -103,9 +104,12 @@ class Program:
         """Runs a command again and again, until its exit is not one that passes with time."""
 
         def attempt() -> Result | None:
+            nonlocal arguments
             result = self.run(*arguments)
-            if result.code == Exit.UNAVAILABLE:
-                self._on_unavailable(result.errors)
+            if result.code == Exit.UNAVAILABLE and "--node" not in arguments:
+                if node := self._way_round(result.errors):
+                    at = arguments.index("--cluster")
+                    arguments = (*arguments[:at], "--node", node, *arguments[at:])
             return None if result.code in PASSING else result
 
         return wait_for(attempt, f"an answer to `{' '.join(map(str, arguments))}`")

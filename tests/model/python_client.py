@@ -1,6 +1,7 @@
 """Uses the Python client as a payer would, and turns its values into the model's."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,8 +15,14 @@ from .world import World
 T = TypeVar("T")
 
 
-def connect(directory: Path, name: str | None = None) -> tallyfold.Client:
-    return tallyfold.Client(directory, name=name, timeout_seconds=15, attempt_seconds=1)
+def connect(network: Path | tallyfold.Network, name: str | None = None) -> tallyfold.Client:
+    return tallyfold.Client(network, name=name, timeout_seconds=15, attempt_seconds=1)
+
+
+def connect_to_well(world: World) -> tallyfold.Client:
+    network = tallyfold.Network.load(world.cluster.directory)
+    well = [each for each in network.endpoints if each.name in world.well()]
+    return connect(replace(network, endpoints=well))
 
 
 def insist(call: Callable[[], T]) -> T:
@@ -35,8 +42,10 @@ def submit(
     client: tallyfold.Client,
     content: Sequence[Operation],
     first_sequence: int | None = None,
+    give_up: Callable[[], bool] = lambda: False,
 ) -> list[Receipt]:
-    """Submits as the client's manual says, and checks the receipts."""
+    """Submits as the client's manual says, and checks the receipts. `give_up` is asked while the
+    nodes that answer have pruned what the client needs."""
     sent = [for_client(each) for each in content]
     unsettled = False
 
@@ -48,7 +57,8 @@ def submit(
             return client.submit(sent, first_sequence=first_sequence)
         except (tallyfold.UnsettledError, tallyfold.UnavailableError) as error:
             world.record.note("error", client=client.name, error=repr(error))
-            world.heed(str(error))
+            if "pruned: " in str(error) and give_up():
+                raise
             unsettled |= isinstance(error, tallyfold.UnsettledError)
             return None
 

@@ -3,14 +3,16 @@
 import base64
 import re
 from collections.abc import Sequence
+from functools import partial
 from random import Random
 
 import tallyfold
 
 from . import orders
+from .cluster import NODES
 from .history import NOT_RUN, Receipt
 from .program import Exit, Result
-from .python_client import connect, insist, transaction_of
+from .python_client import connect, connect_to_well, insist, transaction_of
 from .rules import (
     LARGEST_BALANCE,
     Open,
@@ -108,23 +110,30 @@ def client_reads(world: World, random: Random) -> None:
         stored = world.history.value(record_key(record), found.version)
         expected = balance, stored and stored[1:]
         require((found.accounts[account], found.records[record]) == expected, "reads", str(found))
-        insist(lambda: check_client_statement(world, client, account, found.version))
+    _check_client_statement(world, account, found.version)
 
 
-def check_client_statement(
-    world: World, client: tallyfold.Client, account: str, newest: int
-) -> None:
-    entries, excuse = [], None
-    try:
-        for entry in client.statement(account, version=newest):
-            entries.append((entry.version, entry.value))
-    except tallyfold.PrunedError as error:
-        excuse = str(error)
-        require(0 not in world.holdings.keepers().values(), "history", f"a node has it: {error}")
-    except tallyfold.UnavailableError as error:
-        world.heed(str(error))
-        raise
-    check_statement(world, account, newest, entries, excuse, "the Python client")
+def _check_client_statement(world: World, account: str, newest: int) -> None:
+    """While the only holder is away, the others give what they have, and it the rest later."""
+
+    def read(client: tallyfold.Client, asked: Sequence[str]) -> None:
+        entries, excuse = [], None
+        try:
+            for entry in client.statement(account, version=newest):
+                entries.append((entry.version, entry.value))
+        except tallyfold.PrunedError as error:
+            excuse, keepers = str(error), world.holdings.keepers()
+            require(0 not in map(keepers.get, asked), "history", f"a node has it: {error}")
+        except tallyfold.UnavailableError as error:
+            if asked != NODES or not world.way_round(str(error)):
+                raise
+            world.owed.append(partial(_check_client_statement, world, account, newest))
+            with connect_to_well(world) as others:
+                return insist(lambda: read(others, world.well()))
+        check_statement(world, account, newest, entries, excuse, "the Python client")
+
+    with connect(world.cluster.directory) as client:
+        insist(lambda: read(client, NODES))
 
 
 def check_statement(

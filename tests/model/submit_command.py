@@ -53,15 +53,21 @@ class Payroll:
 
     def finish(self, *target: object) -> Result:
         def attempt() -> Result | None:
+            nonlocal target
             result = self.send(*target)
+            if result.code == Exit.UNAVAILABLE and not target:
+                if node := self.world.way_round(result.errors):
+                    target = self.world.cluster.at(node)
             return None if result.code in PASSING else result
 
-        return wait_for(attempt, "a file to be submitted").expect(Exit.OK, Exit.EXISTS)
+        result = wait_for(attempt, "a file to be submitted")
+        if result.code == Exit.PRUNED and self.client and awaits_holder(self.world, self.content):
+            self.world.owed.append(self.finish)
+            return result
+        return result.expect(Exit.OK, Exit.EXISTS)
 
     def judge(self, result: Result, before: Sequence[Operation] = ()) -> Result:
         """`before` is what is known to have run before the command began."""
-        if result.code == Exit.UNAVAILABLE:
-            self.world.heed(result.errors)
         lines = result.lines()
         require(len(lines) <= len(self.content), "output", str(result))
         if result.code in (Exit.OK, Exit.EXISTS):
@@ -97,6 +103,13 @@ class Payroll:
         floor = max(map(self.world.floor, self.world.well()))
         pruned = runs and runs[0].version < floor
         require(pruned and not self.client, "receipt", f"{operation} has {runs}: {result}")
+
+
+def awaits_holder(world: World, content: Sequence[Operation]) -> bool:
+    """Whether it has run, and can be compared with what ran only on a node that is harmed."""
+    world.witness.catch_up()
+    runs = world.history.runs(content[0])
+    return bool(runs) and world.only_harmed_hold(runs[0].version)
 
 
 def receipt_in(line: dict[str, object]) -> Receipt:

@@ -25,7 +25,7 @@ class World:
     def __init__(self, program: Path, directory: Path, spare_port: int) -> None:
         self.directory, self.spare_port = directory, spare_port
         self.record = Record(directory / "record.jsonl")
-        self.program = Program(program, self.record, on_unavailable=self.heed)
+        self.program = Program(program, self.record, self.way_round)
         self.cluster = Cluster(self.program, directory / "cluster")
         self.history = History(genesis_state(LEDGER, GENESIS_ACCOUNTS, GENESIS_BALANCE))
         self.witness = Witness(self.history, self._sources)
@@ -34,18 +34,20 @@ class World:
         # The members that a step is harming. They need not answer, but may not answer wrongly.
         self.harmed: frozenset[str] = frozenset()
         self._numbers = itertools.count()
-        # Heals the outage beside the step in hand.
-        self.end_outage: Callable[[], None] = lambda: None
+        # What only a harmed node could answer. It must succeed once the step has ended.
+        self.owed: list[Callable[[], object]] = []
 
     def well(self) -> list[str]:
         return [node for node in NODES if node not in self.harmed]
 
-    def heed(self, complaint: str) -> None:
-        """A client says `pruned` only once every node has. So if it gave up with that answer from
-        the others, it is waiting for the member that is out, and must succeed once that is back."""
-        whole = {node for node, floor in self.holdings.keepers().items() if floor == 0}
-        if "pruned: " in complaint and whole <= self.harmed:
-            self.end_outage()
+    def only_harmed_hold(self, version: int) -> bool:
+        return bool(self.harmed) and all(self.floor(node) > version for node in self.well())
+
+    def way_round(self, complaint: str) -> str | None:
+        """A client says `pruned` only once every node has, so it waits for one that is away. Gives
+        the node that the manual would have it ask instead, if that wait is justified."""
+        waits = "pruned: " in complaint and self.only_harmed_hold(0)
+        return min(self.well(), key=self.floor) if waits else None
 
     def scratch(self, name: str) -> Path:
         """A new path."""
@@ -57,20 +59,22 @@ class World:
         self._check_status(node, status)
         return status.storage.floor
 
-    def wait_until_serving(self, node: str, version: int = 0) -> NodeStatus:
+    def wait_until_serving(self, node: str, version: int = 0, away: str = "") -> NodeStatus:
+        """`away` is a node that the step keeps from helping this one."""
+
         def serving() -> NodeStatus | None:
             status = self.cluster.status(node)
             require(self.cluster.pid(node), "no-crash", f"{node} has ended unasked")
             require(status.state != "halted", "halts", f"{node}: {status.halt.message}")
             ready = status.state == "serving" and status.version >= version
-            return status if ready or self._replace_if_stranded(node, status) else None
+            return status if ready or self._replace_if_stranded(node, status, away) else None
 
         try:
             status = wait_for(serving, f"{node} to serve version {version}")
         except Violation:
             self.record.note("status", node=node, status=self.cluster.status(node))
             raise
-        return status if status.state == "serving" else self.wait_until_serving(node, version)
+        return status if status.state == "serving" else self.wait_until_serving(node, version, away)
 
     def audit(self) -> None:
         """With every fault healed, each node must come to serve the model's ledger."""
@@ -86,11 +90,11 @@ class World:
         later = self.cluster.status(node).version
         self.holdings.observe(node, status.storage.floor, status.version, later)
 
-    def _replace_if_stranded(self, node: str, status: NodeStatus) -> bool:
-        """A node may wait for its operator if no peer that is well can go on from its version."""
+    def _replace_if_stranded(self, node: str, status: NodeStatus, away: str) -> bool:
+        """A node may wait for its operator if no peer holds the version that it needs next."""
         if status.state != "stranded":
             return False
-        peers = [self.cluster.status(peer) for peer in self.well() if peer != node]
+        peers = [self.cluster.status(peer) for peer in NODES if peer not in (node, away)]
         if any(peer.storage.floor <= status.version for peer in peers):
             return False
         self._check_status(node, status)
