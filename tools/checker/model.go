@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sort"
-	"strconv"
 	"strings"
 
 	"tallyfold/checker/api"
@@ -35,10 +34,10 @@ type change struct {
 type model struct {
 	run      *run
 	versions []modelVersion
-	changes  map[string][]change // The genesis's numbered accounts are implied.
+	changes  map[string][]change // The genesis's accounts are apart, in opening.
 	receipts map[string][]place  // For each client, where sequence 1 and up ran.
 
-	opening     []byte
+	opening     map[string][]byte
 	state       *subtree
 	accumulator accumulator
 }
@@ -48,11 +47,14 @@ func newModel(described *run) *model {
 		run:      described,
 		changes:  map[string][]change{"m/ledger": {{0, []byte(described.Ledger)}}},
 		receipts: map[string][]place{},
-		opening:  numberValue(described.Balance),
+		opening:  map[string][]byte{},
 	}
 	edits := []edit{newEdit("m/ledger", []byte(described.Ledger))}
 	for number := uint64(0); number < described.Accounts; number++ {
-		edits = append(edits, newEdit(fmt.Sprintf("a/n%010d", number), m.opening))
+		name, balance := described.generatedAccount(number)
+		key, value := "a/"+name, numberValue(balance)
+		m.opening[key] = value
+		edits = append(edits, newEdit(key, value))
 	}
 	m.state = m.state.edited(edits)
 	m.versions = []modelVersion{{header: m.nextHeader(hash{}, hash{})}}
@@ -67,12 +69,25 @@ func (m *model) valueAt(key string, version uint64) []byte {
 	if count := countUpTo(changes, version); count > 0 {
 		return changes[count-1].value
 	}
-	if len(key) == 13 && strings.HasPrefix(key, "a/n") {
-		if number, err := strconv.ParseUint(key[3:], 10, 64); err == nil && number < m.run.Accounts {
-			return m.opening
-		}
+	return m.opening[key]
+}
+
+// generatedAccount gives the name and the balance of one of the genesis's accounts.
+func (r *run) generatedAccount(number uint64) (name string, balance uint64) {
+	if r.Digits == 0 {
+		return fmt.Sprintf("n%010d", number), r.Balance
 	}
-	return nil
+	for word := number; len(name) < r.Digits; {
+		word = splitMix(word + 0x9e3779b97f4a7c15)
+		name += fmt.Sprintf("%016x", word)
+	}
+	return name[:r.Digits], r.Balance - splitMix(^number)%max(r.Balance/2, 1)
+}
+
+func splitMix(word uint64) uint64 {
+	word = (word ^ word>>30) * 0xbf58476d1ce4e5b9
+	word = (word ^ word>>27) * 0x94d049bb133111eb
+	return word ^ word>>31
 }
 
 func countUpTo(changes []change, version uint64) int {

@@ -41,6 +41,7 @@ type run struct {
 	Ledger   string
 	Accounts uint64
 	Balance  uint64
+	Digits   int // Of each generated name, or 0 if they are numbered.
 	Members  []member
 }
 

@@ -51,11 +51,10 @@ Result<Target> FindTarget(const Arguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget({.cluster = arguments.cluster}));
   const OpeningState& opening = target.network.opening;
   if (opening.generated_accounts < 2 || opening.generated_records > 0 ||
-      opening.generated_names.digits != 0 || !opening.accounts.empty() ||
-      !opening.records.empty()) {
+      !opening.accounts.empty() || !opening.records.empty()) {
     return Error(Code::kInvalid,
-                 "the genesis must hold numbered accounts and nothing else: make the cluster with "
-                 "--accounts N, and without --name-digits");
+                 "the genesis must hold generated accounts and nothing else: make the cluster with "
+                 "--accounts N");
   }
   return target;
 }
@@ -76,6 +75,7 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                     {"ledger", network.ledger_id},
                     {"accounts", network.opening.generated_accounts},
                     {"balance", network.opening.generated_balance},
+                    {"digits", network.opening.generated_names.digits},
                     {"members", members}};
   TF_TRY(MakeDirectories(arguments.record));
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
@@ -148,7 +148,8 @@ Status Run(const Arguments& arguments, bool injects) {
     TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network, machines));
   }
   const Workload workload(fmt::format("{:06x}-", NewRealRuntime()->Random() >> 40),
-                          target.network.opening.generated_accounts, arguments.clients);
+                          target.network.opening.generated_accounts,
+                          target.network.opening.generated_names, arguments.clients);
   TF_TRY(DescribeRun(arguments, target.network, workload, injects));
   const Path record = arguments.record;
   Session session(std::move(target), record / "calls.gz", record / "notes.jsonl");

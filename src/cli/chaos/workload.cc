@@ -21,9 +21,11 @@ v1::Key AccountNamed(const std::string& name) {
 
 }  // namespace
 
-Workload::Workload(std::string prefix, std::uint64_t accounts, std::uint64_t clients)
+Workload::Workload(std::string prefix, std::uint64_t accounts, GeneratedNames names,
+                   std::uint64_t clients)
     : prefix_(std::move(prefix)),
       accounts_(accounts),
+      names_(names),
       clients_(clients),
       picker_(accounts, Skew::kZipf) {}
 
@@ -77,8 +79,8 @@ void Workload::InventTransfer(Dice& dice, v1::Transfer& transfer) const {
     return;
   }
   const auto [from, to] = picker_.PickPair(dice.generator());
-  transfer.set_from(GeneratedName(from));
-  transfer.set_to(GeneratedName(to));
+  transfer.set_from(names_(from));
+  transfer.set_to(names_(to));
   transfer.set_amount(1 + dice.Below(100));
 }
 
@@ -102,8 +104,7 @@ v1::Key Workload::PickKey(Dice& dice) const {
   } else if (tenth < 5) {
     key.set_account(Name("late", dice.Below(kLateAccounts)));
   } else {
-    key.set_account(
-        GeneratedName(tenth < 6 ? dice.Below(accounts_) : picker_.Pick(dice.generator())));
+    key.set_account(names_(tenth < 6 ? dice.Below(accounts_) : picker_.Pick(dice.generator())));
   }
   return key;
 }
@@ -130,7 +131,7 @@ std::vector<v1::Key> Workload::AllKeys(Dice& dice, std::uint64_t most_accounts) 
   }
   const std::uint64_t first = dice.Below(accounts_);
   for (std::uint64_t count = 0; count < std::min(accounts_, most_accounts); ++count) {
-    keys.push_back(AccountNamed(GeneratedName((first + count) % accounts_)));
+    keys.push_back(AccountNamed(names_((first + count) % accounts_)));
   }
   return keys;
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "settlement/generated_names.h"
 #include "settlement/workload.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -37,7 +38,7 @@ class Dice {
 class Workload {
  public:
   // Every name that it makes up starts with `prefix`. `accounts` counts the genesis's own.
-  Workload(std::string prefix, std::uint64_t accounts, std::uint64_t clients);
+  Workload(std::string prefix, std::uint64_t accounts, GeneratedNames names, std::uint64_t clients);
 
   const std::string& prefix() const { return prefix_; }
   std::uint64_t clients() const { return clients_; }
@@ -64,6 +65,7 @@ class Workload {
 
   const std::string prefix_;
   const std::uint64_t accounts_;
+  const GeneratedNames names_;
   const std::uint64_t clients_;
   const KeyPicker picker_;
 };
