@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <linux/aio_abi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -41,11 +42,17 @@ bool Refuse(std::uint32_t system_call) {
          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
 }
 
+// Asks the kernel itself, so that a fault in the program cannot skip the tests.
+bool HasAio() {
+  aio_context_t context = 0;
+  return syscall(SYS_io_setup, 1, &context) == 0 && syscall(SYS_io_destroy, context) == 0;
+}
+
 class Sandboxed : public testing::Test {
  protected:
   void SetUp() override {
     bool possible = false;
-    std::thread([&] { possible = Refuse(SYS_io_uring_setup) && OpenAioQueue().queue; }).join();
+    std::thread([&] { possible = Refuse(SYS_io_uring_setup) && HasAio(); }).join();
     if (!possible) GTEST_SKIP() << "no seccomp filters, or no Linux AIO";
     std::ofstream file(path);
     for (std::size_t page = 0; page < kPages; ++page) file << Contents(page);

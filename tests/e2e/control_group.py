@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE_SECONDS, wait_for
+from machine import SANITIZED, skipping_if_refused
 
 MOUNT = Path("/sys/fs/cgroup")
 
@@ -47,10 +48,8 @@ def limited_group(controller, limit, names):
     """`names` are those of the limit's file in each interface. Skips the test where it must."""
     parent, is_first = own_group(controller)
     group = ControlGroup(parent / f"tallyfold-{uuid.uuid4().hex}")
-    try:
+    with skipping_if_refused("a control group"):
         group.directory.mkdir()
-    except OSError as error:
-        pytest.skip(f"cannot make a control group: {error}")
     try:
         file = group.directory / names[0 if is_first else 1]
         if not file.exists():
@@ -67,7 +66,7 @@ def task_group(tasks):
 
 @contextlib.contextmanager
 def memory_group(limit_bytes):
-    if b"libjemalloc" not in BINARY.read_bytes():
+    if SANITIZED:
         pytest.skip("a sanitizer adds memory")
     with limited_group("memory", limit_bytes, ("memory.limit_in_bytes", "memory.max")) as group:
         for swap in ("memory.swappiness", "memory.swap.max"):

@@ -11,8 +11,7 @@ import harness
 import pytest
 from harness import INVALID, MISMATCH, open_account, tallyfold, wait_for
 from known_issues import known_issue, promised
-
-SANITIZED = b"libjemalloc" not in harness.BINARY.read_bytes()
+from machine import SANITIZED, mount_until
 
 
 @pytest.fixture
@@ -101,9 +100,7 @@ def test_a_resync_gets_a_validator_off_a_disk_with_no_byte_free(cleanup, make_cl
     cluster.stop("v3")
     volume, config = tmp_path / "volume", cluster.directory / "v3/node.toml"
     volume.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", volume]).returncode != 0:
-        pytest.skip("this user or this kernel cannot make that mount")
-    cleanup.callback(subprocess.run, ["umount", "--lazy", volume])
+    mount_until(cleanup, "-t", "tmpfs", "-o", "size=64m", "none", volume)
     data = cluster.directory / "v3/data"
     shutil.copytree(data, volume / "data")
     config.write_text(

@@ -11,6 +11,7 @@ from pathlib import Path
 import harness
 import pytest
 from harness import block_lines, json_lines, open_account, tallyfold, transfer, wait_for
+from machine import SANITIZED
 
 
 def put(key, value):
@@ -234,7 +235,7 @@ def test_a_retention_window_frees_the_disk(make_cluster):
     assert cluster.balance("a7", "--version", versions - 10) == 7
 
 
-@pytest.mark.skipif(b"__asan_init" in harness.BINARY.read_bytes(), reason="a sanitizer adds memory")
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer adds memory")
 def test_memory_bounds_the_whole_process(make_cluster):
     # The state alone would not fit.
     cluster = make_cluster("--accounts", 3_000_000, "--memory", "192MiB", validators=1)

@@ -23,6 +23,7 @@ from harness import (
     tallyfold,
     transfer,
 )
+from machine import SANITIZED
 from test_replay import CORRUPT, Model, facts, inspect, random_history, replay
 
 DISK_FULL = 8
@@ -113,7 +114,7 @@ def bench(data, accounts, *options):
     return json.loads(tallyfold("bench", *shape, *options).stdout)
 
 
-@pytest.mark.skipif(b"libjemalloc" not in BINARY.read_bytes(), reason="a sanitizer's allocator")
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's allocator")
 class TestMemory:
     def test_a_state_larger_than_memory_stays_within_it(self, tmp_path):
         rng = random.Random(1)

@@ -3,11 +3,12 @@
 import base64
 import json
 import random
-import subprocess
+import shutil
 
 import pytest
 from harness import open_account, tallyfold, wait_for
 from long_link import LongLink
+from machine import skipping_if_refused
 from test_monitoring import fetch
 
 ROUND_TRIP_SECONDS = 0.08
@@ -15,10 +16,9 @@ ROUND_TRIP_SECONDS = 0.08
 
 @pytest.fixture
 def link(cleanup):
-    try:
+    assert shutil.which("ip")
+    with skipping_if_refused("network namespaces"):
         made = LongLink(ROUND_TRIP_SECONDS, "lock cubic")
-    except (OSError, subprocess.CalledProcessError) as error:
-        pytest.skip(f"no namespaces of its own: {error}")
     cleanup.callback(made.close)
     return made
 

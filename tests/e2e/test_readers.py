@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import tomllib
-from harness import BINARY, PATIENCE_SECONDS, wait_for
+from harness import PATIENCE_SECONDS, wait_for
+from machine import SANITIZED
 from tallyfold import Client
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
@@ -18,7 +19,6 @@ MIB = 1 << 20
 BOUND = 256 * MIB
 VERSIONS = 12
 SERVICE = "/tallyfold.v1.Ledger/"
-SANITIZED = b"libjemalloc" not in BINARY.read_bytes()
 # The client takes no more of a stream than its program has read.
 SMALL_WINDOW = ("grpc.http2.bdp_probe", 0)
 

@@ -1,6 +1,7 @@
 """Where a node's data is: links, mounts, lost volumes, and files that are not its own."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -10,6 +11,7 @@ import subprocess
 import harness
 import pytest
 from harness import block_lines, open_account, tallyfold, wait_for
+from machine import mount_until
 
 
 def system(*command):
@@ -26,13 +28,7 @@ def add_below(config, line, setting):
 def mount(tmp_path):
     """Mounts under the test's own folder. A test names it before any cluster, which stops first."""
     with contextlib.ExitStack() as stack:
-
-        def mount(*arguments):
-            if not shutil.which("mount") or system("mount", *arguments).returncode != 0:
-                pytest.skip("this user or this kernel cannot make that mount")
-            stack.callback(system, "umount", "--lazy", arguments[-1])
-
-        yield mount
+        yield functools.partial(mount_until, stack)
 
 
 def test_a_first_start_keeps_what_is_in_archive(tmp_path):
@@ -141,7 +137,7 @@ def test_config_check_refuses_data_that_its_user_cannot_write(make_cluster):
     if os.geteuid() == 0:
         # Root owns the files, and obeys their modes once it has lost this capability.
         check = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override", *check]
-        if not shutil.which("setpriv") or system(*check[:3], "true").returncode != 0:
+        if system(*check[:3], "true").returncode != 0:
             pytest.skip("root cannot give up its capability here")
     assert system(*check).returncode == 0
     data = cluster.directory / "v0/data"
@@ -178,8 +174,7 @@ def test_a_full_disk_does_not_block_recovery_after_a_copy_by_reflinks(mount, tmp
     volume.mkdir()
     image.touch()
     os.truncate(image, 300 << 20)
-    if not shutil.which("mkfs.xfs") or system("mkfs.xfs", "-q", image).returncode != 0:
-        pytest.skip("there is no mkfs.xfs")
+    assert system("/sbin/mkfs.xfs", "-q", image).returncode == 0
     mount("-o", "loop", image, volume)
     data, blocks = volume / "data", tmp_path / "blocks.jsonl"
     blocks.write_text(block_lines([[open_account("alice", 100)]]))
@@ -348,8 +343,6 @@ def test_a_data_directory_from_a_containers_image_is_not_taken_for_another(
 def test_a_volume_may_be_mounted_on_a_read_only_image(mount, tmp_path):
     for name in ("image/data", "root", "volume"):
         (tmp_path / name).mkdir(parents=True)
-    if not shutil.which("mksquashfs"):
-        pytest.skip("there is no mksquashfs")
     assert system("mksquashfs", tmp_path / "image", tmp_path / "image.sq").returncode == 0
     mount("-o", "loop,ro", tmp_path / "image.sq", tmp_path / "root")
     mount("--bind", tmp_path / "volume", tmp_path / "root/data")
