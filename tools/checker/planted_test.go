@@ -45,7 +45,12 @@ var ledgerPlants = []plant{
 		alter(s, "Subscribe", func(p *api.VersionPart) bool { p.Header.StateRoot[0]++; return true })
 	}},
 	{"one node with another root", oneRoot, func(s *specimen) {
-		alter(s, "GetStatus", func(r *api.NodeStatus) bool { r.Header.StateRoot[0]++; return true })
+		alter(s, "GetStatus", func(r *api.NodeStatus) bool {
+			if r.Header != nil {
+				r.Header.StateRoot[0]++
+			}
+			return r.Header != nil
+		})
 	}},
 	{"another root on a disk", oneRoot, func(s *specimen) { s.lastNote("v1", "disk").Header[140]++ }},
 	{"one node with another history", sameHistory, func(s *specimen) {
@@ -59,7 +64,16 @@ var ledgerPlants = []plant{
 		s.streamed = s.streamed[:len(s.streamed)/2]
 	}},
 	{"an acknowledged transaction that is replaced", exactlyOnce, func(s *specimen) {
-		alter(s, "Submit", func(r *api.SubmitReply) bool { r.Receipts[0].Index++; return true })
+		alter(s, "Submit", func(r *api.SubmitReply) bool {
+			r.Receipts[0].Index++
+			return r.Receipts[0].Outcome == api.Outcome_OUTCOME_OK
+		})
+	}},
+	{"a conflict that points at another record", exactlyOnce, func(s *specimen) {
+		alter(s, "Submit", func(r *api.SubmitReply) bool {
+			r.Receipts[0].Version = 1
+			return r.Receipts[0].Outcome == api.Outcome_OUTCOME_CONFLICT
+		})
 	}},
 	{"a retry that is run again", followsContract, func(s *specimen) {
 		alter(s, "Subscribe", func(p *api.VersionPart) bool {
@@ -161,13 +175,10 @@ var readPlants = []plant{
 		})
 	}},
 	{"a certificate short of a quorum", certificatesHold, func(s *specimen) {
-		alter(s, "GetHeader", func(r *api.GetHeaderReply) bool {
-			r.Confirmation.Certificate.Votes = r.Confirmation.Certificate.Votes[:s.run.quorum()-1]
-			return true
-		})
+		s.alterCertificate(func(c *api.Certificate) { c.Votes = c.Votes[:s.run.quorum()-1] })
 	}},
 	{"a certificate of another term", certificatesHold, func(s *specimen) {
-		alter(s, "GetHeader", func(r *api.GetHeaderReply) bool { r.Confirmation.Certificate.Term++; return true })
+		s.alterCertificate(func(c *api.Certificate) { c.Term++ })
 	}},
 	{"a fresh read that is one version stale", readsFresh, func(s *specimen) {
 		stale := s.audit().acknowledged.before(forever) - 1

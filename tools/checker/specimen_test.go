@@ -94,6 +94,17 @@ func (s *specimen) alterTransfer(change func(*api.ExecutedTransaction)) {
 	})
 }
 
+// alterCertificate changes the certificate of a header. Version 0 has none.
+func (s *specimen) alterCertificate(change func(*api.Certificate)) {
+	alter(s, "GetHeader", func(reply *api.GetHeaderReply) bool {
+		certificate := reply.GetConfirmation().GetCertificate()
+		if certificate != nil {
+			change(certificate)
+		}
+		return certificate != nil
+	})
+}
+
 func (s *specimen) headerOf(version uint64) *api.Header {
 	return s.audit().model.versions[version].header
 }

@@ -37,6 +37,10 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 	if a.expect(exactlyOnce, len(reply.Receipts) == len(prints), "%v gave %d receipts for %d", who, len(reply.Receipts), len(prints)) {
 		for i, receipt := range reply.Receipts {
 			if a.testConflict(who, receipt, request.Transactions[i], prints[i]) {
+				ran := a.model.at(place{receipt.Version, receipt.Index})
+				recorded := ran != nil && ran.transaction == prints[i] && ran.outcome == api.Outcome_OUTCOME_DUPLICATE
+				a.expect(exactlyOnce, recorded && receipt.Version <= reply.Version,
+					"%v answers {%v} with {%v}, which is not its record as a duplicate", who, request.Transactions[i], receipt)
 				continue
 			}
 			a.testClaim(who, receipt)
