@@ -46,9 +46,9 @@ struct Verification {
   bool marker_copy_lost = false;
 };
 
-// Checks every committed byte and recomputes the roots. Fails, naming the store, unless all is
-// whole. An uncommitted tail is no damage. A running node may replace files under the check, so a
-// failure while the directory is in use is kLocked, and not taken for damage.
+// Checks every committed byte and recomputes the roots. Fails, naming the store, unless every
+// store is whole. A bad copy of the marker is in the result, and an uncommitted tail is no damage.
+// A running node may replace files under the check, so a failure while it is in use is kLocked.
 Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
 
 // Leaves the directory of an empty engine with the options' identity, even if no engine can open

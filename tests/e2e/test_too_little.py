@@ -1,0 +1,63 @@
+"""Known issues of a process that is given too little memory, or no threads."""
+
+import random
+import resource
+import subprocess
+from pathlib import Path
+
+from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account
+from known_issues import known_issue, promised
+from test_access import edit
+from test_block_limit import set_least_memory, tiny_puts
+from test_readers import MIB, Connection, insist
+
+
+def peak_bytes(cluster, name):
+    status = Path(f"/proc/{cluster.pid(name)}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) << 10
+
+
+@known_issue("A member with little memory passes its bound")
+def test_the_smallest_member_stays_within_its_bound(make_cluster):
+    cluster = make_cluster("--memory", "48MiB", validators=1)
+    node = Connection(cluster)
+    insist(lambda: node.put("large", random.randbytes(3 * MIB)))
+    insist(lambda: node.call("GetBatch", keys=[{"record": "large"}] * 9, prove=True))
+    peak = peak_bytes(cluster, "v0")
+    print(peak >> 20, "MiB")
+    with promised():
+        assert peak <= 48 * MIB
+
+
+@known_issue("A member with little memory passes its bound")
+def test_a_small_member_of_a_genesis_that_names_no_memory_stays_within_it(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    set_least_memory(cluster.directory / "genesis.toml", "")
+    edit(cluster.directory / "f0/node.toml", 'memory = "512MiB"', 'memory = "96MiB"')
+    insist(lambda: Connection(cluster).call("Submit", transactions=tiny_puts(600_000)))
+    cluster.start("f0")
+    cluster.converge()
+    peak = peak_bytes(cluster, "f0")
+    print(peak >> 20, "MiB")
+    with promised():
+        assert peak <= 96 * MIB
+
+
+@known_issue("A process that is refused threads or memory aborts")
+def test_an_engine_that_gets_no_thread_returns_an_error(tmp_path):
+    def ask_for_stacks_that_no_machine_has():
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_STACK, (1 << 47, resource.RLIM_INFINITY))
+
+    result = subprocess.run(
+        [BINARY, "replay", "--data", tmp_path / "data", "-"],
+        input=block_lines([[open_account("alice", 1)]]),
+        capture_output=True,
+        text=True,
+        timeout=30 + PATIENCE_SECONDS,
+        preexec_fn=ask_for_stacks_that_no_machine_has,
+    )
+    assert "cannot start the thread" in result.stderr
+    with promised():
+        assert result.returncode > 0
