@@ -32,24 +32,26 @@ std::string RandomTransaction(std::mt19937_64& random, const Sender& sender) {
 
 }  // namespace
 
-Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause, bool awkward)
+Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause)
     : cluster_(cluster), pause_(pause) {
   Random seeds(seed);
   const auto start = [&](std::function<void(Random)> client) {
     threads_.push_back(cluster.runtime().Spawn(
         "client", [client = std::move(client), own = seeds()] { client(Random(own)); }));
   };
-  start([this](Random random) { SubmitNumbered(random, "first"); });
-  for (const char* const name : {"second", "third"}) {
-    start(
-        [=, this](Random random) { awkward ? SubmitMixed(random) : SubmitNumbered(random, name); });
+  for (const char* const name : {"first", "second", "third"}) {
+    start([=, this](Random random) { SubmitNumbered(random, name); });
   }
   start([this](Random random) { SubmitWholeBlocks(random); });
   start([this](Random random) { SubmitLookalikes(random); });
   start([this](Random random) { SubmitLookalikes(random); });
-  start([=, this](Random random) { awkward ? SubmitOutOfTurn(random) : SubmitUnnumbered(random); });
+  start([this](Random random) { SubmitUnnumbered(random); });
   start([this](Random random) { Read(random); });
   start([this](Random random) { Read(random); });
+  // These send requests that are legal, and that no supplied client sends.
+  start([this](Random random) { SubmitMixed(random); });
+  start([this](Random random) { SubmitMixed(random); });
+  start([this](Random random) { SubmitOutOfTurn(random); });
 }
 
 void Clients::Stop() {

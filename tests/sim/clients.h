@@ -21,8 +21,7 @@ namespace tallyfold::sim {
 class Clients {
  public:
   // Each client rests for up to `pause` between requests.
-  // With `awkward`, three of them send requests that are legal, and that no supplied client sends.
-  Clients(Cluster& cluster, std::uint64_t seed, Duration pause, bool awkward = false);
+  Clients(Cluster& cluster, std::uint64_t seed, Duration pause);
   ~Clients() { Stop(); }
   void Stop();
 

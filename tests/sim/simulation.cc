@@ -1,6 +1,8 @@
 #include "sim/simulation.h"
 
 #include <array>
+#include <map>
+#include <memory>
 #include <random>
 
 #include "sim/clients.h"
@@ -43,6 +45,39 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
   };
   return options;
 }
+
+// A validator serves only in a later term than any that a stub held before it started (A8).
+class TermWatch {
+ public:
+  void Look(Cluster& cluster) {
+    for (const NodeId id : cluster.replicas()) {
+      if (!cluster.genesis().IsValidator(id)) continue;
+      const std::shared_ptr<Replica> replica = cluster.replica(id);
+      Life& life = lives_[id];
+      if (life.replica.lock() != replica) life = {replica, held_};
+      const ReplicaStatus status = cluster.StatusOf(id);
+      if (status.state == ReplicaState::kServing && life.held_before != Term{0} &&
+          status.term <= life.held_before) {
+        cluster.oracle().Report("A8: {} serves in term {}, but started after a stub held term {}",
+                                cluster.genesis().Describe(id), Number(status.term),
+                                Number(life.held_before));
+      }
+    }
+    for (const NodeId id : cluster.stubs()) {
+      const OrdererStatus status = cluster.StubStatusOf(id);
+      if (status.ordering) held_ = std::max(held_, status.term);
+    }
+  }
+
+ private:
+  struct Life {
+    std::weak_ptr<Replica> replica;
+    Term held_before{};
+  };
+
+  std::map<NodeId, Life> lives_;
+  Term held_{};
+};
 
 std::string DescribeReplicas(Cluster& cluster) {
   std::string text = fmt::format("version {} is certified", Number(cluster.oracle().certified()));
@@ -117,15 +152,16 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
   Cluster cluster(runtime, ShapeOf(options, random));
   Nemesis nemesis(cluster, random());
   cluster.StartAll();
-  const bool awkward = options.seed / 250 % 2 == 1;
-  Clients clients(cluster, random(), milliseconds(60 + random() % 300), awkward);
+  Clients clients(cluster, random(), milliseconds(60 + random() % 300));
 
   const std::uint64_t ticks_per_strike = 4 << random() % 4;
+  TermWatch terms;
   const Time end = runtime.Now() + options.faulty_time;
   while (runtime.Now() < end && cluster.oracle().verdict().ok()) {
     runtime.Sleep(microseconds(random() % 20'000));
     if (random() % ticks_per_strike == 0) nemesis.Strike();
     nemesis.Tend();
+    terms.Look(cluster);
   }
 
   result.verdict = Converge(cluster, nemesis, clients);
