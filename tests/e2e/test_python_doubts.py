@@ -13,7 +13,6 @@ from dataclasses import replace
 
 import pytest
 from harness import PATIENCE_SECONDS, wait_for
-from known_issues import known_issue, promised
 from relay import Refusal, Relay, failing, honest
 from tallyfold import (
     BlockedError,
@@ -214,6 +213,28 @@ def test_replaying_a_batch_that_is_called_invalid_says_what_ran(relay):
     assert client.submit([Open("erin")])[0].ok
 
 
+def test_each_settle_of_a_replay_that_is_called_invalid_gets_further(relay):
+    batch, looked_up = [pay("bob")] * 4, []
+    first = relay.client(name="payroll").submit(batch)
+
+    def answer_one_look_up(method, request):
+        refuse_payments(method, request)
+        if method == "GetReceipt":
+            looked_up.append(request.sequence)
+            if request.sequence != looked_up[0]:
+                raise Refusal("denied")
+
+    client, relay.rewrite = relay.client(name="payroll"), answer_one_look_up
+    doubt = client.send(batch, first_sequence=1)
+    assert isinstance(doubt, InDoubt)
+    for _ in range(2):
+        looked_up.clear()
+        with pytest.raises(UnsettledError):
+            doubt.settle()
+    looked_up.clear()
+    assert doubt.settle() == first
+
+
 @pytest.mark.parametrize("first_sequence", [None, 1])
 def test_an_invalid_request_in_doubt_ends_when_its_number_was_taken(relay, first_sequence):
     client, _ = relay.client(name="payroll", timeout_seconds=3), hold_back(relay)
@@ -306,7 +327,6 @@ def test_a_payment_that_is_disowned_after_going_back_never_runs(relay, tmp_path,
         assert cluster.balance("carol", "--node", "v0") == 10
 
 
-@known_issue("A Python client that outlives going back distrusts the nodes")
 def test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version(relay, tmp_path):
     cluster, go_back = relay.cluster, prepare_to_go_back(relay.cluster, tmp_path / "image")
     cluster.submit([[]] * 20, "--as-blocks", "--node", "v0")
@@ -316,8 +336,9 @@ def test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version(re
     cluster.submit([[]], "--as-blocks", "--node", "v0")
     ending = client.send([pay("carol")])
     assert isinstance(ending, DidNotRun)
-    with promised():
-        assert isinstance(ending.cause, SequenceError)
+    assert isinstance(ending.cause, SequenceError)
+    assert client.submit([pay("carol")])[0].ok
+    assert (client.balance("bob").value, client.balance("carol").value) == (0, 10)
 
 
 def test_malformed_input_is_refused_before_anything_is_sent(relay):
@@ -380,7 +401,7 @@ def test_a_forked_worker_waits_for_no_lock_of_its_parents(relay):
     program = """
 import os, signal, sys, tallyfold
 ledger = tallyfold.Client(sys.argv[1])
-with ledger._lock:  # As a thread that is reading holds it.
+with ledger._freshness._lock:  # As a thread that is reading holds it.
     if os.fork() == 0:
         signal.alarm(60)
         print(ledger.balance("alice").value, flush=True)

@@ -114,7 +114,7 @@ class _Audit:
             return None
 
     def _is_written_by(self, version: int) -> bool:
-        with closing(Stream(self._nodes, self._reads.verifier, version, version)) as stream:
+        with closing(Stream(self._nodes, self._reads, version, version)) as stream:
             _, transactions = stream.read_from(self._node, self._seconds)
         key = state_key(self._key)
         return any(write.key == key for executed in transactions for write in executed.write_set)

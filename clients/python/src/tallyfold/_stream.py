@@ -6,19 +6,24 @@ changed, missing or out of place is refused whole. Each header must also name th
 the stream never passes from one history to another.
 """
 
+import random
 from collections.abc import Generator
+from contextlib import suppress
 from dataclasses import asdict
 
 from tallyfold._coding import header_hash, header_leaf, transaction_leaf
 from tallyfold._messages import from_header
 from tallyfold._nodes import Existence, Node, Nodes, SilenceError, TooSlowError
-from tallyfold._verifier import Verifier, tree_of
+from tallyfold._reads import Reads
+from tallyfold._verifier import tree_of
 from tallyfold.accumulator import Frontier
 from tallyfold.errors import DivergedError, TallyfoldError, VerificationError
 from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 
 _MAX_BLOCK_TRANSACTIONS = 100_000
+# No subscription is open meanwhile, so a paused node must not hold the stream up for long.
+_SECOND_OPINION_SECONDS = 1.0
 
 WholeVersion = tuple[Header, list[pb.ExecutedTransaction]]
 
@@ -26,17 +31,18 @@ WholeVersion = tuple[Header, list[pb.ExecutedTransaction]]
 class Stream:
     """One thread at a time may use it."""
 
-    def __init__(
-        self, nodes: Nodes, verifier: Verifier | None, start: int | Header, last: int | None
-    ) -> None:
+    def __init__(self, nodes: Nodes, reads: Reads, start: int | Header, last: int | None) -> None:
         """`start` is the first version, or the header before it."""
         self._nodes = nodes
-        self._verifier = verifier
+        self._reads = reads
+        self._verifier = reads.verifier
         self._previous = start if isinstance(start, Header) else None
         self._version = start.version + 1 if isinstance(start, Header) else start
         self._last = last
         self._newest = -1  # By the word of the node that was last silent.
+        self._shown = -1  # The version that another node then showed.
         self._received: list[pb.ExecutedTransaction] = []  # Of _version, so far.
+        self._senders: set[Node] = set()  # Of _received.
         self._frontier: Frontier | None = None  # Of the version before it.
         self._parts: Generator[pb.VersionPart, None, None] | None = None
         self._source: Node | None = None  # Of _parts.
@@ -72,12 +78,17 @@ class Stream:
             self._parts = node.subscribe(request, seconds)
             self._source, self._heard_anything = node, False
         try:
-            return self._assemble(self._parts)
+            return self._assemble(node, self._parts)
         except TallyfoldError as error:
             self.close()
-            if isinstance(error, VerificationError | DivergedError):
-                self._received = []
-            raise
+            if not isinstance(error, VerificationError | DivergedError):
+                raise
+            others = self._senders - {node}
+            self._received, self._senders = [], set()
+            if not others:
+                raise
+        # The false part may have been another node's.
+        return self.read_from(node, seconds)
 
     def _read_unless_silent(self, node: Node, seconds: float) -> WholeVersion | None:
         # A paused node is as silent as an idle ledger, and so is a large part on a thin link. So
@@ -94,14 +105,27 @@ class Stream:
         ).version
         if was_due and self._version <= self._newest:
             raise TooSlowError(f"version {self._version} did not arrive in time")
+        # It may be false, and call an old version fresh.
+        if self._version > self._newest:
+            shown, self._shown = self._shown, -1
+            if shown == self._version:
+                raise SilenceError(f"it does not send version {shown}, which another node holds")
+            self._ask_another(node, min(seconds, _SECOND_OPINION_SECONDS))
         return None
 
-    def _assemble(self, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
+    def _ask_another(self, silent: Node, seconds: float) -> None:
+        if others := [node for node in self._nodes.all if node is not silent]:
+            with suppress(TallyfoldError):
+                self._reads.header(random.choice(others), seconds, self._version)
+                self._shown = self._version
+
+    def _assemble(self, node: Node, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
         for part in parts:
             if (part.version, part.first_index) != (self._version, len(self._received)):
                 raise VerificationError(f"the stream has a gap at version {self._version}")
             if not part.last:
                 self._received += part.transactions
+                self._senders.add(node)
                 if not part.transactions or len(self._received) > _MAX_BLOCK_TRANSACTIONS:
                     raise VerificationError(f"version {self._version} does not end")
                 self._heard_anything = True
@@ -110,7 +134,7 @@ class Stream:
             header = self._check(part, transactions)
             self._heard_anything = True
             self._previous = header
-            self._received = []
+            self._received, self._senders = [], set()
             self._version += 1
             return header, transactions
         raise VerificationError(f"the stream ended before version {self._version}")

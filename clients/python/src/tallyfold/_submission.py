@@ -14,6 +14,7 @@ from functools import partial
 
 from tallyfold import errors
 from tallyfold._coding import encode_transaction
+from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
 from tallyfold._reads import Reads, as_number
@@ -39,6 +40,9 @@ class Submission:
     # The caller chose its numbers, so an earlier process may have sent some of it.
     may_repeat: bool
     doubt: Doubt = field(default_factory=Doubt)
+    # What used each number that has been compared, as far as the era `compared_in` knows.
+    compared: dict[int, Receipt | None] = field(default_factory=dict)
+    compared_in: int = 0
     ending: Ran | DidNotRun | None = None
     # Whether a call has returned that ending.
     told: bool = False
@@ -50,46 +54,41 @@ def not_next(name: str, sequence: int | None, following: int, count: int) -> err
 
 
 class Courier:
-    """One thread at a time may call it. Any may read `acknowledged`."""
+    """One thread at a time may call it."""
 
-    def __init__(self, nodes: Nodes, reads: Reads) -> None:
+    def __init__(self, nodes: Nodes, reads: Reads, freshness: Freshness) -> None:
         self._nodes = nodes
         self._reads = reads
+        self._freshness = freshness
         self._read_pace, self._submit_pace = Pace(), Pace()
-        # The newest version that holds one of its transactions.
-        self.acknowledged = 0
-        # The newest version at which it has read a last sequence.
-        self._looked_at = 0
 
     def last_sequence(self, name: str, deadline: float) -> int:
-        version, last = self._nodes.ask(
+        return self._nodes.ask(
             partial(self._read_sequence, name),
             version=Existence.KNOWN,
             pace=self._read_pace,
             deadline=deadline,
-        )
-        self._looked_at = max(self._looked_at, version)
-        return last
+        )[1]
 
     def deliver(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
         """Raises if the outcome is not known. It may then be called again."""
         if submission.may_repeat:
             return self._deliver_repeat(submission, deadline)
-        return self._deliver_new(submission.request, submission.doubt, deadline)
+        return self._deliver_new(submission, submission.request, deadline)
 
     def _deliver_new(
-        self, request: pb.SubmitRequest, doubt: Doubt, deadline: float
+        self, submission: Submission, request: pb.SubmitRequest, deadline: float
     ) -> Ran | DidNotRun:
         try:
-            return Ran(self._send(request, doubt, deadline))
+            return Ran(self._send(request, submission.doubt, deadline))
         except errors.TallyfoldError as error:
-            if doubt.attempts == 0:
+            if submission.doubt.attempts == 0:
                 return DidNotRun(error)
             if not isinstance(error, errors.InvalidError):
                 raise
             if self._use_up(request.transactions, deadline):
                 return DidNotRun(error)
-        return Ran(self._compare(request.transactions, request.request_id, deadline))
+        return Ran(self._compare(submission, request.transactions, deadline))
 
     def _deliver_repeat(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
         transactions, doubt = submission.request.transactions, submission.doubt
@@ -101,19 +100,19 @@ class Courier:
             return DidNotRun(not_next(name, first, following, len(transactions)))
 
         used, rest = transactions[: following - first], transactions[following - first :]
-        receipts = self._compare(used, 0, deadline)
+        receipts = self._compare(submission, used, deadline)
         unsent: list[Receipt | None] = [None] * len(rest)
         if None in receipts:
             if doubt.attempts > 0:
                 self._use_up(rest, deadline)
-                return Ran(self._compare(transactions, 0, deadline))
+                return Ran(self._compare(submission, transactions, deadline))
             message = (
                 f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "
                 "another transaction, so nothing was run"
             )
             return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
 
-        ending = self._deliver_new(pb.SubmitRequest(transactions=rest), doubt, deadline)
+        ending = self._deliver_new(submission, pb.SubmitRequest(transactions=rest), deadline)
         if isinstance(ending, Ran):
             return Ran([*receipts, *ending.receipts])
         # Unless it is refused outright, what an earlier process sent is as unknown as it was.
@@ -125,28 +124,34 @@ class Courier:
         return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
 
     def _compare(
-        self, used: Sequence[pb.Transaction], request_id: int, deadline: float
+        self, submission: Submission, used: Sequence[pb.Transaction], deadline: float
     ) -> list[Receipt | None]:
-        """The receipts of those that ran. Their numbers are used, so sending them runs nothing."""
-        request = pb.SubmitRequest(transactions=used, request_id=request_id)
-        try:
-            return self._send(request, Doubt(), deadline)
-        except errors.InvalidError:
-            pass  # That does not show that none of them ran.
-        if half := len(used) // 2:
-            parts = used[:half], used[half:]
-            return [each for part in parts for each in self._compare(part, request_id, deadline)]
-        look_up = partial(self._look_up, used[0])
-        receipt = self._nodes.ask(look_up, version=Existence.KNOWN, deadline=deadline)
-        if receipt is not None:
-            self.acknowledged = max(self.acknowledged, receipt.version)
-        return [receipt]
+        """The receipts of those that ran. If time runs out, the next call has less to do."""
+        if submission.compared_in != self._freshness.era:
+            submission.compared, submission.compared_in = {}, self._freshness.era
+        parts = [[each for each in used if each.sequence not in submission.compared]]
+        while parts:
+            part = parts.pop()
+            # Their numbers are used, so sending them runs nothing.
+            request = pb.SubmitRequest(transactions=part, request_id=submission.request.request_id)
+            try:
+                receipts = self._send(request, Doubt(), deadline)
+            except errors.InvalidError:
+                # That does not show that none of them ran.
+                if half := len(part) // 2:
+                    parts += part[half:], part[:half]
+                    continue
+                look_up = partial(self._look_up, part[0])
+                receipts = [self._nodes.ask(look_up, version=Existence.KNOWN, deadline=deadline)]
+            submission.compared.update(zip((each.sequence for each in part), receipts, strict=True))
+        return [submission.compared[each.sequence] for each in used]
 
     def _look_up(self, used: pb.Transaction, node: Node, seconds: float) -> Receipt | None:
         receipt = self._reads.receipt(node, seconds, used.client, used.sequence)
         found = self._reads.transaction(node, seconds, receipt.version, receipt.index)
         if encode_transaction(found.transaction) != encode_transaction(used):
             return None
+        self._freshness.note(Mark.ACKNOWLEDGED, receipt.version)
         return replace(receipt, replayed=True)
 
     def _use_up(self, transactions: Sequence[pb.Transaction], deadline: float) -> bool:
@@ -161,9 +166,9 @@ class Courier:
         return None not in receipts
 
     def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
+        check = self._freshness.expect(Mark.NUMBERED, seconds)
         version, (stored,) = self._reads.values(node, seconds, [pb.Key(client=name)], None)
-        if version < self.acknowledged:
-            raise errors.VerificationError(f"a fresh read got the old version {version}")
+        check(version)
         return version, as_number(stored) or 0
 
     def _send(
@@ -188,7 +193,7 @@ class Courier:
             raise GapError(f"{message} of {first.client!r}", [None] * len(claimed))
         receipts = list(map(_receipt_if_ran, claimed))
         versions = [receipt.version for receipt in receipts if receipt is not None]
-        self.acknowledged = max([self.acknowledged, *versions])
+        self._freshness.note(Mark.ACKNOWLEDGED, max(versions, default=0))
         return receipts
 
     def _attempt(self, request: pb.SubmitRequest, node: Node, seconds: float) -> list[pb.Receipt]:
@@ -213,7 +218,7 @@ class Courier:
         """A request follows a number that was proved used, so it is out of order only if the
         ledger has gone back. Otherwise the record is of a copy that a node sent out of turn."""
         version, last = self._read_sequence(first.client, node, seconds)
-        if version < self._looked_at or first.sequence <= last + 1:
+        if version < self._freshness.newest(Mark.NUMBERED) or first.sequence <= last + 1:
             raise errors.VerificationError("a transaction that was in order is called out of order")
 
 

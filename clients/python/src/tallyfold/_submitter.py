@@ -16,6 +16,7 @@ from typing import TypeVar
 
 from tallyfold import errors
 from tallyfold._forks import renew_after_fork
+from tallyfold._freshness import Freshness
 from tallyfold._messages import check_name, check_unsigned, to_transaction
 from tallyfold._nodes import Nodes
 from tallyfold._reads import Reads
@@ -55,9 +56,9 @@ class _Caller(threading.local):
 class Submitter:
     """Any thread may call it. Submissions go one at a time, since each follows the last."""
 
-    def __init__(self, nodes: Nodes, reads: Reads, name: str | None) -> None:
+    def __init__(self, nodes: Nodes, reads: Reads, freshness: Freshness, name: str | None) -> None:
         self._nodes = nodes
-        self._courier = Courier(nodes, reads)
+        self._courier = Courier(nodes, reads, freshness)
         self._chosen_name = name
         renew_after_fork(self)
 
@@ -69,11 +70,6 @@ class Submitter:
         # Both change only in a turn.
         self._next_sequence: int | None = None  # None until the ledger has been asked.
         self._open: Submission | None = None  # Under way, or in doubt.
-
-    @property
-    def acknowledged(self) -> int:
-        """The newest version that holds one of its transactions."""
-        return self._courier.acknowledged
 
     def submit(
         self,

@@ -2,6 +2,7 @@
 
 import functools
 from collections import Counter
+from collections.abc import Callable
 from contextlib import closing
 
 from cryptography.exceptions import InvalidSignature
@@ -34,7 +35,10 @@ def tree_of(header: Header) -> TreeHead:
 class Verifier:
     """Any thread may call it."""
 
-    def __init__(self, genesis: Genesis) -> None:
+    def __init__(self, genesis: Genesis, witness: Callable[[int, int, int], None]) -> None:
+        """`witness` gets each proved version, with its certificate's version and term, and may
+        refuse it by raising."""
+        self._witness = witness
         keys = [validator.public_key for validator in genesis.validators]
         self._genesis = genesis
         self._keys = [Ed25519PublicKey.from_public_bytes(key) for key in keys]
@@ -59,6 +63,7 @@ class Verifier:
         if header != certified:
             leaf = header_leaf(header)
             verify_inclusion(tree_of(certified), header.accumulator_size, leaf, confirmation.path)
+        self._witness(version, certified.version, confirmation.certificate.term)
         return header
 
     def check_transaction(self, reply: pb.GetTransactionReply, version: int, index: int) -> None:
@@ -82,7 +87,7 @@ class Verifier:
             raise VerificationError(f"version {version} came with the wrong parent")
         return tree_of(header), parent.accumulator_size + 1
 
-    def _is_quorum(self, count: int) -> bool:
+    def is_quorum(self, count: int) -> bool:
         return 3 * count > 2 * len(self._keys)
 
     def _ask_for_first_header(self) -> Header:
@@ -101,7 +106,7 @@ class Verifier:
             return from_header(reply.confirmation.header)
 
         for header, count in Counter(ask_each(ask, self._genesis.validators)).items():
-            if header is not None and self._is_quorum(count):
+            if header is not None and self.is_quorum(count):
                 return header
         raise UnavailableError("no quorum of validators confirmed version 0")
 
@@ -111,7 +116,7 @@ class Verifier:
         message = _VOTE_DOMAIN + encode_header(header) + certificate.term.to_bytes(8, "big")
         what = f"the certificate of version {header.version}"
         voters = {vote.validator for vote in certificate.votes}
-        if not self._is_quorum(len(voters)):
+        if not self.is_quorum(len(voters)):
             raise VerificationError(f"{what} has only {len(voters)} of {len(self._keys)} votes")
         if len(voters) != len(certificate.votes) or max(voters) >= len(self._keys):
             raise VerificationError(f"{what} has a repeated or unknown voter")

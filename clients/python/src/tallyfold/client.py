@@ -1,19 +1,17 @@
 """The client."""
 
-import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
 from typing import Self, TypeVar
 
-from tallyfold._forks import renew_after_fork
+from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import check_name, check_unsigned, check_version, from_executed, names_of
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
 from tallyfold._reads import Reads, as_number, as_record
 from tallyfold._statement import read_page
 from tallyfold._stream import Stream
 from tallyfold._submitter import Submitter
-from tallyfold._verifier import Verifier
 from tallyfold.config import Network, StrPath
 from tallyfold.endings import Ending, receipts_of
 from tallyfold.errors import (
@@ -21,7 +19,6 @@ from tallyfold.errors import (
     NotYetCommittedError,
     PrunedError,
     TallyfoldError,
-    VerificationError,
 )
 from tallyfold.ledger import (
     Block,
@@ -70,16 +67,11 @@ class Client:
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
         self._attempt_seconds = attempt_seconds
-        # By a fresh read, and by a stream. Both change under _lock.
-        self._newest_seen = self._newest_streamed = 0
-        self._reads = Reads(Verifier(network.genesis) if verify else None)
+        self._freshness = Freshness(network)
+        self._reads = Reads(self._freshness.verifier if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
-        self._submitter = Submitter(self._nodes, self._reads, name)
-        renew_after_fork(self)
-
-    def _start_afresh(self) -> None:
-        self._lock = threading.Lock()
+        self._submitter = Submitter(self._nodes, self._reads, self._freshness, name)
 
     @property
     def name(self) -> str:
@@ -257,7 +249,7 @@ class Client:
         except NotYetCommittedError:
             # That node may only be behind the others.
             is_committed = version <= self.header().version
-            if not is_committed and version > self._newest_streamed:
+            if not is_committed and version > self._freshness.newest(Mark.STREAMED):
                 raise
         return self._nodes.ask(
             attempt, version=Existence.KNOWN if is_committed else Existence.CLAIMED
@@ -269,23 +261,13 @@ class Client:
         attempt: Callable[[Node, float], T],
         version_of: Callable[[T], int],
     ) -> T:
-        """No proof shows that a fresh answer is the newest, but the client may know a newer one."""
         if version is not None:
             return self._ask_at(version, attempt)
-        acknowledged, seen = self._submitter.acknowledged, self._newest_seen
 
         def attempt_fresh(node: Node, seconds: float) -> T:
+            check = self._freshness.expect(Mark.READ, seconds)
             answer = attempt(node, seconds)
-            got = version_of(answer)
-            if got < acknowledged:
-                raise VerificationError(
-                    f"a fresh read got version {got}, from before {acknowledged}"
-                )
-            # One node may commit a version before a quorum has, so this need not be a lie.
-            if got < seen:
-                raise NotYetCommittedError(f"a fresh read got version {got}, from before {seen}")
-            with self._lock:
-                self._newest_seen = max(self._newest_seen, got)
+            check(version_of(answer))
             return answer
 
         return self._ask_at(None, attempt_fresh)
@@ -320,11 +302,10 @@ class Client:
             last = page.first - 1
 
     def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:
-        with closing(Stream(self._nodes, self._reads.verifier, start, last)) as stream:
+        with closing(Stream(self._nodes, self._reads, start, last)) as stream:
             while not stream.ended:
                 header, executed = stream.read()
-                with self._lock:
-                    self._newest_streamed = max(self._newest_streamed, header.version)
+                self._freshness.note(Mark.STREAMED, header.version)
                 transactions = (
                     from_executed(header.version, *item) for item in enumerate(executed)
                 )

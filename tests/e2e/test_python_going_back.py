@@ -1,0 +1,63 @@
+"""A Python client that outlives going back follows the ledger, and believes no stale answer."""
+
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+from harness import PATIENCE_SECONDS, tallyfold
+from relay import Relay, honest
+from tallyfold import Client, Network, SequenceError, Transfer, VerificationError
+
+
+@pytest.fixture
+def go_back(bank, tmp_path):
+    """A function that restores version 1, which is twenty versions back."""
+    backups = tmp_path / "backups"
+    bank.run("backup", "create", "--to", backups, "--since", 0)
+    bank.submit([[]] * 20, "--as-blocks", "--node", "v0")
+
+    def restore():
+        bank.down()
+        for name in ("v0", "f0"):
+            options = ("--go-back", "--version", 1, "--yes", "--last-copy")
+            bank.run("restore", "--from", backups, "--node", name, *options)
+        tallyfold("permit", "--config", bank.directory / "v0/node.toml", "--version", 1)
+        for name in ("stub0", "stub1", "v0", "f0"):
+            bank.start(name)
+        bank.wait_until_serving()
+
+    return restore
+
+
+@pytest.mark.parametrize("verify", [True, False])
+@pytest.mark.parametrize("name", [None, "payroll"])
+def test_the_next_payment_is_told_of_going_back(bank, go_back, name, verify):
+    with Client(
+        bank.directory, name=name, verify=verify, timeout_seconds=PATIENCE_SECONDS
+    ) as client:
+        assert client.transfer("alice", "bob", 10).ok
+        go_back()
+        assert client.balance("bob").value == 0
+        with pytest.raises(SequenceError):
+            client.transfer("alice", "carol", 1)
+        assert client.transfer("alice", "carol", 2).ok
+        assert (client.balance("bob").value, client.balance("carol").value) == (0, 2)
+
+
+def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, cleanup):
+    network = Network.load(bank.directory)
+    relay = cleanup.enter_context(closing(Relay(network.endpoints[0], network.identity)))
+    options = {"timeout_seconds": PATIENCE_SECONDS}
+    client = cleanup.enter_context(Client(replace(network, endpoints=[relay.endpoint]), **options))
+    replies = []
+    relay.tamper = lambda method, reply: replies.append(reply)
+    assert client.balance("bob").value == 0
+
+    go_back()
+    with Client(network, **options) as payer:
+        payer.submit([Transfer("alice", "bob", 10)])
+    relay.tamper = honest
+    assert client.balance("bob").value == 10
+    relay.tamper = lambda method, reply: reply.CopyFrom(replies[0])
+    with pytest.raises(VerificationError, match="given up"):
+        client.balance("bob")
