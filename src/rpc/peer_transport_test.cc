@@ -71,6 +71,7 @@ class NarrowPath {
 
   const std::string& address() const { return address_; }
   void set_pause(Duration pause) { pause_ = pause; }
+  void set_frozen(bool frozen) { frozen_ = frozen; }
 
  private:
   void Run(sockaddr_in target, const std::stop_token& stop) {
@@ -86,6 +87,10 @@ class NarrowPath {
       if (poll(ends.data(), ends.size(), 10) <= 0) continue;
       for (std::size_t from = 0; from < ends.size(); ++from) {
         if (ends[from].revents == 0) continue;
+        if (from % 2 == 1 && frozen_) {
+          std::this_thread::sleep_for(1ms);
+          continue;
+        }
         const ssize_t length = read(ends[from].fd, piece.data(), piece.size());
         if (length > 0) send(ends[from ^ 1].fd, piece.data(), length, MSG_NOSIGNAL);
         if (from % 2 == 1) std::this_thread::sleep_for(pause_.load());
@@ -97,6 +102,7 @@ class NarrowPath {
   const int listener_;
   std::string address_;
   std::atomic<Duration> pause_ = Duration{};
+  std::atomic<bool> frozen_ = false;  // Nothing that comes back is read.
   std::jthread thread_;
 };
 
@@ -237,6 +243,31 @@ TEST_F(PeerTransportTest, TwoRepliesThatCrawlAreGivenUpAndTheThirdIsAwaited) {
   ASSERT_OK(third);
   EXPECT_TRUE(*third == noise);
   EXPECT_TRUE(HasCode(fetch(), Code::kUnavailable));
+}
+
+TEST_F(PeerTransportTest, ALinkOutlastsAWindowThatIsShutForAWhileButNotForGood) {
+  const std::string& noise = Noise();
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  ASSERT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
+
+  path.set_frozen(true);
+  auto reply = std::async([&] { return first.transport().Call(kSecond, "large", kPatience); });
+  EXPECT_EQ(reply.wait_for(4s), std::future_status::timeout);
+  path.set_frozen(false);
+  const Result<std::string> whole = reply.get();
+  ASSERT_OK(whole);
+  EXPECT_TRUE(*whole == noise);
+
+  second.Send(kFirst, "open the lane");
+  first.Await(1);
+  path.set_frozen(true);
+  second.Send(kFirst, noise + noise + noise + noise);
+  const Time give_up = runtime_->Now() + kPatience;
+  while (second.transport().Traffic()[0].link && runtime_->Now() < give_up) runtime_->Sleep(50ms);
+  EXPECT_FALSE(second.transport().Traffic()[0].link);
 }
 
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {

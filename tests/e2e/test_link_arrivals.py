@@ -1,10 +1,13 @@
-"""Records that a member begins to send over its link, and never finishes."""
+"""Records that a member sends over its link out of order, or begins and never finishes."""
 
 import contextlib
 import re
+import select
 import socket
 import ssl
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,7 @@ from test_readers import MIB, Connection
 
 HELLO, PIECE = 0, 4
 MESSAGE, REQUEST, REPLY = 0, 1, 2
+VOTES, CALLS = 0, 2
 PIECE_BYTES = 32 << 10
 
 
@@ -24,8 +28,8 @@ def varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
-def begin_record(cluster, sender, link_id, kind, size):
-    """Sends v0 all but the last piece of a record, as a member that the test has stopped."""
+def open_strand(cluster, sender, link_id, lane):
+    """Connects to v0, as a member that the test has stopped."""
     directory = cluster.directory
     listen = tomllib.loads((directory / "v0/node.toml").read_text())["listen"]["grpc"]
     host, port = listen.rsplit(":", 1)
@@ -33,8 +37,14 @@ def begin_record(cluster, sender, link_id, kind, size):
     tls.load_cert_chain(directory / sender / "tls.crt", directory / sender / "tls.key")
     tls.set_alpn_protocols(["tallyfold-links/1"])
     end = tls.wrap_socket(socket.create_connection((host, port), 60), server_hostname="tallyfold")
-    end.sendall(frame(HELLO, struct.pack(">QB", link_id, 0)))
+    end.sendall(frame(HELLO, struct.pack(">QB", link_id, lane)))
     end.recv(5)
+    return end
+
+
+def begin_record(cluster, sender, link_id, kind, size):
+    """Sends v0 all but the last piece of a record."""
+    end = open_strand(cluster, sender, link_id, VOTES)
     end.sendall(frame(PIECE, b"\0\0" + struct.pack(">BQII", kind, link_id, 60_000, size)))
     for number in range(1, size // PIECE_BYTES):
         end.sendall(frame(PIECE, varint(number) + b"\0" + b"x" * PIECE_BYTES))
@@ -65,3 +75,26 @@ def test_a_followers_huge_records_take_no_memory_at_a_validator(make_cluster, ki
         for link_id in (1, 2):
             links.enter_context(begin_record(cluster, "f0", link_id, kind, 64 * MIB))
         assert peak_bytes(cluster) < at_rest + 24 * MIB
+
+
+def test_a_link_waits_for_a_connection_that_is_far_behind_another(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    small, large = 2_000, 24 * MIB // PIECE_BYTES
+    contents = [struct.pack(">BQII", REPLY, 1, 0, small + large * PIECE_BYTES)]
+    contents += [b"x"] * small + [b"x" * PIECE_BYTES] * large
+    contents.append(struct.pack(">BQII", REQUEST, 7, 60_000, 0))
+    pieces = [frame(PIECE, varint(number) + b"\0" + each) for number, each in enumerate(contents)]
+    with (
+        open_strand(cluster, "f0", 1, VOTES),
+        open_strand(cluster, "f0", 1, CALLS) as behind,
+        open_strand(cluster, "f0", 1, CALLS) as ahead,
+        ThreadPoolExecutor(1) as thread,
+    ):
+        sent = thread.submit(ahead.sendall, b"".join(pieces[small + 1 :]))
+        for piece in pieces[: small + 1]:
+            behind.sendall(piece)
+            time.sleep(0.001)
+        sent.result()
+        (answering, *_), _, _ = select.select([behind, ahead], [], [], 60)
+        assert struct.pack(">Q", 7) in answering.recv(1024)

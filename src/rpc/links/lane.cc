@@ -99,6 +99,7 @@ Result<bool> LaneReader::Add(std::string_view piece, PieceCodec& codec, const De
   if (!reader.ok() || number < next_number_ || early_.contains(number)) {
     return Error(Code::kCorrupt, "a piece has no number, or repeats one");
   }
+  last_number_ = number;
   if (number > next_number_) {
     held_bytes_ += reader.rest().size() + kOverheadBytes;
     early_.emplace(number, reader.rest());

@@ -101,6 +101,9 @@ class LaneReader {
   Result<bool> Add(std::string_view piece, PieceCodec& codec, const Deliver& deliver);
 
   std::size_t held_bytes() const { return held_bytes_; }
+  // The numbers of the piece that was added last, and of the first that is missing.
+  std::uint64_t last_number() const { return last_number_; }
+  std::uint64_t next_number() const { return next_number_; }
   // The record that has arrived in part, if any, and how much of it is still to come.
   const std::optional<RecordHeader>& partial() const { return header_; }
   std::size_t missing_bytes() const { return missing_bytes_; }
@@ -117,6 +120,7 @@ class LaneReader {
   Turnstile* const arriving_;
   const Wants wants_;
   std::uint64_t next_number_ = 0;
+  std::uint64_t last_number_ = 0;
   std::map<std::uint64_t, std::string> early_;
   std::size_t held_bytes_ = 0;
   // The record that is arriving. A header never spans two pieces.

@@ -23,6 +23,9 @@ constexpr Duration kReviewInterval = 50ms;
 constexpr Duration kLongestHandshake = 30s;
 // How long a large message keeps its room while nothing more of it comes.
 constexpr Duration kLongestPause = 2s;
+// How long all of a lane's strands may keep their windows shut, and how often that is looked at.
+constexpr Duration kLongestRefusal = 10s;
+constexpr Duration kDepartureInterval = 500ms;
 // A strand that can send no more must leave the next piece to the others.
 constexpr int kMostUnsentBytes = 8 << 10;
 // Beyond this, strands that are ahead wait in their sockets for the one that is behind.
@@ -149,7 +152,7 @@ Status Link::OnFrame(Strand& strand, FrameKind kind, std::string_view body) {
 }
 
 // Each strand brings its own pieces in order. So one that has brought an early piece does not hold
-// the piece that is missing, and can safely be left unread.
+// the piece that is missing, and can safely be left unread until that piece has had its turn.
 Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
   const auto deliver = [this](const RecordHeader& header, std::string body) {
     peer_.OnRecord(*this, header, std::move(body));
@@ -157,12 +160,20 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
   TF_ASSIGN(const bool in_order, state.reader.Add(piece, shared_.codec, deliver));
   state.heard = shared_.loop.Now();
   WatchArrival(state);
+  const LaneReader& reader = state.reader;
   if (in_order) {
-    for (const auto& other : state.strands) other->SetReading(true);
-  } else if (state.reader.held_bytes() > 8 * kMostHeldBytes) {
+    const bool has_room = reader.held_bytes() <= kMostHeldBytes;
+    while (!state.paused.empty() &&
+           (has_room || state.paused.begin()->first < reader.next_number())) {
+      state.paused.extract(state.paused.begin()).mapped()->SetReading(true);
+    }
+  } else if (reader.held_bytes() > 8 * kMostHeldBytes) {
     return Error(Code::kUnavailable, "one connection has fallen too far behind the others");
-  } else if (state.reader.held_bytes() > kMostHeldBytes) {
+  } else if (reader.held_bytes() > kMostHeldBytes) {
     strand.SetReading(false);
+    std::erase_if(state.paused, [&](const auto& entry) { return entry.second.get() == &strand; });
+    state.paused[reader.last_number()] =
+        std::static_pointer_cast<Strand>(strand.shared_from_this());
   }
   return {};
 }
@@ -179,6 +190,26 @@ void Link::WatchArrival(LaneState& state) {
       state.watched = false;
       self->WatchArrival(state);
     }
+  });
+}
+
+void Link::WatchDeparture(LaneState& state) {
+  shared_.loop.After(kDepartureInterval, [link = weak_from_this(), &state] {
+    const std::shared_ptr<Link> self = link.lock();
+    if (!self || self->closed_) return;
+    std::uint64_t taken_bytes = 0;
+    std::uint64_t waiting_bytes = 0;
+    for (const auto& strand : state.strands) {
+      const SocketFacts path = strand->socket().Measure();
+      strand->BearShutWindow(path.is_window_shut);
+      taken_bytes += path.acknowledged_bytes;
+      waiting_bytes += path.unacknowledged_bytes;
+    }
+    const Time now = self->shared_.loop.Now();
+    if (waiting_bytes == 0) return state.taken_at.reset();
+    if (std::exchange(state.taken_bytes, taken_bytes) != taken_bytes) state.taken_at = now;
+    if (now < *state.taken_at + kLongestRefusal) return self->WatchDeparture(state);
+    self->Close(Error(Code::kUnavailable, "the other end takes nothing"));
   });
 }
 
@@ -212,6 +243,10 @@ bool Link::Produce(Strand& strand, std::string& output) {
   if (!piece.empty()) PutFrame(output, FrameKind::kPiece, piece);
   peer_.OnSent(piece.size());
   if (compress) ReviewSoon();
+  if (lane != Lane::kVotes && !state.taken_at) {
+    state.taken_at = shared_.loop.Now();
+    WatchDeparture(state);
+  }
   return !state.writer.empty();
 }
 
@@ -270,6 +305,7 @@ void Link::Close(const Status& reason) {
   if (std::exchange(closed_, true)) return;
   const std::shared_ptr<Link> self = shared_from_this();
   for (LaneState& state : lanes_) {
+    state.paused.clear();
     for (const auto& strand : std::exchange(state.strands, {})) strand->Close(reason);
     for (const auto& strand : std::exchange(state.joining, {})) strand->Close(reason);
   }

@@ -8,11 +8,15 @@
 //   - One connection's rate falls with its round trip, and unless it has BBR, with loss too. So a
 //     lane that backs up on a long path gets more strands, and its pieces are compressed.
 //   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
+//   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
+//   long.
+//     So only a whole lane that takes nothing counts as stuck.
 //   - A strand that breaks takes pieces with it, so it ends the whole link.
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -94,12 +98,16 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     LaneWriter writer;
     std::vector<std::shared_ptr<Strand>> strands;
     std::vector<std::shared_ptr<Strand>> joining;  // Dialled, and not yet welcome.
+    // Those that are left unread, by the number of the early piece that each brought last.
+    std::map<std::uint64_t, std::shared_ptr<Strand>> paused;
     std::size_t wanted_strands = 0;
     std::size_t turn = 0;  // Spreads pieces over the strands.
     SocketFacts path;
     Time measured;
     Time heard;  // When its last piece came.
     bool watched = false;
+    std::uint64_t taken_bytes = 0;  // What the other end has acknowledged.
+    std::optional<Time> taken_at;   // When that last rose. Empty while nothing waits for it.
   };
 
   static std::size_t Index(Lane lane) { return static_cast<std::size_t>(lane); }
@@ -114,6 +122,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   void Enlist(Strand& strand, Lane lane);
   Status OnPiece(Strand& strand, LaneState& state, std::string_view piece);
   void WatchArrival(LaneState& state);
+  void WatchDeparture(LaneState& state);
   Status OnWiden(std::string_view body);
   bool IsFar(LaneState& state);
   void Widen(Lane lane, std::size_t strands);

@@ -39,6 +39,11 @@ void Strand::Send(FrameKind kind, std::string_view body) {
   Flush();
 }
 
+void Strand::BearShutWindow(bool is_shut) {
+  if (std::exchange(bears_shut_window_, is_shut) == is_shut) return;
+  socket().DetectLoss(kIdleSilence, is_shut ? kIdleSilence : kLongestUnanswered);
+}
+
 void Strand::OnSecured() {
   if (const Status status = owner_->OnSecured(*this); !status.ok()) Close(status);
 }

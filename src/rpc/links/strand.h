@@ -49,6 +49,8 @@ class Strand final : public Connection {
   void PassTo(std::shared_ptr<Owner> owner) { owner_ = std::move(owner); }
   // It goes ahead of any piece.
   void Send(FrameKind kind, std::string_view body);
+  // The kernel takes a window that stays shut for silence, and ends the strand, unless told this.
+  void BearShutWindow(bool is_shut);
 
   using Connection::SetReading;
   using Connection::socket;
@@ -62,6 +64,7 @@ class Strand final : public Connection {
   std::shared_ptr<Owner> owner_;
   std::string input_;   // The start of a frame.
   std::string urgent_;  // Whole frames.
+  bool bears_shut_window_ = false;
 };
 
 }  // namespace tallyfold::links

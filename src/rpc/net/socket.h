@@ -41,6 +41,8 @@ struct SocketFacts {
   Duration round_trip{};        // Smoothed. It includes the other end's delay in acknowledging.
   Duration least_round_trip{};  // Of the last five minutes.
   std::uint64_t unacknowledged_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;
+  bool is_window_shut = false;  // Bytes wait, and the other end has no room for them.
 };
 
 // A TCP connection that never blocks, with or without TLS. One thread at a time may use it. Every
