@@ -334,6 +334,28 @@ TEST(Halt, LeavesAReplacedDeviceAloneUntilItIsCleared) {
   });
 }
 
+// The directory is still the same one, so only the loss of the record shows what is going on.
+TEST(Halt, LeavesAnEmptiedDirectoryAloneUntilItIsCleared) {
+  Scenario::Run([](Scenario& s) {
+    const std::string directory(kDataDirectory);
+    HaltAndStop(s);
+    FailToOpen(s, "/state_03");
+    s.oracle().NoteLoss(kD);
+    ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(directory, "halted")));
+    s.Sleep(seconds(1));  // An attempt that is under way ends.
+    const auto entries = s.disk(kD).List(directory);
+    ASSERT_OK(entries);
+    for (const std::string& name : *entries) {
+      ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(directory, name)));
+    }
+    s.disk(kD).ClearFaults();
+    s.Sleep(seconds(5));
+    EXPECT_TRUE(s.disk(kD).List(directory)->empty());
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
+}
+
 TEST(Halt, LeavesSwappedStoresAloneUntilItIsCleared) {
   Scenario::Run([](Scenario& s) {
     const auto move = [&](const char* from, const char* to) {
