@@ -28,6 +28,9 @@ constexpr Duration kIdleStep = 250ms;
 // asks a quorum for the newest version, and it ends if the node cannot show that in time.
 constexpr int kStepsPerQuestion = 8;
 constexpr Duration kQuorumPatience = 3s;
+// Silence tells a reader that the ledger is idle. So a stream that has begun waits only this long
+// for the memory to send its next message.
+constexpr Duration kLongestSilence = 27s;
 
 class Stream {
  public:
@@ -95,7 +98,7 @@ class Stream {
       TF_TRY(CheckCaller(call_));
       Result<SnapshotPointer> snapshot = replica_.ReadAt(next_);
       if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
-      claim_.SetPatience(std::nullopt);
+      claim_.SetPatience(kLongestSilence);
       const Status waited = replica_.WaitForVersion(next_, kIdleStep).status();
       if (waited.code() != Code::kNotYetCommitted) TF_TRY(waited);
       if (steps % kStepsPerQuestion == 0) TF_TRY(CatchUp(kQuorumPatience));
@@ -176,8 +179,7 @@ class Stream {
       if (unsent_.empty()) claim_.Keep(part.size());
       const bool can_forget = !parts.done() && unsent_.size() == 1;
       TF_TRY(claim_.Write(std::move(part), can_forget ? forget : nullptr));
-      // A stream that has begun waits for its turn however long that takes.
-      claim_.SetPatience(std::nullopt);
+      claim_.SetPatience(kLongestSilence);
     }
     if (unsent_.empty()) claim_.Keep(0);
     return {};
