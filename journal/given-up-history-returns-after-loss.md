@@ -13,7 +13,4 @@ permit. A node that meets a contradiction from an earlier era fences it off, and
 
 **Test.** `test_the_old_history_does_not_return_after_a_second_loss` in `tests/e2e/test_given_up_history.py`.
 
-**What remains.** The command reads fences only from files on its own machine. Elsewhere it names the holder
-of the old history as being ahead, and the operator must stop that node and give `--without`. Fences from
-followers' messages were rejected, since a follower may be anyone's.
-`test_a_history_that_was_given_up_on_another_host_does_not_count` in `tests/e2e/test_permits.py` is expected to fail.
+On other machines it [returned all the same](remote-permit-revives-given-up-history.md).

@@ -13,4 +13,4 @@ later era with a lower commit point.
 **Test.** `Permits.NodesThatWereLeftOutDoNotServeBeforeTheyHearAStub` and
 `Permits.AFollowerThatWasCutOffAnswersNoFreshReadBeforeItHearsAStub` in the simulation.
 
-**Cost.** Such a node may wait for a stub even though the validators have since fetched its versions.
+**Cost.** Such a follower may wait for a stub even though the validators have since fetched its versions.

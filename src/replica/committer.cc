@@ -86,6 +86,7 @@ void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
   if (bulletin.head == chain_.base()) ForgetDoubt();
   if (bulletin.term > order_.term) order_ = {bulletin.term, bulletin.head};
   order_.head = std::max(order_.head, bulletin.head);
+  order_.certified = std::max(order_.certified, bulletin.certified);
   // Each head is followed as it comes, in case a later one has a gap behind it.
   if (attached()) FollowStub(bulletin.head);
 }
@@ -133,7 +134,8 @@ bool Committer::is_passed_over() const {
   if (!committed_) return false;
   const Version own = committed_->header.version;
   const std::uint64_t own_era = EraOf(TermOf(*committed_));
-  if (order_.head.version < own && EraOf(order_.term) > own_era) return true;
+  // Blocks that are only ordered may be of another history, however far they reach.
+  if (order_.certified < own && EraOf(order_.term) > own_era) return true;
   // Until it hears an era's stub, the validators' answers show where that may begin.
   const auto is_behind = [&](const auto& entry) {
     const Report& report = entry.second;

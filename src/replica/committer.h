@@ -76,6 +76,7 @@ class Committer {
     Term term{};
     BlockId head;
     Version followed{};  // The chain is this term's up to here.
+    Version certified{};
   };
   const Order& order() const { return order_; }
   // The block that must arrive before the chain can grow.

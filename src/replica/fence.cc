@@ -8,8 +8,15 @@
 
 namespace tallyfold {
 
+Fence FenceOf(const Certificate& certificate) {
+  const std::uint64_t era = EraOf(certificate.term);
+  if (era == 0 || certificate.header.version == Version{0}) return {};
+  return {Term{era << kEraShift}, Previous(certificate.header.version)};
+}
+
 Fence FenceOf(const Committed& committed) {
-  return {Term{EraOf(TermOf(committed)) << kEraShift}, committed.header.version};
+  const Result<Confirmation> confirmation = DecodeConfirmation(committed.certificate);
+  return confirmation.ok() ? FenceOf(confirmation->certificate) : Fence{};
 }
 
 }  // namespace tallyfold

@@ -14,7 +14,8 @@
 
 namespace tallyfold {
 
-// The one of the later term prevails. The default voids nothing.
+// The one of the later term prevails, and within a term the one that voids more. The default voids
+// nothing.
 struct Fence {
   Term term{};
   Version version{};
@@ -28,10 +29,14 @@ struct Fence {
     return Voids(committed.header.version, TermOf(committed));
   }
 
-  friend auto operator<=>(const Fence&, const Fence&) = default;
+  friend bool operator==(const Fence&, const Fence&) = default;
+  friend std::strong_ordering operator<=>(const Fence& one, const Fence& other) {
+    return one.term != other.term ? one.term <=> other.term : other.version <=> one.version;
+  }
 };
 
-// What a commit point shows by itself: the eras before its own ended no later than its version.
+// What a certificate shows by itself: the eras before its own ended below its version.
+Fence FenceOf(const Certificate& certificate);
 Fence FenceOf(const Committed& committed);
 
 namespace replica {

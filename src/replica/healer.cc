@@ -26,7 +26,8 @@ void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (step_ != Step::kRounds) return;
   if (context_.genesis.IsValidator(from)) {
     rounds_->Add(from, answer);
-  } else if (answer.nonce == first_ask_.nonce && answer.committed > target_.version()) {
+  } else if (answer.nonce == first_ask_.nonce && answer.committed > target_.version() &&
+             !FallsShortOfPermit(answer.committed)) {
     target_.Raise(first_ask_, {{from, answer}});
   }
 }
@@ -48,6 +49,7 @@ void Healer::Drive(Time now) {
     step_ = Step::kAdopting;
   }
   if (step_ == Step::kAdopting) DriveAdoption(now);
+  if (step_ == Step::kSyncing) AskThoseBehind(now);
 }
 
 std::string Healer::obstacle() const {
@@ -154,15 +156,17 @@ void Healer::DriveRounds(Time now) {
 }
 
 // The node need not wait for round two to begin catching up. Among too many blank disks it follows
-// every report, but only once it has a permit, which says what was given up before.
+// every report, but only once it has a permit, which says what was given up before. Even then it
+// follows none below the permit's version, which may be of a history that no known fence voids.
 void Healer::FollowFirstRound() {
   const Answers& first = rounds_->first();
   const Headcount count(context_.genesis, first);
   if (count.too_blank() && !std::exchange(said_too_blank_, true)) {
     context_.Log(Severity::kWarning, "it cannot heal: {}", count.Describe());
   }
-  const bool hears_more = Highest(first, &wire::Answer::committed) >
-                          std::max(target_.version(), CommitPoint(Version{0}));
+  const CommitPoint highest = Highest(first, &wire::Answer::committed);
+  if (!count.suffices() && FallsShortOfPermit(highest)) return;
+  const bool hears_more = highest > std::max(target_.version(), CommitPoint(Version{0}));
   const bool waits =
       voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
   if (!(count.suffices() && !target_.version()) && !(waits && hears_more)) return;
@@ -171,8 +175,8 @@ void Healer::FollowFirstRound() {
   }
 }
 
-bool Healer::SeeksPermittedVersion() const {
-  return voter_.lacks_permitted_version() && voter_.permit()->version > target_.version();
+bool Healer::FallsShortOfPermit(CommitPoint version) const {
+  return voter_.lacks_permitted_version() && voter_.permit()->version > version;
 }
 
 // Only where the rules would have it wait for ever, and only once it holds every version that it
@@ -214,6 +218,16 @@ void Healer::AskFollowers(Time now) {
   ask_followers_at_ = now + context_.timing.takeover;
   for (const auto& [member, peer] : context_.peers) {
     if (context_.genesis.IsFollower(member)) context_.messenger.Send(member, first_ask_);
+  }
+}
+
+// Those that seemed to be going on without its versions may have been only catching up.
+void Healer::AskThoseBehind(Time now) {
+  if (!committer_.is_passed_over() || now < ask_behind_at_) return;
+  ask_behind_at_ = now + context_.timing.heartbeat;
+  if (const std::optional<NodeId> peer = context_.RandomValidator()) {
+    context_.messenger.Send(*peer,
+                            wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true});
   }
 }
 

@@ -43,10 +43,12 @@ class Healer {
   void DriveRounds(Time now);
   void FollowFirstRound();
   // Whether its permit names a version that it has heard of from nobody.
-  bool SeeksPermittedVersion() const;
+  bool SeeksPermittedVersion() const { return FallsShortOfPermit(target_.version()); }
+  bool FallsShortOfPermit(CommitPoint version) const;
   void UsePermit();
   void AnswerItself();
   void AskFollowers(Time now);
+  void AskThoseBehind(Time now);
   void DriveAdoption(Time now);
 
   Context& context_;
@@ -63,6 +65,7 @@ class Healer {
   std::optional<TwoRounds<wire::Answer>> rounds_;
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
+  Time ask_behind_at_ = Time::min();
 };
 
 }  // namespace tallyfold::replica

@@ -83,7 +83,7 @@ void Origins::NoteCertified(Term term, Version version) {
 
 bool Origins::IsCertified(Term term, Version version) const {
   const auto found = certified_.find(term);
-  return found != certified_.end() && found->second >= version && !fence_.Voids(version, term);
+  return found != certified_.end() && found->second >= version && term >= fence_.term;
 }
 
 std::optional<RequestId> Origins::RequestOf(Version version, std::uint32_t index) const {
@@ -105,7 +105,7 @@ OriginFacts Origins::FactsAbout(Version version) const {
     facts.origins.push_back(known->second.origin);
   }
   for (const auto& [term, highest] : certified_) {
-    if (highest >= version) facts.certified[term] = highest;
+    if (IsCertified(term, version)) facts.certified[term] = highest;
   }
   return facts;
 }

@@ -60,7 +60,8 @@ class Origins {
 
   void Learn(const OriginFacts& facts);
   void NoteCertified(Term term, Version version);
-  // What this voids was given up, and counts as never certified (A11).
+  // The terms before it count as having certified nothing (A11). That holds below its version too,
+  // where an earlier fence, which nobody keeps, may have voided them.
   void SetFence(const Fence& fence) { fence_ = fence; }
 
   // Whether that term's order is the ledger's, as far as this version.

@@ -80,7 +80,11 @@ TEST(Origins, AHistoryThatWasGivenUpHasNoSay) {
   }
   origins.SetFence({Term{9}, Version{4}});
   EXPECT_EQ(origins.RequestOf(Version{5}, 0), RequestId{9});
-  EXPECT_TRUE(origins.IsCertified(Term{1}, Version{4}));
+
+  // A second fence, further on, brings nothing back.
+  origins.SetFence({Term{20}, Version{7}});
+  EXPECT_NE(origins.RequestOf(Version{5}, 0), RequestId{1});
+  EXPECT_FALSE(origins.FactsAbout(Version{5}).certified.contains(Term{1}));
 }
 
 }  // namespace

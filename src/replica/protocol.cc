@@ -122,6 +122,8 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.acknowledged = submitter_.acknowledged();
   status.noted = std::max(voter_.reached(), storage_.given_up());
   status.term = voter_.term();
+  status.certified_term = committer_.newest() ? committer_.newest()->term : Term{0};
+  status.fence = fences_.agreed();
   status.healed = voter_.healed();
   status.blank = voter_.blank() && !voter_.founding();
   status.stub = relay_.LiveStub(context_.runtime.Now());
@@ -186,7 +188,10 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (!is_validator) return;
   committer_.OnAnswer(from, answer);
   context_.peers[from].committed = answer.committed;
-  if (answer.committed) fetcher_->NoteCommitted(from, *answer.committed);
+  // Such a validator cannot tell which history a report is of, so its healer chooses.
+  const bool is_lost =
+      context_.is_validator() && (voter_.blank() || voter_.lacks_permitted_version());
+  if (answer.committed && !is_lost) fetcher_->NoteCommitted(from, *answer.committed);
   reads_.OnAnswer(from, answer);
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "replica/certificate.h"
+#include "replica/fence.h"
 #include "replica/halt_record.h"
 #include "replica/holdings.h"
 #include "sync/progress.h"
@@ -112,6 +113,8 @@ struct ReplicaStatus {
   Version acknowledged{};  // The newest marker that it knows a quorum to hold.
   Version noted{};         // The newest that it held before a snapshot, or that its backups had.
   Term term{};
+  Term certified_term{};
+  Fence fence;                 // The network's (A11).
   bool healed = false;         // A validator has, since it started (A8).
   bool blank = false;          // A validator's disk is (A9).
   std::optional<NodeId> stub;  // The one that it has heard from lately.

@@ -142,6 +142,7 @@ void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
   if (!context_.genesis.IsValidator(from)) return;
   context_.origins.Learn(traced.facts);
   Origins answer(SIZE_MAX);
+  answer.SetFence(committer_.fence());
   answer.Learn(traced.facts);
   for (Candidate& candidate : untraced_) {
     const auto learn = [&](const Receipt& receipt) {

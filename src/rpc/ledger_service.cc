@@ -8,6 +8,7 @@
 #include "rpc/confirmations.h"
 #include "rpc/leaves.h"
 #include "rpc/messages.h"
+#include "rpc/node_status.h"
 #include "rpc/read_room.h"
 #include "rpc/services.h"
 #include "rpc/state_pages.h"
@@ -87,10 +88,14 @@ class StatusService : public Service {
   explicit StatusService(const ServiceContext& context) : status_(context.status) {
     AddCall<v1::GetStatusRequest, v1::NodeStatus>(
         {"/tallyfold.v1.Ledger/GetStatus", Right::kRead},
-        [this](auto& /*call*/, auto& /*request*/, auto& reply) {
+        [this, replica = context.replica](auto& /*call*/, auto& request, auto& reply) {
           const Result<Turnstile::Pass> pass = questions_.Enter();
-          if (pass.ok()) reply = status_();
-          return pass.status();
+          if (!pass.ok()) return pass.status();
+          reply = status_();
+          if (request.with_lineage() && replica != nullptr) {
+            DescribeLineage(*replica, *reply.mutable_lineage());
+          }
+          return Status();
         });
   }
 

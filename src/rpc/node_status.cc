@@ -205,6 +205,18 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   }
 }
 
+void DescribeLineage(const Replica& replica, v1::Lineage& out) {
+  const ReplicaStatus status = replica.status();
+  out.set_certified_term(Number(status.certified_term));
+  out.set_fence_term(Number(status.fence.term));
+  out.set_fence_version(Number(status.fence.version));
+  const Engine* const engine = replica.engine();
+  const std::optional<Committed> marked = engine != nullptr ? engine->committed() : std::nullopt;
+  if (!marked) return;
+  const Result<Confirmation> confirmation = DecodeConfirmation(marked->certificate);
+  if (confirmation.ok()) ToMessage(confirmation->certificate, *out.mutable_certificate());
+}
+
 void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
   const OrdererStatus status = orderer.status();
   out.set_state(status.ordering ? "ordering" : "standby");

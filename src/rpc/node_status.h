@@ -19,6 +19,7 @@ void DescribePeers(PeerTransport& transport, std::span<const Endpoint> members,
                    v1::NodeStatus& out);
 void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
                      v1::NodeStatus& out);
+void DescribeLineage(const Replica& replica, v1::Lineage& out);
 void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out);
 // Tells a directory from every other, on this machine or not. Empty if it is missing.
 std::string DirectoryIdOf(Disk& disk, const std::string& directory);

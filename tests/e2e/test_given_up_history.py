@@ -1,33 +1,11 @@
 """Versions that were given up are not served, do not return, and stop nobody that went on."""
 
-import shutil
-
 import pytest
-from harness import HALTED, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
+from harness import HALTED, open_account, wait_for
+from revival import STUBS, empty, open_one, permit, restore, start, wait_for_reason
 
 WENT_ON = ("v0", "v1", "v2")
-STUBS = ("stub0", "stub1")
 GIVEN_UP = 70  # More versions than a node keeps in memory.
-
-
-def open_one(cluster, account):
-    return cluster.submit([[open_account(account, 1)]])[0]["version"]
-
-
-def start(cluster, *names):
-    for name in names:
-        cluster.start(name)
-
-
-def empty(cluster, *names):
-    for name in names:
-        shutil.rmtree(cluster.directory / name / "data")
-        (cluster.directory / name / "data").mkdir()
-
-
-def restore(cluster, backups, name, *options):
-    cluster.run("restore", "--from", backups, "--node", name, "--yes", *options)
 
 
 @pytest.fixture
@@ -101,7 +79,7 @@ def test_the_old_history_does_not_return_after_a_second_loss(stopped, backups, t
         restore(stopped, tmp_path / "later", "v0")
 
     start(stopped, "v3", *STUBS, "f0", *WENT_ON)
-    wait_for(lambda: "blank disks" in stopped.nodes()["v1"]["reason"], "v1 to hear a quorum")
+    wait_for_reason(stopped, "v1", "blank disks")
     assert "holds version 2" in stopped.manage("permit").stdout
     assert open_one(stopped, "newer") == 3
     assert (stopped.balance("new"), stopped.balance("old0")) == (1, None)
@@ -111,7 +89,7 @@ def go_back_without_v3(cluster, backups):
     for name in (*WENT_ON, "f0"):
         restore(cluster, backups, name, "--go-back", "--version", 1)
     for name in WENT_ON:
-        tallyfold("permit", "--config", cluster.directory / name / "node.toml", "--version", 1)
+        permit(cluster, name, 1)
 
 
 def test_a_forgotten_validator_does_not_undo_going_back(stopped, backups):
@@ -133,7 +111,6 @@ def test_a_vote_log_that_outlived_going_back_stalls_nobody(stopped, backups):
     restart_each_and_commit(stopped)
 
 
-@known_issue("A shorter given-up history stops blank validators after a second loss")
 def test_a_shorter_given_up_history_misleads_no_blank_validator(stopped, backups, tmp_path):
     go_back_without_v3(stopped, backups)
     start(stopped, *STUBS, *WENT_ON)
@@ -145,9 +122,9 @@ def test_a_shorter_given_up_history_misleads_no_blank_validator(stopped, backups
     stopped.manage("permit")
 
     start(stopped, "v3", "v1", "v2", *STUBS)
-    wait_for(lambda: stopped.nodes()["v1"]["version"] == 1 + GIVEN_UP, "v1 to follow v3")
+    for name in ("v1", "v2"):
+        wait_for_reason(stopped, name, "3 validators heard")
     stopped.start("v0")
-    settled = ("serving", "halted", "stranded")
-    wait_for(lambda: stopped.nodes()["v1"]["state"] in settled, "v1 to settle")
-    with promised():
-        assert stopped.nodes()["v1"]["state"] == "serving"
+    assert open_one(stopped, "newest") == GIVEN_UP + 7
+    assert stopped.balance("new0", "--node", "v1") == 1
+    assert stopped.balance("old0", "--node", "v1") is None

@@ -16,38 +16,14 @@ from harness import (
     wait_for,
 )
 from known_issues import known_issue, promised
+from revival import STUBS, empty, open_one, permit, restore, start, wait_for_reason
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
 CORRUPT = 10
-STUBS = ("stub0", "stub1")
-
-
-def empty(cluster, *names):
-    for name in names:
-        shutil.rmtree(cluster.directory / name / "data")
-        (cluster.directory / name / "data").mkdir()
-
-
-def start(cluster, *names):
-    for name in names:
-        cluster.start(name)
-
-
-def open_one(cluster, account, *options):
-    return cluster.submit([[open_account(account, 1)]], *options)[0]["version"]
-
-
-def permit(cluster, name, version, *options, **checks):
-    config = cluster.directory / name / "node.toml"
-    return tallyfold("permit", "--config", config, "--version", version, *options, **checks)
 
 
 def permits_in(cluster):
     return list(cluster.directory.glob("*/data/permit"))
-
-
-def wait_for_reason(cluster, name, reason):
-    wait_for(lambda: reason in cluster.nodes()[name]["reason"], f"{name} to say: {reason}")
 
 
 def set_option(cluster, name, option, value):
@@ -70,10 +46,6 @@ def network(make_cluster, backups):
     cluster.converge()
     wait_for(lambda: not permits_in(cluster), "the new ledger's permits to go")
     return cluster
-
-
-def restore(cluster, backups, name, *options):
-    cluster.run("restore", "--from", backups, "--node", name, "--yes", *options)
 
 
 def test_a_missing_volume_is_not_an_empty_one(network, backups, tmp_path):
@@ -301,8 +273,11 @@ def test_a_version_that_backups_on_another_host_reached_is_not_given_up(hosts, b
     assert not permits_in(here)
 
 
-@known_issue("A permit does not know what only other machines saw given up")
-def test_a_history_that_was_given_up_on_another_host_does_not_count(hosts, backups):
+@pytest.mark.parametrize("last", [2, 3], ids=["longer", "as_long"])
+@pytest.mark.parametrize("survivor", ["follower", "backup"])
+def test_a_history_that_was_given_up_on_another_host_does_not_return(
+    hosts, backups, tmp_path, survivor, last
+):
     here, there = hosts
     empty(here, "v0", "v2", "f0")
     empty(there, "v1", "f1")
@@ -311,16 +286,22 @@ def test_a_history_that_was_given_up_on_another_host_does_not_count(hosts, backu
     permit(there, "v1", 1, "--without", "v0,v2,v3,f0")
     start(here, "v0", "v2", "stub0")
     start(there, "v1", "f1")
-    assert open_one(here, "new") == 2
-    wait_for(lambda: there.nodes()["f1"]["version"] == 2, "the follower to commit")
+    for version in range(2, last + 1):
+        assert open_one(here, f"new{version}") == version
+    wait_for(lambda: there.nodes()["f1"]["version"] == last, "the follower to commit")
     here.down()
     there.down()
 
     empty(here, "v0", "v2")
     empty(there, "v1")
-    start_at(there, v3=3, f1=2)
-    permit(there, "v1", 2, "--without", "v0,v2,f0")
-    answer = permit(here, "v0", 2, "--without", "v1", code=None)
-    with promised():
-        assert "v3 holds version 3" not in answer.stderr
-    assert answer.returncode == 0
+    if survivor == "backup":
+        tallyfold("backup", "create", "--to", tmp_path / "b", "--data", there.directory / "f1/data")
+        empty(there, "f1")
+        restore(there, tmp_path / "b", "f1")
+    start_at(there, v3=3, f1=last)
+    here.manage("permit", "--without", "v1")
+    start(there, "v1")
+    start(here, "v0", "v2", "stub0")
+    version = open_one(here, "newest")
+    assert (here.balance("new2"), here.balance("later")) == (1, None)
+    assert version == last + 1

@@ -6,9 +6,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
-#include "replica/era.h"
-#include "replica/permit.h"
-#include "sim/scenario.h"
+#include "sim/revival.h"
 
 namespace tallyfold::sim {
 namespace {
@@ -17,49 +15,22 @@ using std::chrono::seconds;
 using testing::HasSubstr;
 using Ending = Cluster::Ending;
 
-const std::string kData(kDataDirectory);
 const std::vector<NodeId> kRevived = {kA, kB, kC};
 constexpr Version kKept{3};
 
 // Everyone commits up to `last` and is stopped. A, B and C are then put back to version 3.
 void LoseVersionsUpTo(Scenario& s, Version last) {
-  s.BringAll();
-  s.AwaitServing(s.replicas(), s.Pay(kA, Number(kKept)));
-  s.StopAll(Ending::kClean);
-  for (const NodeId validator : kRevived) s.SaveImage(validator);
-  s.BringAll();
-  s.AwaitServing(s.replicas(), s.Pay(kA, Number(last) - Number(kKept)));
-  s.StopAll(Ending::kClean);
-  for (const NodeId validator : kRevived) s.RestoreImage(validator);
+  PutBack(s, kRevived, kKept, last);
   s.oracle().GiveUpAbove(kKept, {kD});
 }
 
 void Permit(Scenario& s) {
-  for (const NodeId validator : kRevived) {
-    ASSERT_OK(RemoveAll(s.disk(validator), JoinPath(kData, "votes")));
-    ASSERT_OK(replica::WritePermit(s.disk(validator), kData, kKept, NextEra(Term{0})));
-  }
+  RemoveVoteLogs(s, kRevived);
+  GivePermits(s, kRevived, {kKept, kSecondEra});
 }
 
 void GoBack(Scenario& s, NodeId member, Version version) {
-  ASSERT_OK(replica::WriteFence(s.disk(member), kData, {.intended = {NextEra(Term{0}), version}}));
-}
-
-// Unnumbered, since the payer's last numbers were given up.
-Version Write(Scenario& s, NodeId at) {
-  const std::string key = fmt::format("new-{}", Number(s.CommittedAt(at)));
-  const Result<Acknowledgement> answer =
-      s.replica(at)->Submit({s.BlockAfter(nullptr, key)->transactions, s.CommittedAt(at),
-                             RequestId{s.runtime().Random()}},
-                            kPatience);
-  EXPECT_OK(answer);
-  return answer.ok() ? answer->version : Version{0};
-}
-
-void AwaitContradiction(Scenario& s, NodeId member) {
-  s.Await([&] { return s.Serve({member}) || s.StatusOf(member).state == ReplicaState::kHalted; });
-  EXPECT_EQ(s.StatusOf(member).state, ReplicaState::kHalted);
-  EXPECT_EQ(s.StatusOf(member).halt.value_or(HaltRecord{}).reason, HaltReason::kContradicted);
+  ASSERT_OK(replica::WriteFence(s.disk(member), kData, {.intended = {kSecondEra, version}}));
 }
 
 class Returning : public testing::TestWithParam<std::uint64_t> {};
@@ -122,9 +93,92 @@ TEST(Fence, AFollowerThatReturnsBeforeTheNextCommitNeitherServesNorHoldsItUp) {
     s.Start(kFollower);
     s.Sleep(seconds(3));
     EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("it holds later versions"));
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
+    EXPECT_TRUE(s.Serve(kRevived));
     EXPECT_EQ(Write(s, kA), Next(kKept));
     AwaitContradiction(s, kFollower);
   });
+}
+
+TEST(Fence, AFollowerThatWasLeftOutDoesNotServeWhenOtherBlocksReachItsVersion) {
+  Scenario::Run([](Scenario& s) {
+    LoseVersionsUpTo(s, Next(kKept));
+    Permit(s);
+    s.Bring({kA, kB, kC, kStub});
+    s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+      return !Is<wire::Ballot>(message) || std::get<wire::Ballot>(*message).votes.empty();
+    });
+    s.replica(kA)->Submit(NextWrite(s, kA), kPatience, [](const auto&) {});
+    s.Await([&] { return s.StatusOf(kB).ordered == Next(kKept); });
+    s.Start(kFollower);
+    s.Sleep(seconds(1));
+    EXPECT_EQ(s.StatusOf(kFollower).stub, kStub);
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
+    s.Heal();
+    AwaitContradiction(s, kFollower);
+  });
+}
+
+// A is left as a backup would leave it. B is empty, and C has an image from before either history.
+TEST(Fence, AGivenUpHistoryThatIsNoLongerMisleadsNobodyAfterASecondLoss) {
+  constexpr Version kLast{6};
+  for (const Version given_up : {Previous(kLast), kLast}) {
+    Scenario::Run([&](Scenario& s) {
+      LoseVersionsUpTo(s, given_up);
+      Permit(s);
+      s.Bring({kA, kB, kC, kStub});
+      while (Write(s, kA) < kLast && !HasFailure()) continue;
+      const Fence fence = FenceOf(*s.replica(kA)->engine()->committed());
+      s.StopAll(Ending::kClean);
+      ASSERT_OK(replica::WriteFence(s.disk(kA), kData, {}));
+      Empty(s, {kB});
+      s.RestoreImage(kC);
+      RemoveVoteLogs(s, {kA, kC});
+      GivePermits(s, kRevived, {kLast, NextEra(kSecondEra), fence});
+
+      for (const NodeId member : {kD, kB, kC, kStub}) s.Start(member);
+      s.Sleep(seconds(5));
+      EXPECT_EQ(s.CommittedAt(kB), Version{0});
+      EXPECT_EQ(s.CommittedAt(kC), kKept);
+      s.Start(kA);
+      s.AwaitServing(kRevived, kLast);
+      EXPECT_EQ(Write(s, kB), Next(kLast));
+      AwaitContradiction(s, kD);
+    });
+  }
+}
+
+// Only D says whose the version is, and it has heard of no fence.
+TEST(Fence, AGivenUpRequestNeverMakesARetryRunTwice) {
+  for (const bool revived_again : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      LoseVersionsUpTo(s, Version{5});
+      Permit(s);
+      s.Bring({kA, kB, kC, kStub});
+      const Submission block = NextWrite(s, kA);
+      ASSERT_OK(s.replica(kA)->Submit(block, kPatience));
+      s.AwaitServing(kRevived, Next(kKept));
+      if (revived_again) {
+        s.StopAll(Ending::kClean);
+        RemoveVoteLogs(s, kRevived);
+        GivePermits(s, kRevived, {Next(kKept), NextEra(kSecondEra)});
+        s.Bring({kA, kB, kC, kStub});
+      }
+      const Version last = Write(s, kA);
+      s.Wipe(kFollower);
+      s.Start(kFollower);
+      s.AwaitServing({kFollower}, last);
+
+      s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+        if (Is<wire::Traced>(message)) return from == kD;
+        return from != kD && (to != kD || Is<wire::Trace>(message));
+      });
+      s.Start(kD);
+      s.Sleep(seconds(1));
+      EXPECT_TRUE(HasCode(s.replica(kFollower)->Submit(block, kPatience), Code::kUnavailable));
+      EXPECT_EQ(s.oracle().certified(), last);
+    });
+  }
 }
 
 TEST(Fence, ANodeThatAloneWentBackFollowsTheQuorum) {
@@ -163,10 +217,7 @@ TEST(Fence, AFollowerForgetsThatVersionsWhichItNeverGotWereAcknowledged) {
     const Version last = s.Pay(kA, 6);
     s.Await([&] { return s.StatusOf(kFollower).acknowledged == last; });
     for (const NodeId member : {kA, kB, kC, kD, kStub, kStandby}) s.Stop(member, Ending::kKill);
-    for (const NodeId validator : kRevived) {
-      s.Wipe(validator);
-      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
-    }
+    Empty(s, kRevived);
     s.oracle().GiveUpAbove(kKept, {kD});
     s.Heal();
     Permit(s);
@@ -197,6 +248,18 @@ TEST(Fence, AFollowerThatIsFarAheadOnAnotherHistoryNeverServes) {
     s.Start(kFollower);
     AwaitContradiction(s, kFollower);
     EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("this node committed version 4 with"));
+  });
+}
+
+// Its own answer is the highest, and no stub brings it a certificate.
+TEST(Fence, AValidatorThatIsAheadOnAnotherHistoryNeverServesWhileNoStubRuns) {
+  Scenario::Run([](Scenario& s) {
+    LoseVersionsUpTo(s, Version{80});
+    s.Bring({kA, kB, kC, kStub});
+    s.AwaitServing(kRevived, Write(s, kA));
+    s.Stop(kStub, Ending::kKill);
+    s.Start(kD);
+    AwaitContradiction(s, kD);
   });
 }
 

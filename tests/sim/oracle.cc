@@ -21,7 +21,10 @@ void Oracle::Observe(NodeId from, const wire::Message& message) {
     claims_[claim->nonce] = *claim;
     highest_term_ = std::max(highest_term_, claim->term);
   } else if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
-    if (genesis_.IsValidator(from)) ObserveBallot(from, *ballot);
+    if (!genesis_.IsValidator(from)) {
+      return Violate(fmt::format("A1: {} sent a ballot", genesis_.Describe(from)));
+    }
+    ObserveBallot(from, *ballot);
   } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
     ObserveGrant(from, *grant);
   } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {

@@ -2,10 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "disk/files.h"
-#include "replica/era.h"
-#include "replica/permit.h"
-#include "sim/scenario.h"
+#include "sim/revival.h"
 
 namespace tallyfold::sim {
 namespace {
@@ -14,15 +11,11 @@ using std::chrono::seconds;
 using testing::HasSubstr;
 using Ending = Cluster::Ending;
 
-const std::string kData(kDataDirectory);
-
 TEST(Permits, ARunningValidatorStopsVotingUntilItHoldsThePermittedVersion) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
     const Version version = s.Pay(kA);
-    for (const NodeId validator : {kC, kD}) {
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Next(version)));
-    }
+    GivePermits(s, {kC, kD}, {Next(version)});
     s.Sleep(seconds(3));
     EXPECT_THAT(s.StatusOf(kC).reason, HasSubstr("its permit needs version 2"));
     EXPECT_TRUE(HasCode(s.replica(kA)->Submit(s.NextPayment(), seconds(5)), Code::kUnavailable));
@@ -43,9 +36,7 @@ TEST(Permits, ALaterVersionThatWasOnceHeardOfOutlastsARestart) {
     for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);
     for (const NodeId validator : {kA, kB, kC, kD}) s.Start(validator);
     s.Sleep(seconds(2));
-    for (const NodeId validator : {kB, kC, kD}) {
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
-    }
+    GivePermits(s, {kB, kC, kD}, {Version{0}, kSecondEra});
     s.Sleep(seconds(2));
     s.StopAll(Ending::kPowerCut);
     s.Heal();
@@ -65,11 +56,8 @@ TEST(Permits, AVoteOfTheEraBeforeNeverOutranksALaterOne) {
     s.Stop(kA, Ending::kClean);
     s.Order(Term{40}, s.BlockAfter(nullptr, "abandoned"), {kD});
     s.StopAll(Ending::kPowerCut);
-    for (const NodeId validator : {kB, kC}) {
-      s.Wipe(validator);
-      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
-    }
+    Empty(s, {kB, kC});
+    GivePermits(s, {kB, kC}, {Version{0}, kSecondEra});
     s.Bring({kA, kB, kC});
     const Term term = Next(s.StatusOf(kB).term);
     EXPECT_GT(term, Term{40});
@@ -84,24 +72,13 @@ TEST(Permits, AVoteOfTheEraBeforeNeverOutranksALaterOne) {
   });
 }
 
-// Leaves A at version 3 and the rest at version 1, and stopped.
-void PutBackAllButA(Scenario& s) {
-  s.Bring({kA, kB, kC, kD, kStub});
-  s.AwaitServing({kB, kC, kD}, s.Pay(kA));
-  s.StopAll(Ending::kClean);
-  for (const NodeId validator : {kB, kC, kD}) s.SaveImage(validator);
-  s.Bring({kA, kB, kC, kD, kStub});
-  s.Pay(kA, 2);
-  s.StopAll(Ending::kClean);
-  for (const NodeId validator : {kB, kC, kD}) s.RestoreImage(validator);
-}
+// Leaves A at version 3 and the other validators at version 1, and stopped.
+void PutBackAllButA(Scenario& s) { PutBack(s, {kB, kC, kD}, Version{1}, Version{3}); }
 
 TEST(Permits, NoTermIsGrantedBelowThePermittedVersion) {
   Scenario::Run([](Scenario& s) {
     PutBackAllButA(s);
-    for (const NodeId validator : {kB, kC, kD}) {
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{3}));
-    }
+    GivePermits(s, {kB, kC, kD}, {Version{3}});
     for (const NodeId member : {kB, kC, kD, kStub}) s.Start(member);
     s.Sleep(seconds(5));
     EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);
@@ -113,10 +90,8 @@ TEST(Permits, NoTermIsGrantedBelowThePermittedVersion) {
 TEST(Permits, LaterVersionsThatReturnBeforeTheNextCommitAreKept) {
   Scenario::Run([](Scenario& s) {
     PutBackAllButA(s);
-    for (const NodeId validator : {kB, kC, kD}) {
-      ASSERT_OK(RemoveAll(s.disk(validator), JoinPath(kData, "votes")));
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{1}));
-    }
+    RemoveVoteLogs(s, {kB, kC, kD});
+    GivePermits(s, {kB, kC, kD}, {Version{1}});
     s.Bring({kB, kC, kD, kStub});
     // So no stub inherits from it.
     s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
@@ -138,11 +113,8 @@ void CommitAndStopAllBut(Scenario& s, std::optional<NodeId> kept = {}) {
 }
 
 void WipeAndPermit(Scenario& s, const std::vector<NodeId>& validators) {
-  for (const NodeId validator : validators) {
-    s.Wipe(validator);
-    ASSERT_OK(CreateDirectories(s.disk(validator), kData));
-    ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
-  }
+  Empty(s, validators);
+  GivePermits(s, validators, {Version{0}, kSecondEra});
 }
 
 TEST(Permits, NodesThatWereLeftOutDoNotServeBeforeTheyHearAStub) {
@@ -175,21 +147,24 @@ TEST(Permits, AFollowerThatWasCutOffAnswersNoFreshReadBeforeItHearsAStub) {
     s.Bring({kA, kB, kC, kD});
     s.Heal();
     EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
+
+    s.oracle().GiveUpAbove(Version{0}, {});
+    s.Start(kStub);
+    s.Await([&] { return s.StatusOf(kFollower).stub == kStub; });
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(kPatience), Code::kNotReady));
+    EXPECT_EQ(Write(s, kA), Version{1});
+    AwaitContradiction(s, kFollower);
+    s.AwaitServing({kA, kB, kC, kD}, Version{1});
   });
 }
 
 TEST(Permits, NoneIsUsedBelowAVersionThatAnotherValidatorsBackupsReached) {
   Scenario::Run([](Scenario& s) {
-    for (const NodeId validator : {kA, kB, kC, kD}) {
-      s.Wipe(validator);
-      ASSERT_OK(CreateDirectories(s.disk(validator), kData));
-    }
+    Empty(s, {kA, kB, kC, kD});
     ASSERT_OK(replica::NoteReached(s.disk(kA), kData, Version{5}));
     s.StartAll();
     s.Sleep(seconds(1));
-    for (const NodeId validator : {kB, kC, kD}) {
-      ASSERT_OK(replica::WritePermit(s.disk(validator), kData, Version{0}, NextEra(Term{0})));
-    }
+    GivePermits(s, {kB, kC, kD}, {Version{0}, kSecondEra});
     s.Sleep(seconds(5));
     EXPECT_THAT(s.StatusOf(kB).reason, HasSubstr("backups that reached version 5"));
     EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);

@@ -46,7 +46,7 @@ struct Inquiry {
 
   // Past every term that they remember, in case this machine's clock is behind.
   Term NewEra() const {
-    Term era = PresentEra();
+    Term era = std::max(PresentEra(), NextEra(fence.term));
     for (const auto& [name, reach] : nodes) era = std::max(era, NextEra(reach.term));
     return era;
   }
@@ -102,9 +102,8 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
   Fence intended;
   std::size_t gone_back = 0;
   for (const Sighting& sighting : members) {
-    const std::optional<Path> config_path = locate(*sighting.member);
-    if (!config_path || without.contains(sighting.member->endpoint.name)) continue;
-    const replica::FenceRecord fences = FindFences(genesis, *config_path);
+    if (without.contains(sighting.member->endpoint.name)) continue;
+    const replica::FenceRecord fences = FindFences(genesis, sighting, locate(*sighting.member));
     inquiry.fence = std::max(inquiry.fence, fences.agreed);
     if (sighting.member->role != Role::kValidator || fences.intended <= fences.agreed) continue;
     intended = std::max(intended, fences.intended);

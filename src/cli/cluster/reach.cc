@@ -6,10 +6,10 @@
 #include "base/check.h"
 #include "cli/config/member_setup.h"
 #include "engine/restore_record.h"
-#include "replica/era.h"
 #include "replica/given_up.h"
 #include "replica/permit.h"
 #include "replica/vote_log.h"
+#include "rpc/messages.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -26,16 +26,23 @@ void Note(Reach& reach, const Committed& committed, const Fence& fence) {
   reach.known = std::max(reach.known, confirmation->certificate.header.version);
 }
 
-Result<Reach> ReachOfAnswer(const v1::NodeStatus& status) {
+Result<Reach> ReachOfAnswer(const Sighting& sighting, const Fence& fence) {
+  const v1::NodeStatus& status = sighting.status;
   if (status.name().empty()) return Error(Code::kUnavailable, "it does not answer");
-  Reach reach{.known = Version{std::max(status.version(), status.certified())},
-              .term = Term{status.term()}};
+  const v1::Lineage& lineage = sighting.lineage;
+  Reach reach{.term = Term{status.term()}};
+  if (!fence.Voids(Version{status.certified()}, Term{lineage.certified_term()})) {
+    reach.known = Version{status.certified()};
+  }
   if (const auto noted = status.gauges().find("noted_version"); noted != status.gauges().end()) {
     reach.known = std::max(reach.known, Version{noted->second});
   }
   const std::string& phase = status.storage().phase();
   if (status.has_version()) {
-    reach.held = Version{status.version()};
+    const Version version{status.version()};
+    if (fence.Voids(version, Term{lineage.certificate().term()})) return reach;
+    reach.held = version;
+    reach.known = std::max(reach.known, version);
   } else if (phase != PhaseName(Phase::kEmpty) && phase != PhaseName(Phase::kRestoring)) {
     return Error(Code::kUnavailable, "it is {}, and has not opened its data", status.state());
   }
@@ -83,26 +90,7 @@ Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options
   return reach;
 }
 
-}  // namespace
-
-Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
-                        const std::optional<Path>& config_path, const Fence& fence) {
-  Result<Reach> reach = ReachOfAnswer(sighting.status);
-  if (!config_path) return reach;
-  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
-  TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
-  const std::unique_ptr<Disk> disk = NewRealDisk();
-  // An answer does not say which history its version is of.
-  const bool may_be_void = reach.ok() && fence.Voids(reach->known, Term{0});
-  if (!reach.ok() || may_be_void) reach = ReachOfStores(genesis, options, fence, *disk);
-  TF_TRY(reach.status());
-  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fence, *reach);
-  // A running node may replace its vote log under the reader, and tells its peers what that holds.
-  if (sighting.status.name().empty()) TF_TRY(read);
-  return reach;
-}
-
-replica::FenceRecord FindFences(const Genesis& genesis, const Path& config_path) {
+replica::FenceRecord FencesOfFiles(const Genesis& genesis, const Path& config_path) {
   const Result<NodeConfig> config = LoadNodeConfig(config_path);
   if (!config.ok() || config->data_dir.empty()) return {};
   const std::unique_ptr<Disk> disk = NewRealDisk();
@@ -111,10 +99,46 @@ replica::FenceRecord FindFences(const Genesis& genesis, const Path& config_path)
   const Result<replica::FenceRecord> read = replica::ReadFence(*disk, config->data_dir);
   replica::FenceRecord record = read.ok() ? *read : replica::FenceRecord{};
   // A backup carries no fence.
-  if (found.ok() && found->committed &&
-      EraOf(TermOf(*found->committed)) > EraOf(record.agreed.term)) {
-    record.agreed = FenceOf(*found->committed);
+  if (found.ok() && found->committed) {
+    record.agreed = std::max(record.agreed, FenceOf(*found->committed));
   }
+  return record;
+}
+
+// A follower may be anyone's, so only its certificate counts.
+Fence FenceOfAnswer(const Genesis& genesis, const Sighting& sighting) {
+  const v1::Lineage& lineage = sighting.lineage;
+  Fence fence;
+  if (sighting.member->role == Role::kValidator) {
+    fence = {Term{lineage.fence_term()}, Version{lineage.fence_version()}};
+  }
+  const Result<Certificate> certificate = FromMessage(lineage.certificate());
+  if (!certificate.ok() || FenceOf(*certificate) <= fence) return fence;
+  return CheckCertificate(genesis, *certificate).ok() ? FenceOf(*certificate) : fence;
+}
+
+}  // namespace
+
+Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
+                        const std::optional<Path>& config_path, const Fence& fence) {
+  Result<Reach> reach = ReachOfAnswer(sighting, fence);
+  if (!config_path) return reach;
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
+  TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  if (!reach.ok()) reach = ReachOfStores(genesis, options, fence, *disk);
+  TF_TRY(reach.status());
+  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fence, *reach);
+  // A running node may replace its vote log under the reader, and tells its peers what that holds.
+  if (sighting.status.name().empty()) TF_TRY(read);
+  return reach;
+}
+
+replica::FenceRecord FindFences(const Genesis& genesis, const Sighting& sighting,
+                                const std::optional<Path>& config_path) {
+  replica::FenceRecord record;
+  if (config_path) record = FencesOfFiles(genesis, *config_path);
+  record.agreed = std::max(record.agreed, FenceOfAnswer(genesis, sighting));
   return record;
 }
 

@@ -17,13 +17,14 @@ struct Reach {
   Term term{};      // The highest that it has seen.
 };
 
-// `config_path` is the member's configuration, if that is on this machine. What its files
-// hold beyond the fence was given up, and does not count.
+// `config_path` is the member's configuration, if that is on this machine. What the fence
+// voids was given up, and does not count.
 Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
                         const std::optional<Path>& config_path, const Fence& fence);
 
-// What a member on this machine knows to have been given up, and what it means to. Nothing if that
-// cannot be read.
-replica::FenceRecord FindFences(const Genesis& genesis, const Path& config_path);
+// What a member knows to have been given up, and if it is on this machine, what it means to.
+// Nothing if that cannot be found out.
+replica::FenceRecord FindFences(const Genesis& genesis, const Sighting& sighting,
+                                const std::optional<Path>& config_path);
 
 }  // namespace tallyfold

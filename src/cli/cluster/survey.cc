@@ -30,9 +30,13 @@ Sighting Look(const Path& directory, const Member& member, const TlsIdentity* as
        .identity = asker != nullptr ? *asker : IdentityIn(own, directory / kClientDirectory),
        .attempt_timeout = std::chrono::seconds(3),
        .patience = Duration::zero()});
-  Result<v1::NodeStatus> status = client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+  v1::GetStatusRequest request;
+  request.set_with_lineage(true);
+  Result<v1::NodeStatus> status = client.Call(&v1::Ledger::Stub::GetStatus, request);
   if (status.ok()) {
     sighting.status = *std::move(status);
+    sighting.lineage = sighting.status.lineage();
+    sighting.status.clear_lineage();
     sighting.state = sighting.status.state();
     sighting.pid = static_cast<pid_t>(sighting.status.process().pid());
   } else {

@@ -21,6 +21,7 @@ struct Sighting {
   // The member's own state, or else "unreachable" if its process runs and "down" if not.
   std::string state;
   v1::NodeStatus status;
+  v1::Lineage lineage;  // Apart from the status, which commands print whole.
 };
 
 // Asks the members side by side. The results are in their order. With no `asker`, each is asked

@@ -1,0 +1,22 @@
+#include "agreement_model/revival.h"
+
+#include <gtest/gtest.h>
+
+namespace tallyfold::agreement_model {
+namespace {
+
+using enum RevivalClause;
+using enum RevivalHarm;
+
+TEST(RevivalModel, AHistoryThatWasGivenUpDoesNoHarm) { EXPECT_EQ(SearchRevivals(), kNone); }
+
+TEST(RevivalModel, EachClauseIsNeeded) {
+  EXPECT_EQ(SearchRevivals(kFenceOfAnswers), kGivenUpIsCopied);
+  EXPECT_EQ(SearchRevivals(kFenceBelowVersion), kGivenUpIsCopied);
+  EXPECT_EQ(SearchRevivals(kNothingBelowPermit), kGivenUpIsCopied);
+  EXPECT_EQ(SearchRevivals(kAwaitCertified), kGivenUpIsServed);
+  EXPECT_EQ(SearchRevivals(kNoEarlierOrigins), kGivenUpNamesASender);
+}
+
+}  // namespace
+}  // namespace tallyfold::agreement_model
