@@ -212,6 +212,9 @@ class Engine {
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
   virtual EngineStatistics statistics() const = 0;
+  // With a ticket of zero, has the scrub read back every store and archive from the start, whatever
+  // its pace and even if it is off. With the ticket that this gives, says how far it has got.
+  virtual Result<ReadBackProgress> ReadBack(std::uint64_t ticket) = 0;
   // Loads what a later block will touch. The hashes are ascending and distinct.
   virtual Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) = 0;
   // Says that a later block will take about this much memory. If that is much, the caches of a live

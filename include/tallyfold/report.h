@@ -67,6 +67,18 @@ struct ScrubProgress {
   std::uint64_t checked_bytes = 0;
 };
 
+// How far one request of Engine::ReadBack has got.
+struct ReadBackProgress {
+  enum class Stage : std::uint8_t {
+    kUnderWay,
+    kWhole,
+    kFailed,  // It met damage or an error, or a recovery cut it short.
+  };
+  std::uint64_t ticket = 0;
+  Stage stage = Stage::kUnderWay;
+  std::uint64_t checked_bytes = 0;  // It grows for as long as the engine is working on any request.
+};
+
 struct EngineStatistics {
   Phase phase = Phase::kEmpty;
   CommitPoint committed;

@@ -46,6 +46,10 @@ class LocalEngine final : public Engine {
     return tallyfold::ProveOpening(lifecycle_.site(), *pass, summary.header);
   }
 
+  Result<ReadBackProgress> ReadBack(std::uint64_t ticket) override {
+    return lifecycle_.ReadBack(ticket);
+  }
+
   Result<std::unique_ptr<Pin>> Prefetch(std::span<const Hash> key_hashes) override {
     TF_ASSIGN(const Gate::Pass pass, gate().Enter());
     return pass->stores->Watch(pass->stores->state().Prefetch(key_hashes));

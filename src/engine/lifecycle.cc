@@ -290,9 +290,20 @@ Status Lifecycle::AdmitBlock() {
 }
 
 void Lifecycle::StartUpkeep() {
-  session_->upkeep = std::make_unique<Upkeep>(
-      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_,
+  auto upkeep = std::make_unique<Upkeep>(
+      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_,
       /*disk_full=*/!reserve_.held(), [this] { return KeepReserve(); });
+  const std::lock_guard lock(mutex_);
+  session_->upkeep.swap(upkeep);
+}
+
+Result<ReadBackProgress> Lifecycle::ReadBack(std::uint64_t ticket) {
+  TF_TRY(CheckWritable());
+  if (phase() != Phase::kLive) return Error(Code::kNotReady, "the engine is not live");
+  const ReadBackProgress progress = read_backs_.Ask(ticket);
+  const std::lock_guard lock(mutex_);
+  if (session_ != nullptr && session_->upkeep != nullptr) session_->upkeep->Wake();
+  return progress;
 }
 
 Status Lifecycle::CheckWritable() const {

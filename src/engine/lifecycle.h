@@ -55,6 +55,7 @@ class Lifecycle {
   Status CheckWritable() const;
   RecoveryReport recovery_report() const;
   EngineStatistics statistics() const;
+  Result<ReadBackProgress> ReadBack(std::uint64_t ticket);
 
  private:
   // The caller holds restart_mutex_ for all of these.
@@ -81,6 +82,7 @@ class Lifecycle {
   Reserve reserve_;
   CommitCounters commit_counters_;
   ScrubCounters scrub_counters_;
+  ReadBacks read_backs_{site_->runtime};
 
   BlockingMutex restart_mutex_;
 

@@ -73,6 +73,7 @@ class StoreSet {
     return result;
   }
   void NoteDamage(const Status& state_status) const;
+  bool damaged() const { return !site_.damage.known().empty(); }
 
  private:
   StoreSet(const Site& site, const OverallMarker& marker);

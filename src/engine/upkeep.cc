@@ -19,6 +19,7 @@ constexpr Duration kLongestRest = std::chrono::seconds(5);
 // each pass as the second would, so that it leaves a restart and a small ledger in peace.
 constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
 constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
+constexpr std::uint64_t kLongestStepBytes = 4 << 20;
 constexpr Duration kLongPass = std::chrono::minutes(1);
 
 Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
@@ -30,12 +31,14 @@ Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
 }  // namespace
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-               ScrubCounters& counters, bool disk_full, std::function<Status()> keep_reserve)
+               ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
+               std::function<Status()> keep_reserve)
     : site_(site),
       stores_(stores),
       gate_(gate),
       committer_(committer),
       counters_(counters),
+      read_backs_(read_backs),
       keep_reserve_(std::move(keep_reserve)),
       in_a_hurry_(disk_full),
       files_to_drop_(stores.opened_at().floor > Version{0}),
@@ -50,13 +53,17 @@ Upkeep::~Upkeep() {
   woken_->NotifyAll();
   stores_.state().Interrupt();
   thread_.reset();
+  if (reading_back_) read_backs_.EndPass(/*whole=*/false);
 }
 
 void Upkeep::OnCommitted() {
-  if (!site_.options.retained_versions) return;
+  if (site_.options.retained_versions) Wake();
+}
+
+void Upkeep::Wake() {
   {
     const std::lock_guard lock(mutex_);
-    committed_ = true;
+    has_news_ = true;
   }
   woken_->NotifyOne();
 }
@@ -72,17 +79,22 @@ void Upkeep::Run() {
   while (true) {
     if (runtime.Now() >= watch_at) watch_at = Watch();
     const Time prune_at = Prune();
+    if (!reading_back_ && read_backs_.BeginPass()) {
+      reading_back_ = true;
+      RewindScrub();
+      scrub_at = runtime.Now();
+    }
     if (runtime.Now() >= scrub_at) scrub_at = Scrub();
 
     std::unique_lock lock(mutex_);
-    const auto woken = [this] { return stopping_ || committed_; };
+    const auto woken = [this] { return stopping_ || has_news_; };
     if (const Time due = std::min({watch_at, prune_at, scrub_at}); due == kNever) {
       woken_->Wait(lock, woken);
     } else {
       woken_->WaitUntil(lock, due, woken);
     }
     if (stopping_) return;
-    committed_ = false;
+    has_news_ = false;
   }
 }
 
@@ -222,12 +234,32 @@ void Upkeep::ChooseScrubStart() {
   stores_.state().StartScrubAt(static_cast<double>(offset) / static_cast<double>(left_bytes));
 }
 
+void Upkeep::RewindScrub() {
+  const auto rewind = [](StoreSet& stores) {
+    stores.ledger().StartScrubAt(kLedgerParts.front(), 0);
+    stores.state().StartScrubAt(0);
+  };
+  rewind(stores_);
+  for (const std::shared_ptr<StoreSet>& archive : gate_.archives().open) rewind(*archive);
+  scrub_stage_ = 0;
+  pass_bytes_ = 0;
+  partial_pass_ = false;
+}
+
+bool Upkeep::KnowsOfDamage() const {
+  return stores_.damaged() || gate_.Summarize().archive_unopened ||
+         std::ranges::any_of(gate_.archives().open, &StoreSet::damaged);
+}
+
 // A pass has two stages, the ledger stores and the state, and then the same two of each archive.
 Time Upkeep::Scrub() {
+  const Time began = site_.runtime.Now();
+  const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const Archives archives = gate_.archives();
   const std::size_t stages = 2 + 2 * std::max<std::size_t>(archives.open.size(), 1);
   const std::uint64_t budget_bytes =
-      std::clamp<std::uint64_t>(site_.options.scrub_bytes_per_second / 4, 64 << 10, 4 << 20);
+      reading_back_ ? kLongestStepBytes
+                    : std::clamp<std::uint64_t>(rate / 4, 64 << 10, kLongestStepBytes);
   const std::size_t depth = scrub_stage_ / 2;
   StoreSet* stores = &stores_;
   if (depth > 0) stores = depth <= archives.open.size() ? archives.open[depth - 1].get() : nullptr;
@@ -242,13 +274,24 @@ Time Upkeep::Scrub() {
 
   std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
   pass_bytes_ += charged_bytes;
-  if ((!step.ok() || step->pass_ended) && ++scrub_stage_ >= stages) {
+  const bool pass_ended = (!step.ok() || step->pass_ended) && ++scrub_stage_ >= stages;
+  if (pass_ended) {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;
     if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
-  return site_.runtime.Now() + TimeToRead(charged_bytes, site_.options);
+  const Time ended = site_.runtime.Now();
+  if (reading_back_) {
+    read_backs_.NoteChecked(charged_bytes);
+    const bool whole = step.ok() && !KnowsOfDamage();
+    // It rests as long as it works, which leaves the disk to commits half of the time.
+    if (whole && !pass_ended) return ended + (ended - began);
+    read_backs_.EndPass(whole);
+    reading_back_ = false;
+    Wake();
+  }
+  return rate == 0 ? kNever : ended + TimeToRead(charged_bytes, site_.options);
 }
 
 void Upkeep::Report(std::string_view doing, const Status& status) {

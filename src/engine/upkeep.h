@@ -16,6 +16,7 @@
 #include <mutex>
 
 #include "engine/commit.h"
+#include "engine/read_backs.h"
 
 namespace tallyfold {
 
@@ -30,11 +31,14 @@ class Upkeep {
  public:
   // It calls `keep_reserve` with each look at the files.
   Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-         ScrubCounters& counters, bool disk_full, std::function<Status()> keep_reserve);
+         ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
+         std::function<Status()> keep_reserve);
   // Cuts short the step that is under way, and waits for it.
   ~Upkeep();
 
   void OnCommitted();
+  // Has it look for work now.
+  void Wake();
 
  private:
   void Run();
@@ -44,6 +48,8 @@ class Upkeep {
   Time Watch();
 
   void ChooseScrubStart();
+  void RewindScrub();
+  bool KnowsOfDamage() const;
   Status RaiseFloor(Version wanted);
   Status KeepOpening();
   Status DropFiles();
@@ -54,6 +60,7 @@ class Upkeep {
   Gate& gate_;
   Committer& committer_;
   ScrubCounters& counters_;
+  ReadBacks& read_backs_;
   const std::function<Status()> keep_reserve_;
 
   // For the thread.
@@ -67,10 +74,11 @@ class Upkeep {
   std::size_t scrub_stage_ = 0;
   std::uint64_t pass_bytes_ = 0;
   bool partial_pass_ = false;
+  bool reading_back_ = false;  // This pass was asked for.
 
   std::mutex mutex_;  // Guards these three.
   const std::unique_ptr<Condition> woken_;
-  bool committed_ = false;
+  bool has_news_ = false;
   bool stopping_ = false;
 
   std::unique_ptr<Thread> thread_;

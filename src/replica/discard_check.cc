@@ -10,6 +10,8 @@ namespace {
 // which is asked to resync at the same moment and is then refused.
 constexpr int kCommandWait = 3;
 constexpr int kStartWait = 10;
+// A peer that gets no further with its stores for this long is passed over.
+constexpr int kReadBackWait = 10;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
   if (asks) ask_at_ = now + context_.timing.takeover / 4;
 
   std::vector<NamedHolding> peers;
+  std::vector<NodeId> ids;
   std::vector<NodeId> candidates;
   std::size_t validators = context_.is_validator() ? 1 : 0;
   for (const NodeId member : census_.Members()) {
@@ -37,6 +40,8 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
     NamedHolding& peer = peers.emplace_back(NamedHolding{genesis.Describe(member), *answer});
     peer.is_validator = genesis.IsValidator(member);
     if (headers_->contains(member)) peer.header = headers_->at(member);
+    if (readings_->contains(member)) peer.read_back = readings_->at(member).progress.stage;
+    ids.push_back(member);
     if (IsWorthAsking(stake_, peer)) candidates.push_back(member);
     if (peer.is_validator) ++validators;
   }
@@ -47,11 +52,45 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
   const bool waited =
       now >= waits_from_ + (at_start ? kStartWait : kCommandWait) * context_.timing.takeover;
   Status verdict = CheckHeldElsewhere(stake_, peers);
+  std::vector<NodeId> readers;
+  for (std::size_t i = 0; !verdict.ok() && i < peers.size(); ++i) {
+    if (AwaitsReadBack(stake_, peers, peers[i])) readers.push_back(ids[i]);
+  }
+  if (DriveReadBacks(readers, now)) return std::nullopt;
   if (verdict.ok()) verdict = CheckEnoughAnswered(stake_, peers, genesis);
   const bool settled = verdict.ok() && (stake_.kind != Stake::Kind::kUnknown || heard_quorum);
   if (settled || waited) return verdict;
   AskForAHeader(candidates, now);
   return std::nullopt;
+}
+
+// One peer reads at a time, and the next is asked once that one has failed or has stalled.
+bool DiscardCheck::DriveReadBacks(const std::vector<NodeId>& candidates, Time now) {
+  const auto is_new = [this](NodeId member) { return !readings_->contains(member); };
+  auto chosen = std::ranges::find_if(candidates, [&](NodeId member) {
+    return !is_new(member) &&
+           now < readings_->at(member).moved_at + kReadBackWait * context_.timing.takeover;
+  });
+  if (chosen == candidates.end()) chosen = std::ranges::find_if(candidates, is_new);
+  if (chosen == candidates.end()) return false;
+
+  // If this peer fails, the others have yet to show their headers.
+  waits_from_ = now;
+  const NodeId member = *chosen;
+  Reading& reading =
+      readings_->try_emplace(member, Reading{.asked_at = Time::min(), .moved_at = now})
+          .first->second;
+  if (census_.header_asker().busy() || reading.asked_at > now - context_.timing.retry) return true;
+  reading.asked_at = now;
+  census_.header_asker().AskToReadBack(member, reading.progress.ticket,
+                                       [readings = readings_, member, &runtime = context_.runtime](
+                                           const ReadBackProgress& progress) {
+                                         Reading& known = readings->at(member);
+                                         if (progress.checked_bytes > known.progress.checked_bytes)
+                                           known.moved_at = runtime.Now();
+                                         known.progress = progress;
+                                       });
+  return true;
 }
 
 // Each gets its turn before any is asked again.

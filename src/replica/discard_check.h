@@ -3,12 +3,14 @@
 // Rule H1: before a resync deletes anything, a peer must say that it holds all of it and will keep
 // it. The node has already begun to tell its peers that it is discarding, and counts only answers
 // to questions sent since. So of two nodes that are asked at once, neither relies on the other.
-// The peer must then show that it has the same header.
+// The peer must then show that it has the same header, and read all its stores back. That may take
+// any time, so the check waits for as long as the peer gets further.
 
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replica/census.h"
 
@@ -27,7 +29,15 @@ class DiscardCheck {
   std::optional<Status> Drive(Time now);
 
  private:
+  struct Reading {
+    ReadBackProgress progress;
+    Time asked_at;
+    Time moved_at;  // When it was first asked, or was last seen to have got further.
+  };
+
   void AskForAHeader(const std::vector<NodeId>& candidates, Time now);
+  // Says whether any of them is worth waiting for.
+  bool DriveReadBacks(const std::vector<NodeId>& candidates, Time now);
 
   Context& context_;
   Census& census_;
@@ -39,6 +49,8 @@ class DiscardCheck {
   std::map<NodeId, Time> header_asked_at_;
   const std::shared_ptr<std::map<NodeId, Header>> headers_ =
       std::make_shared<std::map<NodeId, Header>>();
+  const std::shared_ptr<std::map<NodeId, Reading>> readings_ =
+      std::make_shared<std::map<NodeId, Reading>>();
 };
 
 }  // namespace tallyfold::replica

@@ -6,8 +6,8 @@
 
 namespace tallyfold::replica {
 
-// Asks peers for their headers, one at a time, on a thread that it starts when it is first used.
-// Runs on the replica's loop.
+// Asks peers for their headers, or to read their stores back, one at a time, on a thread that it
+// starts when it is first used. Runs on the replica's loop.
 class HeaderAsker {
  public:
   explicit HeaderAsker(Context& context) : context_(context), thread_(context.runtime) {}
@@ -15,8 +15,14 @@ class HeaderAsker {
   bool busy() const { return busy_; }
   // `answered` runs on the loop, and only if the peer answers.
   void Ask(NodeId peer, Version version, std::function<void(const Header&)> answered);
+  void AskToReadBack(NodeId peer, std::uint64_t ticket,
+                     std::function<void(const ReadBackProgress&)> answered);
 
  private:
+  template <typename Answer>
+  void Run(std::function<Result<Answer>(Duration timeout)> ask,
+           std::function<void(const Answer&)> answered);
+
   Context& context_;
   bool started_ = false;
   bool busy_ = false;

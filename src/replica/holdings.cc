@@ -11,6 +11,8 @@
 namespace tallyfold {
 namespace {
 
+using Stage = ReadBackProgress::Stage;
+
 constexpr std::size_t kPeersNamed = 4;
 
 // Why a peer cannot be relied on for `needed`. Empty if it can.
@@ -40,6 +42,21 @@ VersionRange WholeLedger(std::span<const NamedHolding> peers) {
     if (peer.holding.versions) newest = std::max(newest, Number(peer.holding.versions->last));
   }
   return {Version{0}, Version{newest - std::min<std::uint64_t>(newest, kWindowVersions)}};
+}
+
+VersionRange Needed(const Stake& stake, std::span<const NamedHolding> peers) {
+  return stake.kind == Stake::Kind::kVersions ? stake.versions : WholeLedger(peers);
+}
+
+// As above, and also if the peer has not shown the same history.
+std::string Shortcoming(const Stake& stake, const NamedHolding& peer, const VersionRange& needed) {
+  std::string shortcoming = Shortcoming(peer.holding, needed);
+  if (!shortcoming.empty() || stake.kind != Stake::Kind::kVersions || peer.header == stake.header) {
+    return shortcoming;
+  }
+  return fmt::format("{} version {}",
+                     peer.header ? "has another history at" : "did not show its header of",
+                     Number(stake.header.version));
 }
 
 }  // namespace
@@ -96,20 +113,26 @@ bool IsWorthAsking(const Stake& stake, const NamedHolding& peer) {
          Shortcoming(peer.holding, stake.versions).empty();
 }
 
+bool AwaitsReadBack(const Stake& stake, std::span<const NamedHolding> peers,
+                    const NamedHolding& peer) {
+  return stake.kind != Stake::Kind::kNothing && peer.read_back == Stage::kUnderWay &&
+         Shortcoming(stake, peer, Needed(stake, peers)).empty();
+}
+
 Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers) {
   if (stake.kind == Stake::Kind::kNothing) return {};
   const bool known = stake.kind == Stake::Kind::kVersions;
-  const VersionRange needed = known ? stake.versions : WholeLedger(peers);
+  const VersionRange needed = Needed(stake, peers);
   std::vector<std::string> reasons;
-  for (const auto& [name, holding, header, is_validator] : peers) {
-    std::string shortcoming = Shortcoming(holding, needed);
-    if (shortcoming.empty() && known && header != stake.header) {
-      shortcoming = fmt::format("{} version {}",
-                                header ? "has another history at" : "did not show its header of",
-                                Number(stake.header.version));
+  for (const NamedHolding& peer : peers) {
+    std::string shortcoming = Shortcoming(stake, peer, needed);
+    if (shortcoming.empty()) {
+      if (peer.read_back == Stage::kWhole) return {};
+      shortcoming = peer.read_back == Stage::kFailed ? "could not read its stores back whole"
+                                                     : "did not read its stores back";
     }
-    if (shortcoming.empty()) return {};
-    if (reasons.size() < kPeersNamed) reasons.push_back(fmt::format("{} {}", name, shortcoming));
+    if (reasons.size() < kPeersNamed)
+      reasons.push_back(fmt::format("{} {}", peer.name, shortcoming));
   }
   if (peers.empty()) reasons.emplace_back("none answered");
   if (peers.size() > kPeersNamed)

@@ -70,15 +70,20 @@ struct NamedHolding {
   Holding holding;
   std::optional<Header> header;  // Its own for the version of the stake's, once it has shown that.
   bool is_validator = false;
+  // Nobody knows of damage until it is read, so a peer must read all that it has.
+  ReadBackProgress::Stage read_back = ReadBackProgress::Stage::kUnderWay;
 };
 // Stores that cannot be read may hold any version that was committed. This is kDenied for those,
 // until enough of the network's other validators have answered to include one of every quorum.
 Status CheckEnoughAnswered(const Stake& stake, std::span<const NamedHolding> peers,
                            const Genesis& genesis);
-// Whether only its header remains to be asked of a peer.
+// Whether a peer's header is the next thing to ask of it.
 bool IsWorthAsking(const Stake& stake, const NamedHolding& peer);
-// Rule H1. Succeeds if one of the peers holds all that is at stake, and will keep it. Otherwise it
-// fails as kDenied, and says what the best of them lacks and what the operator can do.
+// Whether it only remains for one of `peers` to read its stores back.
+bool AwaitsReadBack(const Stake& stake, std::span<const NamedHolding> peers,
+                    const NamedHolding& peer);
+// Rule H1. Succeeds if one of the peers holds all that is at stake, whole, and will keep it.
+// Otherwise it fails as kDenied, and says what the best of them lacks and what the operator can do.
 Status CheckHeldElsewhere(const Stake& stake, std::span<const NamedHolding> peers);
 
 }  // namespace tallyfold

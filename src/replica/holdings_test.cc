@@ -6,6 +6,7 @@ namespace tallyfold {
 namespace {
 
 using testing::ElementsAre;
+using Stage = ReadBackProgress::Stage;
 
 VersionRange Range(std::uint64_t first, std::uint64_t last) {
   return {Version{first}, Version{last}};
@@ -42,8 +43,8 @@ TEST(Holdings, OnlyAPeerThatKeepsAllOfItAllowsADiscard) {
       {{Range(0, 600), Custody::kHalted}, "north is halted"},
   };
   for (const auto& [holding, reason] : rows) {
-    const Status verdict =
-        CheckHeldElsewhere(stake, std::vector<NamedHolding>{{"north", holding, stake.header}});
+    const Status verdict = CheckHeldElsewhere(
+        stake, std::vector<NamedHolding>{{"north", holding, stake.header, false, Stage::kWhole}});
     EXPECT_EQ(verdict.code(), reason.empty() ? Code::kOk : Code::kDenied) << reason;
     EXPECT_THAT(verdict.message(), testing::HasSubstr(reason));
   }
@@ -55,6 +56,7 @@ TEST(Holdings, TheSameNumbersAreNotEnough) {
   const Header own{.version = Version{500}, .accumulator_size = 900};
   const Stake stake = StakeOf(Version{10}, Committed{own});
   std::vector<NamedHolding> peers = {{"north", {Range(0, 600)}}};
+  peers[0].read_back = Stage::kWhole;
   EXPECT_TRUE(IsWorthAsking(stake, peers[0]));
   EXPECT_THAT(CheckHeldElsewhere(stake, peers).message(), testing::HasSubstr("did not show"));
   peers[0].header = Header{.version = Version{500}, .accumulator_size = 901};
@@ -65,9 +67,21 @@ TEST(Holdings, TheSameNumbersAreNotEnough) {
 
 TEST(Holdings, StoresThatCannotBeReadNeedAPeerWithTheWholeLedger) {
   std::vector<NamedHolding> peers = {{"synced", {Range(900, 1000)}}, {"lagging", {Range(0, 5)}}};
+  for (NamedHolding& peer : peers) peer.read_back = Stage::kWhole;
   EXPECT_FALSE(CheckHeldElsewhere({Stake::Kind::kUnknown}, peers).ok());
-  peers.push_back({"whole", {Range(0, 999)}});
+  peers.push_back({.name = "whole", .holding = {Range(0, 999)}, .read_back = Stage::kWhole});
   EXPECT_TRUE(CheckHeldElsewhere({Stake::Kind::kUnknown}, peers).ok());
+}
+
+TEST(Holdings, APeerCountsOnlyOnceItHasReadItsStoresBack) {
+  for (const Stake& stake : {Stake{Stake::Kind::kVersions, Range(10, 500)}, Stake{}}) {
+    std::vector<NamedHolding> peers = {{"north", {Range(0, 600)}, stake.header}};
+    for (const Stage stage : {Stage::kUnderWay, Stage::kFailed, Stage::kWhole}) {
+      peers[0].read_back = stage;
+      EXPECT_EQ(AwaitsReadBack(stake, peers, peers[0]), stage == Stage::kUnderWay);
+      EXPECT_EQ(CheckHeldElsewhere(stake, peers).ok(), stage == Stage::kWhole);
+    }
+  }
 }
 
 }  // namespace

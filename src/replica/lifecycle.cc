@@ -88,6 +88,11 @@ void Lifecycle::ClearHalt(Done done) {
 }
 
 void Lifecycle::Resync(ResyncRequest request, Done done) {
+  // A check may take hours, and must not stand in the way of a request that needs none.
+  if (resync_ && resync_->check && request.last_copy) {
+    std::exchange(resync_, std::nullopt)
+        ->done(Error(Code::kCancelled, "another resync replaced it"));
+  }
   if (resync_) return done(Error(Code::kOverloaded, "another resync is being checked"));
   if (Status allowed = CheckResyncOfHalt(halt(), request); !allowed.ok()) return done(allowed);
   resync_.emplace(request, std::move(done));

@@ -1,8 +1,10 @@
 #include <limits>
+#include <variant>
 
 #include "base/check.h"
 #include "rpc/services.h"
 #include "sync/server.h"
+#include "sync/wire.h"
 #include "tallyfold/v1/admin.pb.h"
 
 namespace tallyfold {
@@ -30,6 +32,10 @@ class AdminService final : public Service {
           return replica.Resync({request.last_copy()});
         });
     AddOnReplica<v1::Payload, v1::Payload>("/tallyfold.v1.Admin/Export", Export);
+    AddCall<v1::Payload, v1::Payload>({"/tallyfold.v1.Admin/ReadBack", Right::kRead},
+                                      [this](auto& call, auto& request, auto& reply) {
+                                        return ReadBack(call.caller(), request, reply);
+                                      });
     AddCall<v1::InjectFaultRequest, v1::InjectFaultReply>(
         ForAdmins("/tallyfold.v1.Admin/InjectFault"),
         [this](auto& /*call*/, auto& request, auto& reply) { return InjectFault(request, reply); });
@@ -47,6 +53,16 @@ class AdminService final : public Service {
                               }
                               return action(*context_.replica, request, reply);
                             });
+  }
+
+  Status ReadBack(const Caller& caller, const v1::Payload& request, v1::Payload& reply) const {
+    if (!caller.RequireMember().ok()) TF_TRY(caller.Require(Right::kAdminister));
+    const Result<wire::Request> decoded = wire::DecodeRequest(request.data());
+    if (context_.replica == nullptr || !decoded.ok() ||
+        !std::holds_alternative<wire::ReadBackRequest>(*decoded)) {
+      return Error(Code::kInvalid, "this is not a request that a node read its stores back");
+    }
+    return Export(*context_.replica, request, reply);
   }
 
   Status InjectFault(const v1::InjectFaultRequest& request, v1::InjectFaultReply& reply) const {

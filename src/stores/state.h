@@ -174,8 +174,8 @@ class State {
   // state cannot mend while it runs is kCorrupt.
   virtual Result<ScrubStep> Scrub(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
 
-  // Starts the first pass part of the way through, from 0 up to 1, so that a node that restarts
-  // often still checks everything in time. Called before any Scrub.
+  // Starts a new pass part of the way through, from 0 up to 1, so that a node that restarts often
+  // still checks everything in time. Called on the thread that scrubs.
   virtual void StartScrubAt(double /*share*/) {}
 
   // Mends the files of a state that has just been opened, which must then be opened again.

@@ -69,14 +69,23 @@ std::unique_ptr<Source> NewRemoteSource(std::string name, RemoteCall call) {
   return std::make_unique<RemoteSource>(std::move(name), std::move(call));
 }
 
+Result<ReadBackProgress> AskToReadBack(const RemoteCall& call, std::uint64_t ticket,
+                                       Duration timeout) {
+  TF_ASSIGN(const std::string reply, call(wire::Encode(wire::ReadBackRequest{ticket}), timeout));
+  return wire::DecodeReadBackProgress(reply);
+}
+
+RemoteCall PeerCall(Transport& transport, NodeId peer) {
+  return [&transport, peer](std::string_view request, Duration timeout) {
+    return transport.Call(peer, request, timeout);
+  };
+}
+
 Sources PeerSources(Transport& transport, std::span<const NodeId> peers) {
   Sources sources;
   for (const NodeId peer : peers) {
     sources.push_back(
-        NewRemoteSource(fmt::format("peer {}", Number(peer)),
-                        [&transport, peer](std::string_view request, Duration timeout) {
-                          return transport.Call(peer, request, timeout);
-                        }));
+        NewRemoteSource(fmt::format("peer {}", Number(peer)), PeerCall(transport, peer)));
   }
   return sources;
 }

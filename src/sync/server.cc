@@ -96,6 +96,10 @@ class SyncServer::Parts {
     return throttle_.Run([&] { return Encoded(source_.ReadRecords(request, kNoTimeout)); });
   }
 
+  Result<std::string> Answer(NodeId, const wire::ReadBackRequest& request) {
+    return Encoded(engine_.ReadBack(request.ticket));
+  }
+
   // Encoding the records takes up to half as much again as reading them. If the version cannot be
   // read, the source says why.
   Result<std::unique_ptr<Pin>> BorrowToSend(Version version) const {
@@ -110,7 +114,7 @@ class SyncServer::Parts {
     return Error(Code::kOverloaded, "the memory to read version {} is in use", Number(version));
   }
 
-  const Engine& engine_;
+  Engine& engine_;
   Runtime& runtime_;
   const std::size_t reply_bytes_;
   EngineSource source_;

@@ -157,6 +157,9 @@ void ReadFields(Reader& reader, HistoryRequest& request) {
   request.only_small = (flags & kOnlySmall) != 0;
 }
 
+void PutFields(std::string& out, const ReadBackRequest& request) { PutVarint(out, request.ticket); }
+void ReadFields(Reader& reader, ReadBackRequest& request) { request.ticket = reader.ReadVarint(); }
+
 // An empty request of the kind with this index, if there is one.
 template <std::size_t kIndex = 0>
 std::optional<Request> RequestOfKind(std::size_t index) {
@@ -215,6 +218,25 @@ Result<Offer> DecodeOffer(std::string_view bytes) {
   offer.newest = ReadCommitted(reader);
   TF_TRY(reader.Finish("offer"));
   return offer;
+}
+
+std::string Encode(const ReadBackProgress& progress) {
+  std::string out;
+  PutVarint(out, progress.ticket);
+  PutByte(out, static_cast<std::uint8_t>(progress.stage));
+  PutVarint(out, progress.checked_bytes);
+  return out;
+}
+
+Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes) {
+  Reader reader(bytes);
+  ReadBackProgress progress;
+  progress.ticket = reader.ReadVarint();
+  progress.stage = static_cast<ReadBackProgress::Stage>(reader.ReadByte());
+  progress.checked_bytes = reader.ReadVarint();
+  if (progress.stage > ReadBackProgress::Stage::kFailed) reader.Fail();
+  TF_TRY(reader.Finish("progress of a read-back"));
+  return progress;
 }
 
 std::string Encode(const SnapshotHead& head) {

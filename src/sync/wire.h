@@ -18,10 +18,13 @@ struct ReleaseRequest {
   Version version{};
 };
 struct RecordsRequest : VersionRequest {};
+struct ReadBackRequest {
+  std::uint64_t ticket = 0;
+};
 
 // The first byte is kFirstSyncRequest plus the index here, so new kinds go at the end.
 using Request = std::variant<DescribeRequest, LeaseRequest, ReleaseRequest, ChunkRequest,
-                             HistoryRequest, RecordsRequest>;
+                             HistoryRequest, RecordsRequest, ReadBackRequest>;
 
 std::string Encode(const Request& request);
 std::string Encode(const Offer& offer);
@@ -29,6 +32,7 @@ std::string Encode(const SnapshotHead& head);
 std::string Encode(const Chunk& chunk);
 std::string Encode(const HistoryBatch& batch);
 std::string Encode(const AnchoredRecords& records);
+std::string Encode(const ReadBackProgress& progress);
 
 Result<Request> DecodeRequest(std::string_view bytes);
 Result<Offer> DecodeOffer(std::string_view bytes);
@@ -39,6 +43,7 @@ Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
 // For a batch whose versions have records in place of blocks.
 Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes);
 Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
+Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes);
 
 void PutCommitted(std::string& out, const Committed& committed);
 Committed ReadCommitted(Reader& reader);

@@ -15,6 +15,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto offer = wire::DecodeOffer(bytes); offer.ok()) {
     TF_CHECK(wire::Encode(*offer) == bytes);
   }
+  if (const auto progress = wire::DecodeReadBackProgress(bytes); progress.ok()) {
+    TF_CHECK(wire::Encode(*progress) == bytes);
+  }
   if (const auto head = wire::DecodeSnapshotHead(bytes); head.ok()) {
     TF_CHECK(wire::Encode(*head) == bytes);
     std::ignore = CheckSnapshotHead(*head, head->header.version, head->header);

@@ -83,7 +83,10 @@ class AdministeredNode {
     if (!stopped_) {
       v1::ResyncRequest message;
       message.set_last_copy(request.last_copy);
-      return Call(&v1::Admin::Stub::Resync, message).status();
+      // The node answers once a peer has read all its stores back, which has no limit of time.
+      ClientOptions options = target_.client;
+      if (!request.last_copy) options.attempt_timeout = std::chrono::days(365);
+      return Client(options).Call(&v1::Admin::Stub::Resync, message).status();
     }
     return ChangeFiles([&](Disk& disk, const std::string& directory) {
       TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));

@@ -6,18 +6,32 @@
 #include "tallyfold/v1/admin.grpc.pb.h"
 
 namespace tallyfold {
+namespace {
 
-RemoteCall NewExportCall(const Endpoint& node, const TlsIdentity& admin) {
-  const auto stub = std::make_shared<v1::Admin::Stub>(OpenChannel(node, admin));
-  return [stub](std::string_view request, Duration timeout) -> Result<std::string> {
+using Method = grpc::Status (v1::Admin::Stub::*)(grpc::ClientContext*, const v1::Payload&,
+                                                 v1::Payload*);
+
+RemoteCall NewCall(Method method, const Endpoint& node, const TlsIdentity& identity) {
+  const auto stub = std::make_shared<v1::Admin::Stub>(OpenChannel(node, identity));
+  return [stub, method](std::string_view request, Duration timeout) -> Result<std::string> {
     grpc::ClientContext context;
     context.set_deadline(DeadlineAfter(timeout));
     v1::Payload question;
     question.mutable_data()->assign(request);
     v1::Payload answer;
-    TF_TRY(FromGrpc(stub->Export(&context, question, &answer)));
+    TF_TRY(FromGrpc((*stub.*method)(&context, question, &answer)));
     return std::move(*answer.mutable_data());
   };
+}
+
+}  // namespace
+
+RemoteCall NewExportCall(const Endpoint& node, const TlsIdentity& admin) {
+  return NewCall(&v1::Admin::Stub::Export, node, admin);
+}
+
+RemoteCall NewReadBackCall(const Endpoint& node, const TlsIdentity& asker) {
+  return NewCall(&v1::Admin::Stub::ReadBack, node, asker);
 }
 
 }  // namespace tallyfold

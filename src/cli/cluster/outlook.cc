@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "cli/client/export_call.h"
 #include "replica/genesis.h"
 #include "replica/status.h"
 #include "rpc/messages.h"
@@ -41,6 +42,25 @@ Result<Header> HeaderOf(const Member& member, Version version, const TlsIdentity
   return FromMessage(reply.confirmation().header());
 }
 
+// Waits for as long as the member gets further.
+ReadBackProgress::Stage ReadBackOn(const Member& member, const TlsIdentity& asker) {
+  constexpr Duration kPatience = std::chrono::seconds(10);
+  constexpr Duration kPause = std::chrono::milliseconds(50);
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const RemoteCall call = NewReadBackCall(member.endpoint, asker);
+  ReadBackProgress known;
+  for (Time moved_at = runtime->Now(); runtime->Now() < moved_at + kPatience;) {
+    if (const Result<ReadBackProgress> progress = AskToReadBack(call, known.ticket, kPatience);
+        progress.ok()) {
+      if (progress->checked_bytes > known.checked_bytes) moved_at = runtime->Now();
+      known = *progress;
+    }
+    if (known.stage != ReadBackProgress::Stage::kUnderWay) break;
+    runtime->Sleep(kPause);
+  }
+  return known.stage;
+}
+
 }  // namespace
 
 std::vector<Sighting> SurveyNetwork(const Target& target) {
@@ -71,17 +91,24 @@ std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, con
 }
 
 Status CheckPeersHold(const Target& target, const Stake& stake) {
+  std::vector<const Member*> members;
   std::vector<NamedHolding> peers;
   for (const Sighting& sighting : SurveyNetwork(target)) {
     if (!sighting.status.has_history()) continue;
-    NamedHolding& peer = peers.emplace_back(
-        NamedHolding{sighting.member->endpoint.name, HoldingOf(sighting.status)});
-    peer.is_validator = sighting.member->role == Role::kValidator;
-    if (!IsWorthAsking(stake, peer)) continue;
-    const Result<Header> header =
-        HeaderOf(*sighting.member, stake.header.version, SurveyorOf(target));
-    if (header.ok()) peer.header = *header;
-    if (peer.header == stake.header) break;
+    members.push_back(sighting.member);
+    peers.push_back({.name = sighting.member->endpoint.name,
+                     .holding = HoldingOf(sighting.status),
+                     .is_validator = sighting.member->role == Role::kValidator});
+  }
+  const TlsIdentity asker = SurveyorOf(target);
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    NamedHolding& peer = peers[i];
+    if (IsWorthAsking(stake, peer)) {
+      const Result<Header> header = HeaderOf(*members[i], stake.header.version, asker);
+      if (header.ok()) peer.header = *header;
+    }
+    if (AwaitsReadBack(stake, peers, peer)) peer.read_back = ReadBackOn(*members[i], asker);
+    if (peer.read_back == ReadBackProgress::Stage::kWhole) break;
   }
   TF_TRY(CheckHeldElsewhere(stake, peers));
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());

@@ -19,7 +19,8 @@ std::vector<Sighting> SurveyNetwork(const Target& target);
 // Why nothing can commit while `absent` is away. Nothing if the others can go on.
 std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, const Member& absent);
 
-// Asks the members what they hold, and gives the verdict of CheckHeldElsewhere.
+// Asks the members what they hold, has one read it back, and gives the verdict of
+// CheckHeldElsewhere.
 Status CheckPeersHold(const Target& target, const Stake& stake);
 
 }  // namespace tallyfold

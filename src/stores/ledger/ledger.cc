@@ -217,7 +217,8 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
 
 void Ledger::StartScrubAt(LedgerPart part, std::uint64_t offset_bytes) {
   scrub_part_ = IndexOf(part);
-  scrub_position_ = store(part).log().begin_position() + offset_bytes;
+  scrub_position_ = offset_bytes == 0 ? 0 : store(part).log().begin_position() + offset_bytes;
+  scrub_end_.reset();
 }
 
 Status Ledger::Disagreement(Version version, std::string_view what) {

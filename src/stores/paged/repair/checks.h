@@ -39,7 +39,11 @@ class ShardScrubber {
 // Goes round the shards and then the Merkle store, without end. For one thread.
 class StateScrubber {
  public:
-  void StartAt(double share) { shard_index_ = share * kShardCount; }
+  void StartAt(double share) {
+    shard_index_ = share * kShardCount;
+    shard_.reset();
+    merkle_position_ = 0;
+  }
   Result<State::ScrubStep> Step(const Log& merkle, Shards shards, const std::atomic<Version>& floor,
                                 std::uint64_t budget_bytes);
 

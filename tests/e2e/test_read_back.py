@@ -1,0 +1,79 @@
+"""A peer counts as another copy only once it has read its stores back."""
+
+import pytest
+from harness import DENIED, spawn, tallyfold, wait_for
+from test_access import Code, call, connect, refusal
+from test_history import edit, resync
+from test_mending import flip_middle, segments
+from test_sync import data_of, open_accounts, pay_bob
+
+
+@pytest.fixture
+def pair(make_cluster, tmp_path):
+    """Two keepers. Nothing reads v0's files unless it is asked to."""
+    cluster = make_cluster("--allow-faults", "--segment-size", "64KiB", validators=1, followers=1)
+    cluster.stop("v0")
+    edit(cluster.directory / "v0/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "0"')
+    cluster.start("v0")
+    open_accounts(cluster)
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    pay_bob(cluster, 80)
+    cluster.converge()
+    return cluster
+
+
+def spoil_in_place(path):
+    with open(path, "r+b") as file:
+        file.seek(path.stat().st_size // 3)
+        file.write(b"spoiled")
+
+
+@pytest.mark.parametrize("store", ["transactions", "merkle"])
+def test_damage_that_a_cache_hides_is_found_and_mended_first(pair, store):
+    spoil_in_place(segments(pair, "v0", store)[0])
+    assert "which no peer is sure to keep (v0 " in resync(pair, "f0", code=DENIED).stderr
+    wait_for(lambda: resync(pair, "f0", code=None).returncode == 0, "v0 to be mended")
+    pair.stop("v0")
+    tallyfold("verify", "--data", data_of(pair, "v0"))
+
+
+@pytest.mark.parametrize("command", ["resync", "restore", "start"])
+def test_a_stopped_node_is_not_given_up_for_unread_damage(pair, tmp_path, command):
+    pair.stop("f0")
+    pair.stop("v0")
+    flip_middle(segments(pair, "v0", "transactions")[0])
+    pair.start("v0")
+    pair.wait_for_state("v0", "serving")
+    if command == "start":
+        (data_of(pair, "f0") / "resync").touch()
+        pair.start("f0")
+        wait_for(lambda: "the resync is withdrawn" in pair.log("f0"), "f0 to keep its history")
+    else:
+        source = ("--from", tmp_path / "backups") if command == "restore" else ()
+        pair.run(command, *source, "--node", "f0", "--yes", code=DENIED)
+
+
+def test_a_peer_whose_reads_never_end_holds_up_no_last_copy(pair):
+    pair.fault("v0", "hold op=read store=events")
+    waiting = spawn("resync", "--cluster", pair.directory, "--node", "f0", "--yes")
+    wait_for(lambda: "DISCARDS" in pair.run("status", "--node", "f0", "--json").stdout, "the check")
+    resync(pair, "f0", "--last-copy")
+    assert waiting.wait() != 0
+    pair.fault("v0", "release")
+    pair.converge()
+
+
+def test_only_members_and_admins_may_ask(pair, tmp_path):
+    tallyfold("keygen", "--dir", tmp_path / "stranger", "--name", "stranger", "--role", "client")
+    pair.stop("v0")
+    edit(pair.directory / "v0/node.toml", r"^read = .*", 'read = "anyone"')
+    pair.start("v0")
+    pair.wait_for_state("v0", "serving")
+    read_back, describe = b"\x0a\x02\x46\x00", b"\x0a\x01\x40"
+    for identity in (None, tmp_path / "stranger"):
+        with connect(pair, identity) as channel:
+            assert refusal(channel, "Admin/ReadBack", read_back).code() == Code.PERMISSION_DENIED
+    for identity in ("f0", "client"):
+        with connect(pair, pair.directory / identity) as channel:
+            assert call(channel, "Admin/ReadBack", read_back)
+            assert refusal(channel, "Admin/ReadBack", describe).code() == Code.INVALID_ARGUMENT
