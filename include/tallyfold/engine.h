@@ -118,7 +118,11 @@ class Snapshot {
 
   virtual const Header& header() const = 0;
 
+  // Checked against the version's root, so at an old version it costs about as much as a proof.
   virtual Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const = 0;
+  // Far cheaper at an old version, where it trusts checksums alone. It is for steering a search
+  // whose result is then checked.
+  virtual Result<std::vector<Value>> Peek(std::span<const std::string_view> keys) const = 0;
   virtual Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const = 0;
   // The bytes of each key and its value together, found without reading any large value. There is
   // none for a key that is absent, and may be none for one that has changed since this version.
@@ -130,7 +134,7 @@ class Snapshot {
     Value value;
     friend bool operator==(const Change&, const Change&) = default;
   };
-  // The newest changes to `key` at or below this version, newest first.
+  // The newest changes to `key` at or below this version, newest first. Each costs a Get.
   virtual Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const = 0;
 
   // About the most memory that it takes to read this version's records, found without reading them.

@@ -1,7 +1,5 @@
 // Reads of an old value whose record was logged wrongly, with good checksums.
 
-#include <gtest/gtest-spi.h>
-
 #include "engine/marker.h"
 #include "log/log.h"
 #include "merkle/sha256.h"
@@ -44,25 +42,46 @@ void ForgeLoggedValue(const TestLedger& ledger) {
   ASSERT_OK(files.Write(marker));
 }
 
-// Known issue: A plain read of an old value is not checked against the root
-TEST(OldReads, AWronglyLoggedValueIsNeverServed) {
-  TestLedger ledger;
-  ledger.Start();
-  for (const std::string_view value : {kTrueValue, std::string_view("later")}) {
-    TestBlock block{.hash = Sha256(value)};
-    block.AddTransaction({{kKey, value}});
-    ledger.model.Apply(block);
+class OldReads : public testing::Test {
+ protected:
+  OldReads() {
+    ledger.Start();
+    for (const std::string_view value : {kTrueValue, std::string_view("later")}) {
+      TestBlock block{.hash = Sha256(value)};
+      block.AddTransaction({{kKey, value}});
+      ledger.model.Apply(block);
+    }
+    ledger.CommitBlocks(200);
+    ledger.Close();
+    ForgeLoggedValue(ledger);
+    ledger.Reopen();
   }
-  ledger.CommitBlocks(200);
-  ledger.Close();
-  ASSERT_NO_FATAL_FAILURE(ForgeLoggedValue(ledger));
-  ledger.Reopen();
 
-  const std::shared_ptr<const Snapshot> snapshot = *ledger.engine->ReadAt(Version{1});
-  EXPECT_TRUE(HasCode(snapshot->Prove(std::array{kKey}), Code::kCorrupt));
-  const Result<std::vector<Value>> read = snapshot->Get(std::array{kKey});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!read.ok() || read->front() == kTrueValue) << "a wrong value",
-                          "a wrong value");
+  std::shared_ptr<const Snapshot> At(Version version) const {
+    return *ledger.engine->ReadAt(version);
+  }
+
+  TestLedger ledger;
+};
+
+TEST_F(OldReads, AWronglyLoggedValueIsNeverServed) {
+  ASSERT_EQ(At(Version{1})->Peek(std::array{kKey})->front(), kWrongValue);
+  EXPECT_TRUE(HasCode(At(Version{1})->Get(std::array{kKey}), Code::kCorrupt));
+  EXPECT_FALSE(ledger.engine->statistics().damage.empty());
+  EXPECT_TRUE(HasCode(At(Version{1})->Prove(std::array{kKey}), Code::kCorrupt));
+  EXPECT_EQ(At(Version{2})->Get(std::array{kKey})->front(), "later");
+}
+
+TEST_F(OldReads, NorIsItListedInAStatement) {
+  EXPECT_TRUE(HasCode(At(ledger.model.tip())->Changes(kKey, 10), Code::kCorrupt));
+}
+
+TEST_F(OldReads, ARepairBringsTheTrueValueBack) {
+  ASSERT_FALSE(At(Version{1})->Get(std::array{kKey}).ok());
+  ASSERT_OK(ledger.engine->Repair(nullptr));
+  const Result<std::vector<Value>> read = At(Version{1})->Get(std::array{kKey});
+  ASSERT_OK(read);
+  EXPECT_EQ(read->front(), kTrueValue);
 }
 
 }  // namespace

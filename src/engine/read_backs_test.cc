@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "support/test_ledger.h"
 
 namespace tallyfold {

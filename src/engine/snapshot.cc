@@ -26,6 +26,10 @@ class GatedSnapshot final : public Snapshot {
   std::size_t transaction_count() const override { return summary_.transaction_count; }
 
   Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const override {
+    return ReadState([&](State& state) { return state.GetChecked(version(), HashesOf(keys)); });
+  }
+
+  Result<std::vector<Value>> Peek(std::span<const std::string_view> keys) const override {
     return ReadState([&](State& state) { return state.Get(version(), HashesOf(keys)); });
   }
 
@@ -59,8 +63,8 @@ class GatedSnapshot final : public Snapshot {
     std::vector<Change> changes;
     for (Version newest = version();;) {
       StoreSet& stores = pass->StoresAt(newest);
-      TF_ASSIGN(std::vector<Change> found,
-                stores.Watch(stores.state().Changes(newest, key_hash, limit - changes.size())));
+      TF_ASSIGN(std::vector<Change> found, stores.Watch(stores.state().ChangesChecked(
+                                               newest, key_hash, limit - changes.size())));
       std::ranges::move(found, std::back_inserter(changes));
       newest = pass->FloorOf(stores);
       if (&pass->StoresAt(newest) == &stores) return changes;

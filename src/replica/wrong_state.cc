@@ -59,6 +59,14 @@ class MisreadingState final : public State {
                                                 std::size_t limit) override {
     return real_->Changes(version, key_hash, limit);
   }
+  Result<std::vector<Value>> GetChecked(Version version,
+                                        std::span<const Hash> key_hashes) override {
+    return real_->GetChecked(version, key_hashes);
+  }
+  Result<std::vector<Snapshot::Change>> ChangesChecked(Version version, const Hash& key_hash,
+                                                       std::size_t limit) override {
+    return real_->ChangesChecked(version, key_hash, limit);
+  }
   Result<std::unique_ptr<Pin>> Lease(Version version) override { return real_->Lease(version); }
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                       std::size_t limit_bytes) override {

@@ -52,7 +52,7 @@ Result<bool> AreSmall(const Snapshot& snapshot, const v1::GetBatchRequest& slice
   if (!slice.prove()) return true;
   // One look costs less than a second read.
   if (state_keys.size() == 1) return false;
-  TF_ASSIGN(const std::vector<Value> values, snapshot.Get(state_keys));
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Peek(state_keys));
   return std::ranges::all_of(values, &Value::has_value);
 }
 
@@ -101,8 +101,9 @@ Status AnswerSlice(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
   };
   TF_ASSIGN(const bool small, AreSmall(snapshot, slice, views));
   if (!small) return LookAtValues(snapshot, views, claim, read);
-  // A proof at an earlier version reads what the keys near its own held then, whatever its size.
-  return slice.prove() ? claim.Look(1, [&] { return read(views); }) : read(views);
+  // A read at an earlier version reads what the keys near its own held then, whatever its size.
+  return slice.prove() || slice.has_version() ? claim.Look(1, [&] { return read(views); })
+                                              : read(views);
 }
 
 }  // namespace
@@ -110,11 +111,13 @@ Status AnswerSlice(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
 Status AnswerBatch(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim& claim,
                    v1::GetBatchReply& reply) {
   TF_TRY(claim.Add(batch.keys_left() * kEntryOverheadBytes));
-  const std::size_t slice_keys = batch.prove() ? kProvedSliceKeys : kPlainSliceKeys;
+  const std::size_t slice_keys =
+      batch.prove() || batch.version() ? kProvedSliceKeys : kPlainSliceKeys;
   for (std::size_t reply_bytes = 0; batch.keys_left() > 0;) {
     TF_TRY(CheckCaller(claim.call()));
     TF_TRY(claim.Browse(std::min(slice_keys, batch.keys_left()), [&]() -> Status {
-      TF_ASSIGN(const v1::GetBatchRequest slice, batch.TakeKeys(slice_keys));
+      TF_ASSIGN(v1::GetBatchRequest slice, batch.TakeKeys(slice_keys));
+      if (batch.version()) slice.set_version(Number(*batch.version()));
       return AnswerSlice(snapshot, slice, claim, reply, reply_bytes);
     }));
   }

@@ -5,6 +5,7 @@
 #include "rpc/statement.h"
 
 #include <algorithm>
+#include <chrono>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,7 +25,10 @@ using Change = Snapshot::Change;
 constexpr std::uint32_t kDefaultChanges = 100;
 constexpr std::size_t kMostRecordChanges = 32;
 // The work stops between lots of this many, if the caller has left.
-constexpr std::size_t kLotChanges = 2'000;
+constexpr std::size_t kLotChanges = 128;
+// Each change costs as much as a proof. So a page that has one lot ends once it has taken this
+// long.
+constexpr Duration kLongPage = std::chrono::seconds(2);
 
 // The last write to the key in a version, if there is one.
 Result<std::optional<Change>> LastWrite(const Snapshot& snapshot, std::string_view key) {
@@ -63,7 +67,7 @@ class StatementPage {
 
   // One change more than the page holds shows where the next page starts.
   std::size_t wanted() const {
-    return bytes_ > kPartBytes ? 1 : limit_ - reply_.changes_size() + 1;
+    return bytes_ > kPartBytes || out_of_time_ ? 1 : limit_ - reply_.changes_size() + 1;
   }
 
   Status ReadDown() {
@@ -80,7 +84,9 @@ class StatementPage {
       }
       const std::size_t count = std::min(wanted(), large ? claim_.widest_look() : kLotChanges);
       const auto read = [&] { return ReadLot(*source, count, floor); };
-      TF_TRY(large ? claim_.Look(count, read) : read());
+      TF_TRY(claim_.Look(large ? count : 1, read));
+      out_of_time_ = std::cmp_greater_equal(reply_.changes_size(), kLotChanges) &&
+                     Budget::Clock::now() >= began_ + kLongPage;
     }
     return {};
   }
@@ -100,7 +106,11 @@ class StatementPage {
     if (!key_.has_record()) {
       // Only records are ever deleted, so any other key that is absent has no earlier history.
       const std::string_view key = state_key_;
-      TF_ASSIGN(const std::vector<Value> held, floor.Get({&key, 1}));
+      std::vector<Value> held;
+      TF_TRY(claim_.Look(1, [&]() -> Status {
+        TF_ASSIGN(held, floor.Get({&key, 1}));
+        return {};
+      }));
       if (!held[0]) return Cover(Version{0}, {});
     }
     TF_ASSIGN(const std::optional<Change> write, LastWrite(floor, state_key_));
@@ -137,6 +147,8 @@ class StatementPage {
   v1::GetStatementReply& reply_;
   Version first_{};  // The page holds every change from this version up.
   std::size_t bytes_ = 0;
+  const Budget::Clock::time_point began_ = Budget::Clock::now();
+  bool out_of_time_ = false;
 };
 
 }  // namespace

@@ -7,13 +7,28 @@
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
+namespace {
 
-Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client) {
+using Read = Result<std::vector<Value>> (Snapshot::*)(std::span<const std::string_view>) const;
+
+Result<std::uint64_t> SequenceBy(Read read, const Snapshot& snapshot, std::string_view client) {
   const std::string key = ClientKey(client);
   const std::string_view view = key;
-  TF_ASSIGN(const std::vector<Value> values, snapshot.Get({&view, 1}));
+  TF_ASSIGN(const std::vector<Value> values, (snapshot.*read)({&view, 1}));
   TF_ASSIGN(const std::optional<std::uint64_t> sequence, DecodeNumber(values[0]));
   return sequence.value_or(0);
+}
+
+Result<std::uint64_t> LastSequenceAt(const Engine& engine, Version version,
+                                     std::string_view client) {
+  TF_ASSIGN(const auto snapshot, engine.ReadAt(version));
+  return LastSequence(*snapshot, client);
+}
+
+}  // namespace
+
+Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client) {
+  return SequenceBy(&Snapshot::Get, snapshot, client);
 }
 
 Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& snapshot) {
@@ -23,7 +38,8 @@ Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& 
 
 Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
                                                    const Visitor& visit) const {
-  TF_ASSIGN(const Sample newest, SampleAt(Number(newest_), sender.client));
+  Sample newest{.version = Number(newest_)};
+  TF_ASSIGN(newest.sequence, LastSequenceAt(engine_, newest_, sender.client));
   if (newest.sequence < sender.sequence || sender.sequence == 0) return std::nullopt;
   Version floor = engine_.floor().value_or(newest_);
   Result<Version> first_use = FirstUse(sender, newest, floor);
@@ -35,7 +51,9 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
   TF_ASSIGN(const Version version, std::move(first_use));
   TF_ASSIGN(const std::optional<Receipt> receipt, Scan(version, sender, visit));
   if (receipt) return receipt;
-  if (version <= floor) {
+  // The search only peeked. A receipt proves it right, and otherwise the root must.
+  TF_ASSIGN(const std::uint64_t used, LastSequenceAt(engine_, version, sender.client));
+  if (version <= floor && used >= sender.sequence) {
     return Error(Code::kPruned,
                  "sequence {} of client {} was used before version {}, where this node's history "
                  "starts",
@@ -48,7 +66,7 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
 Result<ReceiptFinder::Sample> ReceiptFinder::SampleAt(std::uint64_t version,
                                                       std::string_view client) const {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(Version{version}));
-  TF_ASSIGN(const std::uint64_t sequence, LastSequence(*snapshot, client));
+  TF_ASSIGN(const std::uint64_t sequence, SequenceBy(&Snapshot::Peek, *snapshot, client));
   return Sample{version, sequence};
 }
 

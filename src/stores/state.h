@@ -136,6 +136,16 @@ class State {
   // at the floor ends with a change at the floor.
   virtual Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                         std::size_t limit) = 0;
+  // Get and Changes may trust what was logged. These two compare each value with its version's
+  // root. A layout that overrides neither must do so in the plain ones.
+  virtual Result<std::vector<Value>> GetChecked(Version version, std::span<const Hash> key_hashes) {
+    return Get(version, key_hashes);
+  }
+  virtual Result<std::vector<Snapshot::Change>> ChangesChecked(Version version,
+                                                               const Hash& key_hash,
+                                                               std::size_t limit) {
+    return Changes(version, key_hash, limit);
+  }
   virtual Result<std::unique_ptr<Pin>> Lease(Version version) = 0;
   virtual Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                               std::size_t limit_bytes) = 0;

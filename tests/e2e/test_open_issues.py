@@ -3,30 +3,10 @@
 import re
 from pathlib import Path
 
-from harness import DENIED, tallyfold, wait_for
+from harness import tallyfold
 from known_issues import known_issue, promised
-from test_history import edit, resync, with_keepers
 from test_mending import flip_middle, segments
-from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
-
-
-@known_issue("A resync trusts a peer whose damage has not been found yet")
-def test_a_resync_keeps_the_only_whole_copy(make_cluster):
-    cluster = with_keepers(make_cluster, "v0", "v1")
-    pay_bob(cluster, 80)
-    cluster.converge()
-    cluster.stop("v1")
-    edit(cluster.directory / "v1/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "0"')
-    flip_middle(segments(cluster, "v1", "transactions")[0])
-    cluster.start("v1")
-    cluster.converge()
-    assert tallyfold("verify", "--data", data_of(cluster, "v1"), code=None).returncode != 0
-    for name in ("v2", "v3"):
-        wait_for(lambda name=name: floor_of(cluster, name) > 40, f"{name} to prune")
-    answer = resync(cluster, "v0", code=None)
-    assert answer.returncode in (0, DENIED), answer.stderr
-    with promised():
-        assert answer.returncode == DENIED
+from test_sync import open_accounts, pay_bob, wipe
 
 
 @known_issue("A repair pauses its node")

@@ -3,9 +3,9 @@
 import pytest
 from harness import DENIED, spawn, tallyfold, wait_for
 from test_access import Code, call, connect, refusal
-from test_history import edit, resync
+from test_history import edit, resync, with_keepers
 from test_mending import flip_middle, segments
-from test_sync import data_of, open_accounts, pay_bob
+from test_sync import data_of, floor_of, open_accounts, pay_bob
 
 
 @pytest.fixture
@@ -20,6 +20,21 @@ def pair(make_cluster, tmp_path):
     pay_bob(cluster, 80)
     cluster.converge()
     return cluster
+
+
+def test_a_resync_keeps_the_only_whole_copy(make_cluster):
+    cluster = with_keepers(make_cluster, "v0", "v1")
+    pay_bob(cluster, 80)
+    cluster.converge()
+    cluster.stop("v1")
+    edit(cluster.directory / "v1/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "0"')
+    flip_middle(segments(cluster, "v1", "transactions")[0])
+    cluster.start("v1")
+    cluster.converge()
+    assert tallyfold("verify", "--data", data_of(cluster, "v1"), code=None).returncode != 0
+    for name in ("v2", "v3"):
+        wait_for(lambda name=name: floor_of(cluster, name) > 40, f"{name} to prune")
+    resync(cluster, "v0", code=DENIED)
 
 
 def spoil_in_place(path):

@@ -248,18 +248,28 @@ class PagedState final : public State {
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
                                                 std::size_t limit) override {
-    TF_ASSIGN(std::vector<Snapshot::Change> changes, Read(version, [&](StateView& view) {
-                return view.Changes(key_hash, std::min(floor_.load(), version), limit);
-              }));
-    // Frames that were there before this state opened are trusted only if their roots agree.
-    const auto is_new = [this](const Snapshot::Change& it) { return it.version >= opened_at_; };
-    const std::span old(std::ranges::partition_point(changes, is_new), changes.end());
-    TF_TRY(helpers_.TryEach(old.size(), old.size(), [&](std::size_t index) {
-      const Status agrees =
-          Read(old[index].version, [&](StateView& view) { return view.CheckFrame(key_hash); });
-      return agrees.code() == Code::kPruned ? Status() : agrees;
-    }));
-    return changes;
+    return Read(version, [&](StateView& view) {
+      return view.Changes(key_hash, std::min(floor_.load(), version), limit);
+    });
+  }
+
+  Result<std::vector<Value>> GetChecked(Version version,
+                                        std::span<const Hash> key_hashes) override {
+    TierMemo memo(kProofMemoBytes);
+    return ReadKeys(version, key_hashes, &StateView::GetChecked, &memo);
+  }
+
+  Result<std::vector<Snapshot::Change>> ChangesChecked(Version version, const Hash& key_hash,
+                                                       std::size_t limit) override {
+    while (true) {
+      const Version floor = floor_;
+      TF_ASSIGN(std::vector<Snapshot::Change> changes, Changes(version, key_hash, limit));
+      const Status checked = CheckChanges(version, key_hash, limit, changes);
+      // The list ends at the floor, which pruning may have raised meanwhile.
+      if (checked.code() == Code::kPruned && floor_ > floor) continue;
+      TF_TRY(checked);
+      return changes;
+    }
   }
 
   Result<std::unique_ptr<Pin>> Lease(Version version) override {
@@ -384,6 +394,50 @@ class PagedState final : public State {
  private:
   bool IsTooWide(std::size_t keys) const {
     return paged::IsTooWide(options_.memory_bytes, keys, key_count());
+  }
+
+  Status WrongHistory(const Hash& key_hash, Version version) const {
+    const std::string& name = shards_[ShardOf(key_hash)]->name();
+    return Error(Code::kCorrupt, "the changes of a key in {} disagree with version {}", name,
+                 Number(version))
+        .At({.store = name});
+  }
+
+  Status CheckHolds(Version version, const Hash& key_hash, const Value& value) {
+    TF_ASSIGN(const std::vector<Value> held,
+              Read(version, [&](StateView& view) { return view.GetChecked({&key_hash, 1}); }));
+    return held[0] == value ? Status() : WrongHistory(key_hash, version);
+  }
+
+  // The root would also agree with a record that names a later version than the one that it is in.
+  Status CheckChange(const Hash& key_hash, const Snapshot::Change& change) {
+    TF_TRY(CheckHolds(change.version, key_hash, change.value));
+    if (change.version == Version{0}) return {};
+    const Result<std::vector<Snapshot::Change>> before =
+        Changes(Previous(change.version), key_hash, 1);
+    if (before.status().code() == Code::kPruned) return {};
+    TF_TRY(before.status());
+    if (before->empty() || before->front().version < change.version) return {};
+    return WrongHistory(key_hash, change.version);
+  }
+
+  Status CheckChanges(Version version, const Hash& key_hash, std::size_t limit,
+                      std::span<const Snapshot::Change> changes) {
+    // A list that ends short of the limit also says that the key was absent before it.
+    const bool says_absent =
+        changes.size() < limit && (changes.empty() || changes.back().version > Version{0});
+    const auto check = [&](std::size_t index) {
+      if (index < changes.size()) return CheckChange(key_hash, changes[index]);
+      return CheckHolds(changes.empty() ? version : Previous(changes.back().version), key_hash,
+                        std::nullopt);
+    };
+    const std::size_t count = changes.size() + (says_absent ? 1 : 0);
+    return helpers_.TryEach(count, count, [&](std::size_t index) {
+      const Status agrees = check(index);
+      // The floor has nothing before it.
+      const bool before_floor = index == changes.size() && !changes.empty();
+      return before_floor && agrees.code() == Code::kPruned ? Status() : agrees;
+    });
   }
 
   Status VerifyLogs(Version floor, Version version) {

@@ -137,13 +137,34 @@ Result<StateView::Lookup> StateView::LookUp(std::span<const Hash> key_hashes) {
 }
 
 Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
+  return ValuesOf(key_hashes, [this](std::span<Entry* const> entries) {
+    return ByShard(entries, &ShardView::Rewind);
+  });
+}
+
+Result<std::vector<Value>> StateView::GetChecked(std::span<const Hash> key_hashes) {
+  return ValuesOf(key_hashes, [this](std::span<Entry* const> entries) -> Status {
+    for (Entry* entry : entries) {
+      const Hash key_hash = entry->key_hash;
+      TF_ASSIGN(const std::vector<Path> paths, PathsTo({&key_hash, 1}));
+      const std::vector<Entry>& held = paths[0].entries;
+      const auto found = std::ranges::find(held, key_hash, &Entry::key_hash);
+      *entry = found == held.end() ? Entry{.key_hash = key_hash} : *found;
+    }
+    return {};
+  });
+}
+
+Result<std::vector<Value>> StateView::ValuesOf(
+    std::span<const Hash> key_hashes,
+    const std::function<Status(std::span<Entry* const>)>& rewind) {
   TF_ASSIGN(Lookup lookup, LookUp(key_hashes));
   auto& [order, entries, at_version, handles] = lookup;
   std::vector<Entry*> too_new;
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!at_version[i]) too_new.push_back(&entries[i]);
   }
-  TF_TRY(ByShard(too_new, &ShardView::Rewind));
+  TF_TRY(rewind(too_new));
   TF_TRY(ByShard(LackingValues(entries), &ShardView::Fetch));
   std::vector<Value> values(entries.size());
   for (std::size_t i = 0; i < entries.size(); ++i) {
@@ -175,11 +196,6 @@ Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, V
   BucketHandle* const pointer = located.handles.data();
   TF_TRY(LoadBuckets(shard.disk(), {&pointer, 1}, {}));
   return view->Changes(FindEntries({&key_hash, 1}, {&pointer, 1})[0], floor, limit);
-}
-
-Status StateView::CheckFrame(const Hash& key_hash) {
-  TF_ASSIGN(ShardView* const view, ViewOf(ShardOf(key_hash)));
-  return view->Bound().status();
 }
 
 Status StateView::DescendOld(Path& path, std::size_t depth_limit) {

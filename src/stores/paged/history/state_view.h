@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,11 +31,11 @@ class StateView {
   // The version is the tip, and the hashes are ascending and of one shard.
   Status ReadTip(std::span<const Hash> key_hashes, std::span<Value> values);
   Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
+  // A value that comes from the log is found by way of its path to the root.
+  Result<std::vector<Value>> GetChecked(std::span<const Hash> key_hashes);
   Result<std::vector<Snapshot::EntrySize>> Sizes(std::span<const Hash> key_hashes);
   Result<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, Version floor,
                                                 std::size_t limit);
-  // Checks that the version's frame in the key's shard has the root that the crown gives.
-  Status CheckFrame(const Hash& key_hash);
   Result<std::vector<StateProof>> Prove(std::span<const Hash> key_hashes);
   Result<std::vector<StateProof>> ProveKnownKeys(std::span<const Hash> key_hashes);
   Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
@@ -62,6 +63,9 @@ class StateView {
 
   Result<ShardView*> ViewOf(std::size_t shard);
   Result<Lookup> LookUp(std::span<const Hash> key_hashes);
+  // `rewind` turns entries of the tip into this version's.
+  Result<std::vector<Value>> ValuesOf(std::span<const Hash> key_hashes,
+                                      const std::function<Status(std::span<Entry* const>)>& rewind);
   // Applies a step of ShardView to entries of any shards.
   Status ByShard(std::span<Entry* const> entries,
                  Status (ShardView::*step)(std::span<Entry* const>));
