@@ -11,8 +11,7 @@ a resync of the other keeper deleted the only good copy of one version.
 it. So that remembered damage cannot keep a node from starting, damage with no source is now left while the rest is
 mended, whatever the reason that there is none.
 
-Damage that the peer has not yet met still goes unseen, which is a known issue. Closing that means keeping the old
-history until the new copy has been read back, on twice the disk, and was not built.
+Damage that the peer has not yet met is [another bug](resync-trusts-unread-damage.md).
 
 **Test.** `DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair` in `src/engine/repair_limits_test.cc`.
 

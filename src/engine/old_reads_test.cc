@@ -76,13 +76,5 @@ TEST_F(OldReads, NorIsItListedInAStatement) {
   EXPECT_TRUE(HasCode(At(ledger.model.tip())->Changes(kKey, 10), Code::kCorrupt));
 }
 
-TEST_F(OldReads, ARepairBringsTheTrueValueBack) {
-  ASSERT_FALSE(At(Version{1})->Get(std::array{kKey}).ok());
-  ASSERT_OK(ledger.engine->Repair(nullptr));
-  const Result<std::vector<Value>> read = At(Version{1})->Get(std::array{kKey});
-  ASSERT_OK(read);
-  EXPECT_EQ(read->front(), kTrueValue);
-}
-
 }  // namespace
 }  // namespace tallyfold

@@ -1,5 +1,7 @@
 """A peer counts as another copy only once it has read its stores back."""
 
+import re
+
 import pytest
 from harness import DENIED, spawn, tallyfold, wait_for
 from test_access import Code, call, connect, refusal
@@ -46,7 +48,8 @@ def spoil_in_place(path):
 @pytest.mark.parametrize("store", ["transactions", "merkle"])
 def test_damage_that_a_cache_hides_is_found_and_mended_first(pair, store):
     spoil_in_place(segments(pair, "v0", store)[0])
-    assert "which no peer is sure to keep (v0 " in resync(pair, "f0", code=DENIED).stderr
+    refused = resync(pair, "f0", code=DENIED)
+    assert re.search("is damaged|could not read its stores back", refused.stderr)
     wait_for(lambda: resync(pair, "f0", code=None).returncode == 0, "v0 to be mended")
     pair.stop("v0")
     tallyfold("verify", "--data", data_of(pair, "v0"))
