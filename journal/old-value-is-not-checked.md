@@ -17,4 +17,5 @@ header. It checks the root before it says `pruned`. Pages of the newest versions
 
 **Test.** `src/engine/old_reads_test.cc`.
 
-**Cost.** An old value, and each line of a statement, takes as many reads as an old proof. So a long page of a statement ends after two seconds.
+**Cost.** An old value, and each line of a statement, takes as many reads as an old proof. With 20,000 accounts and 200 versions, after a restart, 100 balances of version 1 took 6,117 disk reads
+in place of 83, and a statement of 200 lines 6,390 in place of 1,789. So a long page of a statement ends after two seconds.
