@@ -27,6 +27,13 @@ Committer::Committer(Context& context, FenceKeeper& fences)
       chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
 
 void Committer::Adopt(std::optional<Committed> committed) {
+  if (!committed || !committed_ || committed->header != committed_->header) {
+    context_.origins.ForgetCommitted();
+  }
+  MoveTo(std::move(committed));
+}
+
+void Committer::MoveTo(std::optional<Committed> committed) {
   if (!committed || !committed_ || committed->header != committed_->header) ForgetDoubt();
   committed_ = std::move(committed);
   chain_.Rebase(committed_ ? wire::IdOf(committed_->header) : BlockId{});
@@ -39,6 +46,7 @@ void Committer::Adopt(std::optional<Committed> committed) {
   if (!confirmation.ok()) return;  // Version 0 has none.
   const Header header = confirmation->certificate.header;
   directly_certified_ = header == committed_->header;
+  context_.origins.NoteCommitted(confirmation->certificate.term, committed_->header.version);
   AddProof({.header = header,
             .certificate = std::make_shared<Certificate>(std::move(confirmation->certificate)),
             .checked = true});
@@ -400,7 +408,7 @@ void Committer::OnCommitted(const Committed& committed) {
     context_.counters.transactions_committed += link->block->transactions.size();
     if (link->arrived) latency_.Add(now - *link->arrived);
   }
-  Adopt(committed);
+  MoveTo(committed);
 }
 
 }  // namespace tallyfold::replica

@@ -107,6 +107,7 @@ class Committer {
     Version committed{};
   };
 
+  void MoveTo(std::optional<Committed> committed);
   void AddProof(Proof proof);
   void DropSpareProof();
   bool Check(Proof& proof);

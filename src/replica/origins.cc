@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/era.h"
+
 namespace tallyfold {
 namespace {
 
@@ -76,14 +78,24 @@ void Origins::Learn(const OriginFacts& facts) {
 }
 
 void Origins::NoteCertified(Term term, Version version) {
-  if (IsCertified(term, version)) return;
+  if (const auto known = certified_.find(term);
+      known != certified_.end() && known->second >= version) {
+    return;
+  }
   Raise(certified_, term, version);
   Raise(unlogged_certified_, term, version);
 }
 
+void Origins::NoteCommitted(Term term, Version version) {
+  committed_by_era_[EraOf(term)] = version;
+}
+
 bool Origins::IsCertified(Term term, Version version) const {
   const auto found = certified_.find(term);
-  return found != certified_.end() && found->second >= version && term >= fence_.term;
+  if (found == certified_.end() || found->second < version) return false;
+  if (term >= fence_.term) return true;
+  const auto own = committed_by_era_.find(EraOf(term));
+  return own != committed_by_era_.end() && own->second >= version && !fence_.Voids(version, term);
 }
 
 std::optional<RequestId> Origins::RequestOf(Version version, std::uint32_t index) const {
@@ -105,9 +117,17 @@ OriginFacts Origins::FactsAbout(Version version) const {
     facts.origins.push_back(known->second.origin);
   }
   for (const auto& [term, highest] : certified_) {
-    if (IsCertified(term, version)) facts.certified[term] = highest;
+    if (highest >= version) facts.certified[term] = highest;
   }
   return facts;
+}
+
+Origins Origins::Weigh(const OriginFacts& facts) const {
+  Origins told(SIZE_MAX);
+  told.fence_ = fence_;
+  told.committed_by_era_ = committed_by_era_;
+  told.Learn(facts);
+  return told;
 }
 
 OriginFacts Origins::TakeUnlogged(bool everything) {

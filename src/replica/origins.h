@@ -60,9 +60,13 @@ class Origins {
 
   void Learn(const OriginFacts& facts);
   void NoteCertified(Term term, Version version);
-  // The terms before it count as having certified nothing (A11). That holds below its version too,
-  // where an earlier fence, which nobody keeps, may have voided them.
+  // A term before the fence may be of a history that was given up (A11), even below its version,
+  // since only the latest fence is kept. But an era has only one history. So such a term counts as
+  // far as this node has committed under that era's certificates, and no further.
   void SetFence(const Fence& fence) { fence_ = fence; }
+  void NoteCommitted(Term term, Version version);
+  // For when the node's history may have been replaced.
+  void ForgetCommitted() { committed_by_era_.clear(); }
 
   // Whether that term's order is the ledger's, as far as this version.
   bool IsCertified(Term term, Version version) const;
@@ -70,6 +74,8 @@ class Origins {
   std::optional<RequestId> RequestOf(Version version, std::uint32_t index) const;
   // For a member that does not know.
   OriginFacts FactsAbout(Version version) const;
+  // What such facts show to this node, with no limit on memory.
+  Origins Weigh(const OriginFacts& facts) const;
 
   // For the vote log: what was learned since the last call, or else everything.
   OriginFacts TakeUnlogged(bool everything);
@@ -88,6 +94,7 @@ class Origins {
   std::size_t bytes_ = 0;
   Version first_unlogged_{UINT64_MAX};
   Fence fence_;
+  std::map<std::uint64_t, Version> committed_by_era_;
   std::map<Term, Version> certified_;
   std::map<Term, Version> unlogged_certified_;
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replica/era.h"
+
 namespace tallyfold {
 namespace {
 
@@ -73,18 +75,25 @@ TEST(Origins, TheLogGetsEachFactOnceAndKeepsOnlyTheNewest) {
 }
 
 TEST(Origins, AHistoryThatWasGivenUpHasNoSay) {
+  constexpr Term kOld{1};
+  constexpr Term kNew = NextEra(kOld);
   Origins origins(1 << 20);
-  for (const std::uint64_t term : {1U, 9U}) {
-    origins.Learn({.origins = {{Term{term}, Version{5}, std::nullopt, {{0, RequestId{term}}}}},
-                   .certified = {{Term{term}, Version{5}}}});
+  for (const auto& [term, request] : {std::pair{kOld, kAlice}, {kNew, kBob}}) {
+    origins.Learn({.origins = {{term, Version{5}, std::nullopt, {{0, request}}}},
+                   .certified = {{term, Version{5}}}});
   }
-  origins.SetFence({Term{9}, Version{4}});
-  EXPECT_EQ(origins.RequestOf(Version{5}, 0), RequestId{9});
-
-  // A second fence, further on, brings nothing back.
-  origins.SetFence({Term{20}, Version{7}});
-  EXPECT_NE(origins.RequestOf(Version{5}, 0), RequestId{1});
-  EXPECT_FALSE(origins.FactsAbout(Version{5}).certified.contains(Term{1}));
+  origins.NoteCommitted(kOld, Version{4});
+  origins.NoteCommitted(kNew, Version{5});
+  // A fence may take in its own era's blocks, and a second one lies further on.
+  for (const Fence& fence :
+       {Fence{kNew, Version{4}}, {kNew, Version{5}}, {NextEra(kNew), Version{7}}}) {
+    origins.SetFence(fence);
+    EXPECT_EQ(origins.RequestOf(Version{5}, 0), kBob);
+    EXPECT_EQ(origins.Weigh(origins.FactsAbout(Version{5})).RequestOf(Version{5}, 0), kBob);
+    EXPECT_TRUE(origins.IsCertified(kOld, Version{4}));
+  }
+  origins.ForgetCommitted();
+  EXPECT_EQ(origins.RequestOf(Version{5}, 0), std::nullopt);
 }
 
 }  // namespace

@@ -141,9 +141,7 @@ void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
 void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
   if (!context_.genesis.IsValidator(from)) return;
   context_.origins.Learn(traced.facts);
-  Origins answer(SIZE_MAX);
-  answer.SetFence(committer_.fence());
-  answer.Learn(traced.facts);
+  const Origins answer = context_.origins.Weigh(traced.facts);
   for (Candidate& candidate : untraced_) {
     const auto learn = [&](const Receipt& receipt) {
       const std::optional<RequestId> request = answer.RequestOf(receipt.version, receipt.index);

@@ -1,7 +1,6 @@
 #include "agreement_model/revival.h"
 
 #include <algorithm>
-#include <array>
 
 namespace tallyfold::agreement_model {
 namespace {
@@ -65,13 +64,16 @@ class Case {
     return false;
   }
 
-  // A node keeps only the latest fence, and there may have been permits once more.
+  // A node keeps only the latest fence. That may take in era 1's own blocks, or be of era 2. The
+  // node has committed the shared versions under era 0's certificates.
   bool MayNameGivenUpSender() const {
-    const auto is_believed = [this](Point fence) {
-      const Point origin{given_up_.era, shared_ + 1};
-      return Has(kNoEarlierOrigins) ? origin.era >= fence.era : !Voids(fence, origin);
-    };
-    return std::ranges::any_of(std::array{Point{1, shared_}, Point{2, kept_.version}}, is_believed);
+    for (int fenced = shared_; fenced <= kept_.version; ++fenced) {
+      for (int version = shared_ + 1; version <= given_up_.version; ++version) {
+        const bool is_own = version <= shared_ || !Has(kOriginsOfOwnCommits);
+        if (is_own && !Voids({1, fenced}, {0, version})) return true;
+      }
+    }
+    return false;
   }
 
   std::optional<RevivalClause> without_;

@@ -13,11 +13,11 @@ namespace tallyfold::agreement_model {
 
 // Each is a part of the rules that the model can leave out, to show that it is needed.
 enum class RevivalClause : std::uint8_t {
-  kFenceOfAnswers,      // A permit's command takes fences from nodes on other machines too.
-  kFenceBelowVersion,   // A later era's certificate voids an earlier era's of the same version.
-  kNothingBelowPermit,  // Among blank disks, no report below the permit is followed.
-  kAwaitCertified,      // A left-out node waits until the stub has certified as much as it holds.
-  kNoEarlierOrigins,    // No term before the fence says whose a version is.
+  kFenceOfAnswers,       // A permit's command takes fences from nodes on other machines too.
+  kFenceBelowVersion,    // A later era's certificate voids an earlier era's of the same version.
+  kNothingBelowPermit,   // Among blank disks, no report below the permit is followed.
+  kAwaitCertified,       // A left-out node waits until the stub has certified as much as it holds.
+  kOriginsOfOwnCommits,  // An earlier era says whose a version is only as far as it is the node's.
 };
 
 enum class RevivalHarm : std::uint8_t {

@@ -15,7 +15,7 @@ TEST(RevivalModel, EachClauseIsNeeded) {
   EXPECT_EQ(SearchRevivals(kFenceBelowVersion), kGivenUpIsCopied);
   EXPECT_EQ(SearchRevivals(kNothingBelowPermit), kGivenUpIsCopied);
   EXPECT_EQ(SearchRevivals(kAwaitCertified), kGivenUpIsServed);
-  EXPECT_EQ(SearchRevivals(kNoEarlierOrigins), kGivenUpNamesASender);
+  EXPECT_EQ(SearchRevivals(kOriginsOfOwnCommits), kGivenUpNamesASender);
 }
 
 }  // namespace

@@ -181,6 +181,25 @@ TEST(Fence, AGivenUpRequestNeverMakesARetryRunTwice) {
   }
 }
 
+TEST(Fence, ARetryFindsItsVersionAfterPermitsThatGaveNothingUp) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    const Submission block = NextWrite(s, kA);
+    ASSERT_OK(s.replica(kA)->Submit(block, kPatience));
+    s.AwaitServing(s.replicas(), Version{1});
+    s.StopAll(Ending::kClean);
+    Empty(s, kRevived);
+    GivePermits(s, kRevived, {Version{1}, kSecondEra});
+    s.BringAll();
+    s.AwaitServing(s.replicas(), Write(s, kA));
+    for (const NodeId node : s.replicas()) {
+      const Result<Acknowledgement> again = s.replica(node)->Submit(block, kPatience);
+      ASSERT_OK(again);
+      EXPECT_EQ(again->version, Version{1});
+    }
+  });
+}
+
 TEST(Fence, ANodeThatAloneWentBackFollowsTheQuorum) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
