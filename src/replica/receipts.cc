@@ -80,8 +80,8 @@ Status OriginalsSearch::Step() {
                       .status();
   if (status.code() == Code::kPruned) {
     return Error(Code::kPruned,
-                 "transaction {} ran at or before version {}, and only a node with older history "
-                 "has its outcome",
+                 "the number of transaction {} was used at or before version {}, and only a node "
+                 "with older history can say for what",
                  index, Number(engine_.floor().value_or(Version{0})));
   }
   while (!done() && acknowledgement_.credits[duplicates_[next_].index] != Credit::kThisCall) {

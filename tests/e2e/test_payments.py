@@ -240,11 +240,12 @@ def test_a_resubmitted_batch_that_differs_runs_none_of_it(bank):
     bob, carol = Transfer("alice", "bob", 5), Transfer("alice", "carol", 70)
     with Client(bank.directory, name="payroll") as client:
         first = client.submit([bob, bob, bob], first_sequence=1)
-        with pytest.raises(SequenceError, match="conflict: sequence 2") as refused:
-            client.submit([bob, carol, carol, bob], first_sequence=1)
-        assert refused.value.receipts == [first[0], None, None, None]
         longer = client.submit([bob, bob, carol], first_sequence=2)
         assert [receipt.replayed for receipt in longer] == [True, True, False]
+        with pytest.raises(SequenceError, match="conflict: sequence 2") as refused:
+            client.submit([bob, carol, carol, bob, bob], first_sequence=1)
+        assert refused.value.receipts == [first[0], None, None, None, None]
+        assert client.last_sequence() == 5
     assert (bank.balance("bob"), bank.balance("carol")) == (15, 70)
 
 
@@ -285,3 +286,27 @@ def test_the_python_client_does_not_wait_for_a_frozen_node(cluster):
                 finally:
                     cluster.resume(node.name)
     assert cluster.balance("bob") == 8
+
+
+def test_a_file_of_blocks_goes_on_after_a_pause_that_outlasts_retention(make_cluster, tmp_path):
+    cluster = make_cluster("--retain", 5, validators=1, followers=1)
+    many = [open_account(f"a{number}", 1) for number in range(5_000)]
+    (tmp_path / "file").write_text(block_lines([many, [open_account("last", 1)]]))
+    options = ("--cluster", cluster.directory, "--node", "f0", "--timeout", "30s")
+    # The first block's lines fill the pipe.
+    run = harness.spawn("submit", tmp_path / "file", "--as-blocks", *options)
+    assert run.stdout.buffer.peek(1)
+
+    def is_pruned():
+        cluster.submit([[open_account("x" * 4000, 1)] * 20] * 10, "--as-blocks")
+        return (
+            cluster.run("transaction", "--node", "f0", 3, 0, code=None).returncode == harness.PRUNED
+        )
+
+    wait_for(is_pruned, "the follower to prune")
+    cluster.stop("f0")
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    _, errors = run.communicate(timeout=PATIENCE_SECONDS)
+    assert run.returncode == 0, errors
+    assert cluster.balance("last") == 1

@@ -1,12 +1,12 @@
 """A Python client that outlives going back follows the ledger, and believes no stale answer."""
 
-from contextlib import closing
-from dataclasses import replace
-
 import pytest
 from harness import PATIENCE_SECONDS, tallyfold
-from relay import Relay, honest
-from tallyfold import Client, Network, SequenceError, Transfer, VerificationError
+from relay import Refusal, honest
+from tallyfold import Client, DidNotRun, SequenceError, Transfer, VerificationError
+from test_python_doubts import relay  # noqa: F401
+
+# ruff: noqa: F811
 
 
 @pytest.fixture
@@ -29,6 +29,10 @@ def go_back(bank, tmp_path):
     return restore
 
 
+def refuse(method, request):
+    raise Refusal("denied")
+
+
 @pytest.mark.parametrize("verify", [True, False])
 @pytest.mark.parametrize("name", [None, "payroll"])
 def test_the_next_payment_is_told_of_going_back(bank, go_back, name, verify):
@@ -44,17 +48,31 @@ def test_the_next_payment_is_told_of_going_back(bank, go_back, name, verify):
         assert (client.balance("bob").value, client.balance("carol").value) == (0, 2)
 
 
-def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, cleanup):
-    network = Network.load(bank.directory)
-    relay = cleanup.enter_context(closing(Relay(network.endpoints[0], network.identity)))
+@pytest.mark.parametrize("first_sequence", [None, 1])
+@pytest.mark.parametrize("name", [None, "payroll"])
+def test_a_failed_call_does_not_hide_going_back(bank, go_back, relay, name, first_sequence):
+    client = relay.client(name=name, timeout_seconds=PATIENCE_SECONDS)
+    first_name = client.name
+    client.submit([Transfer("alice", "bob", 10)], first_sequence=first_sequence)
+    relay.rewrite = refuse
+    assert isinstance(client.send([Transfer("alice", "carol", 1)]), DidNotRun)
+    go_back()
+    relay.rewrite = honest
+    with pytest.raises(SequenceError):
+        client.transfer("alice", "carol", 1)
+    assert (client.name == first_name) == (name is not None)
+    assert client.transfer("alice", "carol", 1).ok
+
+
+def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, relay):
     options = {"timeout_seconds": PATIENCE_SECONDS}
-    client = cleanup.enter_context(Client(replace(network, endpoints=[relay.endpoint]), **options))
+    client = relay.client(**options)
     replies = []
     relay.tamper = lambda method, reply: replies.append(reply)
     assert client.balance("bob").value == 0
 
     go_back()
-    with Client(network, **options) as payer:
+    with Client(bank.directory, **options) as payer:
         payer.submit([Transfer("alice", "bob", 10)])
     relay.tamper = honest
     assert client.balance("bob").value == 10

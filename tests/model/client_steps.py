@@ -15,6 +15,7 @@ import tallyfold
 from . import orders
 from .history import Receipt
 from .python_client import connect, submit
+from .rules import Write
 from .submit_command import awaits_holder
 from .verdicts import PATIENCE_SECONDS, Violation, require
 from .world import World
@@ -27,6 +28,7 @@ def client_restarts(world: World, random: Random) -> None:
     with connect(world.cluster.directory, name) as client:
         submit(world, client, batch, first_sequence=1)
     waits = partial(awaits_holder, world, batch)
+    world.history.allow([Write(())])  # It uses up the one free number of the batch in conflict.
 
     def restart() -> None:
         with connect(world.cluster.directory, name) as client:

@@ -71,7 +71,9 @@ TEST(Replica, ARetryWhoseOriginalIsPrunedIsRefusedAndNotCalledADuplicate) {
     const auto first = s.replica(kA)->Submit(payment, kPatience);
     s.Pay(kA, 100);
     s.Await([&] { return s.replica(kFollower)->engine()->floor() > first->version; });
-    EXPECT_TRUE(HasCode(s.replica(kFollower)->Submit(payment, kPatience), Code::kPruned));
+    const auto retry = s.replica(kFollower)->Submit(payment, kPatience);
+    EXPECT_TRUE(HasCode(retry, Code::kPruned));
+    EXPECT_THAT(retry.status().message(), testing::HasSubstr("number of transaction 0 was used"));
     EXPECT_EQ(s.replica(kB)->Submit(payment, kPatience)->receipts, first->receipts);
   });
 }
@@ -92,6 +94,29 @@ TEST(Replica, AWholeBlockIsOneVersionHoweverOftenItIsSent) {
                 Next(after));
     }
     EXPECT_EQ(s.oracle().certified(), Version{4});
+  });
+}
+
+// Nobody can say whether its retries are another sender's, so they are only told the version.
+TEST(Replica, AWholeBlockWithNoIdIsOneVersionToo) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    const Submission first{s.BlockAfter(nullptr, "key")->transactions, Version{0}};
+    const auto expect_to_be_told = [&](NodeId node) {
+      const auto retry = s.replica(node)->Submit(first, kPatience);
+      EXPECT_TRUE(HasCode(retry, Code::kUnavailable));
+      EXPECT_THAT(retry.status().message(), testing::HasSubstr("version 1 holds these"));
+    };
+    std::optional<Version> made;
+    s.replica(kB)->Submit(first, kPatience, [&](const auto& answer) { made = answer->version; });
+    s.Await([&] { return s.StubStatusOf(kStub).ordered == Version{1}; });
+    expect_to_be_told(kA);
+    s.Await([&] { return made.has_value(); });
+    EXPECT_EQ(made, Version{1});
+    s.Stop(kStub, Ending::kKill);
+    EXPECT_EQ(s.Pay(kA), Version{2});
+    expect_to_be_told(kFollower);
+    EXPECT_EQ(s.oracle().certified(), Version{2});
   });
 }
 

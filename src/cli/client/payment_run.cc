@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -17,6 +18,7 @@ namespace {
 // A request is sent once it reaches either.
 constexpr std::size_t kBatchTransactions = 5'000;
 constexpr std::size_t kBatchBytes = 4 << 20;
+constexpr std::chrono::milliseconds kLongestPause{100};
 
 Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).value_or(Sender{}); }
 
@@ -32,7 +34,13 @@ PaymentRun::PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockL
       used_{{start_.client, start_.used}} {}
 
 Status PaymentRun::SendBlock(const ByteList& transactions) {
+  // A node must search every version since this one, which after a pause it may have pruned.
+  if (std::chrono::steady_clock::now() > newest_block_at_ + kLongestPause) {
+    TF_ASSIGN(const ProvedLedger::Sequences fresh, ledger_.LastSequences({}));
+    newest_block_ = std::max(newest_block_, fresh.version);
+  }
   TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/true));
+  newest_block_at_ = std::chrono::steady_clock::now();
   newest_block_ = Version{reply.version()};
   for (const v1::Receipt& receipt : reply.receipts()) {
     TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));

@@ -8,6 +8,7 @@
 // - Nothing is sent after a line could not be printed.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -54,6 +55,7 @@ class PaymentRun {
   const std::uint64_t batch_cost_bytes_;
   const Start start_;
   Version newest_block_;
+  std::chrono::steady_clock::time_point newest_block_at_ = std::chrono::steady_clock::now();
   ProvedLedger::UsedNumbers used_;  // Of the run's own name, and the others in the batch in hand.
   std::uint64_t first_held_ = 1;    // Of the run's own numbers.
   std::uint64_t waiting_cost_bytes_ = 0;

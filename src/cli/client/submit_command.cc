@@ -76,7 +76,8 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
 Status NameRefusal(Code code, const PaymentRun::Start& start, std::string_view reason) {
   return Error(code,
                "nothing was sent: {} transactions have already run under the name {}, and {}. "
-               "To run this file from its start, give a new --client NAME",
+               "To run this file from its start, give a new --client NAME. If an earlier run of it "
+               "ended in doubt, part of it may have run under the old name, or may yet",
                start.used, Quote(start.client), reason);
 }
 

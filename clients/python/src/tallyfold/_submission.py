@@ -44,6 +44,8 @@ class Submission:
     compared: dict[int, Receipt | None] = field(default_factory=dict)
     compared_in: int = 0
     ending: Ran | DidNotRun | None = None
+    # It is a replay that has not had its turn. An earlier process may have sent it all the same.
+    put_off: bool = False
     # Whether a call has returned that ending.
     told: bool = False
 
@@ -103,8 +105,8 @@ class Courier:
         receipts = self._compare(submission, used, deadline)
         unsent: list[Receipt | None] = [None] * len(rest)
         if None in receipts:
-            if doubt.attempts > 0:
-                self._use_up(rest, deadline)
+            # An earlier process's attempt may still be on its way, and would run the rest.
+            if not self._use_up(rest, deadline) or doubt.attempts > 0:
                 return Ran(self._compare(submission, transactions, deadline))
             message = (
                 f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "

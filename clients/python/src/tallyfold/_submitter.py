@@ -45,6 +45,8 @@ class _Caller(threading.local):
     own: Submission | None = None
     # It called `submit`, which has neither made a submission nor returned.
     unsent: bool = False
+    # Its last call of `submit` was a replay that got no turn, and that it has yet to settle.
+    put_off: Submission | None = None
 
     def move_on(self) -> Submission | None:
         """Gives up an ending that some call has returned. Returns what is still to be settled."""
@@ -67,8 +69,9 @@ class Submitter:
         self.name = _random_name() if self._chosen_name is None else self._chosen_name
         self._caller = _Caller()
         self._turns = Turns()
-        # Both change only in a turn.
+        # These change only in a turn.
         self._next_sequence: int | None = None  # None until the ledger has been asked.
+        self._used_through = 0  # The highest number that a receipt has shown to be used.
         self._open: Submission | None = None  # Under way, or in doubt.
 
     def submit(
@@ -79,6 +82,7 @@ class Submitter:
     ) -> T:
         """Returns what `present` makes of the ending."""
         self._caller.unsent = True
+        self._caller.put_off = None
         self._caller.move_on()
         batch = list(operations)
         deadline = self._nodes.new_deadline()
@@ -86,16 +90,30 @@ class Submitter:
         try:
             submission, ending = self._turns.take(deadline, begin)
         except errors.TallyfoldError as error:
-            submission, ending = None, DidNotRun(error)
+            submission, ending = None, self._refuse(batch, first_sequence, error)
         return self._tell(submission, ending, present)
+
+    def _refuse(
+        self, batch: Sequence[Operation], first_sequence: int | None, cause: errors.TallyfoldError
+    ) -> Ending:
+        """That this call sent nothing does not show that a replay has not run."""
+        if first_sequence is None or not batch:
+            return DidNotRun(cause)
+        try:
+            submission = self._prepare(batch, first_sequence, 0)
+        except errors.InvalidError as error:
+            return DidNotRun(error)
+        submission.put_off = True
+        self._caller.put_off, self._caller.unsent = submission, False
+        return self._in_doubt(submission, cause)
 
     def settle(self) -> list[Receipt]:
         """Finishes this thread's submission, and never another's: an interrupt may come just
         before `submit` begins, so any thread could take the receipts for its own payment's."""
         if self._caller.unsent:
             earlier = self._caller.move_on()
-        elif self._caller.own is not None:
-            return self._settle(self._caller.own)
+        elif (own := self._caller.put_off or self._caller.own) is not None:
+            return self._settle(own)
         else:
             # Only between turns does an open submission mean a doubt.
             earlier = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
@@ -128,6 +146,8 @@ class Submitter:
             submission.told = True
             if caller.own is submission:
                 caller.own = None
+            if caller.put_off is submission:
+                caller.put_off = None
         if refusal is not None:
             raise refusal
         return answer
@@ -164,7 +184,6 @@ class Submitter:
         else:
             check_unsigned(first_sequence)
             check_unsigned(first_sequence + len(operations) - 1)
-            self._next_sequence = None  # The caller's numbers may be old ones.
         for sequence, transaction in enumerate(request.transactions, first_sequence):
             transaction.client = self.name
             transaction.sequence = sequence
@@ -174,18 +193,33 @@ class Submitter:
 
     def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
-        expected, self._next_sequence = self._next_sequence, None
-        following = expected
+        expected = following = self._next_sequence
         if following is None or self._chosen_name is not None:
             following = self._courier.last_sequence(self.name, deadline) + 1
+        if following <= self._used_through:
+            expected = self._used_through + 1
         if expected not in (None, following):
-            raise not_next(self.name, expected, following, count)
+            error = not_next(self.name, expected, following, count)
+            self._number_afresh()
+            raise error
         self._next_sequence = following
         return following
+
+    def _number_afresh(self) -> None:
+        """The caller is told that the ledger has gone back, or that it has another sender."""
+        self._next_sequence, self._used_through = None, 0
+        if self._chosen_name is None:
+            self.name = _random_name()
 
     def _finish(self, submission: Submission, deadline: float) -> Ending:
         if submission.ending is not None:
             return submission.ending
+        if submission.put_off:
+            if self._open is not None and self._open is not submission:
+                earlier = self._finish(self._open, deadline)
+                if isinstance(earlier, InDoubt):
+                    return self._in_doubt(submission, earlier.cause)
+            self._open, submission.put_off = submission, False
         if submission is not self._open:
             return InDoubt(errors.InvalidError("only the process that sent it can settle it"))
         try:
@@ -194,10 +228,19 @@ class Submitter:
             if not isinstance(error, GapError) or self._chosen_name or submission.may_repeat:
                 return self._in_doubt(submission, error)
             # Nobody will fill a gap in a name that was left, so its attempts can never run.
-            self.name, ending = _random_name(), DidNotRun(error)
-        if isinstance(ending, Ran) and None not in ending.receipts and not submission.may_repeat:
-            self._next_sequence = submission.request.transactions[-1].sequence + 1
-        else:
-            self._next_sequence = None
+            ending = DidNotRun(error)
+        self._number_after(submission, ending)
         submission.ending, self._open = ending, None
         return ending
+
+    def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
+        """Only what tells the caller of a surprise may make the client forget its numbers."""
+        last = submission.request.transactions[-1].sequence
+        if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
+            self._number_afresh()
+        elif isinstance(ending, Ran) and None not in ending.receipts:
+            self._used_through = max(self._used_through, last)
+            # The caller's numbers may be old ones.
+            self._next_sequence = None if submission.may_repeat else last + 1
+        elif isinstance(ending, Ran) or submission.may_repeat or submission.doubt.attempts > 0:
+            self._next_sequence = None

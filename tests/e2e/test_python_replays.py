@@ -1,0 +1,74 @@
+"""What a replay is told holds for the attempts of earlier processes too."""
+
+import pytest
+from harness import MISMATCH, UNAVAILABLE, block_lines, transfer
+from known_issues import known_issue, promised
+from relay import Refusal, failing, honest, in_place_of_follower
+from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
+from test_python_doubts import hold_back, pass_on, pay, relay  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("arrives_first", [False, True])
+def test_a_replay_in_conflict_knows_the_fate_of_an_earlier_attempt(relay, arrives_first):
+    batch, held = [pay("bob"), pay("carol")], hold_back(relay)
+    while not held:
+        crashed = relay.client(name="payroll", timeout_seconds=3)
+        crashed.send(batch, first_sequence=1)
+    crashed.close()
+    relay.rewrite = honest
+    relay.client(name="payroll").submit([Open("dave")])
+
+    if arrives_first:
+        relay.rewrite = lambda method, _: method == "Submit" and pass_on(relay, held[0])
+    with pytest.raises(SequenceError) as refused:
+        relay.client(name="payroll").submit(batch, first_sequence=1)
+    pass_on(relay, held[0])
+    assert [each is not None for each in refused.value.receipts] == [False, arrives_first]
+    assert relay.cluster.balance("carol") == (10 if arrives_first else 0)
+
+
+def test_a_replay_that_is_blocked_is_in_doubt_and_can_be_settled(relay):
+    paid = relay.client(name="payroll").submit([pay("bob"), pay("carol")])
+    client = relay.client(name="payroll")
+    relay.rewrite = failing("GetBatch", Refusal("denied"))
+    first = client.send([pay("bob")], first_sequence=1)
+    second = client.send([pay("carol")], first_sequence=2)
+    assert isinstance(first, InDoubt) and isinstance(second, InDoubt)
+    assert isinstance(second.cause, BlockedError)
+    relay.rewrite = honest
+    assert client.settle() == second.settle() == paid[1:]
+    assert client.settle() == first.settle() == paid[:1]
+    assert client.settle() == []
+    assert client.submit([pay("bob")])[0].ok
+
+
+@pytest.mark.parametrize("method", ["GetBatch", "Submit"])
+def test_a_failed_call_does_not_hide_another_sender(relay, method):
+    client = relay.client(name="payroll")
+    client.submit([pay("bob")])
+    relay.rewrite = failing(method, Refusal("denied"))
+    assert isinstance(client.send([pay("bob")]), DidNotRun)
+    relay.rewrite = honest
+    relay.client(name="payroll").submit([Open("dave")])
+    with pytest.raises(SequenceError):
+        client.submit([pay("bob")])
+
+
+@known_issue("A file that is refused for a conflict can still be paid by an earlier run")
+def test_nothing_of_a_file_runs_after_its_rerun_was_refused(bank):
+    def submit(payees, node, timeout, code):
+        lines = block_lines([[transfer("alice", payee, 10) for payee in payees]])
+        options = ("--client", "payroll", "--node", node, "--timeout", timeout)
+        return bank.run("submit", "-", *options, input=lines, code=code)
+
+    with in_place_of_follower(bank) as follower:
+        follower.cluster, held = bank, hold_back(follower)
+        while not held:
+            submit(["bob", "carol"], "f0", "2s", UNAVAILABLE)
+    submit(["alice"], "v0", "60s", 0)
+    submit(["bob", "carol"], "v0", "60s", MISMATCH)
+    pass_on(follower, held[0])
+    with promised():
+        assert bank.balance("carol", "--node", "v0") == 0
