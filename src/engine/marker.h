@@ -90,6 +90,11 @@ struct OverallMarker {
   CommitPoint commit_point() const {
     return phase == Phase::kLive ? CommitPoint(version()) : std::nullopt;
   }
+  // An archive ends with the old floor, so it goes too.
+  void RaiseFloor(Version raised) {
+    floor = raised;
+    if (archive == ArchiveState::kAttached) archive = ArchiveState::kDropped;
+  }
 };
 
 struct MarkerCopy {

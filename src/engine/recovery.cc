@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/folders.h"
+#include "engine/opening_proof.h"
 #include "engine/repair.h"
 
 namespace tallyfold {
@@ -95,6 +96,7 @@ class Recovery {
     const bool can_read = written.code() == Code::kDiskFull && request_.reserve_spent &&
                           plan_.damage.ok() && result_.marker_files.FoundInBoth(marker());
     if (!can_read) TF_TRY(written);
+    if (request_.floor > marker().floor) TF_TRY(RaiseFloor());
 
     // Damage that reads have met waits for a call to Repair, but a restart takes up a repair.
     const bool resumes_repair = site_.damage.known().empty() && !marker().repairs.empty();
@@ -119,6 +121,20 @@ class Recovery {
       damaged = true;
       TF_TRY(Plan());
     }
+  }
+
+  // Pruning's first step, for stores that may not be able to run it.
+  Status RaiseFloor() {
+    constexpr std::size_t kSampleBits = 32;
+    TF_ASSIGN(const VersionSummary floor, result_.stores->ledger().Summary(request_.floor));
+    TF_TRY(request_.peers->FetchEntries(floor.header, Prefix::Nth(0, kSampleBits)).status());
+    const View view{std::make_shared<OverallMarker>(marker()), result_.stores.get()};
+    const Result<OpeningProof> proof = ProveOpening(site_, view, marker().committed.header);
+    const Status kept = proof.ok() ? KeepOpeningProof(site_, *proof) : proof.status();
+    if (kept.code() != Code::kPruned && kept.code() != Code::kCorrupt) TF_TRY(kept);
+    marker().RaiseFloor(request_.floor);
+    TF_TRY(WriteMarker());
+    return Plan();
   }
 
   void NoteUnfinishedRepairs() {

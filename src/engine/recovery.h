@@ -63,6 +63,7 @@ struct RecoveryRequest {
   bool discard = false;  // Drop everything first, even with no valid marker.
   bool repair = false;   // Also mend the damage that the site has noted.
   RepairSource* peers = nullptr;
+  Version floor{};  // A repair raises a lower floor to this, if the peers have that version's state.
   bool reserve_spent = false;  // The disk is full, and nothing is left to free.
   // The newest marker that this engine has made durable, if it is running.
   std::shared_ptr<const OverallMarker> last_durable;

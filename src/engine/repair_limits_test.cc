@@ -162,6 +162,29 @@ TEST_F(HardRepair, AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPrunin
   ExpectWhole();
 }
 
+TEST_F(HardRepair, AShardIsFetchedAtTheWindowsEdgeOnceThePeersHavePrunedTheFloor) {
+  ASSERT_NO_FATAL_FAILURE(PruneTo(150, [] { return true; }));
+  for (const std::string& path : FilesOf("state_03", "")) ASSERT_OK(ledger.disk->Remove(path));
+  ledger.options.retained_versions = 150;
+  ledger.Reopen();
+  ASSERT_EQ(ledger.engine->floor(), Version{51});
+
+  // Neither a window that still holds the peers' floor nor a vain try costs a version.
+  peer->floor = Version{100};
+  for (const Version reached : {kTip, Version{248}}) {
+    peer->reached = reached;
+    EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kPruned));
+    EXPECT_EQ(ledger.engine->floor(), Version{51});
+  }
+
+  peer->reached = Version{260};
+  ASSERT_OK(ledger.engine->Repair(&*peer));
+  EXPECT_EQ(ledger.engine->floor(), Version{111});
+  EXPECT_OK((*ledger.engine->ReadAt(Version{111}))->Prove(std::array{std::string_view("cold/1")}));
+  EXPECT_OK(ledger.engine->ProveOpening(kTip));
+  ExpectWhole();
+}
+
 TEST_F(HardRepair, ALedgerStoreIsNotCutWhenThePeersLackOneOfItsVersions) {
   const std::vector<std::string> segments = FilesOf("events", "0");
   ASSERT_OK(ledger.disk->Remove(segments[segments.size() / 2]));

@@ -133,7 +133,7 @@ class Rules {
   // Recovering.
 
   Transition operator()(const state::Recovering& state, const event::Tick& /*event*/) const {
-    return Job(state, action::Recover{state.damaged});
+    return Job(state, action::Recover{state.damaged, newest()});
   }
   Transition operator()(const state::Recovering& state, const event::JobEnded& event) const {
     const Code code = event.status.code();
@@ -186,10 +186,11 @@ class Rules {
     return {std::move(state), {std::move(job)}};
   }
 
+  Version newest() const { return std::max(facts_.certified, facts_.target.value_or(Version{0})); }
+
   std::uint64_t lag() const {
     const Version committed = facts_.committed.value_or(Version{0});
-    const Version newest = std::max(facts_.certified, facts_.target.value_or(Version{0}));
-    return Number(std::max(newest, committed)) - Number(committed);
+    return Number(std::max(newest(), committed)) - Number(committed);
   }
 
   bool IsWithin(std::uint64_t versions) const {

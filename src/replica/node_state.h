@@ -114,8 +114,9 @@ struct OpenEnded {
 // Any job but the one that opens.
 struct JobEnded {
   Status status;
-  bool fell_back = false;  // The stores' commit point is lower than before the job.
-  Status unmended;         // Damage that a repair which succeeded had to leave.
+  // The stores' commit point is lower than before the job, or too low for their new floor's window.
+  bool fell_back = false;
+  Status unmended;  // Damage that a repair which succeeded had to leave.
 };
 struct Vetted {
   Status verdict;
@@ -166,6 +167,7 @@ struct FetchSnapshot {
 };
 struct Recover {
   Damaged damaged = Damaged::kPerhaps;
+  Version newest{};  // Of the ledger, as far as the node knows.
 };
 
 // These are done at once.

@@ -148,7 +148,7 @@ Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.st
 
 Status Storage::RollBack() { return engine()->Abort(); }
 
-Status Storage::Repair(const std::vector<NodeId>& peers) {
+Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
   Engine& stores = *engine();
   if (!IsDamaged(stores)) {
     const Status aborted = RollBack();
@@ -164,7 +164,7 @@ Status Storage::Repair(const std::vector<NodeId>& peers) {
   // Stores that are live could be committing, and a quorum may be waiting for them.
   const Session session =
       NewSyncSession(peers, stores.phase() == Phase::kLive ? kShortPatience : kPatience);
-  PeerRepair from_peers(*session, committed->header);
+  PeerRepair from_peers(*session, committed->header, newest);
   GenesisRepair repair(&from_peers, context_.genesis.state, context_.runtime);
   return stores.Repair(&repair);
 }

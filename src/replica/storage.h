@@ -53,7 +53,7 @@ class Storage {
   Status BuildGenesis();
   Status RollBack();
   // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.
-  Status Repair(const std::vector<NodeId>& peers);
+  Status Repair(const std::vector<NodeId>& peers, Version newest);
   // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.
   Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
   // Carries out a resync request. If the stores are not open, the request stands until they are.

@@ -18,6 +18,7 @@ class GenesisRepair final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  Version newest() const override { return peers_ != nullptr ? peers_->newest() : Version{0}; }
 
  private:
   Result<Hash> Root();

@@ -9,8 +9,8 @@
 
 namespace tallyfold {
 
-PeerRepair::PeerRepair(SyncSession& session, const Header& anchor)
-    : session_(session), anchor_(anchor) {}
+PeerRepair::PeerRepair(SyncSession& session, const Header& anchor, Version newest)
+    : session_(session), anchor_(anchor), newest_(newest) {}
 
 Result<VersionRecords> PeerRepair::FetchRecords(Version version) {
   // A source that has pruned one version may hold the next that is asked for.

@@ -10,14 +10,16 @@ namespace tallyfold {
 // kUnavailable while no source answers, and with kPruned if they no longer hold what was lost.
 class PeerRepair final : public RepairSource {
  public:
-  PeerRepair(SyncSession& session, const Header& anchor);
+  PeerRepair(SyncSession& session, const Header& anchor, Version newest = {});
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  Version newest() const override { return newest_; }
 
  private:
   SyncSession& session_;
   const Header anchor_;
+  const Version newest_;
 };
 
 }  // namespace tallyfold

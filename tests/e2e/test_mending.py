@@ -73,6 +73,25 @@ def test_a_file_that_is_lost_while_a_repair_is_put_off_is_fetched_at_once(make_c
     assert "stranded" not in cluster.log("v0")
 
 
+def test_a_shard_is_mended_though_the_peers_have_pruned_its_floor(make_cluster):
+    cluster = make_cluster("--retain", 200, "--records", 4000, validators=1, followers=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 259)
+    cluster.converge()
+    wait_for(lambda: floor_of(cluster, "f0") > 0, "f0 to prune")
+    cluster.stop("f0")
+    pay_bob(cluster, 100)
+    wait_for(lambda: floor_of(cluster, "v0") > 100, "v0 to prune past f0's floor")
+    shutil.rmtree(data_of(cluster, "f0") / "state_03")
+    cluster.manage("start", "f0", code=None)
+    cluster.wait_for_state("f0", "serving")
+    assert cluster.converge()["version"] == 360
+    assert cluster.balance("bob", "--node", "f0", "--version", 161) == 160
+    assert "fetching a snapshot" not in cluster.log("f0")
+    cluster.stop("f0")
+    tallyfold("verify", "--data", data_of(cluster, "f0"))
+
+
 def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):
     cluster = make_cluster("--allow-faults")
     open_accounts(cluster)

@@ -35,9 +35,12 @@ class TestPeer final : public RepairSource {
     return ModelEntries(model_.StateAt(header.version), prefix);
   }
 
+  Version newest() const override { return reached; }
+
   bool down = false;
   bool lying = false;
   Version floor{};
+  Version reached{};
   std::function<bool(Version)> lacks;
   std::atomic<int> parts_until_gone = 1'000'000;
   std::atomic<int> fetched = 0;
