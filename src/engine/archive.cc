@@ -99,10 +99,20 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
 
 Status MarkOlderArchive(const Site& archive_site, ArchiveState state) {
   const std::string& directory = archive_site.options.directory;
+  const std::lock_guard lock(archive_site.archive_marker_mutex);
   TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(archive_site.disk, directory));
   if (!files.found()) return Error(Code::kCorrupt, "{} has lost its overall marker", directory);
   OverallMarker marker = *files.found();
   marker.archive = state;
+  return files.Write(marker);
+}
+
+Status MendArchiveMarker(const Site& archive_site) {
+  const std::lock_guard lock(archive_site.archive_marker_mutex);
+  TF_ASSIGN(MarkerFiles files,
+            MarkerFiles::Read(archive_site.disk, archive_site.options.directory));
+  if (!files.found() || !files.copy_lost()) return {};
+  const OverallMarker marker = *files.found();
   return files.Write(marker);
 }
 

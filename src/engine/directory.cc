@@ -120,6 +120,8 @@ Result<Verification> Verify(const Visit& visit) {
     Result<VerifiedStores> older =
         archived.ok() ? VerifyStores(*site, *archived) : archived.status();
     TF_TRY(older.status().During("in the archive"));
+    TF_ASSIGN(const MarkerFiles copies, ReadMarkerFiles(site->disk, site->options.directory));
+    if (copies.copy_lost()) verification.marker_copy_lost = true;
     verified = *std::move(older);
     verification.transactions += verified.transactions - seam.transaction_count;
     verification.floor = verified.marker.floor;

@@ -1,5 +1,7 @@
 #include "engine/frame_source.h"
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace tallyfold {
@@ -7,6 +9,11 @@ namespace tallyfold {
 Status NoPeers(Version version) {
   return Error(Code::kCorrupt, "only peers can replace what is lost of version {}",
                Number(version));
+}
+
+bool LacksSource(const Status& status) {
+  return status.code() == Code::kCorrupt || status.code() == Code::kPruned ||
+         status.code() == Code::kUnavailable;
 }
 
 Result<std::string> FrameSource::Frame(LedgerPart part, Version version) {
@@ -59,14 +66,26 @@ Result<LedgerVersion> FrameSource::FromRecords(const Header& header) {
   return LedgerVersion::Checked(std::move(version), &ledger_.workers());
 }
 
+// Silent peers are not waited for at every version. Peers whose own copy of one version is damaged
+// fail in the same way, so the newest version tells the two apart.
+Result<VersionRecords> FrameSource::Ask(Version version) {
+  if (std::exchange(last_failed_, false)) {
+    const Status newest = peers_->FetchRecords(marker_.version()).status();
+    if (newest.code() == Code::kUnavailable) silence_ = newest;
+  }
+  TF_TRY(silence_);
+  Result<VersionRecords> answer = peers_->FetchRecords(version);
+  last_failed_ = answer.status().code() == Code::kUnavailable;
+  if (answer.status().code() == Code::kPruned) ++pruned_answers_;
+  return answer;
+}
+
 Result<LedgerVersion> FrameSource::Fetch(LedgerPart part, Version version) {
   if (peers_ == nullptr) {
     return Error(Code::kCorrupt, "the {} store has lost version {}, which only peers can replace",
                  ledger_.store(part).name(), Number(version));
   }
-  Result<VersionRecords> answer = peers_->FetchRecords(version);
-  if (answer.status().code() == Code::kPruned) ++pruned_answers_;
-  TF_ASSIGN(VersionRecords fetched, std::move(answer));
+  TF_ASSIGN(VersionRecords fetched, Ask(version));
   const Header header = fetched.header;
   Result<LedgerVersion> checked = LedgerVersion::Checked(std::move(fetched), &ledger_.workers());
   const Identity identity{.ledger = header.ledger, .validators = header.validators};

@@ -8,6 +8,8 @@ namespace tallyfold {
 
 // What a repair is told when it needs peers and has none.
 Status NoPeers(Version version);
+// Whether a repair failed only because what would mend a store is not to be had now.
+bool LacksSource(const Status& status);
 
 // Encodes a ledger store's frames again, from the other stores where it can and otherwise from
 // peers. One thread at a time may use it.
@@ -27,12 +29,15 @@ class FrameSource {
   // Takes the summary from a store other than `part`.
   Result<VersionSummary> LocalSummary(LedgerPart part, Version version);
   Result<LedgerVersion> FromRecords(const Header& header);
+  Result<VersionRecords> Ask(Version version);
   Result<LedgerVersion> Fetch(LedgerPart part, Version version);
 
   Ledger& ledger_;
   const OverallMarker& marker_;
   RepairSource* const peers_;
   std::size_t pruned_answers_ = 0;
+  bool last_failed_ = false;
+  Status silence_;
 };
 
 }  // namespace tallyfold

@@ -62,6 +62,7 @@ Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files);
 struct RecoveryRequest {
   bool discard = false;  // Drop everything first, even with no valid marker.
   bool repair = false;   // Also mend the damage that the site has noted.
+  bool repair_archives = false;  // Even without `repair`.
   RepairSource* peers = nullptr;
   Version floor{};  // A repair raises a lower floor to this, if the peers have that version's state.
   bool reserve_spent = false;  // The disk is full, and nothing is left to free.

@@ -1,6 +1,7 @@
 #include "engine/repair.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
 
 #include "base/check.h"
@@ -38,7 +39,7 @@ class Pace {
 };
 
 // Repairs one ledger store. Inside it, kMismatch means that the frames cannot be put back where
-// they were, which leaves only Rebuild.
+// they were, which leaves only rebuilding it from the floor.
 class LedgerStoreRepair {
  public:
   LedgerStoreRepair(Disk& disk, StoreSet& stores, LedgerPart part, const RepairJob& job,
@@ -61,35 +62,53 @@ class LedgerStoreRepair {
   // Adds to `outcome` the damage for which there is no source, and mends the rest.
   Result<Progress> Run(Repaired& outcome) {
     TF_ASSIGN(const Store::Found found, store_.Examine(marked_));
-    if (found.standing == Store::Standing::kBehind && !found.whole) return Rebuild();
+    if (found.standing == Store::Standing::kBehind && !found.whole) {
+      TF_TRY(CheckCanRebuild());
+      return Append(std::nullopt, floor_);
+    }
 
-    Status status = RedoNoted(found);
-    if (status.ok()) status = ReachMarker();
-    for (const LedgerDamage& damage : job_.known.ledger) {
-      if (status.ok() && damage.part.value_or(part_) == part_)
-        status = MendOrLeave(damage, outcome);
+    Status in_place = RedoNoted(found);
+    if (in_place.ok()) in_place = ReachMarker();
+    if (!NeedsRebuild(in_place)) TF_TRY(in_place);
+    std::vector<LedgerDamage> stubborn;  // In a store that reaches the marker all the same.
+    if (in_place.ok()) {
+      for (const LedgerDamage& damage : job_.known.ledger) {
+        if (damage.part.value_or(part_) != part_) continue;
+        const Status mended = MendOrLeave(damage, outcome);
+        if (!NeedsRebuild(mended)) {
+          TF_TRY(mended);
+          continue;
+        }
+        in_place = mended;
+        stubborn.push_back(damage);
+      }
+      const Status labels = log_.MendLabels();
+      if (!NeedsRebuild(labels)) TF_TRY(labels);
+      if (in_place.ok()) in_place = labels;
     }
-    if (status.ok()) status = log_.MendLabels();
-    if (status.ok()) return marked_;
-    if (status.code() != Code::kMismatch && status.code() != Code::kPruned) return status;
+    if (in_place.ok()) return marked_;
     // Rebuilding drops frames that are whole, so a mere restart never does it.
-    if (!job_.request.repair) {
-      return Error(Code::kCorrupt, "the {} store cannot be mended in place: {}", store_.name(),
-                   status.message());
-    }
-    return Rebuild();
+    Status can_rebuild = job_.request.repair
+                             ? CheckCanRebuild()
+                             : Error(Code::kCorrupt, "the {} store cannot be mended in place: {}",
+                                     store_.name(), in_place.message());
+    if (can_rebuild.ok()) return Append(std::nullopt, floor_);
+    if (stubborn.empty() || !LacksSource(can_rebuild)) return can_rebuild;
+    std::ranges::copy(stubborn, std::back_inserter(outcome.left.ledger));
+    outcome.obstacle = std::move(can_rebuild);
+    return marked_;
   }
 
  private:
+  static bool NeedsRebuild(const Status& status) {
+    return status.code() == Code::kMismatch || status.code() == Code::kPruned;
+  }
+
   Status MendOrLeave(const LedgerDamage& damage, Repaired& outcome) {
     const std::size_t pruned_before = source_.pruned_answers();
-    // Silent peers are waited for only once.
-    const bool silent = outcome.obstacle.code() == Code::kUnavailable;
-    Status status = silent ? outcome.obstacle : Mend(damage);
-    const bool pruned = status.code() == Code::kPruned && source_.pruned_answers() > pruned_before;
-    if (!pruned && status.code() != Code::kCorrupt && status.code() != Code::kUnavailable) {
-      return status;
-    }
+    Status status = Mend(damage);
+    const bool pruned = status.code() == Code::kPruned;
+    if (!LacksSource(status) || (pruned && source_.pruned_answers() == pruned_before)) return status;
     outcome.left.ledger.push_back(damage);
     if (!pruned) outcome.obstacle = std::move(status);
     return {};
@@ -182,6 +201,11 @@ class LedgerStoreRepair {
       if (mended_at >= position) return Error(Code::kMismatch, "its damage remains");
       mended_at = position;
       TF_ASSIGN(const Log::Damage around, log_.Surround(position));
+      if (around.after && around.after->version() <= floor_) {
+        // Retention has dropped these versions, and only their file is left.
+        position = std::max(position + 1, around.after->position);
+        continue;
+      }
       TF_ASSIGN(const Version first, VersionAfter(around.before));
       TF_TRY(Rewrite(around.before, first, first));
     }
@@ -279,10 +303,9 @@ class LedgerStoreRepair {
     return {};
   }
 
-  Result<Progress> Rebuild() {
+  Status CheckCanRebuild() {
     TF_ASSIGN(const std::vector<std::string> files, ListFiles(disk_, log_.options().directory));
-    TF_TRY(files.empty() ? CheckSourceReaches(floor_) : CheckSourceHasAllFrom(floor_));
-    return Append(std::nullopt, floor_);
+    return files.empty() ? CheckSourceReaches(floor_) : CheckSourceHasAllFrom(floor_);
   }
 
   Disk& disk_;

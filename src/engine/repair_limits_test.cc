@@ -73,6 +73,20 @@ class HardRepair : public testing::Test {
     ledger.Close();
   }
 
+  // A directory at version 40, whose archive has versions 0 to 30.
+  EngineOptions MakeArchived() {
+    ledger.Reopen();
+    EngineOptions options = ledger.OptionsFor("restored");
+    options.await_repair = true;
+    const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+    ledger.RestoreInto(*node, Version{30});
+    ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
+                   Version{30});
+    EXPECT_OK(node->AttachArchive());
+    ledger.CatchUp(*node, Version{40});
+    return options;
+  }
+
   void ExpectCommitsAfterARestart() {
     ledger.Reopen();
     ASSERT_EQ(ledger.engine->phase(), Phase::kLive) << ledger.engine->statistics().error.ToString();
@@ -231,16 +245,7 @@ TEST_F(HardRepair, RememberedDamageGoesOnceItsFileIsPutBack) {
 }
 
 TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
-  ledger.Reopen();
-  EngineOptions options = ledger.OptionsFor("restored");
-  options.await_repair = true;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.RestoreInto(*node, Version{30});
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
-                 Version{30});
-  ASSERT_OK(node->AttachArchive());
-  ledger.CatchUp(*node, Version{40});
-  node.reset();
+  const EngineOptions options = MakeArchived();
   ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/accumulator")->front(),
                   kPageBytes + 100);
   ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
@@ -248,10 +253,104 @@ TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
   ASSERT_OK(
       ledger.disk->Remove(ListFiles(*ledger.disk, options.directory + "/archive/merkle")->front()));
 
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
   ASSERT_OK(node->Repair(nullptr));
   EXPECT_EQ(node->floor(), Version{0});
   ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(HardRepair, AnArchiveThatPeersCannotMendDoesNotFailARepairOfTheMainStores) {
+  const EngineOptions options = MakeArchived();
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/archive/events"));
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/events"));
+  peer->floor = Version{30};
+  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  EXPECT_TRUE(HasCode(node->Repair(nullptr), Code::kCorrupt));
+  ASSERT_OK(node->Repair(&*peer));
+  ASSERT_FALSE(node->statistics().damage.empty());
+
+  // Now the archive's damage is known, and is tried in the same repair.
+  ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/metadata")->front(),
+                  2 * kPageBytes + 100);
+  for (Version version{30}; version <= Version{40}; version = Next(version)) {
+    static_cast<void>(node->ReadAt(version));
+  }
+  ASSERT_EQ(node->statistics().damage.front().store, "metadata");
+  EXPECT_OK(node->Repair(&*peer));
+  ledger.CatchUp(*node, Version{45});
+}
+
+TEST_F(HardRepair, AnArchiveIsMendedBesideDamageThatNoPeerCanMend) {
+  const EngineOptions options = MakeArchived();
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/archive/merkle"));
+  ledger.options.directory = options.directory;
+  DamageFrames("events", 35);
+  peer->damaged = Version{35};
+  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ASSERT_TRUE(HasCode((*node->ReadAt(Version{35}))->Records(), Code::kCorrupt));
+  ASSERT_TRUE(HasCode(node->ReadAt(Version{5}), Code::kCorrupt));
+  EXPECT_TRUE(HasCode(node->Repair(&*peer), Code::kUnavailable));
+  EXPECT_OK(node->ReadAt(Version{5}));
+}
+
+TEST_F(HardRepair, ACopyOfAnArchivesMarkerIsMissedAndWrittenAgain) {
+  const EngineOptions options = MakeArchived();
+  const auto copy_lost = [&] {
+    return VerifyDirectory(options, *ledger.disk, *ledger.runtime)->marker_copy_lost;
+  };
+  const std::string copy = options.directory + "/archive/marker.0";
+  ledger.FlipByte(copy, 100);
+  const std::string damaged = *ReadRawFile(*ledger.disk, copy);
+  EXPECT_TRUE(copy_lost());
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  EXPECT_TRUE(ledger.Eventually([&] { return *ReadRawFile(*ledger.disk, copy) != damaged; }));
+  node.reset();
+  EXPECT_FALSE(copy_lost());
+}
+
+TEST_F(HardRepair, AVersionThatPeersHaveDamagedTooDoesNotHoldUpTheOthers) {
+  DamageFrames("transactions", 20);
+  DamageFrames("events", 50);
+  peer->damaged = Version{20};
+  ledger.Reopen();
+  for (const Version version : {Version{20}, Version{50}}) {
+    ASSERT_TRUE(HasCode((*ledger.engine->ReadAt(version))->Records(), Code::kCorrupt));
+  }
+  EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kUnavailable));
+  EXPECT_TRUE(Names("transactions"));
+  EXPECT_OK((*ledger.engine->ReadAt(Version{50}))->Records());
+}
+
+TEST_F(HardRepair, ALogWithAGapAndAShortEndKeepsTheFilesBetween) {
+  const std::vector<std::string> segments = FilesOf("transactions", "0");
+  ASSERT_OK(ledger.disk->Remove(segments[1]));
+  ASSERT_OK(ledger.disk->Remove(segments.back()));
+  // Only this node has it.
+  peer->damaged = Version{100};
+  ledger.Reopen();
+  ASSERT_OK(ledger.engine->Repair(&*peer));
+  ExpectWhole();
+}
+
+TEST_F(HardRepair, DamageThatRetentionHasPassedIsForgotten) {
+  DamageFrames("transactions", 100);
+  ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("transactions"));
+  ASSERT_TRUE(HasCode(ledger.engine->Repair(nullptr), Code::kCorrupt));
+  ASSERT_NO_FATAL_FAILURE(PruneTo(100, [] { return true; }));
+  ledger.Reopen();
+  ASSERT_OK(ledger.engine->Repair(nullptr));
+  ExpectWhole();
+}
+
+TEST_F(HardRepair, DamageAcrossTheFloorDoesNotKeepTheStateFromBeingMended) {
+  DamageFrames("transactions", 100, 3);
+  ASSERT_NO_FATAL_FAILURE(PruneTo(100, [] { return true; }));
+  ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("transactions"));
+  ASSERT_TRUE(HasCode(ledger.engine->Repair(nullptr), Code::kCorrupt));
+  ledger.Close();
+  ASSERT_OK(ledger.disk->Remove(FilesOf("merkle", "0").back()));
+  ExpectCommitsAfterARestart();
+  EXPECT_TRUE(Names("transactions"));
 }
 
 TEST(LostSegment, OneThatIsRemovedBeforeTheFirstWriteIsNotMadeAgainWithAHole) {

@@ -34,6 +34,8 @@ struct Site {
   const std::shared_ptr<WorkerPool> writers;  // For waiting on the 22 stores' writes and syncs.
   mutable DamageLog damage;
   mutable BlockingMutex opening_proof_mutex{runtime};  // For writing that file.
+  // For changing the marker of an archive that is open, which has no committer.
+  mutable BlockingMutex archive_marker_mutex{runtime};
 
  private:
   Site(EngineOptions engine_options, const Site& parent);

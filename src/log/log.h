@@ -89,7 +89,7 @@ class Log {
   enum class Standing : std::uint8_t {
     kAtMarker,
     kAhead,    // Holds bytes beyond the marker's progress.
-    kBehind,   // Ends before the marker's progress, or is missing.
+    kBehind,   // Ends before the marker's progress with no gap, or is missing.
     kDamaged,  // Lacks a segment, or its last frame is unreadable or has another checksum.
     kForeign,  // Belongs to another ledger or another store.
   };

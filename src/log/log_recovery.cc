@@ -89,7 +89,9 @@ Result<Log::Found> Log::Examine(const std::optional<Progress>& marked,
 
   FrameReader reader(segments, extent.stored_end);
   if (extent.unbroken_end < end) {
-    found.standing = extent.stored_end < end ? Standing::kBehind : Standing::kDamaged;
+    // A log that is behind is cut at its last whole frame, so one with a gap is not that.
+    const bool has_gap = extent.unbroken_end < extent.stored_end;
+    found.standing = has_gap ? Standing::kDamaged : Standing::kBehind;
     TF_ASSIGN(found.whole, reader.LastWholeBefore(extent.unbroken_end));
   } else if (const Result<Frame> last = reader.FrameAround(end - 1);
              !last.ok() || last->info.progress != *marked) {

@@ -19,6 +19,7 @@ class TestPeer final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override {
     if (down) return Status(Code::kUnavailable, "the peer is down");
+    if (version == damaged) return Status(Code::kUnavailable, "no source gave a good answer");
     if (version < floor || (lacks && lacks(version)))
       return Status(Code::kPruned, "the peer has pruned it");
     ++fetched;
@@ -41,6 +42,7 @@ class TestPeer final : public RepairSource {
   bool lying = false;
   Version floor{};
   Version reached{};
+  std::optional<Version> damaged;
   std::function<bool(Version)> lacks;
   std::atomic<int> parts_until_gone = 1'000'000;
   std::atomic<int> fetched = 0;
