@@ -187,6 +187,9 @@ class RepairSource {
   virtual Result<VersionRecords> FetchRecords(Version version) = 0;
   // Every entry under the prefix, which the source has proved against the header's state root.
   virtual Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) = 0;
+  // A version that the ledger is certified to have reached. If the source has pruned the engine's
+  // floor, a repair raises that as far as `retained_versions` would at this version.
+  virtual Version newest() const { return Version{0}; }
 };
 
 class Engine {

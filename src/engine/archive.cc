@@ -1,5 +1,6 @@
 #include "engine/archive.h"
 
+#include <functional>
 #include <mutex>
 #include <utility>
 
@@ -18,50 +19,58 @@ class ArchiveSource final : public RepairSource {
       : site_(site), peers_(peers), mutex_(site.runtime) {}
 
   Result<VersionRecords> FetchRecords(Version version) override {
-    if (StoreSet* const archive = EndingWith(version)) {
-      Result<VersionRecords> records = archive->ledger().Records(version);
-      if (records.ok()) return records;
-    }
+    Result<VersionRecords> records = Read<VersionRecords>(
+        version, [&](StoreSet& archive) { return archive.ledger().Records(version); });
+    if (records.ok()) return records;
     return peers_ == nullptr ? NoPeers(version) : peers_->FetchRecords(version);
   }
 
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
-    StoreSet* const archive = EndingWith(header.version);
-    if (archive != nullptr && archive->opened_at().committed.header == header) {
-      Result<std::optional<Chunk>> chunk =
-          archive->state().Export(header.version, prefix, SIZE_MAX);
-      if (chunk.ok() && *chunk && VerifyChunk(header, **chunk).ok()) {
-        return std::move((*chunk)->entries);
-      }
+    Result<std::optional<Chunk>> chunk =
+        Read<std::optional<Chunk>>(header.version, [&](StoreSet& archive) {
+          return archive.Watch(archive.state().Export(header.version, prefix, SIZE_MAX));
+        });
+    if (chunk.ok() && *chunk && VerifyChunk(header, **chunk).ok()) {
+      return std::move((*chunk)->entries);
     }
     return peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
   }
 
  private:
-  // Null unless the archive ends with this version, and opens, if need be after a repair of its
-  // own.
-  StoreSet* EndingWith(Version version) {
+  // Fails unless the archive ends with this version. It mends what keeps the archive from opening
+  // or from giving the answer, until that fails once.
+  template <typename T>
+  Result<T> Read(Version version, const std::function<Result<T>(StoreSet&)>& read) {
     const std::lock_guard lock(mutex_);
     if (!std::exchange(looked_, true)) {
       const Result<MarkerFiles> files = MarkerFiles::Read(site_.disk, site_.options.directory);
       if (files.ok() && files->found()) last_ = files->found()->committed.header;
     }
-    if (!last_ || last_->version != version) return nullptr;
-    if (stores_ == nullptr) {
-      Result<std::shared_ptr<StoreSet>> opened = OpenArchive(site_, *last_);
-      if (opened.status().code() == Code::kCorrupt && RepairArchive(site_, peers_).ok()) {
-        opened = OpenArchive(site_, *last_);
+    if (!last_ || last_->version != version) return NoPeers(version);
+    const auto attempt = [&]() -> Result<T> {
+      if (stores_ == nullptr) {
+        TF_ASSIGN(stores_, OpenArchive(site_, *last_));
       }
-      if (opened.ok()) stores_ = *opened;
-      if (!opened.ok()) last_.reset();
+      return read(*stores_);
+    };
+    Result<T> answer = attempt();
+    // One repair for what stops it from opening, and one for what the read then meets.
+    for (int repairs = 0; answer.status().code() == Code::kCorrupt && repairs < 2; ++repairs) {
+      if (repair_failed_) break;
+      stores_.reset();
+      repair_failed_ = !RepairArchive(site_, peers_).ok();
+      answer = attempt();
+      repair_failed_ = repair_failed_ || (repairs > 0 && !answer.ok());
     }
-    return stores_.get();
+    if (stores_ == nullptr) last_.reset();
+    return answer;
   }
 
   const Site& site_;
   RepairSource* const peers_;
   BlockingMutex mutex_;  // Guards the rest.
   bool looked_ = false;
+  bool repair_failed_ = false;
   std::optional<Header> last_;
   std::shared_ptr<StoreSet> stores_;
 };

@@ -1,10 +1,12 @@
 #include "engine/lifecycle.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/archive.h"
+#include "engine/frame_source.h"
 #include "engine/restore_record.h"
 
 namespace tallyfold {
@@ -65,8 +67,22 @@ Status Lifecycle::Repair(RepairSource* peers) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   Status repaired = Restart({.repair = true, .peers = peers});
-  // Damage to old versions need not stop the rest from being served until the next try.
-  if (!repaired.ok()) static_cast<void>(Restart({}));
+  if (repaired.code() == Code::kPruned && peers != nullptr && site_->options.retained_versions) {
+    const std::shared_ptr<const OverallMarker> marker = gate_->marker();
+    const std::uint64_t end = Number(std::max(peers->newest(), marker->version())) + 1;
+    const Version kept_from{end - std::min(end, *site_->options.retained_versions)};
+    const Version floor = gate_->ClaimFloor(std::min(kept_from, marker->version()));
+    if (floor > marker->floor) repaired = Restart({.repair = true, .peers = peers, .floor = floor});
+    gate_->ClaimFloor(Version{0});
+  }
+  if (repaired.ok()) return {};
+  // Damage to old versions need not keep the archives from being mended, nor the rest from being
+  // served until the next try.
+  const bool archives_wait = LacksSource(repaired) && !site_->damage.known().empty() &&
+                             gate_->marker()->archive == ArchiveState::kAttached;
+  if (!archives_wait || !Restart({.repair_archives = true, .peers = peers}).ok()) {
+    static_cast<void>(Restart({}));
+  }
   return repaired;
 }
 
@@ -79,7 +95,7 @@ Status Lifecycle::Discard() {
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   const bool was_full = statistics().error.code() == Code::kDiskFull;
   EndSession();
-  if (request.repair || request.discard) gate_->SetArchives({});
+  if (request.repair || request.repair_archives || request.discard) gate_->SetArchives({});
 
   Status status = CheckSameDirectory();
   if (status.ok() && was_full) status = reserve_.ReleaseIfNeeded();
@@ -154,7 +170,7 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   }
   // An archive that cannot be mended does not undo a repair of the main stores.
   const Status resumed = ResumeArchives(request);
-  if (!recovered.repaired || resumed.code() != Code::kCorrupt) TF_TRY(resumed);
+  if (!(recovered.repaired || request.repair_archives) || !LacksSource(resumed)) TF_TRY(resumed);
   if (!resumed.ok()) TF_TRY(ResumeArchives({}));
   TF_TRY(TakeReserve());
   gate_->Open(stores);
@@ -189,7 +205,8 @@ Status Lifecycle::ResumeArchives(const RecoveryRequest& request) {
 Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
   const std::size_t depth = gate_->archives().open.size();
   const Site& archive_site = ArchiveSite(depth);
-  const bool repair = request.repair && !archive_site.damage.known().empty();
+  const bool repair =
+      (request.repair || request.repair_archives) && !archive_site.damage.known().empty();
   if (ArchiveMayBeAway(archive_site)) {
     const Status away =
         Error(Code::kCorrupt, "{} holds no archive: mount its volume, or remove it if that is lost",
@@ -208,9 +225,11 @@ Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
     if (archives.ok()) gate_->SetArchives(*archives);
     status = archives.status();
   }
-  if (!ArchiveIsLost(status)) return status;
+  // Its volume may be dead, full or read-only beside a sound one for the main stores.
+  const bool volume_fails = status.code() == Code::kIo || status.code() == Code::kDiskFull;
+  if (!volume_fails && !ArchiveIsLost(status)) return status;
   // Only an archive with nothing left in it is given up, to be fetched again (H1).
-  if (!repair || request.peers == nullptr || ArchiveHoldsData(archive_site)) {
+  if (!repair || volume_fails || request.peers == nullptr || ArchiveHoldsData(archive_site)) {
     if (archive_site.damage.known().empty()) archive_site.damage.AddState(status);
     return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
   }

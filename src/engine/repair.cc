@@ -108,7 +108,8 @@ class LedgerStoreRepair {
     const std::size_t pruned_before = source_.pruned_answers();
     Status status = Mend(damage);
     const bool pruned = status.code() == Code::kPruned;
-    if (!LacksSource(status) || (pruned && source_.pruned_answers() == pruned_before)) return status;
+    if (!LacksSource(status) || (pruned && source_.pruned_answers() == pruned_before))
+      return status;
     outcome.left.ledger.push_back(damage);
     if (!pruned) outcome.obstacle = std::move(status);
     return {};

@@ -293,6 +293,51 @@ TEST_F(HardRepair, AnArchiveIsMendedBesideDamageThatNoPeerCanMend) {
   EXPECT_OK(node->ReadAt(Version{5}));
 }
 
+TEST_F(HardRepair, TheArchiveMendsAPageThatARepairOfTheMainStoresNeeds) {
+  const EngineOptions options = MakeArchived();
+  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
+  ledger.options.directory = options.directory + "/archive";
+  const std::vector<std::string> files = FilesOf("state_04", "pages_");
+  ASSERT_FALSE(files.empty());
+  for (const std::string& path : files) {
+    const std::size_t size = ReadRawFile(*ledger.disk, path)->size();
+    for (std::size_t offset = 100; offset < size; offset += 512) ledger.FlipByte(path, offset);
+  }
+  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ASSERT_OK(node->Repair(nullptr));
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(HardRepair, AnArchiveWhoseVolumeFailsIsDamageAndStopsNoCommit) {
+  EngineOptions options = MakeArchived();
+  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.disk->Inject(
+      {.operations = Operations::kRead, .path = "/archive/", .times = Fault::kForever});
+  ASSERT_TRUE(ledger.Eventually([&] { return !node->statistics().damage.empty(); }));
+  EXPECT_TRUE(HasCode(node->Repair(&*peer), Code::kCorrupt));
+  ledger.CatchUp(*node, Version{42});
+  node.reset();
+  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.CatchUp(*node, Version{44});
+
+  ledger.disk->ClearFaults();
+  ASSERT_OK(node->Repair(&*peer));
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(HardRepair, AShardIsNotReplacedBecausePeersOnceLackedABlockOfItsBase) {
+  DamageBase("state_03");
+  ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_03"));
+  const std::vector<std::string> segments = FilesOf("state_03", "0");
+  peer->parts_called_pruned = 1;
+  peer->parts_until_gone = 2;
+  EXPECT_FALSE(ledger.engine->Repair(&*peer).ok());
+  EXPECT_EQ(FilesOf("state_03", "0"), segments);
+  ExpectCommitsAfterARestart();
+}
+
 TEST_F(HardRepair, ACopyOfAnArchivesMarkerIsMissedAndWrittenAgain) {
   const EngineOptions options = MakeArchived();
   const auto copy_lost = [&] {

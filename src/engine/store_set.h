@@ -38,6 +38,7 @@ class StoreSet {
   static Result<std::unique_ptr<StoreSet>> Open(const Site& site, const OverallMarker& marker,
                                                 Access access);
 
+  const Site& site() const { return site_; }
   Ledger& ledger() { return ledger_; }
   State& state() { return *state_; }
   // In the order of StoreNames().

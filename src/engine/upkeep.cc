@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "engine/archive.h"
 #include "engine/folders.h"
 #include "engine/opening_proof.h"
 
@@ -26,6 +27,12 @@ Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
   const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
                                               static_cast<double>(options.scrub_bytes_per_second));
   return std::chrono::ceil<Duration>(seconds);
+}
+
+// No commit touches an archive, so nothing else would make its volume's errors count.
+void NoteFailedVolume(const StoreSet& archive, const Status& status) {
+  if (status.code() != Code::kIo) return;
+  archive.NoteDamage(Status(Code::kCorrupt, status.message()).At(status.location()));
 }
 
 }  // namespace
@@ -75,6 +82,7 @@ void Upkeep::Run() {
     ChooseScrubStart();
     scrub_at = runtime.Now() + TimeToRead(kBytesBeforeFirstPass, site_.options);
   }
+  MendArchiveMarkers();
   Time watch_at = runtime.Now();
   while (true) {
     if (runtime.Now() >= watch_at) watch_at = Watch();
@@ -111,10 +119,7 @@ Time Upkeep::Watch() {
   // The archive takes no commits, so trouble there need not stop any.
   const Archives archives = gate_.archives();
   for (const std::shared_ptr<StoreSet>& archive : archives.open) {
-    const Status checked = archive->CheckFiles();
-    if (checked.code() == Code::kIo) {
-      archive->NoteDamage(Status(Code::kCorrupt, checked.message()).At(checked.location()));
-    }
+    NoteFailedVolume(*archive, archive->CheckFiles());
   }
   return site_.runtime.Now() + kWatchInterval;
 }
@@ -161,10 +166,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
     TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));
     TF_CHECK(floor <= claimed);
     if (floor <= old_floor) return {};
-    TF_TRY(committer_.Amend([&](OverallMarker& marker) {
-      marker.floor = floor;
-      if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
-    }));
+    TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.RaiseFloor(floor); }));
     files_to_drop_ = true;
     freeing_space_ = freeing_space_ || std::exchange(in_a_hurry_, false);
     return {};
@@ -269,6 +271,7 @@ Time Upkeep::Scrub() {
                                  : stores->Watch(stores->state().Scrub(budget_bytes));
   }
   Report("scrubbing", step.status());
+  if (depth > 0 && stores != nullptr) NoteFailedVolume(*stores, step.status());
   const std::uint64_t checked_bytes = step.ok() ? step->checked_bytes : 0;
   counters_.checked_bytes += checked_bytes;
 
@@ -279,6 +282,7 @@ Time Upkeep::Scrub() {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;
+    MendArchiveMarkers();
     if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
   const Time ended = site_.runtime.Now();
@@ -292,6 +296,14 @@ Time Upkeep::Scrub() {
     Wake();
   }
   return rate == 0 ? kNever : ended + TimeToRead(charged_bytes, site_.options);
+}
+
+// Nothing else writes them again.
+void Upkeep::MendArchiveMarkers() {
+  const Archives archives = gate_.archives();
+  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
+    Report("mending an archive's marker", MendArchiveMarker(archive->site()));
+  }
 }
 
 void Upkeep::Report(std::string_view doing, const Status& status) {

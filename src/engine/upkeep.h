@@ -53,6 +53,7 @@ class Upkeep {
   Status RaiseFloor(Version wanted);
   Status KeepOpening();
   Status DropFiles();
+  void MendArchiveMarkers();
   void Report(std::string_view doing, const Status& status);
 
   const Site& site_;

@@ -304,13 +304,17 @@ void Lifecycle::Do(const action::Recover& action) {
                        setbacks_.RepairIsDue(context_.runtime.Now());
   const bool was_damaged = !engine.statistics().damage.empty();
   RunPlainJob(
-      [this, repairs, peers = context_.LikelySources()] {
-        if (repairs) return storage_.Repair(peers);
+      [this, repairs, newest = action.newest, peers = context_.LikelySources()] {
+        if (repairs) return storage_.Repair(peers, newest);
         // Damage that stops a rollback is new, so peers that could not mend the old may help.
         const Status rolled_back = storage_.RollBack();
-        return rolled_back.code() == Code::kCorrupt ? storage_.Repair(peers) : rolled_back;
+        return rolled_back.code() == Code::kCorrupt ? storage_.Repair(peers, newest) : rolled_back;
       },
-      [this, mends = repairs && was_damaged](event::JobEnded& ended) {
+      [this, mends = repairs && was_damaged, floor = engine.floor()](event::JobEnded& ended) {
+        if (floor && storage_.engine()->floor() > floor &&
+            HeldVersions()->size() < context_.options.engine.retained_versions) {
+          ended.fell_back = true;
+        }
         if (!mends) return;
         ended.unmended = ErrorOf(storage_.engine()->statistics().damage);
         if (ended.unmended.ok()) setbacks_.NoteRepaired();

@@ -32,7 +32,8 @@ class TestPeer final : public RepairSource {
 
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
     if (--parts_until_gone < 0) return Status(Code::kUnavailable, "the peer has gone");
-    if (header.version < floor) return Status(Code::kPruned, "the peer has pruned it");
+    if (header.version < floor || --parts_called_pruned >= 0)
+      return Status(Code::kPruned, "the peer has pruned it");
     return ModelEntries(model_.StateAt(header.version), prefix);
   }
 
@@ -45,6 +46,7 @@ class TestPeer final : public RepairSource {
   std::optional<Version> damaged;
   std::function<bool(Version)> lacks;
   std::atomic<int> parts_until_gone = 1'000'000;
+  std::atomic<int> parts_called_pruned = 0;
   std::atomic<int> fetched = 0;
 
  private:

@@ -208,7 +208,8 @@ class Repairer {
   Status Mend(std::size_t index, Progress end, Version limit) {
     TF_TRY(Examine(Reopen(index), end));
     Status local = MendFromOwnFiles(index, limit);
-    if (!IsDamage(local)) return local;
+    // Peers that lack a block of the base lack the shard too, and the rest of the base is of use.
+    if (!IsDamage(local) || std::exchange(peers_lack_block_[index], false)) return local;
     return Fetch(index).During(local.message());
   }
 
@@ -229,7 +230,9 @@ class Repairer {
   Status MendFromOwnFiles(std::size_t index, Version limit) {
     TF_ASSIGN(const Base::Opened opened, Base::Open(shards_[index]->base_files()));
     const Base& base = *opened.base;
-    TF_TRY(MendBase(base, shards_[index]->place()));
+    const Status mended = MendBase(base, shards_[index]->place());
+    peers_lack_block_[index] = mended.code() == Code::kPruned;
+    TF_TRY(mended);
     TF_ASSIGN(const std::optional<Progress> keep,
               WholeFrames(shards_[index]->log(), base.log_position(), limit));
     const Version version = keep ? keep->version : base.version();
@@ -396,6 +399,7 @@ class Repairer {
   const StateRepair& repair_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::array<Status, kShardCount> left_;  // Why each shard keeps some damage, if it does.
+  std::array<bool, kShardCount> peers_lack_block_{};
 
   BlockingMutex write_sets_mutex_;
   Version read_after_;  // Guarded by write_sets_mutex_. Those above it have been tried.
