@@ -7,6 +7,7 @@
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/forwarding_file.h"
 
 namespace tallyfold {
 namespace {
@@ -21,34 +22,19 @@ bool SectorReads(File& file, std::uint64_t byte) {
 
 }  // namespace
 
-class SalvagingDisk::SalvagedFile final : public File {
+class SalvagingDisk::SalvagedFile final : public ForwardingFile {
  public:
   SalvagedFile(const SalvagingDisk& disk, std::unique_ptr<File> below)
-      : disk_(disk), below_(std::move(below)) {}
-
-  File& below() const { return *below_; }
+      : ForwardingFile(std::move(below)), disk_(disk) {}
 
   Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
-    Result<std::size_t> read = below_->Read(offset, buffer);
+    Result<std::size_t> read = below().Read(offset, buffer);
     if (read.status().code() != Code::kIo) return read;
-    return disk_.Salvage(*below_, offset, buffer, read.status());
+    return disk_.Salvage(below(), offset, buffer, read.status());
   }
-
-  const std::string& path() const override { return below_->path(); }
-  FileId id() const override { return below_->id(); }
-  std::size_t sector_bytes() const override { return below_->sector_bytes(); }
-  Status Write(std::uint64_t offset, std::span<const char> bytes) override {
-    return below_->Write(offset, bytes);
-  }
-  Status Sync() override { return below_->Sync(); }
-  Status Truncate(std::uint64_t size_bytes) override { return below_->Truncate(size_bytes); }
-  Result<std::uint64_t> Size() override { return below_->Size(); }
-  Status Allocate(std::uint64_t size_bytes) override { return below_->Allocate(size_bytes); }
-  Result<std::uint64_t> OwnedBytes() override { return below_->OwnedBytes(); }
 
  private:
   const SalvagingDisk& disk_;
-  const std::unique_ptr<File> below_;
 };
 
 Result<std::unique_ptr<File>> SalvagingDisk::Open(const std::string& path, OpenMode mode) {

@@ -3,37 +3,23 @@
 #include <vector>
 
 #include "base/check.h"
+#include "disk/forwarding_file.h"
 
 namespace tallyfold {
 namespace {
 
-class StoppableFile final : public File {
+class StoppableFile final : public ForwardingFile {
  public:
   StoppableFile(const StoppableDisk& disk, std::unique_ptr<File> below)
-      : disk_(disk), below_(std::move(below)) {}
-
-  File& below() const { return *below_; }
+      : ForwardingFile(std::move(below)), disk_(disk) {}
 
   Result<std::size_t> Read(std::uint64_t offset, std::span<char> buffer) override {
     TF_TRY(disk_.Check());
-    return below_->Read(offset, buffer);
+    return below().Read(offset, buffer);
   }
-
-  const std::string& path() const override { return below_->path(); }
-  FileId id() const override { return below_->id(); }
-  std::size_t sector_bytes() const override { return below_->sector_bytes(); }
-  Status Write(std::uint64_t offset, std::span<const char> bytes) override {
-    return below_->Write(offset, bytes);
-  }
-  Status Sync() override { return below_->Sync(); }
-  Status Truncate(std::uint64_t size_bytes) override { return below_->Truncate(size_bytes); }
-  Result<std::uint64_t> Size() override { return below_->Size(); }
-  Status Allocate(std::uint64_t size_bytes) override { return below_->Allocate(size_bytes); }
-  Result<std::uint64_t> OwnedBytes() override { return below_->OwnedBytes(); }
 
  private:
   const StoppableDisk& disk_;
-  const std::unique_ptr<File> below_;
 };
 
 }  // namespace
