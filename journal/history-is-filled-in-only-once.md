@@ -22,7 +22,7 @@ a folder that may be a volume, and deletes history on the word of one check. A c
 
 **Tests.** `backfill_test.cc`: `AnExtensionAppearsAllAtOnceAndCostsNothingThatWasAttached` (every fault at every step),
 `GoesFurtherBackEachTimeThatAPeerDoes`, `KeepsWhatItFetchedFromAKeeperThatIsAway` and `AnArchiveHasTheFormatOfItsDirectory`.
-`test_filling_in.py::test_history_goes_further_back_once_its_only_holder_returns`.
+`test_filling_in.py::test_history_goes_further_back_once_its_only_holder_returns`, and `test_unfinished_archive.py`.
 
 **Cost.** Each archive holds a copy of the state. A node whose unfinished archive waits for a keeper that never returns does not
 fetch the pruning members' shorter history until its operator removes that folder.
