@@ -16,8 +16,7 @@ constexpr std::size_t kMostProofs = 2 * kWindowVersions;
 constexpr std::uint64_t kMemoryPerKeyBytes = 10 << 10;
 // A node that is far behind serves no clients, so it has the memory for this many more. Where
 // memory sets the network's pace, it could otherwise never gain on the others.
-constexpr std::uint64_t kLeastCatchingUpKeys = 16;
-constexpr std::uint64_t kMostCatchingUpKeys = 1'024;
+constexpr std::uint64_t kCatchingUpKeys = 1'024;
 
 }  // namespace
 
@@ -355,14 +354,15 @@ void Committer::FeedPipeline() {
   BlockCost held;
   for (const auto& [version, cost] : costs_) held += cost;
   const bool is_far_behind = Number(certified()) > Number(chain_.base().version) + kWindowVersions;
-  std::uint64_t most_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
-  if (is_far_behind) most_keys += std::clamp(most_keys, kLeastCatchingUpKeys, kMostCatchingUpKeys);
+  const std::uint64_t usual_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
   const std::uint64_t shared_bytes = context_.genesis.block_limit.shared_cost_bytes();
   // Nothing commits, and so no memory is freed, until the first certified version has executed.
   const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;
   while (pushed_ < chain_.tip().version) {
     const BlockPointer& block = chain_.At(Next(pushed_))->block;
     const bool must_go = costs_.empty() || pushed_ < needed;
+    const bool may_gain = is_far_behind && costs_.size() < kWindowVersions;
+    const std::uint64_t most_keys = usual_keys + (may_gain ? kCatchingUpKeys : 0);
     if (!must_go && (held.keys > most_keys || held.memory_bytes > shared_bytes)) return;
     const BlockCost cost = CostOf(block->transactions);
     if (!must_go && cost.memory_bytes > shared_bytes) return;

@@ -106,6 +106,8 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
     } else if (placement.block.version == Version{0}) {
       entry->offer_at = now + context_.timing.retry;
       Requeue(entry);
+      if (!entry->held_since) entry->held_since = now;
+      RefuseIfHeldTooLong(entry, now);
     } else {
       entry->stage = Entry::Stage::kPlaced;
       placed_.emplace(placement.block.version, Placed{entry, placement, term_, entry->offers});
@@ -221,6 +223,7 @@ void Submitter::BeginStream(Term term, NodeId stub) {
   std::vector<EntryPointer> in_doubt;
   for (const auto& [serial, entry] : live_) {
     if (entry->open() && entry->request.safe_to_repeat) {
+      if (entry->stage != Entry::Stage::kUnsent) entry->held_since.reset();
       Requeue(entry);
     } else if (entry->stage == Entry::Stage::kOffered) {
       in_doubt.push_back(entry);
@@ -242,15 +245,9 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     if (MustWait(entry, engine)) {
       if (!entry->open()) continue;
       if (!entry->held_since) entry->held_since = now;
-      if (unsent_.size() == 1 || now < *entry->held_since + LongestHold(context_.timing)) return;
-      ++context_.counters.submissions_overloaded;
-      Finish(entry, Error(Code::kOverloaded,
-                          "this node has yet to reach or search the versions after {}, and others "
-                          "wait behind the block: send it again",
-                          Number(*entry->request.submission.whole_block_after)));
-      continue;
+      if (RefuseIfHeldTooLong(entry, now)) continue;
+      return;
     }
-    entry->held_since.reset();
     unsent_.erase(unsent_.begin());
     entry->stage = Entry::Stage::kOffered;
     ++entry->offers;
@@ -260,6 +257,19 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     offered_bytes_ += entry->bytes;
     SendOffer(first_unplaced_ + offered_.size() - 1);
   }
+}
+
+bool Submitter::RefuseIfHeldTooLong(const EntryPointer& entry, Time now) {
+  if (!entry->is_whole() || unsent_.size() == 1 ||
+      now < *entry->held_since + LongestHold(context_.timing)) {
+    return false;
+  }
+  ++context_.counters.submissions_overloaded;
+  Finish(entry, Error(Code::kOverloaded,
+                      "this node has yet to reach or search the versions after {}, and others "
+                      "wait behind the block: send it again",
+                      Number(*entry->request.submission.whole_block_after)));
+  return true;
 }
 
 bool Submitter::MustWait(const EntryPointer& entry, const Engine& engine) {

@@ -73,7 +73,7 @@ class Submitter {
     bool searched = false;        // For a whole block: its history was searched a moment ago.
     bool has_read = false;        // For a whole block: the clerk has searched history for it.
     Version given_after{};  // For a whole block: its `after` version, before any search raised it.
-    std::optional<Time> held_since;  // For a whole block that is first, and cannot be offered.
+    std::optional<Time> held_since;  // For a whole block that must wait, or was sent back.
     Time queued_at;
     Time offer_at = Time::min();
     BlockPointer block = nullptr;  // If set, it holds the transactions in the request's stead.
@@ -122,6 +122,7 @@ class Submitter {
   bool IsBacklogged(Time now) const;
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
+  bool RefuseIfHeldTooLong(const EntryPointer& entry, Time now);
   bool MustWait(const EntryPointer& entry, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
   void MarkSearch(const Entry& entry);
