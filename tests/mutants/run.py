@@ -13,7 +13,7 @@ import tomllib
 ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "build-mutants" / "source"
 BUILD = ROOT / "build-mutants" / "build"
-COPIED = ["CMakeLists.txt", "bench", "cmake", "examples", "include", "src", "tests"]
+COPIED = ["CMakeLists.txt", "bench", "cmake", "examples", "include", "proto", "src", "tests"]
 
 
 @dataclass(frozen=True)
@@ -106,7 +106,7 @@ def main() -> int:
         return 0
 
     copy_source()
-    settings = ["-DTALLYFOLD_NODE=OFF", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"]
+    settings = ["-DTALLYFOLD_NODE=ON", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"]
     settings.append("-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold")
     must_run(["cmake", "-S", str(COPY), "-B", str(BUILD), "-GNinja", *settings])
     for mutant in {mutant.tests: mutant for mutant in mutants}.values():
