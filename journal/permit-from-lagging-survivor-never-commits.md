@@ -15,4 +15,5 @@ start its holder, or to go back.
 
 **What remains.** The ledger cannot go on from a version that has no certificate of its own, since nodes
 serve, sync and back up only from such versions. Certifying it anew would need a second marker for one
-version.
+version. Going on without doing so is no smaller a change: the blank validators could check what they copy only against the later
+certificate, which the permit would have to void. Neither was tried. The denial loses nothing.

@@ -7,6 +7,7 @@
 #include "disk/memory_disk.h"
 #include "replica/earlier_versions.h"
 #include "replica/permit.h"
+#include "replica/resync_request.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
 #include "support/draft_format.h"
@@ -238,6 +239,7 @@ Status Cluster::RestoreFromBackup(NodeId id) {
   // A node does not start on an unfinished restore, so its operator runs that again.
   if (!restored.ok()) {
     member.disk->ClearFaults();
+    TF_TRY(member.disk->SetQuota({}));
     restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
   }
   if (member.wrong && restored.code() == Code::kMismatch) {
@@ -338,6 +340,8 @@ void Cluster::Replace(NodeId id, Disk* contents) {
   const std::string directory(kDataDirectory);
   TF_CHECK(RemoveAll(*member.base_disk, directory).ok());
   TF_CHECK(contents == nullptr || CopyAll(*contents, directory, *member.base_disk, directory).ok());
+  const auto request = ReadResyncRequest(*member.base_disk, directory);
+  member.came_with_resync = request.ok() && request->has_value();
   member.disk->Restart();
   if (genesis_.IsValidator(id)) oracle_.NoteLoss(id);
 }

@@ -73,6 +73,10 @@ class Cluster {
   std::uint64_t replacements(NodeId member) const {
     return members_.at(Number(member)).replacements;
   }
+  // Whether the image that last replaced it was taken while a resync was still to be done.
+  bool came_with_resync(NodeId member) const {
+    return members_.at(Number(member)).came_with_resync;
+  }
   // Copies a stopped replica's disk for RestoreImage.
   void SaveImage(NodeId member);
 
@@ -107,6 +111,7 @@ class Cluster {
     std::unique_ptr<FaultDisk> disk;
     std::unique_ptr<Disk> image;
     std::atomic<std::uint64_t> replacements = 0;
+    std::atomic<bool> came_with_resync = false;
     std::atomic<bool> wrong = false;
     std::shared_ptr<Replica> replica;  // Guarded by mutex_.
     std::shared_ptr<Orderer> orderer;  // Guarded by mutex_.

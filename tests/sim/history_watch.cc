@@ -7,7 +7,10 @@ namespace tallyfold::sim {
 
 void HistoryWatch::Look(NodeId id) {
   Seen& seen = replicas_[id];
-  if (seen.disk != cluster_.replacements(id)) seen = {cluster_.replacements(id)};
+  if (seen.disk != cluster_.replacements(id)) {
+    seen = {.disk = cluster_.replacements(id),
+            .discards_due = cluster_.came_with_resync(id) ? 1U : 0U};
+  }
   const std::shared_ptr<Replica> replica = cluster_.replica(id);
   if (replica == nullptr || replica->engine() == nullptr) return;
   const EngineStatistics now = replica->engine()->statistics();
