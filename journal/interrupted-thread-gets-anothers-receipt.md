@@ -16,5 +16,5 @@ The note alone was rejected as a fix: an interrupt can come before the first lin
 **Test.** `test_no_interrupt_gives_a_thread_the_receipt_of_anothers_doubt` and
 `test_an_interrupted_payment_is_not_given_the_receipt_of_the_one_before` in `tests/e2e/test_python_doubts.py`.
 
-**Cost.** A program that called `Client.settle()` from another thread gets `BlockedError`, and must call `settle()`
-on the error.
+**Cost.** A program that called `Client.settle()` from another thread got `BlockedError`, which
+[was wrong too](settle-from-a-pool-says-nothing-was-sent.md).

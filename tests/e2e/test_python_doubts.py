@@ -89,12 +89,12 @@ def test_a_thread_is_never_given_another_threads_receipt(relay):
         refused = other.submit(client.submit, [pay("carol")]).exception()
         assert isinstance(refused, TallyfoldError) and not isinstance(refused, UnsettledError)
         assert isinstance(other.submit(client.send, [pay("carol")]).result(), DidNotRun)
-        assert type(other.submit(client.settle).exception()) is type(refused)
+        assert type(other.submit(client.settle).exception()) is UnsettledError
+        with pytest.raises(UnsettledError):
+            client.settle()
 
         # Any thread may finish it through the error, and takes nothing from the owner.
-        with pytest.raises(BlockedError) as blocked:
-            client.settle()
-        (receipt,) = settled(blocked.value.settle)
+        (receipt,) = settled(refused.settle)
         assert receipt.ok
         assert other.submit(client.settle).result() == []
         assert owner.submit(client.settle).result() == [receipt]
@@ -132,7 +132,7 @@ def interrupted_everywhere(client, operations):
                 answer = client.settle()
             finally:
                 sys.setprofile(None)
-        except BlockedError as error:
+        except (BlockedError, UnsettledError) as error:
             answer = error
         yield answer
         if next(places) <= place:
@@ -165,7 +165,20 @@ def test_no_interrupt_gives_a_thread_the_receipt_of_anothers_doubt(relay):
     with ThreadPoolExecutor(1) as other:
         in_doubt(relay, on(other, client.send), "bob")
         for answer in interrupted_everywhere(client, [pay("carol")]):
-            assert answer == [] or isinstance(answer, BlockedError)
+            assert answer == [] or isinstance(answer, BlockedError | UnsettledError)
+
+
+def test_a_task_that_moves_between_threads_settles_each_of_its_own_doubts(relay):
+    client = relay.client(timeout_seconds=3)
+    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as two, ThreadPoolExecutor(1) as three:
+        first = in_doubt(relay, on(one, client.send), "bob")
+        assert settled(on(two, client.settle)) == first.settle()
+        second = in_doubt(relay, on(two, client.send), "carol")
+        # That could be the first one's owner, asking late.
+        assert type(one.submit(client.settle).exception()) is UnsettledError
+        assert settled(on(three, client.settle)) == second.settle() != first.settle()
+        assert on(one, client.settle)() == first.settle()
+    assert (relay.cluster.balance("bob"), relay.cluster.balance("carol")) == (10, 10)
 
 
 @pytest.mark.parametrize("finished", [False, True])

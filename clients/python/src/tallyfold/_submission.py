@@ -46,6 +46,10 @@ class Submission:
     ending: Ran | DidNotRun | None = None
     # It is a replay that has not had its turn. An earlier process may have sent it all the same.
     put_off: bool = False
+    # Another call was refused while it was open, and that caller may ask to settle too.
+    has_rivals: bool = False
+    # Another thread has asked to settle it, so its own may by now be working for someone else.
+    adopted: bool = False
     # Whether a call has returned that ending.
     told: bool = False
 

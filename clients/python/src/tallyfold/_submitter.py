@@ -2,7 +2,8 @@
 
 - Only the caller whose submission is in doubt hears of a doubt. Any other is refused as blocked.
 - A submission keeps its ending, so whoever finishes it takes nothing from its owner.
-- No thread is given another's receipts, unless it asks the error or ending that stands for them.
+- No thread is given another's receipts, unless it asks the error or ending that stands for them, or
+  no other call can be meant, as when one task moves between a pool's threads.
 - A thread owns its submission until a call returns the ending to it. That is noted last, with no
   call after it, because Python raises KeyboardInterrupt only at calls and in loops.
 """
@@ -90,6 +91,8 @@ class Submitter:
         try:
             submission, ending = self._turns.take(deadline, begin)
         except errors.TallyfoldError as error:
+            if (in_the_way := self._open) is not None:
+                in_the_way.has_rivals = True
             submission, ending = None, self._refuse(batch, first_sequence, error)
         return self._tell(submission, ending, present)
 
@@ -108,17 +111,28 @@ class Submitter:
         return self._in_doubt(submission, cause)
 
     def settle(self) -> list[Receipt]:
-        """Finishes this thread's submission, and never another's: an interrupt may come just
-        before `submit` begins, so any thread could take the receipts for its own payment's."""
-        if self._caller.unsent:
-            earlier = self._caller.move_on()
-        elif (own := self._caller.put_off or self._caller.own) is not None:
+        """Finishes this thread's submission, or else the only one that the caller can mean."""
+        caller = self._caller
+        if caller.unsent:
+            earlier = caller.move_on()
+            ending = Ran([]) if earlier is None else DidNotRun(self._blocked(earlier))
+            return self._tell(None, ending, receipts_of)
+        own = caller.put_off or caller.own
+        if own is not None and not own.adopted:
             return self._settle(own)
-        else:
+        try:
             # Only between turns does an open submission mean a doubt.
-            earlier = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
-        ending = Ran([]) if earlier is None else DidNotRun(self._blocked(earlier))
-        return self._tell(None, ending, receipts_of)
+            doubt = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
+        except errors.TallyfoldError as error:
+            return receipts_of(InDoubt(error, self.settle))
+        if doubt is None or doubt is own:
+            return [] if own is None else self._settle(own)
+        # An interrupt may strike the main thread just before `submit` begins, and leave no trace.
+        if own or doubt.has_rivals or threading.current_thread() is threading.main_thread():
+            message = "another thread's submission is in doubt: call settle() on its error"
+            raise errors.UnsettledError(message, self.settle)
+        doubt.adopted = True
+        return self._settle(doubt)
 
     def _settle(self, submission: Submission) -> list[Receipt]:
         deadline = self._nodes.new_deadline()
