@@ -27,7 +27,7 @@ constexpr std::size_t kMostRecordChanges = 32;
 // The work stops between lots of this many, if the caller has left.
 constexpr std::size_t kLotChanges = 128;
 // Each change costs as much as a proof. So a page that has one lot ends once it has taken this
-// long.
+// long, or a third of its caller's time, which leaves room for the lot under way.
 constexpr Duration kLongPage = std::chrono::seconds(2);
 
 // The last write to the key in a version, if there is one.
@@ -86,7 +86,7 @@ class StatementPage {
       const auto read = [&] { return ReadLot(*source, count, floor); };
       TF_TRY(claim_.Look(large ? count : 1, read));
       out_of_time_ = std::cmp_greater_equal(reply_.changes_size(), kLotChanges) &&
-                     Budget::Clock::now() >= began_ + kLongPage;
+                     Budget::Clock::now() >= end_at_;
     }
     return {};
   }
@@ -147,7 +147,8 @@ class StatementPage {
   v1::GetStatementReply& reply_;
   Version first_{};  // The page holds every change from this version up.
   std::size_t bytes_ = 0;
-  const Budget::Clock::time_point began_ = Budget::Clock::now();
+  const Budget::Clock::time_point end_at_ =
+      Budget::Clock::now() + std::min(kLongPage, TimeLeft(claim_.call()) / 3);
   bool out_of_time_ = false;
 };
 

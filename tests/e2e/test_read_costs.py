@@ -1,13 +1,16 @@
 """How many disk reads old history costs, and that they stop when the caller leaves."""
 
+import contextlib
 import random
 import re
 import time
 
+import grpc
 import pytest
 from harness import transfer, wait_for
 from tallyfold import Client
-from test_readers import Connection
+from tallyfold.v1 import ledger_pb2 as pb
+from test_readers import SERVICE, Connection
 
 ACCOUNTS = 20_000
 VERSIONS = 600
@@ -75,3 +78,16 @@ def test_old_history_is_cheap_and_its_reads_stop_with_their_caller(node):
     node.cluster.fault("v0", "clear")
     wait_for(lambda: reads_of(node, lambda: time.sleep(0.5)) == 0, "the reads to stop")
     assert disk_reads(node) - before < 3 * tenth
+
+
+def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
+    request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
+    send = node.channel.unary_unary(SERVICE + "GetStatement")
+    node.cluster.fault("v0", "slow delay=1ms op=read")
+
+    def page():
+        with contextlib.suppress(grpc.RpcError):
+            return pb.GetStatementReply.FromString(send(request, timeout=1.9))
+
+    changes = wait_for(page, "a page in time").changes
+    assert [change.version for change in changes[:128]] == list(range(VERSIONS, VERSIONS - 128, -1))
