@@ -33,8 +33,9 @@ struct Backups {
 struct BackupSummary {
   std::string name;
   bool finished = false;
-  Version version{};             // Its newest.
-  std::optional<Header> header;  // That version's, unless the manifest is lost.
+  // Its newest, which is below the one in its name if its source pruned the rest.
+  Version version{};
+  std::optional<Header> header;  // That version's, unless it is such a one or its manifest is lost.
   // With the backups before it, it restores every version from this one to its newest. Empty if its
   // newest cannot be restored.
   std::optional<Version> oldest;

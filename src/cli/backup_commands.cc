@@ -12,12 +12,14 @@
 #include "cli/client/export_call.h"
 #include "cli/client/target.h"
 #include "cli/cluster/outlook.h"
+#include "cli/cluster/reach.h"
 #include "cli/config/member_setup.h"
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
 #include "replica/certificate.h"
 #include "replica/earlier_versions.h"
+#include "replica/fence.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
 #include "rpc/messages.h"
@@ -115,7 +117,8 @@ Json ToJson(const BackupSummary& backup) {
 }
 
 std::string Describe(const BackupSummary& backup) {
-  const std::string_view kind = backup.snapshot ? "snapshot" : backup.header ? "incremental" : "";
+  const bool kind_is_known = backup.header || (backup.finished && backup.damage.ok());
+  const std::string_view kind = backup.snapshot ? "snapshot" : kind_is_known ? "incremental" : "";
   std::string line =
       fmt::format("{:<29}  {:<11}  {:>10}  ", backup.name, kind, FormatSize(backup.bytes));
   if (!backup.finished) return line + "unfinished: run `backup create` again";
@@ -141,6 +144,10 @@ class BackupCommand {
                    "give --cluster or --config for a running node, or --data for a stopped one");
     }
     TF_TRY(Prepare());
+    context_.gave_up = [this](const Committed& later, const Committed& earlier) {
+      if (!fence_) fence_ = FenceOfSource();
+      return fence_->Voids(earlier) && !fence_->Voids(later);
+    };
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
@@ -155,7 +162,8 @@ class BackupCommand {
                    arguments_.data);
     }
     TF_TRY(lock.status());
-    TF_ASSIGN(const auto engine, Engine::OpenReadOnly(OptionsForData(), *disk_, *runtime_));
+    const EngineOptions data = ForThisProcess({.directory = arguments_.data});
+    TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
     context_.sync.pool.patience = Duration::zero();
     return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine)), options);
   }
@@ -250,6 +258,19 @@ class BackupCommand {
     return {};
   }
 
+  // What the nodes that are backed up know to have been given up (A11).
+  Fence FenceOfSource() const {
+    if (!target_) {
+      const Result<replica::FenceRecord> record = replica::ReadFence(*disk_, arguments_.data);
+      return record.ok() ? record->agreed : Fence();
+    }
+    Fence fence;
+    for (const Sighting& sighting : SurveyNetwork(*target_)) {
+      fence = std::max(fence, FindFences(*genesis_, sighting, std::nullopt).agreed);
+    }
+    return fence;
+  }
+
   // Rule H1. The node is stopped, so no peer can be relying on what it holds.
   Status CheckPeersKeep(const std::string& directory, const Unsaved& unsaved) const {
     if (unsaved.kind == Unsaved::Kind::kOtherHistory) {
@@ -307,32 +328,30 @@ class BackupCommand {
     return {};
   }
 
-  EngineOptions OptionsForData() const {
-    return {.directory = arguments_.data,
-            .memory_bytes = usable_bytes_ / 4 * 3,
-            .threads = DefaultThreads(arguments_.memory_bytes),
-            .scrub_bytes_per_second = 0,
-            .open_state = program_.open_state};
+  // Changes only how this process runs an engine, and nothing about what it leaves on disk.
+  EngineOptions ForThisProcess(EngineOptions options) const {
+    options.memory_bytes = usable_bytes_ / 4 * 3;
+    options.threads = DefaultThreads(arguments_.memory_bytes);
+    options.scrub_bytes_per_second = 0;
+    options.open_state = program_.open_state;
+    return options;
   }
 
   Result<EngineOptions> Destination() const {
-    EngineOptions options = OptionsForData();
+    EngineOptions options{.directory = arguments_.data};
     if (options.directory.empty()) {
       if (!target_ || !target_->config) {
         return Error(Code::kInvalid,
                      "say where to restore: --data, --config, or --cluster with --node");
       }
       TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
-      TF_ASSIGN(const EngineOptions configured, EngineOptionsOf(config));
-      options.directory = configured.directory;
-      options.create_directory = configured.create_directory;
-      options.store_directories = configured.store_directories;
+      TF_ASSIGN(options, EngineOptionsOf(config));
     }
     if (genesis_) {
       options.ledger = genesis_->LedgerHash();
       options.validators = genesis_->ValidatorsHash();
     }
-    return options;
+    return ForThisProcess(std::move(options));
   }
 
   void Print(const std::vector<BackupSummary>& backups) {
@@ -353,6 +372,7 @@ class BackupCommand {
   std::optional<Target> target_;
   std::optional<Genesis> genesis_;
   std::optional<Verifier> verifier_;
+  std::optional<Fence> fence_;
   BackupContext context_;
   bool bar_shown_ = false;
   Time logged_ = runtime_->Now();

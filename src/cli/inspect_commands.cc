@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
+#include "engine/opening_proof.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -79,6 +80,12 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
     return Error(Code::kCorrupt,
                  "one copy of the overall marker is torn or damaged. The rest is whole, and the "
                  "next start mends it");
+  }
+  if (verified.floor > Version{0} && OpeningProofIsDamaged(*NewRealDisk(), options.directory)) {
+    return Error(Code::kCorrupt,
+                 "the file {} is damaged. The rest is whole, and the next start fetches it from a "
+                 "peer. If none has it, delete it: only backups use it, to prove the opening state",
+                 kOpeningProofName);
   }
   if (!verified.committed) {
     TF_ASSIGN(const auto identity, ReadIdentity(options.directory, *NewRealDisk()));

@@ -67,6 +67,11 @@ Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Head
   return proof;
 }
 
+bool OpeningProofIsDamaged(Disk& disk, const std::string& directory) {
+  const Result<std::string> bytes = ReadCheckedFile(disk, JoinPath(directory, kOpeningProofName));
+  return bytes.status().code() == Code::kCorrupt;
+}
+
 Status KeepOpeningProof(const Site& site, const OpeningProof& proof) {
   const std::size_t levels = std::min(LevelsOf(proof.anchor.accumulator_size), proof.path.size());
   std::string bytes;

@@ -8,6 +8,7 @@
 // in a small file. What is read from it is checked against a committed root, so a file that is
 // stale, damaged or missing costs only the proof.
 
+#include <string>
 #include <string_view>
 
 #include "engine/gate.h"
@@ -19,6 +20,9 @@ inline constexpr std::string_view kOpeningProofName = "opening-proof";
 
 // `anchor` is a version that the view holds. kPruned if neither the stores nor the file can tell.
 Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Header& anchor);
+
+// Whether the data directory has the file, and it fails its checksum.
+bool OpeningProofIsDamaged(Disk& disk, const std::string& directory);
 
 // Durable on return. It serves every floor whose accumulator has no more levels than the anchor's.
 Status KeepOpeningProof(const Site& site, const OpeningProof& proof);

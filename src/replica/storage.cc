@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "engine/folders.h"
+#include "engine/opening_proof.h"
 #include "replica/given_up.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
@@ -57,6 +58,14 @@ Result<std::unique_ptr<Pin>> MakeRoomToReplay(Engine& engine, SyncSession& sessi
   // Trouble in the main stores is for their own commits to report, and must not cost the archive.
   std::ignore = engine.MakeRoom(bytes);
   return loan;
+}
+
+Status FetchOpeningAgain(Engine& engine, SyncSession& session) {
+  const std::optional<Committed> held = engine.committed();
+  const auto opening = held ? FetchOpening(session, held->header) : std::nullopt;
+  if (opening) return engine.KeepOpening(*opening);
+  return Error(session.pool().cancelled() ? Code::kCancelled : Code::kUnavailable,
+               "the file {} is damaged, and no peer has given that proof", kOpeningProofName);
 }
 
 bool IsDamaged(const Engine& engine) {
@@ -211,7 +220,11 @@ void Storage::Settle(std::vector<NodeId> peers) {
   if (finished) finished->ReleaseLease();
   // One that was begun before the node had a window would never be finished, nor pruned.
   if (options_.retained_versions) std::ignore = AbandonBackfill(context_.disk, options_);
-  if (backfilling || options_.retained_versions || engine()->floor() <= Version{0}) return;
+  if (backfilling || engine()->floor() <= Version{0}) return;
+  // All that a node with a window keeps from below its floor is the proof of version 0.
+  if (options_.retained_versions && !OpeningProofIsDamaged(context_.disk, options_.directory)) {
+    return;
+  }
 
   StopBackfill();
   lock.lock();
@@ -267,7 +280,8 @@ void Storage::RunBackfill() {
     const std::vector<NodeId> peers = backfill_peers_;
     lock.unlock();
     const Status status = TryBackfill(peers);
-    const bool falls_short = status.ok() && engine()->floor() > Version{0};
+    const bool falls_short =
+        status.ok() && !options_.retained_versions && engine()->floor() > Version{0};
     const std::string obstacle(falls_short ? kNoSource : status.message());
     const bool cancelled = status.code() == Code::kCancelled;
     if (!status.ok() && !cancelled && obstacle != backfill_obstacle()) {
@@ -285,6 +299,12 @@ void Storage::RunBackfill() {
 
 Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
+  Status mended;
+  if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
+    mended = FetchOpeningAgain(*engine(), *session);
+  }
+  if (options_.retained_versions) return mended;
+
   bool fetched = false;
   const auto make_room = [&](std::span<const HistoryVersion> versions) {
     fetched = true;

@@ -62,22 +62,106 @@ TEST(BackupHistory, SinceFillsAGapOrFails) {
   });
 }
 
+// Gives blocks one at a time, and none after version 4.
+Result<std::string> DiesAfterFour(wire::Request request, const Forward& forward) {
+  if (auto* const history = std::get_if<HistoryRequest>(&request)) {
+    if (history->after >= Version{4}) return Error(Code::kUnavailable, "gone");
+    history->limit_bytes = 1;
+  }
+  return forward(request);
+}
+
+TEST(BackupHistory, AnotherOpeningStateIsRefusedAcrossAGap) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger rehearsal(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger ledger(runtime, {.accounts = 41, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, rehearsal));
+    const auto before = Contents(node.disk(), kBackups);
+    EXPECT_TRUE(
+        HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{6}), {}), Code::kMismatch));
+    EXPECT_EQ(Contents(node.disk(), kBackups), before);
+
+    // Earlier releases made such directories.
+    TestNode other(runtime, 2);
+    ASSERT_OK(Create(other, ledger));
+    ASSERT_OK(CopyAll(other.disk(), kBackups, node.disk(), kBackups));
+    EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kMismatch));
+  });
+}
+
+TEST(BackupHistory, NoGapIsLeftWhileASourceThatMayHoldItIsAway) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    const BackupContext context = ContextOf(node);
+    const auto create = [&](Duration away) {
+      const Time back = runtime.Now() + away;
+      const Interceptor restarts = [&](const wire::Request& request,
+                                       const Forward& forward) -> Result<std::string> {
+        if (runtime.Now() < back) return Error(Code::kUnavailable, "away");
+        return forward(request);
+      };
+      Sources sources = PrunedTo(ledger, Version{6});
+      sources.push_back(std::move(ledger.Peers(1, restarts).front()));
+      return CreateBackup(context, std::move(sources), {}).status();
+    };
+    EXPECT_TRUE(HasCode(create(10 * context.sync.pool.patience), Code::kUnavailable));
+    EXPECT_OK(create(context.sync.pool.patience / 2));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+  });
+}
+
+TEST(BackupHistory, OneThatWasCutShortCountsAsFarAsItGoes) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(4);
+    ASSERT_FALSE(CreateBackup(ContextOf(node), ledger.Peers(1, DiesAfterFour), {}).ok());
+    ledger.Grow(4);
+    ASSERT_FALSE(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}).ok());
+    const Result<std::vector<BackupSummary>> listed = ListBackups(ContextOf(node));
+    ASSERT_OK(listed);
+    ASSERT_EQ(listed->size(), 3);
+    EXPECT_EQ((*listed)[1].oldest, Version{2});
+    EXPECT_EQ((*listed)[1].version, Version{4});
+
+    // As if the run that cut it short had ended there.
+    ASSERT_OK(RemoveAll(node.disk(), JoinPath(kBackups, listed->back().name)));
+    EXPECT_OK(VerifyBackups(ContextOf(node)));
+    node.Close();
+    const Result<Restored> restored =
+        RestoreBackup(ContextOf(node), RestoreOptionsOf(node, {}, /*overwrite=*/true));
+    ASSERT_OK(restored);
+    EXPECT_EQ(restored->header, ledger.model().header(Version{4}));
+    EXPECT_EQ(restored->reached, Version{6});
+  });
+}
+
+TEST(BackupHistory, AnInterruptedFirstBackupKeepsWhatItsSourceThenPrunes) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 6});
+    TestNode node(runtime, 1);
+    const CreateOptions since{.since = Version{1}};
+    ASSERT_FALSE(CreateBackup(ContextOf(node), ledger.Peers(1, DiesAfterFour), since).ok());
+    ledger.Grow(4);
+    EXPECT_TRUE(
+        HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}), Code::kPruned));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+  });
+}
+
 TEST(BackupHistory, BlocksThatWereCopiedBeforeTheSourcePrunedThemAreKept) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
     TestNode node(runtime, 1);
     ASSERT_OK(Create(node, ledger));
     ledger.Grow(4);
-    const Interceptor dies = [](wire::Request request,
-                                const Forward& forward) -> Result<std::string> {
-      if (auto* const history = std::get_if<HistoryRequest>(&request)) {
-        if (history->after >= Version{4}) return Error(Code::kUnavailable, "gone");
-        history->limit_bytes = 1;
-      }
-      return forward(request);
-    };
-    ASSERT_TRUE(
-        HasCode(CreateBackup(ContextOf(node), ledger.Peers(1, dies), {}), Code::kUnavailable));
+    ASSERT_TRUE(HasCode(CreateBackup(ContextOf(node), ledger.Peers(1, DiesAfterFour), {}),
+                        Code::kUnavailable));
 
     ledger.Grow(4);
     const Status next = CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}).status();

@@ -37,6 +37,8 @@ struct BackupContext {
       confirm_earlier;
   // If set, tells a version's own certificate from one that tells of a later version.
   std::function<bool(const Committed&)> has_own_certificate;
+  // If set, whether the ledger of the first is known to have gone back on the second.
+  std::function<bool(const Committed& later, const Committed& earlier)> gave_up;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -110,24 +111,23 @@ std::vector<VersionRange> RestorableRanges(std::span<const Folder> folders) {
 
 std::vector<BackupSummary> Summarize(std::span<const Folder> folders) {
   const std::vector<VersionRange> ranges = RestorableRanges(folders);
-  auto range = ranges.begin();
-  bool first_in_range = true;
+  std::set<Version> ranges_met;
   std::vector<BackupSummary> summaries;
   for (const Folder& folder : folders) {
     BackupSummary& summary = summaries.emplace_back(
         BackupSummary{.name = folder.name(),
                       .finished = folder.finished,
-                      .version = folder.version,
+                      .version = folder.newest_saved(),
                       .proves_genesis = folder.proves_genesis(),
                       .damage = DamageOfLast(folders.first(summaries.size() + 1))});
     if (const std::optional<Manifest>& manifest = folder.manifest) {
-      summary.header = manifest->newest.header;
+      if (summary.version == folder.version) summary.header = manifest->newest.header;
       if (manifest->snapshot) summary.snapshot = manifest->snapshot->header.version;
     }
-    for (; range != ranges.end() && range->last < folder.version; ++range) first_in_range = true;
-    if (!folder.finished || range == ranges.end() || range->first > folder.version) continue;
+    const auto range = std::ranges::lower_bound(ranges, summary.version, {}, &VersionRange::last);
+    if (!folder.finished || range == ranges.end() || range->first > summary.version) continue;
     summary.oldest = range->first;
-    if (std::exchange(first_in_range, false) && range != ranges.begin()) {
+    if (ranges_met.insert(range->first).second && range != ranges.begin()) {
       summary.gap = Error(Code::kPruned, "no backup restores versions {} to {}",
                           Number(Next(std::prev(range)->last)), Number(Previous(range->first)));
     }

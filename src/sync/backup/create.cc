@@ -32,6 +32,7 @@ namespace {
 // A run that needs more has a disk that loses writes, or a source that prunes as fast as it
 // commits.
 constexpr int kMostAttempts = 5;
+constexpr Duration kAskAgainAfter = std::chrono::milliseconds(250);
 
 // The version that the next backup follows.
 struct Base {
@@ -153,7 +154,7 @@ class Writer {
     for (int attempts = 0;; ++attempts) {
       const std::optional<Version> missing = LowestMissing(since);
       if (!missing) return {};
-      TF_ASSIGN(const Version floor, LowestFloor(Version{0}));
+      TF_ASSIGN(const Version floor, LowestFloor(*missing, *missing));
       if (floor > *missing) {
         return Error(Code::kPruned,
                      "no backup in {} restores version {}, and the source holds only versions from "
@@ -255,7 +256,7 @@ class Writer {
 
   // Succeeds if the source has the header in its history.
   Status Continues(const Header& header) {
-    TF_ASSIGN(const Version floor, LowestFloor(header.version));
+    TF_ASSIGN(const Version floor, LowestFloor(header.version, header.version));
     if (floor > header.version) {
       return Error(Code::kPruned, "the source has pruned version {}", Number(header.version));
     }
@@ -268,23 +269,37 @@ class Writer {
     return LeaseSnapshot(*session_, leased, newest_.header);
   }
 
-  // The oldest version that any source holds. It asks no further once one holds `wanted`.
-  Result<Version> LowestFloor(Version wanted) {
+  // The oldest version that any source holds. It asks no further once one holds `wanted`. The
+  // answer is above `needed` only if every source has said so, since a silent one may hold it.
+  Result<Version> LowestFloor(Version wanted, Version needed) {
     const auto lowest = [](const std::vector<Offer>& offers) {
       return std::ranges::min(offers, {}, &Offer::floor).floor;
     };
-    const SourcePool::Survey survey = session_->pool().AskForOffers(
-        [](const Offer&) { return Status(); },
-        [&](const auto& offers) { return !offers.empty() && lowest(offers) <= wanted; });
-    if (survey.offers.empty()) return survey.error;
-    return lowest(survey.offers);
+    const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
+    while (true) {
+      const SourcePool::Survey survey = session_->pool().AskForOffers(
+          [](const Offer&) { return Status(); },
+          [&](const auto& offers) { return !offers.empty() && lowest(offers) <= wanted; });
+      if (survey.offers.empty()) return survey.error;
+      const Version floor = lowest(survey.offers);
+      if (floor <= needed || survey.silent == 0) return floor;
+      if (context_.runtime->Now() >= deadline) {
+        return Error(Code::kUnavailable,
+                     "version {} may be pruned: only a node that does not answer could still hold "
+                     "it ({}). Bring that back, or go on without it by naming another with --node",
+                     Number(needed), survey.error.message());
+      }
+      context_.runtime->Sleep(kAskAgainAfter);
+    }
   }
 
   Result<Manifest> Plan(const std::optional<Base>& base) {
     Manifest plan{.newest = newest_,
                   .piece_bytes = session_->piece_bytes(),
                   .with_records = !context_.execute};
-    TF_ASSIGN(const Version floor, LowestFloor(Version{0}));
+    // A snapshot of the version after the base leaves no gap.
+    TF_ASSIGN(const Version floor,
+              LowestFloor(Version{0}, base ? Next(base->version) : Version{UINT64_MAX}));
     std::optional<Version> snapshot;
     if (!base) {
       snapshot = plan.after = options_.since.value_or(version());
@@ -319,7 +334,18 @@ class Writer {
       }
     }
     TF_TRY(CheckGenesisOf(context_, plan).During("the source"));
+    if (base && plan.after > base->version) TF_TRY(CheckAcrossGap(plan));
     return plan;
+  }
+
+  // No header links the plan to the backups before it.
+  Status CheckAcrossGap(const Manifest& plan) const {
+    for (const Folder& folder : folders_) {
+      if (!folder.manifest) continue;
+      TF_TRY(CheckGenesisOf(context_, *folder.manifest).During(folder.path));
+      TF_TRY(CheckMayPrecede(context_, folder, plan, "the source"));
+    }
+    return {};
   }
 
   Status AddBackup(const std::optional<Base>& base) {
@@ -335,13 +361,16 @@ class Writer {
     return Finish(/*is_resumed=*/false);
   }
 
-  // Copies what the last folder lacks. History goes first, because it is what a source with a
-  // retention window loses first.
+  // Copies what the last folder lacks, the oldest part first. That is what a source with a
+  // retention window loses first, and blocks restore nothing without the snapshot that they follow.
   Status Finish(bool is_resumed) {
     Folder& folder = folders_.back();
     const Version after = folder.manifest->after;
+    const std::optional<SnapshotHead>& snapshot = folder.manifest->snapshot;
+    const bool snapshot_leads = snapshot && snapshot->header.version == after;
+    if (snapshot_leads && !folder.snapshot_usable) TF_TRY(CopySnapshot(folder));
     TF_TRY(CopyHistory(folder));
-    if (folder.manifest->snapshot) TF_TRY(CopySnapshot(folder));
+    if (snapshot && !snapshot_leads) TF_TRY(CopySnapshot(folder));
     // A run that resumes may cut its files differently from the one that was interrupted.
     TF_TRY(RemoveHalfWritten(disk_, folder));
 

@@ -147,6 +147,12 @@ std::string HistoryFile::name() const {
                      Number(last), kVersionDigits);
 }
 
+Version Folder::newest_saved() const {
+  if (!manifest || !manifest->cut_at) return version;
+  return std::max(*manifest->cut_at,
+                  manifest->snapshot ? manifest->snapshot->header.version : Version{0});
+}
+
 std::string Folder::name() const { return FolderName(version, number); }
 
 std::string Folder::PathOf(std::string_view file) const { return JoinPath(path, file); }

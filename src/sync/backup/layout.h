@@ -68,6 +68,8 @@ struct Folder {
   Version history_end{};  // The blocks are usable from the manifest's `after` up to this version.
 
   bool proves_genesis() const { return finished && manifest && manifest->first_header(); }
+  // The newest version that it held when it was finished: `version`, unless it was cut short.
+  Version newest_saved() const;
   std::string name() const;
   std::string PathOf(std::string_view file) const;
   // The names of the snapshot's files, if it has one.

@@ -34,6 +34,10 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
 Status CheckManifest(const BackupContext& context, Folder& folder);
 // Asks the context about the version 0 that the manifest shows, if it shows one.
 Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest);
+// kMismatch if the two manifests alone show that `later`, which `name` names, does not come from
+// the history of the folder. It is all that can be compared where no block links them.
+Status CheckMayPrecede(const BackupContext& context, const Folder& folder, const Manifest& later,
+                       std::string_view name);
 // Whether the backup's newest version has a certificate that tells of no later one.
 bool HasOwnCertificate(const BackupContext& context, const Manifest& manifest);
 

@@ -23,6 +23,7 @@ Status CheckCanGoOnFrom(const BackupContext& context, std::span<const Folder> fo
   std::optional<Version> above;
   for (const Folder& folder : folders) {
     if (!folder.manifest || !HasOwnCertificate(context, *folder.manifest)) continue;
+    if (folder.version != version && folder.newest_saved() != folder.version) continue;
     if (folder.version <= version) below = folder.version;
     if (folder.version > version && !above) above = folder.version;
   }
@@ -70,13 +71,15 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
 
   // The newest backup counts even if it is damaged, so that damage never lowers the version.
   const backup::Folder& newest = folders.back();
-  const Version version = options.version.value_or(newest.version);
+  const Version saved =
+      std::ranges::max(folders | std::views::transform(&backup::Folder::newest_saved));
+  const Version version = options.version.value_or(saved);
   TF_TRY(backup::FindRoute(folders, version).status());
   Restored restored{.proves_genesis =
                         std::ranges::any_of(folders, &backup::Folder::proves_genesis)};
   if (options.go_back) {
     TF_TRY(backup::CheckCanGoOnFrom(context, folders, version));
-    TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, newest.version)));
+    TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, saved)));
   } else if (newest.version > version) {
     restored.later = backup::NewestAbove(folders, version);
     restored.reached = newest.version;

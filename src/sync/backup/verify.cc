@@ -24,6 +24,7 @@ Status CheckFollows(const BackupContext& context, const Folder& folder, const Fo
   if (!previous.manifest) return {};
   const Manifest& manifest = *folder.manifest;
   const Header& seam = previous.manifest->newest.header;
+  TF_TRY(CheckMayPrecede(context, previous, manifest, folder.name()));
   bool follows = true;
   if (manifest.after <= seam.version && seam.version <= folder.history_end) {
     TF_ASSIGN(const Header header, BackedUpHeader(context, folder, seam.version));

@@ -1,0 +1,128 @@
+"""Backups and restores of nodes that have a retention window."""
+
+import itertools
+import shutil
+
+import pytest
+from harness import MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+
+CORRUPT = 10
+NAMES = map(str, itertools.count())
+
+
+def commit(cluster):
+    return int(cluster.submit([[open_account(next(NAMES), 1)]])[0]["version"])
+
+
+def prune_past(cluster, version, node):
+    def has_pruned():
+        commit(cluster)
+        asked = ("--node", node, "--version", version, "account", "x")
+        return "pruned" in cluster.run("get", *asked, code=None).stderr
+
+    wait_for(has_pruned, f"version {version} to be pruned")
+
+
+def test_a_restored_node_has_its_configured_segment_size(make_cluster, tmp_path):
+    cluster = make_cluster("--retain", 20, "--segment-size", "64KiB", validators=1)
+    commit(cluster)
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    cluster.down()
+
+    def segment_sizes():
+        logs = (cluster.directory / "v0/data/events").glob("*.log")
+        return {log.stem.rpartition("-")[2] for log in logs}
+
+    configured = segment_sizes()
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "v0", "--yes")
+    assert configured and segment_sizes() == configured
+
+
+def go_back(cluster, backups, version):
+    cluster.down()
+    going_back = ("--version", version, "--go-back", "--yes", "--last-copy")
+    cluster.run("restore", "--from", backups, "--node", "v0", *going_back)
+    cluster.manage("permit")
+    cluster.up()
+    for _ in range(3):
+        commit(cluster)
+
+
+@pytest.fixture
+def gone_back(make_cluster, tmp_path):
+    """A ledger, its two backups, and the version of the second, which it has given up."""
+    cluster, backups = make_cluster("--retain", 4, validators=1), tmp_path / "backups"
+    kept = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    given_up = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    go_back(cluster, backups, kept)
+    return cluster, backups, given_up
+
+
+def test_a_history_that_was_given_up_is_not_joined_across_a_gap(gone_back):
+    cluster, backups, given_up = gone_back
+    prune_past(cluster, given_up + 1, "v0")
+
+    cluster.run("backup", "create", "--to", backups, code=MISMATCH)
+    cluster.down()
+    data = cluster.directory / "v0/data"
+    tallyfold("backup", "create", "--data", data, "--to", backups, code=MISMATCH)
+
+    # What was kept is the same history, with a gap.
+    shutil.rmtree(max(backups.glob("backup-*")))
+    created = tallyfold("backup", "create", "--data", data, "--to", backups, code=None)
+    assert "are not backed up" in created.stderr
+
+
+def test_a_damaged_proof_of_version_0_is_found_and_fetched_again(make_cluster):
+    cluster = make_cluster("--retain", 4, validators=1, followers=1)
+    commit(cluster)
+    cluster.converge()
+    prune_past(cluster, 0, "f0")
+    cluster.converge()
+    cluster.stop("f0")
+    data = cluster.directory / "f0/data"
+    proof = data / "opening-proof"
+    damaged = bytearray(proof.read_bytes())
+    damaged[-1] ^= 4
+    proof.write_bytes(damaged)
+    assert "opening-proof" in tallyfold("verify", "--data", data, code=CORRUPT).stderr
+
+    cluster.start("f0")
+    wait_for(lambda: proof.read_bytes() != damaged, "the proof to be fetched")
+    cluster.stop("f0")
+    tallyfold("verify", "--data", data)
+
+
+@known_issue("A backup across a gap can join a history that was given up")
+def test_a_history_that_was_given_up_is_not_joined_after_further_permits(gone_back, tmp_path):
+    cluster, backups, given_up = gone_back
+    prune_past(cluster, given_up + 1, "v0")
+    newest = commit(cluster)
+    cluster.run("backup", "create", "--to", tmp_path / "new")
+    go_back(cluster, tmp_path / "new", newest)
+    created = cluster.run("backup", "create", "--to", backups, code=None)
+    with promised():
+        assert created.returncode == MISMATCH
+
+
+@known_issue("A backup takes an archive that is away for pruned")
+def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster, tmp_path):
+    cluster, backups = make_cluster(validators=1, followers=1), tmp_path / "backups"
+    commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    for _ in range(5):
+        commit(cluster)
+    cluster.stop("f0")
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.start("f0")
+    data = cluster.directory / "f0/data"
+    oldest = ("get", "--node", "f0", "--version", 1, "account", "x")
+    wait_for(lambda: cluster.run(*oldest, code=None).returncode in (0, NOT_FOUND), "the archive")
+    cluster.stop("f0")
+    (data / "archive").rename(tmp_path / "away")
+    created = tallyfold("backup", "create", "--data", data, "--to", backups, code=None)
+    with promised():
+        assert "has pruned" not in created.stderr
