@@ -4,8 +4,9 @@ import itertools
 import shutil
 
 import pytest
-from harness import MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+from harness import MISMATCH, open_account, tallyfold, wait_for
 from known_issues import known_issue, promised
+from test_sync import wipe
 
 CORRUPT = 10
 NAMES = map(str, itertools.count())
@@ -113,14 +114,11 @@ def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster,
     cluster, backups = make_cluster(validators=1, followers=1), tmp_path / "backups"
     commit(cluster)
     cluster.run("backup", "create", "--to", backups)
-    for _ in range(5):
-        commit(cluster)
-    cluster.stop("f0")
-    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.submit([[open_account(next(NAMES), 1)] for _ in range(100)], "--as-blocks")
+    wipe(cluster, "f0")
     cluster.start("f0")
     data = cluster.directory / "f0/data"
-    oldest = ("get", "--node", "f0", "--version", 1, "account", "x")
-    wait_for(lambda: cluster.run(*oldest, code=None).returncode in (0, NOT_FOUND), "the archive")
+    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
     cluster.stop("f0")
     (data / "archive").rename(tmp_path / "away")
     created = tallyfold("backup", "create", "--data", data, "--to", backups, code=None)
