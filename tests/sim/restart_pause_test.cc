@@ -1,6 +1,7 @@
 // Every validator's start ends the stub's term (A8). These bound what that costs the ledger.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/scenario.h"
 
@@ -99,6 +100,29 @@ TEST_P(Restarts, ACrashLoopDoesNotStopTheLedger) {
     EXPECT_GT(meter.terms(), 0);
     EXPECT_LE(meter.terms(), 1 + (s.runtime().Now() - began) / milliseconds(250));
   });
+}
+
+// Known issue: "A crash loop stops commits where the stubs are far away".
+TEST(DistantStub, ACrashLoopDoesNotStopTheLedger) {
+  Duration pause{};
+  Scenario::Run({.stubs = 1}, [&](Scenario& s) {
+    s.BringAll();
+    s.network().SetWeather({.uplinks = {{kStub, {.delay = milliseconds(300)}}}});
+    s.Pay(kD, 2);
+    Meter meter(s);
+    for (int life = 0; life < 20; ++life) {
+      s.Stop(kA, Ending::kKill);
+      s.Start(kA);
+      meter.RunFor(milliseconds(600));
+    }
+    pause = meter.longest_pause();
+    // The ledger goes on once that validator is left stopped.
+    s.Stop(kA, Ending::kKill);
+    const Version stalled = s.oracle().acknowledged();
+    meter.RunFor(seconds(10));
+    EXPECT_GT(s.oracle().acknowledged(), stalled);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause / milliseconds(1), 6000), "6000");
 }
 
 }  // namespace
