@@ -27,6 +27,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   std::ignore = ParseGrpcTimeout(bytes);
   std::ignore = CountItems(bytes, *v1::SubmitRequest::descriptor(), kMostPlainRequestItems);
+  // The port counts only a large request's items, so the parser gets whatever comes.
+  std::string encoded(bytes);
+  v1::SubmitRequest request;
+  std::ignore = ParseRequest(encoded, request);
   Result<EncodedBatch> batch = EncodedBatch::Of(bytes);
   while (batch.ok() && batch->keys_left() > 0 && batch->TakeKeys(2).ok()) {
   }
