@@ -55,7 +55,10 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
   if (Stream* const stream = StreamOf(from, recall.stream)) {
-    Send({from, recall.stream.id}, *stream, stream->placements.size(), stream->expected);
+    // An offer that was sent again now would only be dropped again.
+    const bool is_full = bytes_ >= context_.options.queue_bytes;
+    Send({from, recall.stream.id}, *stream, stream->placements.size(),
+         is_full ? std::nullopt : std::optional(stream->expected));
   }
 }
 

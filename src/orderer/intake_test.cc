@@ -1,0 +1,45 @@
+#include "orderer/intake.h"
+
+#include "settlement/transaction.h"
+#include "support/expect.h"
+
+namespace tallyfold::orderer {
+namespace {
+
+class LastMessage final : public Transport {
+ public:
+  void Send(NodeId /*to*/, std::shared_ptr<const std::string> message) override {
+    bytes = *message;
+  }
+  Result<std::string> Call(NodeId /*to*/, std::string_view /*request*/,
+                           Duration /*timeout*/) override {
+    return Error(Code::kUnavailable, "nobody answers");
+  }
+
+  std::string bytes;
+};
+
+TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
+  const auto runtime = NewRealRuntime();
+  LastMessage sent;
+  OrdererOptions options;
+  options.queue_bytes = 1;
+  StubContext context(std::move(options), *runtime, sent);
+  Intake intake(context, Term{1});
+  const wire::Stream stream{.term = Term{1}};
+  const auto resend_from = [&] {
+    intake.OnRecall(NodeId{1}, {stream});
+    return std::get<wire::Placements>(*wire::Decode(context.genesis, sent.bytes)).resend_from;
+  };
+
+  wire::Offer offer{.stream = stream};
+  AppendTransaction(offer.transactions.buffer(), {.operation = OpenAccount{"a", 1}});
+  offer.transactions.EndItem();
+  intake.OnOffer(NodeId{0}, std::move(offer));
+  EXPECT_EQ(resend_from(), std::nullopt);
+  intake.Cut({});
+  EXPECT_EQ(resend_from(), 0);
+}
+
+}  // namespace
+}  // namespace tallyfold::orderer
