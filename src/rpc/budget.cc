@@ -42,12 +42,24 @@ bool Budget::MayOverdraw(const Waiter& waiter) const {
          HeldForClients() + waiter.amount <= options_.limit + options_.overdraft;
 }
 
+bool Budget::MayPass(const Waiter& waiter, const Waiter& earlier) const {
+  const std::uint64_t needed = Counted(earlier.amount);
+  if (!options_.pass_the_stuck_for || earlier.rank != Rank::kOrdinary ||
+      HeldForClients() + needed <= options_.limit) {
+    return false;
+  }
+  if (Clock::now() < earlier.since + *options_.pass_the_stuck_for) return true;
+  std::uint64_t passing = Counted(waiter.amount);
+  for (const Share* share : evictable_) {
+    if (share->served_at_ > earlier.since) passing += share->held_;
+  }
+  return passing + needed <= options_.limit;
+}
+
 bool Budget::CanServe(const Waiter& waiter) const {
   for (const Waiter& earlier : waiters_) {
     if (&earlier == &waiter) break;
-    const bool may_pass = options_.pass_the_stuck && earlier.rank == Rank::kOrdinary &&
-                          HeldForClients() + Counted(earlier.amount) > options_.limit;
-    if (!may_pass) return false;
+    if (!MayPass(waiter, earlier)) return false;
   }
   return Fits(Counted(waiter.amount)) || (MayOverdraw(waiter) && held_ == HeldForClients());
 }
@@ -114,6 +126,7 @@ Status Budget::Share::Await(std::uint64_t amount, const std::function<bool()>& p
     if (waiting) self->turn.wait_for(lock, kWaitStep, served);
   }
   if (served()) held_ = budget_.Counted(amount);
+  served_at_ = Clock::now();
   budget_.held_ += held_;
   budget_.waiters_.erase(self);
   budget_.WakeFirst();

@@ -21,8 +21,7 @@ namespace tallyfold {
 //   - An amount above the limit counts as the whole budget, so every amount can be had.
 //   - A holder is evicted only if it is overdue and the first waiter needs its part.
 //   - A waiter passes those of lower rank. Above the ordinary rank it never waits long for a
-//   client:
-//     it overdraws if that is enough, and otherwise counts all as overdue after a second.
+//     client: it overdraws if that is enough, and otherwise counts all as overdue after a second.
 //
 // Any thread may use the budget, and one thread at a time a share.
 class Budget {
@@ -38,8 +37,9 @@ class Budget {
     std::uint64_t exempt = 0;
     // How far an urgent waiter may pass the limit, beside holders that all wait for their clients.
     std::uint64_t overdraft = 0;
-    // Whether others may pass an ordinary waiter that cannot fit until a client has moved.
-    bool pass_the_stuck = false;
+    // If set, others may pass an ordinary waiter that cannot fit until a client has moved. Once it
+    // has waited this long, they may take only what it will not need.
+    std::optional<Clock::duration> pass_the_stuck_for;
   };
 
   // Gives back what it holds when it is destroyed.
@@ -71,6 +71,7 @@ class Budget {
     std::uint64_t held_ = 0;
     std::optional<std::list<Share*>::iterator> listing_;
     Clock::time_point due_;
+    Clock::time_point served_at_;  // When its last wait ended.
     std::function<void()> evict_;
     bool evicted_ = false;
   };
@@ -96,6 +97,7 @@ class Budget {
   bool Fits(std::uint64_t more) const { return held_ + more <= options_.limit; }
   std::uint64_t HeldForClients() const;
   bool MayOverdraw(const Waiter& waiter) const;
+  bool MayPass(const Waiter& waiter, const Waiter& earlier) const;
   bool CanServe(const Waiter& waiter) const;
   void EvictFor(const Waiter& waiter);
   void WakeFirst();

@@ -61,6 +61,27 @@ TEST(BudgetTest, EvictsOnlyOverdueHoldersAndNoMoreThanItNeeds) {
   EXPECT_OK(newcomer.Await(1, Never));
 }
 
+TEST(BudgetTest, ThoseThatPassALongWaiterLeaveItsRoom) {
+  Budget budget({.limit = 10, .pass_the_stuck_for = 0s});
+  const auto await_client = [](Budget::Share& share) {
+    share.EvictAfter(Budget::Clock::now() + 1h, [] {});
+  };
+  Budget::Share slow(budget);
+  Budget::Share stuck(budget);
+  Budget::Share passer(budget);
+  ASSERT_OK(slow.GrowTo(4));
+  await_client(slow);
+  auto waited = std::async(std::launch::async, [&] { return stuck.Await(7, Always); });
+  while (Budget::Share(budget).GrowTo(1).ok()) std::this_thread::sleep_for(1ms);
+
+  EXPECT_TRUE(HasCode(passer.Await(4, Never), Code::kOverloaded));
+  EXPECT_OK(passer.Await(2, Never));
+  await_client(passer);
+  EXPECT_TRUE(HasCode(Budget::Share(budget).Await(2, Never), Code::kOverloaded));
+  slow.ShrinkTo(0);
+  EXPECT_OK(waited.get());
+}
+
 TEST(BudgetTest, ManyThreadsNeverHoldMoreThanTheLimit) {
   Budget budget({.limit = 8});
   std::atomic<int> inside = 0;
