@@ -368,6 +368,7 @@ void CallConnection::Send(std::int32_t id, OutgoingMessage message) {
   PutFixed32(prefix, static_cast<std::uint32_t>(message.size()));
   stream->outgoing.push_back({std::move(prefix), nullptr});
   stream->outgoing.push_back(std::move(message));
+  if (stream->running) AwaitClient(*stream);
   Respond(*stream);
 }
 
@@ -380,7 +381,13 @@ void CallConnection::Finish(std::int32_t id, const grpc::Status& ending) {
   Respond(*stream);
 }
 
+void CallConnection::StopAwaitingClient(Stream& stream) {
+  if (!stream.untaken) return;
+  gallery_.LobbyFor(stream.route->method).Taken(*std::exchange(stream.untaken, std::nullopt));
+}
+
 void CallConnection::AwaitClient(Stream& stream) {
+  StopAwaitingClient(stream);
   std::size_t bytes = 0;
   std::size_t unclaimed_bytes = 0;
   for (const OutgoingMessage& message : stream.outgoing) {
@@ -432,6 +439,8 @@ std::size_t CallConnection::Fill(Stream& stream, std::span<std::uint8_t> buffer,
     const Headers trailers = Closing(*stream.ending);
     const std::vector<nghttp2_nv> fields = FieldsOf(trailers);
     nghttp2_submit_trailer(session_, stream.id, fields.data(), fields.size());
+  } else {
+    StopAwaitingClient(stream);
   }
   return filled;
 }
@@ -454,7 +463,7 @@ void CallConnection::Forget(std::int32_t id) {
   if (stream == nullptr) return;
   if (stream->call) stream->call->over_ = true;
   LeaveSeat(*stream);
-  if (stream->untaken) gallery_.LobbyFor(stream->route->method).Taken(*stream->untaken);
+  StopAwaitingClient(*stream);
   questions_ -= stream->questions;
   streams_.erase(id);
 }

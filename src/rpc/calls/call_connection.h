@@ -81,6 +81,7 @@ class CallConnection final : public Connection {
   void Refuse(Stream& stream, const Status& reason);
   static void StopReading(Stream& stream);
   void AwaitClient(Stream& stream);
+  void StopAwaitingClient(Stream& stream);
   void Respond(Stream& stream);
   // Gives the bytes that it filled in, and sets nghttp2's flags.
   std::size_t Fill(Stream& stream, std::span<std::uint8_t> buffer, std::uint32_t& flags);

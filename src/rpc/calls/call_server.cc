@@ -72,6 +72,10 @@ Gallery::Options ForStrangers(const CallServer::Options& options, const Lobby::O
           .streams = streams};
 }
 
+void MakeRoomForStream(Gallery& gallery) {
+  gallery.loop.Post([&gallery] { gallery.streams.MakeRoom(gallery.loop.Now()); });
+}
+
 }  // namespace
 
 Gallery::Gallery(const Options& options, Runtime& runtime)
@@ -95,6 +99,9 @@ CallServer::CallServer(const Options& options, Runtime& runtime)
       listed_(ForListedCallers(options, streams_), runtime),
       strangers_(ForStrangers(options, streams_), runtime) {
   context_.threads.emplace();
+  // A stalled stream of the other gallery makes way for the caller's next try.
+  listed_.streams.OnFull(std::bind_front(MakeRoomForStream, std::ref(strangers_)));
+  strangers_.streams.OnFull(std::bind_front(MakeRoomForStream, std::ref(listed_)));
 }
 
 void CallServer::Start(std::vector<std::unique_ptr<Service>> services) {

@@ -12,7 +12,7 @@ Duration TimeToTake(std::size_t bytes) {
   return 3s + 500ms * static_cast<int>(bytes >> 20);
 }
 
-Result<std::shared_ptr<void>> Lobby::Enter(Time now) {
+void Lobby::MakeRoom(Time now) {
   while (!places_->HasRoomFor(1) || bytes_ > most_bytes_) {
     const auto stalled =
         std::ranges::find_if(untaken_, [now](const Reply& reply) { return reply.due <= now; });
@@ -21,6 +21,11 @@ Result<std::shared_ptr<void>> Lobby::Enter(Time now) {
     const std::function<void()> cancel = stalled->cancel;
     cancel();
   }
+}
+
+Result<std::shared_ptr<void>> Lobby::Enter(Time now) {
+  MakeRoom(now);
+  if (on_full_ && !places_->HasRoomFor(1)) on_full_();
   if (bytes_ > most_bytes_) {
     return Error(Code::kOverloaded, "{} of replies are waiting for their callers",
                  FormatSize(bytes_));

@@ -38,12 +38,18 @@ class Lobby {
   // Gives a place, or fails with kOverloaded.
   Result<std::shared_ptr<void>> Enter(Time now);
 
+  // Ends stalled calls until there is room, or none is left.
+  void MakeRoom(Time now);
+  // Call it before Enter. `on_full` runs whenever a call finds no place.
+  void OnFull(std::function<void()> on_full) { on_full_ = std::move(on_full); }
+
   Untaken AwaitClient(Reply reply);
   void Taken(Untaken reply);
 
  private:
   const std::shared_ptr<Turnstile> places_;
   const std::uint64_t most_bytes_;
+  std::function<void()> on_full_;
   std::uint64_t bytes_ = 0;
   std::list<Reply> untaken_;  // Oldest first.
 };
