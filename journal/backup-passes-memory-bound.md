@@ -14,9 +14,11 @@ chunks are fetched. A restore exits as `invalid` at a block that it cannot hold,
 `backup create` also gives freed pages back at once, at some cost in time that was not measured. That case now takes
 183 MiB.
 
-**What is left.** A version's records arrive as one message, whose size is not known beforehand. So a backup with much
-less memory than the nodes need can still pass its bound. Refusing every bound below the network's would stop jobs that
-work, on ledgers whose blocks are small.
+A version's records arrive as one message, whose size is not known beforehand. Refusing every bound below the network's
+would stop jobs that work, on ledgers whose blocks are small. So each request says how large a reply fits, the node withholds
+a larger one, and `backup create` exits as `invalid` with the memory that it needs. Large blocks are fetched one at a time.
+Nodes of 0.3.0 and earlier know neither rule.
 
-**Test.** `test_a_snapshot_at_a_dear_version_fits_the_networks_memory` and
+**Test.** `test_a_snapshot_at_a_dear_version_fits_the_networks_memory`,
+`test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it` and
 `test_a_restore_stops_at_a_block_that_its_memory_cannot_hold` in `tests/e2e/test_backup_bounds.py`.

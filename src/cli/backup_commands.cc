@@ -165,7 +165,9 @@ class BackupCommand {
     const EngineOptions data = ForThisProcess({.directory = arguments_.data});
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
     context_.sync.pool.patience = Duration::zero();
-    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine)), options);
+    const ReplyRoom room(arguments_.memory_bytes);
+    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine, room)),
+                      options);
   }
 
   Status List() {
@@ -312,7 +314,9 @@ class BackupCommand {
   Sources RunningNodes() const {
     Sources sources;
     for (const Endpoint& node : target_->client.nodes) {
-      sources.push_back(NewRemoteSource(node.name, NewExportCall(node, target_->client.identity)));
+      sources.push_back(NewRemoteSource(
+          node.name,
+          NewExportCall(node, target_->client.identity, ReplyRoom(arguments_.memory_bytes))));
     }
     std::ranges::shuffle(sources, std::mt19937_64(runtime_->Random()));
     return sources;
@@ -322,6 +326,7 @@ class BackupCommand {
     // A large reply is copied several times in a moment, and each copy that is freed must go at
     // once.
     const EagerPurging purging;
+    context_.sync.pool.invalid_is_final = true;
     TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
     EndBar();
     PrintLine(arguments_.json ? FormatJson(ToJson(backup)) : Describe(backup));

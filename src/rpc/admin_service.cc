@@ -17,7 +17,12 @@ Status Export(Replica& replica, const v1::Payload& request, v1::Payload& reply) 
   if (!IsSyncRequest(request.data())) {
     return Error(Code::kInvalid, "this is not a request for a snapshot or for history");
   }
-  TF_ASSIGN(*reply.mutable_data(), replica.OnCall(kOperator, request.data()));
+  TF_ASSIGN(std::string data, replica.OnCall(kOperator, request.data()));
+  if (request.most_reply_bytes() > 0 && data.size() > request.most_reply_bytes()) {
+    reply.set_withheld_bytes(data.size());
+  } else {
+    reply.set_data(std::move(data));
+  }
   return {};
 }
 

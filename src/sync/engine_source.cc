@@ -74,6 +74,13 @@ void EngineSource::Learn(const Chunk& chunk) {
   state_bytes_ = std::max(kSmallEntryBytes, std::clamp(seen, before / 2, before * 2));
 }
 
+// Reading a version takes about twice its records.
+Status EngineSource::CheckRoomFor(const Snapshot& version) const {
+  if (!room_) return {};
+  TF_ASSIGN(const Snapshot::ReadingBytes reading, version.BytesToRead());
+  return room_->Check(reading.version / 2);
+}
+
 Result<Chunk> EngineSource::ReadChunk(const ChunkRequest& request, Duration) {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   const auto export_at = [&](std::size_t length) {
@@ -119,6 +126,7 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
     TF_ASSIGN(const auto snapshot, engine_.ReadAt(Next(previous.version)));
     // A large version begins a batch, since only there can it have been given its memory.
     const bool any_size = !request.only_small && batch.versions.empty();
+    if (any_size) TF_TRY(CheckRoomFor(*snapshot));
     TF_ASSIGN(std::vector<VersionRecords> run,
               snapshot->RecordsOnward(
                   last, std::min(kRunBytes, request.limit_bytes) * kRecordBytesPerBlockByte,
@@ -153,6 +161,7 @@ Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request,
   }
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
+  TF_TRY(CheckRoomFor(*snapshot));
   AnchoredRecords records;
   TF_ASSIGN(records.path, PathOf(snapshot->header(), *anchor));
   TF_ASSIGN(records.version, snapshot->ExportRecords());

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <string>
 
+#include "sync/reply_room.h"
 #include "sync/source.h"
 
 namespace tallyfold {
@@ -12,7 +14,9 @@ namespace tallyfold {
 // does that around it, and a stopped node's directory needs none.
 class EngineSource final : public Source {
  public:
-  EngineSource(std::string name, const Engine& engine) : name_(std::move(name)), engine_(engine) {}
+  // With a room, it refuses a version that would not fit.
+  EngineSource(std::string name, const Engine& engine, std::optional<ReplyRoom> room = std::nullopt)
+      : name_(std::move(name)), engine_(engine), room_(room) {}
 
   std::string name() const override { return name_; }
   Result<Offer> Describe(Duration timeout) override;
@@ -30,9 +34,11 @@ class EngineSource final : public Source {
   // The prefix length at which a chunk is likely to fit.
   std::size_t LikelyLength(std::size_t limit_bytes);
   void Learn(const Chunk& chunk);
+  Status CheckRoomFor(const Snapshot& version) const;
 
   const std::string name_;
   const Engine& engine_;
+  const std::optional<ReplyRoom> room_;
   // An estimate of the whole state's EntryBytes, from the chunks read so far.
   std::atomic<double> state_bytes_ = 0;
 };

@@ -18,7 +18,6 @@ struct HistoryRange {
   bool prove_each = false;
   bool with_records = false;
   // A large block is then fetched only when it is next, so that several are never held at once.
-  // Release 0.3.0 and earlier ones refuse such requests.
   bool large_in_turn = false;
 };
 

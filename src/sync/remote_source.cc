@@ -45,8 +45,15 @@ class RemoteSource final : public Source {
   }
 
   Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override {
-    TF_ASSIGN(const std::string reply, Call(request, timeout));
-    return wire::DecodeHistoryBatch(reply);
+    Result<std::string> reply = Call(request, timeout);
+    // Release 0.3.0 and earlier ones refuse the flag, and are backed up before an upgrade.
+    if (request.only_small && reply.status().code() == Code::kInvalid) {
+      HistoryRequest plain = request;
+      plain.only_small = false;
+      reply = Call(plain, timeout);
+    }
+    TF_TRY(reply.status());
+    return wire::DecodeHistoryBatch(*reply);
   }
 
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override {

@@ -68,6 +68,9 @@ Status SourcePool::Ask(const Attempt& attempt) {
       NoteSuccess(*member, *received, now);
       return {};
     }
+    if (options_.invalid_is_final && received.status().code() == Code::kInvalid) {
+      return received.status();
+    }
     NoteFailure(*member, received.status(), now);
     failed = true;
   }

@@ -28,6 +28,8 @@ struct PoolOptions {
   // Give up with the source's own error code. A node leaves this off, since it would take a
   // peer's failing disk for its own.
   bool pass_errors = false;
+  // End a request at once with kInvalid, if a source says that.
+  bool invalid_is_final = false;
 };
 
 // Any thread may call it.

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -79,11 +80,16 @@ def test_a_snapshot_at_a_dear_version_fits_the_networks_memory(dear, tmp_path):
     assert peak_mib_of_a_backup(dear, tmp_path / "snapshot", "256MiB") <= 256
 
 
-@known_issue("A backup with less memory than the nodes have can pass its bound")
-def test_a_snapshot_at_a_dear_version_fits_any_memory(dear, tmp_path):
-    peak_mib = peak_mib_of_a_backup(dear, tmp_path / "snapshot", "64MiB")
-    with promised():
-        assert peak_mib <= 64
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it(dear, tmp_path, stopped):
+    if stopped:
+        dear.down()
+    source = ("--data", dear.directory / "v0/data") if stopped else ("--cluster", dear.directory)
+    create = ("backup", "create", *source, "--to", tmp_path / "snapshot", "--memory")
+    refusal = tallyfold(*create, "64MiB", code=INVALID).stderr
+    needed_mib = int(re.search(r"--memory (\d+)MiB", refusal)[1])
+    assert needed_mib <= 256
+    tallyfold(*create, f"{needed_mib}MiB")
 
 
 def test_a_restore_stops_at_a_block_that_its_memory_cannot_hold(dear, tmp_path):

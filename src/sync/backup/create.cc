@@ -406,7 +406,8 @@ class Writer {
         .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
         .anchor = folder.manifest->newest.header,
         .prove_each = true,
-        .with_records = folder.manifest->with_records};
+        .with_records = folder.manifest->with_records,
+        .large_in_turn = true};
     if (range.after == range.anchor.version) return {};
     TF_TRY(Lease(range.after).status());
     return FetchHistory(*session_, range, [&](const HistoryBatch& batch) {
