@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <system_error>
@@ -80,6 +81,7 @@ Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy, std::size_t
                  path.string());
   }
   std::string contents;
+  contents.reserve(std::min(static_cast<std::size_t>(facts.st_size), max_bytes));
   std::array<char, 64 << 10> buffer{};
   while (contents.size() <= max_bytes) {
     const ssize_t count = read(file, buffer.data(), buffer.size());

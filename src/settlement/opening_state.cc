@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/mix.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
@@ -24,23 +25,22 @@ constexpr std::size_t kHashBatch = 1024;
 constexpr std::uint64_t kPrefixBytes = 4 << 20;
 constexpr std::uint64_t kBytesPerEntry = 160;
 
+// How many first bytes the hashes under a prefix can have.
+int FirstByteCount(const Prefix& prefix) { return 1 << (8 - std::min<int>(prefix.length, 8)); }
+
 // Serves the opening state by prefix. Generated keys are numbered with the accounts first. Only
 // the first byte of each one's hash is kept, and the few that match a prefix are hashed again.
 class OpeningReader {
  public:
-  OpeningReader(std::string_view ledger_id, const OpeningState& opening)
+  OpeningReader(std::string_view ledger_id, const OpeningState& opening, PackedLists more)
       : opening_{.generated_accounts = opening.generated_accounts,
                  .generated_balance = opening.generated_balance,
                  .generated_records = opening.generated_records,
                  .generated_record_bytes = opening.generated_record_bytes,
-                 .generated_names = opening.generated_names} {
-    listed_.reserve(1 + opening.accounts.size() + opening.records.size());
-    List(kLedgerKey, ledger_id);
-    for (const auto& [name, balance] : opening.accounts)
-      List(AccountKey(name), EncodeNumber(balance));
-    for (const auto& [key, value] : opening.records) List(RecordKey(key), EncodeRecord(value));
-    std::ranges::sort(listed_, {}, &Listed::key_hash);
-  }
+                 .generated_names = opening.generated_names},
+        ledger_id_(ledger_id),
+        listed_(opening),
+        more_(std::move(more)) {}
 
   EntryList Read(const Prefix& prefix) {
     std::call_once(indexed_, [this] { IndexGenerated(); });
@@ -48,10 +48,11 @@ class OpeningReader {
     std::ranges::sort(generated, {}, &Generated::key_hash);
 
     EntryList entries;
-    auto listed = std::ranges::lower_bound(listed_, prefix.bits, {}, &Listed::key_hash);
+    const std::vector<PackedList::Entry> found = FindListed(prefix);
+    auto listed = found.begin();
     const auto add_listed_while = [&](const auto& wanted) {
-      for (; listed != listed_.end() && wanted(listed->key_hash); ++listed) {
-        entries.Add(listed->key_hash, texts_[listed->text], texts_[listed->text + 1]);
+      for (; listed != found.end() && wanted(listed->key_hash); ++listed) {
+        entries.Add(listed->key_hash, listed->key, listed->value);
       }
     };
     for (const Generated& entry : generated) {
@@ -65,19 +66,22 @@ class OpeningReader {
   }
 
  private:
-  struct Listed {
-    Hash key_hash;
-    std::size_t text = 0;  // Its key's place in texts_. Its value follows.
-  };
   struct Generated {
     Hash key_hash;
     std::uint64_t number = 0;
   };
 
-  void List(std::string_view key, std::string_view value) {
-    listed_.push_back({Sha256(key), texts_.size()});
-    texts_.Add(key);
-    texts_.Add(value);
+  std::vector<PackedList::Entry> FindListed(const Prefix& prefix) const {
+    std::vector<PackedList::Entry> found;
+    if (const Hash hash = Sha256(kLedgerKey); prefix.Contains(hash)) {
+      found.push_back({hash, kLedgerKey, ledger_id_});
+    }
+    listed_.Find(prefix, found);
+    for (std::size_t i = 0; more_ != nullptr && i < more_->size(); ++i) {
+      (*more_)[i].Find(prefix, found);
+    }
+    std::ranges::sort(found, {}, &PackedList::Entry::key_hash);
+    return found;
   }
 
   void AddKey(ByteList& keys, std::uint64_t number) const {
@@ -125,8 +129,7 @@ class OpeningReader {
       }
       numbers.clear();
     };
-    const int byte_count = 1 << (8 - std::min<int>(prefix.length, 8));
-    for (int step = 0; step < byte_count; ++step) {
+    for (int step = 0; step < FirstByteCount(prefix); ++step) {
       const auto byte = static_cast<char>(prefix.bits.bytes[0] + step);
       for (std::size_t at = first_bytes_.find(byte); at != std::string::npos;
            at = first_bytes_.find(byte, at + 1)) {
@@ -139,8 +142,9 @@ class OpeningReader {
   }
 
   const OpeningState opening_;  // Without its lists.
-  std::vector<Listed> listed_;  // In order of hash.
-  ByteList texts_;
+  const std::string ledger_id_;
+  const PackedList listed_;
+  const PackedLists more_;
   std::once_flag indexed_;
   std::string first_bytes_;  // Written once, under indexed_.
 };
@@ -150,6 +154,11 @@ Status CheckListed(std::string_view what, std::string_view name, const Generated
   TF_TRY(CheckName(what, name));
   if (names.IndexOf(name).value_or(generated) >= generated) return {};
   return Error(Code::kInvalid, "the {} {} is both listed and generated", what, Quote(name));
+}
+
+Status CheckValueSize(std::size_t bytes) {
+  if (bytes <= kMaxValueBytes) return {};
+  return Error(Code::kInvalid, "a record has {} bytes, over the limit of 4 MiB", bytes);
 }
 
 Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
@@ -162,21 +171,55 @@ Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
     return Error(Code::kInvalid, "generated names have {} to {} digits, not {}", kLeastNameDigits,
                  kMostNameDigits, digits);
   }
-  std::size_t largest_value = opening.generated_record_bytes;
-  for (const auto& [name, balance] : opening.accounts) {
-    TF_TRY(CheckListed("account", name, opening.generated_names, opening.generated_accounts));
-  }
-  for (const auto& [key, value] : opening.records) {
-    TF_TRY(CheckListed("record", key, opening.generated_names, opening.generated_records));
-    largest_value = std::max(largest_value, value.size());
-  }
-  if (largest_value > kMaxValueBytes) {
-    return Error(Code::kInvalid, "a record has {} bytes, over the limit of 4 MiB", largest_value);
-  }
-  return {};
+  TF_TRY(CheckValueSize(opening.generated_record_bytes));
+  return CheckLists(opening, opening);
 }
 
 }  // namespace
+
+PackedList::PackedList(const OpeningState& lists) {
+  ByteList texts;  // Each key is followed by its value.
+  std::vector<std::pair<Hash, std::size_t>> order;
+  const auto add = [&](std::string_view key, std::string_view value) {
+    order.emplace_back(Sha256(key), texts.size());
+    texts.Add(key);
+    texts.Add(value);
+  };
+  for (const auto& [name, balance] : lists.accounts) add(AccountKey(name), EncodeNumber(balance));
+  for (const auto& [key, value] : lists.records) add(RecordKey(key), EncodeRecord(value));
+  std::ranges::sort(order);
+
+  auto next = order.begin();
+  for (std::size_t byte = 0; byte + 1 < starts_.size(); ++byte) {
+    for (; next != order.end() && next->first.bytes[0] == byte; ++next) {
+      PutBytes(bytes_, texts[next->second]);
+      PutBytes(bytes_, texts[next->second + 1]);
+    }
+    starts_[byte + 1] = bytes_.size();
+  }
+  bytes_.shrink_to_fit();
+}
+
+void PackedList::Find(const Prefix& prefix, std::vector<Entry>& found) const {
+  const std::size_t begin = starts_[prefix.bits.bytes[0]];
+  const std::size_t end = starts_[prefix.bits.bytes[0] + FirstByteCount(prefix)];
+  for (Reader reader(std::string_view(bytes_).substr(begin, end - begin)); !reader.done();) {
+    const std::string_view key = reader.ReadBytes();
+    const Entry entry{Sha256(key), key, reader.ReadBytes()};
+    if (prefix.Contains(entry.key_hash)) found.push_back(entry);
+  }
+}
+
+Status CheckLists(const OpeningState& lists, const OpeningState& opening) {
+  for (const auto& [name, balance] : lists.accounts) {
+    TF_TRY(CheckListed("account", name, opening.generated_names, opening.generated_accounts));
+  }
+  for (const auto& [key, value] : lists.records) {
+    TF_TRY(CheckListed("record", key, opening.generated_names, opening.generated_records));
+    TF_TRY(CheckValueSize(value.size()));
+  }
+  return {};
+}
 
 std::uint64_t OpeningState::GeneratedBalance(std::uint64_t index) const {
   if (generated_names.digits == 0 || generated_balance < 2) return generated_balance;
@@ -203,9 +246,10 @@ std::size_t PrefixLengthOf(const OpeningState& opening, std::uint64_t more_accou
   return std::max<std::size_t>(kShardBits, std::bit_width(total_bytes / kPrefixBytes));
 }
 
-Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening) {
+Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening,
+                                      PackedLists more) {
   TF_TRY(CheckOpening(ledger_id, opening).During("the opening state"));
-  auto reader = std::make_shared<OpeningReader>(ledger_id, opening);
+  auto reader = std::make_shared<OpeningReader>(ledger_id, opening, std::move(more));
   return GenesisState{
       .prefix_length = PrefixLengthOf(opening),
       .read = [reader](const Prefix& prefix) -> Result<EntryList> { return reader->Read(prefix); }};

@@ -102,7 +102,8 @@ Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
                                         : setup.network.Count(Role::kValidator);
   // The last part is for replies and pending submissions, whose limits grow with the bound.
   const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections + share / 12;
-  return std::max(share - std::min(share, serving), kLeastEngineBytes);
+  const std::uint64_t taken = serving + setup.network.long_lists.held_bytes();
+  return std::max(share - std::min(share, taken), kLeastEngineBytes);
 }
 
 Result<BlockLimit> BlockLimitOf(const MemberSetup& setup) {

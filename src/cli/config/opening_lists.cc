@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "merkle/sha256.h"
+#include "merkle/sparse_tree.h"
 #include "settlement/state_keys.h"
 #include "settlement/transaction.h"
 
@@ -15,6 +17,12 @@ namespace {
 
 // A parsed document takes twenty times the memory of its text.
 constexpr std::size_t kSliceBytes = 256 << 10;
+// What a packed entry may take beyond its line.
+constexpr std::uint64_t kHeldBytesPerLine = 10;
+// Long lines count as several entries, so that no prefix holds too much.
+constexpr std::size_t kTextBytesPerEntry = 160;
+// What a node needs beside the lists to build version 0.
+constexpr std::uint64_t kBuildingBytes = 96 << 20;
 
 // The end of the line that `position` is in, past its line feed.
 std::size_t EndOfLine(std::string_view text, std::size_t position) {
@@ -59,6 +67,13 @@ void ReadOpeningLists(TomlTable& table, OpeningState& opening) {
   }
 }
 
+// Each slice's text is freed as it is packed.
+struct LongLists::Contents {
+  std::vector<Slice> slices;
+  std::once_flag packing;
+  std::optional<Result<PackedLists>> packed;
+};
+
 LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
   std::vector<Slice> slices;
   for (std::size_t at = NextHeader(text, 0); at < text.size();) {
@@ -68,7 +83,9 @@ LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
     }
     at = NextHeader(text, body);
   }
-  if (!slices.empty()) slices_ = std::make_shared<const std::vector<Slice>>(std::move(slices));
+  if (slices.empty()) return;
+  contents_ = std::make_shared<Contents>();
+  contents_->slices = std::move(slices);
 }
 
 void LongLists::Take(std::string_view header, std::size_t begin, std::string& text,
@@ -87,44 +104,67 @@ void LongLists::Take(std::string_view header, std::size_t begin, std::string& te
     lines += std::ranges::count(slice, '\n');
   }
   line_count_ += lines;
+  text_bytes_ += list.size();
   text.replace(begin, list.size(), lines, '\n');
 }
 
-Status LongLists::AddTo(OpeningState& opening) const {
-  for (const Slice& slice : *slices_) {
+Result<PackedLists> LongLists::Pack(const OpeningState& opening) const {
+  const auto lists = std::make_shared<std::vector<PackedList>>();
+  lists->reserve(contents_->slices.size());
+  // The first bits of each key's hash, in a table that is at most half full.
+  std::vector<std::uint64_t> seen(2 * (line_count_ + contents_->slices.size()));
+  const auto is_repeated = [&](const std::string& key) {
+    const Hash hash = Sha256(key);
+    const std::uint64_t mark = hash.top() | 1;
+    std::size_t place = hash.top() % seen.size();
+    while (seen[place] != 0 && seen[place] != mark) place = (place + 1) % seen.size();
+    if (std::exchange(seen[place], mark) == 0) return false;
+    std::vector<PackedList::Entry> found;
+    for (const PackedList& list : *lists) list.Find(Prefix::Of(hash, kMaxTreeDepth), found);
+    return !found.empty();
+  };
+  for (Slice& slice : contents_->slices) {
     const std::string text = fmt::format("{}\n{}", slice.header, slice.text);
+    std::string().swap(slice.text);
     OpeningState part;
-    Status read = ReadSlice(text, path_, part);
-    opening.accounts.merge(part.accounts);
-    opening.records.merge(part.records);
-    if (read.ok() && part.accounts.empty() && part.records.empty()) continue;
-    // What did not merge was there already. Read in its place, the slice names the mistake's line.
-    return ReadSlice(std::string(slice.lines_before - 1, '\n') + text, path_, part);
+    const Status read = ReadSlice(text, path_, part);
+    OpeningState repeated;
+    for (const auto& account : part.accounts) {
+      if (is_repeated(AccountKey(account.first))) repeated.accounts.insert(account);
+    }
+    for (const auto& record : part.records) {
+      if (is_repeated(RecordKey(record.first))) repeated.records.insert(record);
+    }
+    if (!read.ok() || repeated != OpeningState{}) {
+      // Read in its place, the slice names the mistake's line.
+      TF_TRY(ReadSlice(std::string(slice.lines_before - 1, '\n') + text, path_, repeated));
+    }
+    TF_TRY(CheckLists(part, opening).During("the opening state"));
+    lists->emplace_back(part);
   }
-  return {};
+  return PackedLists(lists);
 }
 
 Status LongLists::Check(const OpeningState& opening) const {
-  if (slices_ == nullptr) return {};
-  TF_ASSIGN(const GenesisState state, MakeState(kDefaultLedgerId, opening));
-  return state.read(Prefix::Of({}, state.prefix_length)).status();
+  if (contents_ == nullptr) return {};
+  std::call_once(contents_->packing, [&] { contents_->packed = Pack(opening); });
+  return contents_->packed->status();
 }
 
 Result<GenesisState> LongLists::MakeState(std::string_view ledger_id,
                                           const OpeningState& opening) const {
   TF_ASSIGN(GenesisState state, MakeGenesisState(ledger_id, opening));
-  if (slices_ == nullptr) return state;
+  if (contents_ == nullptr) return state;
   struct Whole {
     std::once_flag made;
     std::optional<Result<GenesisState>> state;
   };
   const auto make = [lists = *this, id = std::string(ledger_id),
                      opening]() -> Result<GenesisState> {
-    OpeningState all = opening;
-    TF_TRY(lists.AddTo(all));
-    return MakeGenesisState(id, all);
+    TF_TRY(lists.Check(opening));
+    return MakeGenesisState(id, opening, **lists.contents_->packed);
   };
-  state.prefix_length = PrefixLengthOf(opening, line_count_);
+  state.prefix_length = PrefixLengthOf(opening, line_count_ + text_bytes_ / kTextBytesPerEntry);
   state.read = [make,
                 whole = std::make_shared<Whole>()](const Prefix& prefix) -> Result<EntryList> {
     std::call_once(whole->made, [&] { whole->state = make(); });
@@ -132,6 +172,17 @@ Result<GenesisState> LongLists::MakeState(std::string_view ledger_id,
     return (*whole->state)->read(prefix);
   };
   return state;
+}
+
+std::uint64_t LongLists::held_bytes() const {
+  return text_bytes_ + kHeldBytesPerLine * line_count_;
+}
+
+// The text is held twice while the file is read, and beside a table while it is packed.
+std::uint64_t LongLists::least_memory_bytes() const {
+  if (contents_ == nullptr) return 0;
+  const std::uint64_t table_bytes = 2 * sizeof(std::uint64_t) * line_count_;
+  return kBuildingBytes + std::max<std::uint64_t>(2 * text_bytes_, held_bytes() + table_bytes);
 }
 
 }  // namespace tallyfold

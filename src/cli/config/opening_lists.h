@@ -31,6 +31,10 @@ class LongLists {
   // Finds such a mistake now.
   Status Check(const OpeningState& opening) const;
 
+  // The memory that the lists keep, and the least bound within which they can be read and built.
+  std::uint64_t held_bytes() const;
+  std::uint64_t least_memory_bytes() const;
+
  private:
   // Some whole lines of one list.
   struct Slice {
@@ -39,13 +43,16 @@ class LongLists {
     std::string text;
   };
 
+  struct Contents;
+
   void Take(std::string_view header, std::size_t begin, std::string& text,
             std::vector<Slice>& slices);
-  Status AddTo(OpeningState& opening) const;
+  Result<PackedLists> Pack(const OpeningState& opening) const;
 
   Path path_;
   std::size_t line_count_ = 0;
-  std::shared_ptr<const std::vector<Slice>> slices_;  // Null if no list is long.
+  std::size_t text_bytes_ = 0;
+  std::shared_ptr<Contents> contents_;  // Null if no list is long.
 };
 
 }  // namespace tallyfold
