@@ -16,4 +16,5 @@ node.
 **Test.** `test_a_node_that_is_far_behind_fetches_one_dear_block_at_a_time` in `tests/e2e/test_block_limit.py`.
 
 **Cost.** A flag in the members' protocol. Blocks of over about 2 MiB are fetched one at a time.
-The case above took 19 s on a busy machine, and peaked at 337 MiB.
+The case above took 19 s on a busy machine, and peaked at 337 MiB. That is about 2.5 s for each of its eight dear blocks,
+which is read and checked by the peer, sent, checked again and committed, one step after another.

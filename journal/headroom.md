@@ -6,8 +6,8 @@ cache, and each could take most of the bound. Several paths also read first and 
 
 **Design.** All of these borrow from one budget before they start (`src/rpc/headroom.h`). The engine knows only a hook, so an
 embedder and the simulation have no budget unless they give one. A version's size comes from its frames' indexes. A block
-goes first, and holds its loan only until its own stores have synced: holding it until the commit would deadlock with a peer
-that needs history before it can vote. Messages on their way in cannot wait, so a sixth is left for them.
+goes first, and holds its loan until it commits, or for 4 s after its own stores have synced: holding it longer would deadlock
+with a peer that needs history before it can vote. Requests on their way in cannot wait, so a sixth is left for them.
 
 **The cache.** It is emptied when the process's resident size says so, and not by an estimate, which would have emptied it
 for every 4 MiB record on a small node. A thread looks every 50 ms, only while there is large work. Above half of the bound it
@@ -17,5 +17,5 @@ a stub's processor time while large blocks arrived, and four of them at once the
 **Not built.** Shrinking the cache by the amount that is lent frees almost no slab. Watching the resident size at all times
 would make a node whose state nearly fills its memory lose its cache again and again.
 
-**What it does not count.** Replies that wait in a link's queue, which has its own bound for each peer, and values of unknown
-size, which are bounded by number.
+**What it does not count.** Values of unknown size, which are bounded by number. The links' large messages have
+[rules of their own](dear-blocks-that-arrive-pass-memory-bound.md).

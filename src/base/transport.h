@@ -42,6 +42,8 @@ class Receiver {
 
   // Never blocks.
   virtual void OnMessage(NodeId from, std::shared_ptr<const std::string> message) = 0;
+  // Never blocks. While it says no, large messages are held back, or thrown away.
+  virtual bool HasRoomForLargeMessage() const { return true; }
   // May block on the disk.
   virtual Result<std::string> OnCall(NodeId from, std::string_view request) = 0;
 };

@@ -76,8 +76,16 @@ Chain::Reached Chain::Follow(const BlockId& target, Authority authority, bool pa
 
 Chain::Reached Chain::Extend(BlockPointer block) {
   const BlockId id = wire::IdOf(*block);
+  const bool is_large = BlockBytes(*block) > kStrayBytes;
   Keep(std::move(block), std::nullopt);
-  return Follow(id, Authority::kCertificate, /*past_limit=*/true);
+  const Reached reached = Follow(id, Authority::kCertificate, /*past_limit=*/true);
+  // Its commit needs their memory. One that is still wanted afterwards is fetched again.
+  for (auto stray = strays_.begin(); is_large && stray != strays_.end();) {
+    const std::size_t bytes = SizeOf(stray->second);
+    stray_bytes_ -= bytes > kStrayBytes ? bytes : 0;
+    stray = bytes > kStrayBytes ? strays_.erase(stray) : std::next(stray);
+  }
+  return reached;
 }
 
 void Chain::Rebase(const BlockId& base) {

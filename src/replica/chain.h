@@ -59,7 +59,8 @@ class Chain {
   // Makes the links lead towards `target`, out of the strays.
   Reached Follow(const BlockId& target, Authority authority, bool past_limit = false);
 
-  // The same for a block that is known to be certified, whatever the limits.
+  // The same for a block that is known to be certified, whatever the limits. A large one
+  // drives the large strays out.
   Reached Extend(BlockPointer block);
 
   // Moves the base to a commit point. Links that do not follow it become strays.

@@ -35,9 +35,7 @@ class Fetcher::HistoryFetch {
   HistoryFetch(Context& context, Version after, std::shared_ptr<const Certificate> anchor)
       : context_(context),
         anchor_(std::move(anchor)),
-        session_(context.runtime,
-                 PeerSources(context.messenger.transport(), context.LikelySources()),
-                 HistoryOptions(context)),
+        session_(context.runtime, PatientSources(), HistoryOptions(context)),
         taken_(context.runtime.NewCondition()),
         thread_(context.runtime.Spawn("catch-up", [this, after] { Run(after); })) {}
 
@@ -48,13 +46,25 @@ class Fetcher::HistoryFetch {
     const std::lock_guard lock(mutex_);
     cancelled_ = true;
     ready_.reset();
-    taken_->NotifyOne();
+    holds_large_ = false;
+    taken_->NotifyAll();
   }
 
   std::optional<HistoryBatch> Take() {
     const std::lock_guard lock(mutex_);
-    if (ready_) taken_->NotifyOne();
+    if (ready_) taken_->NotifyAll();
     return std::exchange(ready_, std::nullopt);
+  }
+
+  void SetFull(bool is_full) {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_full_, is_full) && !is_full) taken_->NotifyAll();
+  }
+
+  // Says that the batches which were taken no longer fill the node.
+  void Resume() {
+    const std::lock_guard lock(mutex_);
+    if (!ready_ && std::exchange(holds_large_, false)) taken_->NotifyAll();
   }
 
   // Nothing until the fetch has ended and its last batch has been taken.
@@ -67,6 +77,22 @@ class Fetcher::HistoryFetch {
   SyncProgress progress() const { return session_.progress(); }
 
  private:
+  // A full node turns a large reply away. Asking again at once would have it read for nothing.
+  Sources PatientSources() {
+    Sources sources;
+    for (const NodeId peer : context_.LikelySources()) {
+      const auto call = [this, peer](std::string_view request, Duration timeout) {
+        Result<std::string> reply = context_.messenger.transport().Call(peer, request, timeout);
+        if (reply.status().code() != Code::kOverloaded) return reply;
+        std::unique_lock lock(mutex_);
+        taken_->Wait(lock, [this] { return !is_full_ || cancelled_; });
+        return reply;
+      };
+      sources.push_back(NewRemoteSource(fmt::format("peer {}", Number(peer)), call));
+    }
+    return sources;
+  }
+
   void Run(Version after) {
     Status status =
         FetchHistory(session_, {.after = after, .anchor = anchor_->header, .large_in_turn = true},
@@ -78,10 +104,13 @@ class Fetcher::HistoryFetch {
 
   Status HandOver(HistoryBatch batch) {
     std::unique_lock lock(mutex_);
-    if (!cancelled_) ready_ = std::move(batch);
+    if (!cancelled_) {
+      holds_large_ = batch.bytes() > kWindowBytes / 2;
+      ready_ = std::move(batch);
+    }
     WakeLoop();
-    // Until it is taken, the next huge batch must not be fetched.
-    taken_->Wait(lock, [this] { return !ready_; });
+    // The next large batch is fetched only once this call has returned.
+    taken_->Wait(lock, [this] { return !ready_ && !holds_large_; });
     if (cancelled_) return Error(Code::kCancelled, "the catch-up is no longer needed");
     return {};
   }
@@ -94,10 +123,12 @@ class Fetcher::HistoryFetch {
   const std::shared_ptr<const Certificate> anchor_;
   SyncSession session_;
 
-  mutable std::mutex mutex_;  // Guards the next four.
+  mutable std::mutex mutex_;  // Guards the next six.
   const std::unique_ptr<Condition> taken_;
   std::optional<HistoryBatch> ready_;
   std::optional<Status> outcome_;
+  bool holds_large_ = false;
+  bool is_full_ = false;
   bool cancelled_ = false;
 
   const std::unique_ptr<Thread> thread_;
@@ -136,15 +167,25 @@ void Fetcher::OnSupply(const wire::Supply& supply) {
 }
 
 void Fetcher::Drive(Time now) {
+  const Chain::Link* const next = committer_.chain().At(Next(committer_.chain().base().version));
+  if (next == nullptr || !next->header) unsynced_at_ = now;
   DriveHistory(now);
   PollPeer(now);
   if (!committer_.missing() && !LacksCertificate()) {
     attempts_ = 0;
-  } else if (attempts_ == 0 || now >= want_at_) {
+  } else if (!IsFull() && (attempts_ == 0 || now >= want_at_)) {
     SendWant();
     want_at_ = now + context_.timing.Backoff(std::min<std::size_t>(1 + attempts_ / 3, 4));
     ++attempts_;
   }
+}
+
+bool Fetcher::IsFull() const {
+  if (!committer_.attached() || !committer_.HoldsDearBlock()) return false;
+  const Chain& chain = committer_.chain();
+  const Chain::Link* const next = chain.At(Next(chain.base().version));
+  return next != nullptr && (!next->header || committer_.CanDrain() ||
+                             context_.runtime.Now() < unsynced_at_ + kLongestWaitForVotes);
 }
 
 SyncProgress Fetcher::progress() const { return history_ ? history_->progress() : SyncProgress{}; }
@@ -191,9 +232,11 @@ std::optional<NodeId> Fetcher::NextSource() {
 void Fetcher::DriveHistory(Time now) {
   const Chain& chain = committer_.chain();
   if (history_ != nullptr) {
+    history_->SetFull(IsFull());
     if (!committer_.attached()) {
       history_->Cancel();
-    } else if (!chain.full() || !committer_.CanDrain()) {
+    } else if (!IsFull() && (!chain.full() || !committer_.CanDrain())) {
+      history_->Resume();
       if (const std::optional<HistoryBatch> batch = history_->Take()) {
         committer_.AddHistory(*batch, history_->anchor());
         context_.loop.Post([] {});  // The committer has work.
@@ -216,6 +259,7 @@ void Fetcher::DriveHistory(Time now) {
 
   const std::optional<BlockId>& missing = committer_.missing();
   if (!missing || missing->version > committer_.certified() || now < history_at_) return;
+  if (IsFull()) return;
   const bool far = Number(missing->version) > Number(chain.tip().version) + kWindowVersions;
   if (!far && attempts_ <= kAttemptsBeforeHistory) return;
   if (std::shared_ptr<const Certificate> anchor = committer_.CheckedNewest()) {

@@ -28,6 +28,10 @@ class Fetcher {
   void OnSupply(const wire::Supply& supply);
   void Drive(Time now);
 
+  // Whether a dear block has the node's memory, so that no other large one may be fetched or taken
+  // in. That ends without any other node's help: a block waits for votes only for so long.
+  bool IsFull() const;
+
   // Whether the peers have pruned the history that was needed. Asking clears it.
   bool TakePruned() { return std::exchange(pruned_, false); }
   SyncProgress progress() const;
@@ -48,6 +52,7 @@ class Fetcher {
   std::optional<NodeId> reporter_;
   Version reported_{};
   Time poll_at_;
+  Time unsynced_at_;  // When the next version was last seen not to have synced.
 
   std::size_t attempts_ = 0;  // Wants sent since one was last of use.
   Time want_at_ = Time::min();

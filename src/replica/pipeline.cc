@@ -116,7 +116,7 @@ Status Pipeline::Borrow(const Block& block, std::unique_lock<std::mutex>& lock) 
   borrowing_ = false;
   if (!ordered_.empty()) can_prefetch_->NotifyAll();
   TF_TRY(loan.status());
-  if (!stopped_) loans_[block.version] = *std::move(loan);
+  if (!stopped_ && *loan != nullptr) loans_[block.version].pin = *std::move(loan);
   return {};
 }
 
@@ -188,17 +188,25 @@ Status Pipeline::SyncLoop() {
 
     lock.lock();
     synced_ = version;
-    loans_.erase(version);
-    if (!certified_.empty()) can_commit_->NotifyOne();
+    const auto loan = loans_.find(version);
+    if (loan != loans_.end()) loan->second.until = runtime_.Now() + kLongestWaitForVotes;
+    if (!certified_.empty() || loan != loans_.end()) can_commit_->NotifyOne();
   }
 }
 
 Status Pipeline::CommitLoop() {
   while (true) {
     std::unique_lock lock(mutex_);
-    can_commit_->Wait(lock, [this] {
+    const auto is_ready = [this] {
       return stopped_ || (!certified_.empty() && certified_.begin()->first <= synced_);
-    });
+    };
+    const auto has_synced_loan = [this] { return !loans_.empty() && loans_.begin()->second.until; };
+    can_commit_->Wait(lock, [&] { return is_ready() || has_synced_loan(); });
+    if (!is_ready()) {
+      can_commit_->WaitUntil(lock, Time(*loans_.begin()->second.until), is_ready);
+      if (!is_ready()) loans_.erase(loans_.begin());
+      continue;
+    }
     if (stopped_) return {};
     // Each header binds its parent, so confirming the highest confirms those below it.
     const auto ready_end = certified_.upper_bound(synced_);
@@ -209,6 +217,9 @@ Status Pipeline::CommitLoop() {
 
     TF_TRY(engine_.Commit(highest.header, highest.certificate));
     listener_.on_committed(highest);
+
+    lock.lock();
+    loans_.erase(loans_.begin(), loans_.upper_bound(highest.header.version));
   }
 }
 

@@ -26,6 +26,10 @@
 
 namespace tallyfold {
 
+// A block holds its memory until it commits. But it keeps other work out for only this long once it
+// has synced, since its votes may depend on that work.
+inline constexpr Duration kLongestWaitForVotes = std::chrono::seconds(4);
+
 // Any thread may call it, and no call blocks.
 class Pipeline {
  public:
@@ -64,6 +68,11 @@ class Pipeline {
     Prefetched source;
   };
 
+  struct Loan {
+    std::unique_ptr<Pin> pin;
+    std::optional<Time> until;  // Set once its version has synced.
+  };
+
   Status PrefetchLoop();
   Status Borrow(const Block& block, std::unique_lock<std::mutex>& lock);
   Status ExecuteLoop();
@@ -93,8 +102,8 @@ class Pipeline {
   Version marked_;  // The highest version whose marker has been started.
   std::deque<BlockPointer> ordered_;
   bool borrowing_ = false;  // Blocks borrow in order, or a later one could keep out an earlier.
-  // Each lasts until its version has synced, which needs nothing of any other node.
-  std::map<Version, std::unique_ptr<Pin>> loans_;
+  // Each lasts until its version has committed, or has waited too long for that.
+  std::map<Version, Loan> loans_;
   std::map<Version, Prefetched> prefetched_;
   std::vector<Executed> next_run_;
   std::size_t next_run_bytes_ = 0;

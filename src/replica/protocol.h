@@ -37,6 +37,8 @@ class Protocol {
   void Describe(ReplicaStatus& status) const;
   HistoryStatus DescribeHistory() const;
 
+  bool IsFull() const { return fetcher_->IsFull(); }
+
   Lifecycle& lifecycle() { return lifecycle_; }
   Submitter& submitter() { return submitter_; }
   SeatProbe& seat_probe() { return seat_probe_; }

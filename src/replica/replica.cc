@@ -59,13 +59,26 @@ class ThreadedReplica final : public Replica {
   void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
     Result<wire::Message> message =
         context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
-    const bool taken =
-        message.ok() &&
-        context_.loop.Offer(bytes->size(), [this, from, bytes, message = *std::move(message)] {
-          protocol_.OnMessage(from, message, bytes);
-        });
-    if (!taken) ++messages_dropped_;
+    // A copy of a dear block for each who asks would not fit beside its commit. They ask again.
+    // A stub may have nobody else to ask.
+    if (auto* const want = message.ok() ? std::get_if<wire::Want>(&*message) : nullptr;
+        want != nullptr && !HasRoomForLargeMessage() && !context_.genesis.IsStub(from)) {
+      want->block = {};
+    }
+    const int dear = context_.genesis.block_limit.IsSurelyDear(bytes->size()) ? 1 : 0;
+    dear_unjudged_ += dear;
+    const bool taken = message.ok() &&
+                       context_.loop.Offer(
+                           bytes->size(), [this, from, bytes, dear, message = *std::move(message)] {
+                             protocol_.OnMessage(from, message, bytes);
+                             dear_handled_ += dear;
+                           });
+    if (taken) return;
+    dear_unjudged_ -= dear;
+    ++messages_dropped_;
   }
+
+  bool HasRoomForLargeMessage() const override { return dear_unjudged_ == 0 && !is_full_; }
 
   Result<std::string> OnCall(NodeId from, std::string_view request) override {
     if (request.starts_with(replica::kSeatCall)) return AnswerAboutSeat(from, request.substr(1));
@@ -233,6 +246,8 @@ class ThreadedReplica final : public Replica {
 
   // Runs on the loop.
   void Publish() {
+    is_full_ = protocol_.IsFull();
+    dear_unjudged_ -= std::exchange(dear_handled_, 0);
     const Time now = context_.runtime.Now();
     const std::lock_guard lock(mutex_);
     protocol_.Describe(status_);
@@ -254,6 +269,10 @@ class ThreadedReplica final : public Replica {
   replica::Protocol protocol_;
   BlockingMutex stopping_;
   std::atomic<std::uint64_t> messages_dropped_ = 0;
+  std::atomic<bool> is_full_ = false;
+  // Messages with a dear block that `is_full_` does not reflect yet.
+  std::atomic<int> dear_unjudged_ = 0;
+  int dear_handled_ = 0;  // Those of them that the loop has taken. Only the loop uses it.
 
   mutable std::mutex mutex_;  // Guards everything below.
   const std::unique_ptr<Condition> opened_;

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr auto kLookInterval = 50ms;
 // Large work tends to come in runs, and a message takes a while to arrive.
 constexpr auto kAlertTime = 5s;
+// As long as a read waits. Only a stream that has begun waits longer.
+constexpr auto kPassingTime = 5s;
 // A message is held as it came, decoded, and once more to be passed on.
 constexpr std::uint64_t kCopiesOfAMessage = 3;
 
@@ -25,7 +27,7 @@ Budget::Options BudgetOf(std::uint64_t memory_bytes, std::uint64_t small_bytes) 
           .limit = bytes,
           .exempt = std::min(small_bytes, bytes / 2),
           .overdraft = limit.most_bytes(),
-          .pass_the_stuck = true};
+          .pass_the_stuck_for = kPassingTime};
 }
 
 }  // namespace
@@ -47,6 +49,13 @@ class Headroom::BlockLoan final : public Pin {
  private:
   Headroom& headroom_;
   Budget::Share share_;
+};
+
+struct Headroom::ReadLoan final : Pin {
+  explicit ReadLoan(Headroom& headroom) : loan(headroom) {}
+
+  Loan loan;
+  std::shared_ptr<void> reading;
 };
 
 Status Headroom::Loan::GrowTo(std::uint64_t bytes) {
@@ -71,6 +80,7 @@ Headroom::Headroom(std::uint64_t memory_bytes, Runtime& runtime)
     : memory_bytes_(memory_bytes),
       small_bytes_(memory_bytes / 32),
       budget_(BudgetOf(memory_bytes, small_bytes_)),
+      links_(BlockLimit(memory_bytes).cost_bytes()),
       keeper_(runtime.Spawn("headroom", [this] { Keep(); })) {}
 
 void Headroom::SetCache(std::function<void()> empty_cache) {
@@ -96,15 +106,18 @@ Result<std::unique_ptr<Pin>> Headroom::Lend(const MemoryNeed& need) {
       const std::lock_guard lock(mutex_);
       return !stopping_;
     };
-    auto loan = std::make_unique<Loan>(*this);
+    auto read = std::make_unique<ReadLoan>(*this);
     const auto patient = [&] { return wanted() && running(); };
-    if (!loan->Await(need.bytes, patient, Budget::Rank::kUrgent).ok()) return given_up();
-    return std::unique_ptr<Pin>(std::move(loan));
+    if (!read->loan.Await(need.bytes, patient, Budget::Rank::kUrgent).ok()) return given_up();
+    if (read->loan.share().held() > 0) read->reading = links_.AwaitRoomToRead(need.bytes, patient);
+    if (!wanted()) return given_up();
+    return std::unique_ptr<Pin>(std::move(read));
   }
   // The engine leaves room for ordinary blocks, so they never wait for a reader.
   if (need.bytes <= budget_.limit() / 4) return std::unique_ptr<Pin>();
   auto loan = std::make_unique<BlockLoan>(*this);
   if (!loan->share().Await(need.bytes, wanted, Budget::Rank::kFirst).ok()) return given_up();
+  links_.AwaitRoomToCommit(need.bytes, wanted);
   Alert(0);
   MakeRoomFor(need.bytes);
   return std::unique_ptr<Pin>(std::move(loan));

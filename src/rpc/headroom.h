@@ -10,6 +10,7 @@
 //     These wait for work that is under way, but only a moment for a client.
 //   - A sixth of the room is for a large message on its way in, which cannot wait. It is lent only
 //     to spare a reply on its way out.
+//   - A block or one of the node's own reads first lets the links' large messages pass.
 //   - The cache is emptied if the process would otherwise come near its bound.
 //   - Meanwhile, above half of the bound, the allocator keeps freed pages only for a moment.
 
@@ -21,6 +22,7 @@
 #include <optional>
 
 #include "rpc/budget.h"
+#include "rpc/link_memory.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -58,11 +60,13 @@ class Headroom {
   Result<std::unique_ptr<Pin>> Lend(const MemoryNeed& need);
   // Says that a message of this size has begun to arrive. It never waits.
   void Expect(std::uint64_t bytes);
+  LinkMemory& links() { return links_; }
   // The highest rank that waits for a loan, if any does.
   std::optional<Budget::Rank> waiting() { return budget_.waiting(); }
 
  private:
   class BlockLoan;
+  struct ReadLoan;
 
   // Wakes the keeper, which looks at the process's memory for as long as there is large work.
   void Alert(std::uint64_t expected_bytes);
@@ -72,6 +76,7 @@ class Headroom {
   const std::uint64_t memory_bytes_;
   const std::uint64_t small_bytes_;
   Budget budget_;
+  LinkMemory links_;
 
   std::mutex cache_mutex_;  // Guards the next, and is held while it runs.
   std::function<void()> empty_cache_;

@@ -16,7 +16,8 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                          .tls = {TlsContext::Side::kDialling, options_.identity,
                                  std::array{links::kProtocol}},
                          .max_record_bytes = wire::kMaxMessageBytes,
-                         .arriving = &arriving_},
+                         .arriving = &arriving_,
+                         .memory = options_.memory},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes} {
   context_.threads.emplace();
@@ -56,6 +57,7 @@ void PeerTransport::Adopt(NodeId from, Socket socket) {
 
 void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) {
   if (Number(to) >= peers_.size()) return;
+  context_.NoteDeparture(message);
   const links::Lane lane = wire::IsPrompt(*message) ? links::Lane::kVotes : links::Lane::kBlocks;
   loop_.Post(
       [this, to, lane, message = std::move(message)] { peers_[Number(to)]->Send(lane, message); });

@@ -30,6 +30,7 @@ struct PeerTransportOptions {
   std::size_t arriving_bytes = std::size_t{128} << 20;
   // If set, it hears the size of each large message that begins to arrive, and must not block.
   std::function<void(std::uint64_t bytes)> on_arrival;
+  LinkMemory* memory = nullptr;  // If set, it counts large messages. It outlives the transport.
 };
 
 // One thread starts and stops it. Any thread may call the rest.

@@ -40,6 +40,8 @@ class BlockLimit {
   std::uint64_t cost_bytes() const;
   // Blocks up to this cost may be joined, or be under way together. A dearer one goes alone.
   std::uint64_t shared_cost_bytes() const { return cost_bytes() / 4; }
+  // Whether a block of this size is dearer than that, whatever it holds.
+  bool IsSurelyDear(std::uint64_t block_bytes) const { return block_bytes > most_bytes() / 4; }
 
   // No block within the limit has more of these, so a reader may stop at them before it parses.
   std::uint64_t most_keys() const;

@@ -10,7 +10,6 @@ import pytest
 import tomllib
 from control_group import memory_group
 from harness import INVALID, block_lines, open_account, tallyfold
-from known_issues import known_issue, promised
 from tallyfold.v1 import ledger_pb2 as pb
 from test_access import edit
 from test_readers import MIB, Connection, insist
@@ -129,7 +128,6 @@ def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_clus
     check()
 
 
-@known_issue("Dear blocks that arrive while another commits pass the bound on memory")
 def test_dear_blocks_that_arrive_during_a_slow_commit_stay_within_the_bound(make_cluster, cleanup):
     cluster = make_cluster("--memory", BOUND, "--allow-faults")
     entry = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][1]
@@ -144,9 +142,7 @@ def test_dear_blocks_that_arrive_during_a_slow_commit_stay_within_the_bound(make
     cluster.fault("v0", "hold op=write path=/data/write")
     for _ in range(12):
         insist(lambda: other.call("Submit", transactions=block, as_block=True))
-        peak = slow.call("GetStatus").process.peak_resident_bytes
-        with promised():
-            assert peak <= BOUND
+        assert slow.call("GetStatus").process.peak_resident_bytes <= BOUND
 
 
 def test_a_node_catches_up_on_the_dearest_blocks_within_the_bound(make_cluster, confine):

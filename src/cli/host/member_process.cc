@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/seconds.h"
+#include "base/text.h"
 #include "cli/config/member_setup.h"
 #include "cli/config/storage_checks.h"
 #include "cli/control_group.h"
@@ -58,6 +59,7 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
   // A stub has no cache to give up.
   if (setup.member().role == Role::kStub) return options;
   options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
+  options.peers.memory = &headroom.links();
   return options;
 }
 
@@ -155,7 +157,13 @@ class MemberProcess {
     // A mistake that was met only while building version 0 would halt the node.
     if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
         identity.ok() && !*identity) {
-      TF_TRY(setup_.network.long_lists.Check(setup_.network.opening));
+      const LongLists& lists = setup_.network.long_lists;
+      if (lists.least_memory_bytes() > config.memory_bytes) {
+        return Error(Code::kInvalid, "the genesis file's lists need {}MiB of memory, and {} has {}",
+                     (lists.least_memory_bytes() >> 20) + 1, config.name,
+                     FormatSize(config.memory_bytes));
+      }
+      TF_TRY(lists.Check(setup_.network.opening));
     }
     ReplicaOptions options;
     options.genesis = std::move(genesis);

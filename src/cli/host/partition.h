@@ -36,6 +36,7 @@ class Partition final : public Transport, public Receiver {
   void OnMessage(NodeId from, std::shared_ptr<const std::string> message) override {
     if (!IsLost(from, kIn)) receiver_->OnMessage(from, std::move(message));
   }
+  bool HasRoomForLargeMessage() const override { return receiver_->HasRoomForLargeMessage(); }
   Result<std::string> OnCall(NodeId from, std::string_view request) override {
     return IsLost(from, kBoth) ? CutOff() : receiver_->OnCall(from, request);
   }

@@ -15,8 +15,6 @@ constexpr std::size_t kHeaderBytes = 17;
 // What a record or a piece costs beyond its bytes while it waits, so that tiny ones are bounded
 // too.
 constexpr std::size_t kOverheadBytes = 128;
-// Above the blocks that a stub joins from submissions.
-constexpr std::size_t kLargeMessageBytes = 4 << 20;
 constexpr std::size_t kLeastCompressedBytes = 512;
 // The lowest level that has an entropy coder, which is what halves hex digits.
 constexpr int kCompressionLevel = 1;

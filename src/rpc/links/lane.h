@@ -27,6 +27,8 @@ struct ZSTD_DCtx_s;
 namespace tallyfold::links {
 
 inline constexpr std::size_t kMaxPieceBytes = 32 << 10;
+// Above the blocks that a stub joins from submissions.
+inline constexpr std::size_t kLargeMessageBytes = 4 << 20;
 
 struct RecordHeader {
   enum class Kind : std::uint8_t { kMessage, kRequest, kReply, kFailure };

@@ -26,6 +26,8 @@ constexpr Duration kLongestPause = 2s;
 // How long all of a lane's strands may keep their windows shut, and how often that is looked at.
 constexpr Duration kLongestRefusal = 10s;
 constexpr Duration kDepartureInterval = 500ms;
+// How long a lane is left unread while its large message waits for room. The sender bears that.
+constexpr Duration kLongestUnread = kLongestRefusal - 2s;
 // A strand that can send no more must leave the next piece to the others.
 constexpr int kMostUnsentBytes = 8 << 10;
 // Beyond this, strands that are ahead wait in their sockets for the one that is behind.
@@ -154,16 +156,18 @@ Status Link::OnFrame(Strand& strand, FrameKind kind, std::string_view body) {
 // Each strand brings its own pieces in order. So one that has brought an early piece does not hold
 // the piece that is missing, and can safely be left unread until that piece has had its turn.
 Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
-  const auto deliver = [this](const RecordHeader& header, std::string body) {
+  const auto deliver = [this, &state](const RecordHeader& header, std::string body) {
     peer_.OnRecord(*this, header, std::move(body));
+    state.arrival.reset();
   };
   TF_ASSIGN(const bool in_order, state.reader.Add(piece, shared_.codec, deliver));
   state.heard = shared_.loop.Now();
+  CountArrival(state);
   WatchArrival(state);
   const LaneReader& reader = state.reader;
   if (in_order) {
     const bool has_room = reader.held_bytes() <= kMostHeldBytes;
-    while (!state.paused.empty() &&
+    while (!state.unread_since && !state.paused.empty() &&
            (has_room || state.paused.begin()->first < reader.next_number())) {
       state.paused.extract(state.paused.begin()).mapped()->SetReading(true);
     }
@@ -178,12 +182,47 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
   return {};
 }
 
+// A large message that finds no room waits in its sender's queue, which is far cheaper than having
+// it sent again. One that loses its room halfway holds too much to wait.
+void Link::CountArrival(LaneState& state) {
+  LaneReader& reader = state.reader;
+  const Time now = shared_.loop.Now();
+  if (reader.holds_room() && !peer_.HasRoomForLargeMessage()) {
+    if (state.arrival) reader.GiveUpRoom();
+  } else if (reader.holds_room() && !state.arrival) {
+    state.arrival = shared_.memory != nullptr ? shared_.memory->AdmitArrival(reader.missing_bytes())
+                                              : std::make_shared<bool>();
+  }
+  if (state.unread_since && now > *state.unread_since + kLongestUnread) reader.GiveUpRoom();
+  if (!reader.holds_room()) state.arrival.reset();
+
+  const bool waits = reader.holds_room() && !state.arrival;
+  if (waits == state.unread_since.has_value()) return;
+  state.unread_since = waits ? std::optional(now) : std::nullopt;
+  state.paused.clear();
+  for (const auto& strand : state.strands) strand->SetReading(!waits);
+  if (waits) LookForRoomSoon(state);
+}
+
+void Link::LookForRoomSoon(LaneState& state) {
+  shared_.loop.After(kReviewInterval, [link = weak_from_this(), &state] {
+    const std::shared_ptr<Link> self = link.lock();
+    if (!self || self->closed_ || !state.unread_since) return;
+    state.heard = self->shared_.loop.Now();
+    self->CountArrival(state);
+    if (state.unread_since) self->LookForRoomSoon(state);
+  });
+}
+
 // A sender that freezes, or whose machine dies, leaves its link open. Its half of a message must
 // not keep everyone else's out.
 void Link::WatchArrival(LaneState& state) {
   if (!state.reader.holds_room() || state.watched) return;
   const Duration left = state.heard + kLongestPause - shared_.loop.Now();
-  if (left <= Duration{}) return state.reader.GiveUpRoom();
+  if (left <= Duration{}) {
+    state.arrival.reset();
+    return state.reader.GiveUpRoom();
+  }
   state.watched = true;
   shared_.loop.After(left, [link = weak_from_this(), &state] {
     if (const std::shared_ptr<Link> self = link.lock()) {

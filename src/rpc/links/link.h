@@ -9,8 +9,7 @@
 //     lane that backs up on a long path gets more strands, and its pieces are compressed.
 //   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
 //   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
-//   long.
-//     So only a whole lane that takes nothing counts as stuck.
+//     long. So only a whole lane that takes nothing counts as stuck.
 //   - A strand that breaks takes pieces with it, so it ends the whole link.
 
 #include <array>
@@ -22,6 +21,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/link_memory.h"
 #include "rpc/links/lane.h"
 #include "rpc/links/strand.h"
 
@@ -63,6 +63,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     virtual void OnOpen(const std::shared_ptr<Link>& link) = 0;
     // Comes as each record begins to arrive.
     virtual bool Wants(const RecordHeader& header, std::size_t bytes) = 0;
+    // Comes with each piece of a large message.
+    virtual bool HasRoomForLargeMessage() const = 0;
     virtual void OnRecord(Link& link, const RecordHeader& header, std::string body) = 0;
     virtual void OnSent(std::size_t wire_bytes) = 0;
     // Comes once, whether or not the link had opened.
@@ -75,6 +77,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     TlsContext tls;
     std::size_t max_record_bytes = 0;
     Turnstile* arriving = nullptr;  // Room for large messages. It outlives every link.
+    LinkMemory* memory = nullptr;   // If set, it counts them, and outlives every link too.
     PieceCodec codec;
   };
 
@@ -106,8 +109,10 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     Time measured;
     Time heard;  // When its last piece came.
     bool watched = false;
-    std::uint64_t taken_bytes = 0;  // What the other end has acknowledged.
-    std::optional<Time> taken_at;   // When that last rose. Empty while nothing waits for it.
+    std::uint64_t taken_bytes = 0;     // What the other end has acknowledged.
+    std::optional<Time> taken_at;      // When that last rose. Empty while nothing waits for it.
+    std::shared_ptr<void> arrival;     // Counts the large message that is arriving.
+    std::optional<Time> unread_since;  // Set while that message waits for room.
   };
 
   static std::size_t Index(Lane lane) { return static_cast<std::size_t>(lane); }
@@ -121,6 +126,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   Lane LaneOf(const Strand& strand) const;
   void Enlist(Strand& strand, Lane lane);
   Status OnPiece(Strand& strand, LaneState& state, std::string_view piece);
+  void CountArrival(LaneState& state);
+  void LookForRoomSoon(LaneState& state);
   void WatchArrival(LaneState& state);
   void WatchDeparture(LaneState& state);
   Status OnWiden(std::string_view body);

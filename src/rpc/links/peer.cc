@@ -43,6 +43,12 @@ Status DecodeFailure(std::string_view bytes) {
 
 }  // namespace
 
+void PeerContext::NoteDeparture(const std::shared_ptr<const std::string>& message) const {
+  if (links.memory != nullptr && message->size() > kLargeMessageBytes) {
+    links.memory->NoteDeparture(message);
+  }
+}
+
 // Owns an accepted strand until it has said which link it belongs to.
 class Peer::Greeter final : public Strand::Owner {
  public:
@@ -180,7 +186,15 @@ bool Peer::Wants(const RecordHeader& header, std::size_t bytes) {
   if (header.kind == Kind::kMessage) return bytes <= endpoint_.max_message_bytes;
   if (header.kind == Kind::kRequest) return bytes <= kMaxRequestBytes;
   const auto call = calls_.find(header.call_id);
-  return call != calls_.end() && !std::exchange(call->second.answering, true);
+  if (call == calls_.end() || std::exchange(call->second.answering, true)) return false;
+  const bool has_room = bytes <= kLargeMessageBytes || context_.receiver == nullptr ||
+                        context_.receiver->HasRoomForLargeMessage();
+  if (!has_room) EndCall(header.call_id, Error(Code::kOverloaded, "no room for the reply now"));
+  return has_room;
+}
+
+bool Peer::HasRoomForLargeMessage() const {
+  return context_.receiver != nullptr && context_.receiver->HasRoomForLargeMessage();
 }
 
 void Peer::OnRecord(Link& link, const RecordHeader& header, std::string body) {
@@ -211,6 +225,7 @@ void Peer::Answer(Link& link, const RecordHeader& header, std::string request) {
                       expiry = loop_.Now() + header.timeout_ms * 1ms](Result<std::string> result) {
     const Kind kind = result.ok() ? Kind::kReply : Kind::kFailure;
     served->bytes = result.ok() ? *std::move(result) : EncodeFailure(result.status());
+    context_.NoteDeparture({served, &served->bytes});
     loop_.Post([this, served, id, link, expiry, kind] {
       const std::shared_ptr<Link> open = link.lock();
       if (!open) return;

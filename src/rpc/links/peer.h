@@ -31,6 +31,9 @@ namespace links {
 
 // What all the peers of one member share.
 struct PeerContext {
+  // Any thread may call it.
+  void NoteDeparture(const std::shared_ptr<const std::string>& message) const;
+
   Link::Shared links;
   Runtime& runtime;
   std::size_t queue_bytes = 0;
@@ -77,6 +80,7 @@ class Peer final : public Link::Peer {
   Status Recognize(const Socket& socket) const override;
   void OnOpen(const std::shared_ptr<Link>& link) override;
   bool Wants(const RecordHeader& header, std::size_t bytes) override;
+  bool HasRoomForLargeMessage() const override;
   void OnRecord(Link& link, const RecordHeader& header, std::string body) override;
   void OnSent(std::size_t wire_bytes) override;
   void OnClosed(Link& link, const Status& reason) override;
