@@ -4,7 +4,7 @@ import grpc
 from control_group import task_group
 from harness import wait_for
 from tallyfold.v1 import ledger_pb2 as pb
-from test_access import connect, edit
+from test_access import edit, entry_of
 from test_readers import SERVICE, Connection, is_overloaded
 
 
@@ -20,14 +20,21 @@ def test_strangers_stalled_streams_make_way_for_a_listed_subscriber(make_cluster
     node.put("k", b"v")
 
     request = pb.SubscribeRequest(from_version=1).SerializeToString()
-    strangers = cleanup.enter_context(connect(cluster))
+    entry = entry_of(cluster)
+    trust = grpc.ssl_channel_credentials(entry["certificate"].encode())
+    options = [
+        ("grpc.ssl_target_name_override", "tallyfold"),
+        ("grpc.enable_http_proxy", 0),
+        ("grpc.http2.bdp_probe", 0),  # Its windows stay small.
+    ]
+    strangers = cleanup.enter_context(grpc.secure_channel(entry["address"], trust, options))
     for _ in range(64):
         stream = strangers.unary_stream(SERVICE + "Subscribe")(request)
         cleanup.callback(stream.cancel)
         next(stream)
+    node.put("k", bytes(512 << 10))  # The strangers read no more, and so stall on this.
 
     def is_served():
-        node.put("k", bytes(256 << 10))  # The strangers read no more, and so stall in the end.
         try:
             return next(node.subscribe(from_version=1)).version == 1
         except grpc.RpcError as error:
