@@ -11,5 +11,4 @@ lie only in its log, and such a reserve would take a large part of every existin
 
 **Test.** `test_freeing_space.py::test_a_window_frees_a_full_volume_of_one_shard`, which is expected to fail.
 
-In some runs even the floor never rises: each retried commit fails before pruning has written the marker. The test at first took a
-raised floor for part of its set-up, and so failed in the wrong place in two runs of three. It now waits 30 s for the node to serve.
+That the floor sometimes never rose was [another bug](retried-commits-starve-pruning.md).

@@ -93,12 +93,12 @@ Status Lifecycle::Discard() {
 }
 
 Status Lifecycle::Restart(const RecoveryRequest& request) {
-  const bool was_full = statistics().error.code() == Code::kDiskFull;
+  was_full_ = statistics().error.code() == Code::kDiskFull;
   EndSession();
   if (request.repair || request.repair_archives || request.discard) gate_->SetArchives({});
 
   Status status = CheckSameDirectory();
-  if (status.ok() && was_full) status = reserve_.ReleaseIfNeeded();
+  if (status.ok() && was_full_) status = reserve_.ReleaseIfNeeded();
   if (status.ok()) status = BeginSession(request);
   if (status.code() == Code::kDiskFull) {
     EndSession();
@@ -107,7 +107,15 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
     last_try.reserve_spent = true;
     if (status.ok()) status = BeginSession(last_try);
   }
-  if (status.ok()) return {};
+  if (status.ok()) {
+    // The volume that filled may hold no reserve, and then nothing holds the next block back. Its
+    // failure would end the pruning that could make room for it.
+    if (was_full_ && reserve_.held() && site_->options.retained_versions &&
+        session_->upkeep != nullptr) {
+      session_->upkeep->AwaitFirstPrune();
+    }
+    return {};
+  }
 
   EndSession();
   const bool damaged = status.code() == Code::kCorrupt;
@@ -311,7 +319,7 @@ Status Lifecycle::AdmitBlock() {
 void Lifecycle::StartUpkeep() {
   auto upkeep = std::make_unique<Upkeep>(
       *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_,
-      /*disk_full=*/!reserve_.held(), [this] { return KeepReserve(); });
+      /*disk_full=*/was_full_ || !reserve_.held(), [this] { return KeepReserve(); });
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);
 }

@@ -85,6 +85,7 @@ class Lifecycle {
   ReadBacks read_backs_{site_->runtime};
 
   BlockingMutex restart_mutex_;
+  bool was_full_ = false;  // The latest restart followed a full disk.
 
   // Writing calls never run beside a restart, so only other callers need the lock to read these.
   mutable std::mutex mutex_;

@@ -72,7 +72,12 @@ void Upkeep::Wake() {
     const std::lock_guard lock(mutex_);
     has_news_ = true;
   }
-  woken_->NotifyOne();
+  woken_->NotifyAll();
+}
+
+void Upkeep::AwaitFirstPrune() {
+  std::unique_lock lock(mutex_);
+  woken_->WaitUntil(lock, site_.runtime.Now() + kLongestRest, [this] { return has_pruned_; });
 }
 
 void Upkeep::Run() {
@@ -95,6 +100,7 @@ void Upkeep::Run() {
     if (runtime.Now() >= scrub_at) scrub_at = Scrub();
 
     std::unique_lock lock(mutex_);
+    if (!std::exchange(has_pruned_, true) && site_.options.retained_versions) woken_->NotifyAll();
     const auto woken = [this] { return stopping_ || has_news_; };
     if (const Time due = std::min({watch_at, prune_at, scrub_at}); due == kNever) {
       woken_->Wait(lock, woken);

@@ -37,6 +37,8 @@ class Upkeep {
   ~Upkeep();
 
   void OnCommitted();
+  // Waits, for a few seconds at most, until pruning has had its first step. For one thread.
+  void AwaitFirstPrune();
   // Has it look for work now.
   void Wake();
 
@@ -77,8 +79,9 @@ class Upkeep {
   bool partial_pass_ = false;
   bool reading_back_ = false;  // This pass was asked for.
 
-  std::mutex mutex_;  // Guards these three.
+  std::mutex mutex_;  // Guards the next four.
   const std::unique_ptr<Condition> woken_;
+  bool has_pruned_ = false;
   bool has_news_ = false;
   bool stopping_ = false;
 
