@@ -8,7 +8,8 @@
 
 **Fix.** If that write finds the disk full after the reserve has gone, and both copies already hold this very marker, recovery goes on. No copy is
 written until the other is synced, so the marker is durable. The error stays latched in the marker's files, so nothing commits before another recovery.
-Copies that differ still need the write.
+Copies that differ still need the write, which is a known issue. The higher may read well and not be durable, so it cannot be served. Nor can it be
+given up for the lower, since a lost write to the other copy looks the same, and then the higher was acknowledged.
 
 **Test.** `FullDisk.AMarkerThatCannotBeOverwrittenStopsCommitsButNotReads`.
 
