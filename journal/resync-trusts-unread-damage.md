@@ -21,5 +21,8 @@ ledger that is down to one copy.
 
 **Tests.** `tests/e2e/test_read_back.py`, `src/engine/read_backs_test.cc`, and `APeerCountsOnlyOnceItHasReadItsStoresBack`.
 
-**Cost.** The peer reads all its data twice for a resync, for the command and again once the node has stopped committing,
-at half of its disk's time. The command lasts as long as the first pass.
+**Cost.** The peer reads all its data twice for a resync, for the command and again once the node has stopped committing.
+The command lasts as long as the first pass.
+
+At first a pass rested as long as it worked, and read each store as far as that had grown by its turn. On a crowded disk it chased the commits,
+and the model test once waited two minutes for it. It now takes no rest, and notes where the shards and ledger stores end as it begins.

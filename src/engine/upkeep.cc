@@ -261,7 +261,6 @@ bool Upkeep::KnowsOfDamage() const {
 
 // A pass has two stages, the ledger stores and the state, and then the same two of each archive.
 Time Upkeep::Scrub() {
-  const Time began = site_.runtime.Now();
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const Archives archives = gate_.archives();
   const std::size_t stages = 2 + 2 * std::max<std::size_t>(archives.open.size(), 1);
@@ -295,8 +294,7 @@ Time Upkeep::Scrub() {
   if (reading_back_) {
     read_backs_.NoteChecked(charged_bytes);
     const bool whole = step.ok() && !KnowsOfDamage();
-    // It rests as long as it works, which leaves the disk to commits half of the time.
-    if (whole && !pass_ended) return ended + (ended - began);
+    if (whole && !pass_ended) return ended;
     read_backs_.EndPass(whole);
     reading_back_ = false;
     Wake();

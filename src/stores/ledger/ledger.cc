@@ -182,8 +182,9 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   const LedgerPart part = kLedgerParts[scrub_part_];
   const Log& log = store(part).log();
   // Commits may add to a store faster than the scrub reads it.
-  if (!scrub_end_) scrub_end_ = log.flushed_position();
-  const std::uint64_t end = *scrub_end_;
+  std::optional<std::uint64_t>& noted_end = scrub_ends_[scrub_part_];
+  if (!noted_end) noted_end = log.flushed_position();
+  const std::uint64_t end = *noted_end;
   const std::uint64_t from =
       std::max({scrub_position_, floor_positions_[scrub_part_], log.begin_position()});
   // A segment's label lies before its first sector, which may be below the floor.
@@ -208,7 +209,7 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
   }
   if (scrub_position_ >= end) {
     scrub_position_ = 0;
-    scrub_end_.reset();
+    noted_end.reset();
     scrub_part_ = (scrub_part_ + 1) % kLedgerParts.size();
     step.pass_ended = scrub_part_ == 0;
   }
@@ -218,7 +219,10 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
 void Ledger::StartScrubAt(LedgerPart part, std::uint64_t offset_bytes) {
   scrub_part_ = IndexOf(part);
   scrub_position_ = offset_bytes == 0 ? 0 : store(part).log().begin_position() + offset_bytes;
-  scrub_end_.reset();
+  scrub_ends_ = {};
+  for (std::size_t i = scrub_part_; i < kLedgerParts.size(); ++i) {
+    scrub_ends_[i] = store(kLedgerParts[i]).log().flushed_position();
+  }
 }
 
 Status Ledger::Disagreement(Version version, std::string_view what) {

@@ -124,7 +124,8 @@ class Ledger {
   std::array<std::uint64_t, kLedgerParts.size()> floor_positions_{};
   std::size_t scrub_part_ = 0;
   std::uint64_t scrub_position_ = 0;
-  std::optional<std::uint64_t> scrub_end_;  // Of that store, when the scrub came to it.
+  // Of each store, when the scrub came to it, or was last told where to start.
+  std::array<std::optional<std::uint64_t>, kLedgerParts.size()> scrub_ends_;
 };
 
 // Reads every version from `floor` to the marker's `last`, recomputes the accumulator and checks

@@ -378,7 +378,7 @@ class PagedState final : public State {
     return scrubber_.Step(merkle_.log(), shards_, floor_, budget_bytes);
   }
 
-  void StartScrubAt(double share) override { scrubber_.StartAt(share); }
+  void StartScrubAt(double share) override { scrubber_.StartAt(share, shards_); }
 
   Result<StateRepaired> Repair(const StateRepair& repair) override {
     return RepairState(options_, repair);

@@ -92,6 +92,14 @@ Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
   return buffer.size();
 }
 
+void StateScrubber::StartAt(double share, Shards shards) {
+  shard_index_ = share * kShardCount;
+  shard_.reset();
+  merkle_position_ = 0;
+  log_ends_.clear();
+  for (const auto& shard : shards) log_ends_.push_back(shard->log().flushed_position());
+}
+
 Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
                                              const std::atomic<Version>& floor,
                                              std::uint64_t budget_bytes) {
@@ -99,7 +107,11 @@ Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
   while (step.checked_bytes < budget_bytes && !step.pass_ended) {
     const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
     const bool in_merkle = shard_index_ == kShardCount;
-    if (!in_merkle && !shard_) shard_.emplace(*shards[shard_index_]);
+    if (in_merkle) log_ends_.clear();
+    if (!in_merkle && !shard_) {
+      shard_.emplace(*shards[shard_index_],
+                     log_ends_.empty() ? UINT64_MAX : log_ends_[shard_index_]);
+    }
     const Result<std::uint64_t> checked =
         in_merkle ? CheckMerkle(merkle, floor, left_bytes) : shard_->Step(left_bytes);
     // Damage may be there to stay, so the scrub goes on with the next store.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "stores/paged/format/crown.h"
 #include "stores/paged/shard.h"
@@ -39,11 +40,8 @@ class ShardScrubber {
 // Goes round the shards and then the Merkle store, without end. For one thread.
 class StateScrubber {
  public:
-  void StartAt(double share) {
-    shard_index_ = share * kShardCount;
-    shard_.reset();
-    merkle_position_ = 0;
-  }
+  // This pass leaves out what the shards log from now on, so that it does not chase the commits.
+  void StartAt(double share, Shards shards);
   Result<State::ScrubStep> Step(const Log& merkle, Shards shards, const std::atomic<Version>& floor,
                                 std::uint64_t budget_bytes);
 
@@ -51,6 +49,7 @@ class StateScrubber {
   Result<std::uint64_t> CheckMerkle(const Log& merkle, Version floor, std::uint64_t budget_bytes);
 
   std::size_t shard_index_ = 0;
+  std::vector<std::uint64_t> log_ends_;  // By shard, until the pass that StartAt began has ended.
   std::optional<ShardScrubber> shard_;
   std::uint64_t merkle_position_ = 0;
   std::uint64_t merkle_end_ = 0;  // As it was when this pass came to it.
