@@ -53,11 +53,18 @@ Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span
   for (const VersionRange& range : RestorableRanges(folders)) {
     const Version shared = std::min(range.last, last);
     if (shared < std::max(range.first, first)) continue;
+    // Damaged stores still have the newest header, in their marker.
     const Header own = own_header(shared);
-    const Result<Route> route = FindRoute(folders, shared);
-    if (own.version != shared || !route.ok()) continue;
-    TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), shared));
-    if (backed_up != own) return std::vector<Unsaved>{{Unsaved::Kind::kOtherHistory, first, last}};
+    const Result<Route> route = FindRoute(folders, own.version);
+    if (own.version <= range.last && route.ok()) {
+      TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), own.version));
+      if (backed_up == own) continue;
+      if (own.version == shared) {
+        return std::vector<Unsaved>{{Unsaved::Kind::kOtherHistory, first, last}};
+      }
+    }
+    // Nothing shows that the backups hold this stretch of the directory's own history.
+    unsaved.push_back({Unsaved::Kind::kVersions, std::max(range.first, first), shared, own});
   }
   return unsaved;
 }
