@@ -1,6 +1,7 @@
 #include "engine/placed_folders.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -14,7 +15,8 @@ constexpr std::uint32_t kOwnerFormat = 1;
 
 struct Owner {
   std::string directory;
-  bool mounted = false;  // This file is on the volume, and not under its mount point.
+  std::uint64_t inode = 0;  // The directory's. A device's number may change at any boot.
+  bool mounted = false;     // This file is on the volume, and not under its mount point.
 
   friend bool operator==(const Owner&, const Owner&) = default;
 };
@@ -86,7 +88,9 @@ Result<std::optional<Owner>> ReadOwner(Disk& disk, const Folder& folder) {
     return Error(Code::kNewerFormat, "{} has format {}, and this release reads {}",
                  folder.owner_path(), format, kOwnerFormat);
   }
-  Owner owner{.directory = std::string(reader.ReadBytes()), .mounted = reader.ReadBool()};
+  Owner owner{.directory = std::string(reader.ReadBytes()),
+              .inode = reader.ReadFixed64(),
+              .mounted = reader.ReadBool()};
   if (!reader.Finish("a folder's owner").ok()) return std::nullopt;
   return owner;
 }
@@ -95,6 +99,7 @@ Status WriteOwner(Disk& disk, const Folder& folder, const Owner& owner) {
   std::string bytes;
   PutFixed32(bytes, kOwnerFormat);
   PutBytes(bytes, owner.directory);
+  PutFixed64(bytes, owner.inode);
   PutByte(bytes, owner.mounted);
   return WriteCheckedFile(disk, folder.owner_path(), bytes);
 }
@@ -104,48 +109,75 @@ bool LeadsTo(Disk& disk, const std::string& path, const FileId& id) {
   return facts.ok() && facts->id == id;
 }
 
-// A copy of the volume's files that has taken its place will do as well.
-Status CheckMounted(const Folder& folder, const std::optional<Owner>& owner) {
-  if (!folder.was_mounted || folder.facts.is_mount_point || (owner && owner->mounted)) return {};
+// A sandbox or a container makes a mount point of the folder whether or not the volume is there, so
+// only the volume's files show that it is. A copy of them that has taken its place will do as well.
+Status CheckMounted(const EngineOptions& options, Disk& disk, const Folder& folder,
+                    const std::optional<Owner>& owner, FolderUse use) {
+  if (!folder.was_mounted || (owner && owner->mounted)) return {};
+  if (folder.facts.is_mount_point && !owner) {
+    TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options, disk));
+    if (use == FolderUse::kGoingOn || std::ranges::count(held, folder.store) > 0) return {};
+  }
   return Error(Code::kNotFound,
                "a volume was mounted on {}: is the volume of the {} store mounted? If it is gone "
-               "for good, mount another, or delete {}, and the store is rebuilt there",
+               "for good, mount any other first, then delete {}, and the store is rebuilt there",
                folder.path, folder.store, folder.mount_note)
       .At({.store = folder.store, .file = folder.path});
+}
+
+// Whether a directory with no marker has lost it, and is not new.
+Result<bool> HoldsStoresOfItsOwn(const EngineOptions& options, Disk& disk) {
+  TF_ASSIGN(std::vector<std::string> held, ListStoresWithData(options, disk));
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  for (const Folder& folder : folders) std::erase(held, folder.store);
+  return !held.empty();
 }
 
 Status CheckOwner(const EngineOptions& options, Disk& disk,
                   const std::optional<OverallMarker>& found, const Folder& folder,
                   const std::optional<Owner>& owner) {
-  if (owner) {
-    TF_ASSIGN(const PathFacts own, disk.Stat(options.directory));
-    if (LeadsTo(disk, owner->directory, own.id)) return {};
+  TF_ASSIGN(const std::optional<PathFacts> own, FactsOf(disk, options.directory));
+  const bool has_ledger = found && found->phase != Phase::kEmpty;
+  const bool at_owners_path = owner && own && LeadsTo(disk, owner->directory, own->id);
+  // The owner may have been set aside, and a new directory made in its place.
+  if (at_owners_path && (has_ledger || owner->inode == own->id.inode)) return {};
+  if (owner && !at_owners_path) {
     const Result<MarkerFiles> theirs = MarkerFiles::Read(disk, owner->directory);
     if (theirs.ok() && theirs->found()) {
       const EngineOptions places{.directory = owner->directory,
                                  .store_directories = theirs->found()->store_directories};
-      if (!LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id)) return {};
-      return Error(
-          Code::kLocked,
-          "{} belongs to the data directory {}, so give the {} store of {} another place, or copy "
-          "that folder into it. If the first will never run again, delete {}",
-          folder.path, owner->directory, folder.store, options.directory, folder.owner_path());
+      if (LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id)) {
+        return Error(Code::kLocked,
+                     "{} belongs to the data directory {}, so give the {} store of {} another "
+                     "place, or copy "
+                     "that folder into it. If the first will never run again, delete {}",
+                     folder.path, owner->directory, folder.store, options.directory,
+                     folder.owner_path());
+      }
+      const Result<PathFacts> there = disk.Stat(owner->directory);
+      if (there.ok() && there->id.inode == owner->inode) return {};
     }
   }
   // A store that was moved by hand has no owner yet, and its marker does not know of the move.
   const bool configured = options.store_directories.contains(folder.store);
-  if (found && (!configured || found->store_directories.contains(folder.store) ||
-                (!owner && found->phase != Phase::kEmpty))) {
+  if (found &&
+      (!configured || found->store_directories.contains(folder.store) || (!owner && has_ledger))) {
     return {};
+  }
+  // Nor has a folder of an earlier release.
+  if (!owner && !found) {
+    TF_ASSIGN(const bool lost_its_marker, HoldsStoresOfItsOwn(options, disk));
+    if (lost_its_marker) return {};
   }
   TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options, disk));
   const bool is_store = std::ranges::count(StoreNames(), folder.store) > 0;
   if (is_store && std::ranges::count(held, folder.store) == 0) return {};
-  return Error(Code::kLocked,
-               "{} holds data of {}, and nothing shows that it is that of {}. Give the {} store "
-               "another place, or empty that folder if no node needs it",
-               folder.path, owner ? "the data directory " + owner->directory : "some node",
-               options.directory, folder.store);
+  return Error(
+      Code::kLocked,
+      "{} holds data of {}, and nothing shows that it is the one now at {}. Give the {} store "
+      "another place, or empty that folder if no node needs it",
+      folder.path, owner ? "a data directory that was at " + owner->directory : "some node",
+      options.directory, folder.store);
 }
 
 // A discard or a prune deletes the archive too, wherever it or its stores lie.
@@ -165,16 +197,25 @@ Status CheckArchiveOwners(const EngineOptions& options, Disk& disk,
   return CheckArchiveOwners(inner, disk, found);
 }
 
+// A relative path would name another directory to a reader that works somewhere else.
+std::string FullPathOf(Disk& disk, const std::string& directory, const FileId& id) {
+  std::error_code failed;
+  const std::string full = std::filesystem::absolute(directory, failed);
+  return !failed && LeadsTo(disk, full, id) ? full : directory;
+}
+
+// The note is there only while the owner says that the folder is mounted.
 Status Sign(const EngineOptions& options, Disk& disk, const Folder& folder) {
-  const Owner owner{options.directory, folder.facts.is_mount_point};
+  TF_ASSIGN(const PathFacts own, disk.Stat(options.directory));
+  const Owner owner{FullPathOf(disk, options.directory, own.id), own.id.inode,
+                    folder.facts.is_mount_point};
   if (!owner.mounted && folder.was_mounted) TF_TRY(RemoveFile(disk, folder.mount_note));
-  if (owner.mounted && !folder.was_mounted) {
-    TF_TRY(disk.Open(folder.mount_note, OpenMode::kCreate).status());
-    TF_TRY(disk.SyncDirectory(options.directory));
-  }
   if (!folder.placed) return RemoveFile(disk, folder.owner_path());
   TF_ASSIGN(const std::optional<Owner> written, ReadOwner(disk, folder));
-  return written == owner ? Status() : WriteOwner(disk, folder, owner);
+  if (written != owner) TF_TRY(WriteOwner(disk, folder, owner));
+  if (!owner.mounted || folder.was_mounted) return {};
+  TF_TRY(disk.Open(folder.mount_note, OpenMode::kCreate).status());
+  return disk.SyncDirectory(options.directory);
 }
 
 // An archive never stops its engine, so one that cannot be signed now is signed at the next start.
@@ -196,11 +237,11 @@ void SignArchives(const EngineOptions& options, Disk& disk) {
 }  // namespace
 
 Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
-                          const std::optional<OverallMarker>& found) {
+                          const std::optional<OverallMarker>& found, FolderUse use) {
   TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
   for (const Folder& folder : folders) {
     TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
-    TF_TRY(CheckMounted(folder, owner));
+    TF_TRY(CheckMounted(options, disk, folder, owner, use));
     if (folder.placed) TF_TRY(CheckOwner(options, disk, found, folder, owner));
   }
   // An archive that cannot be read is the engine's to report.
@@ -220,13 +261,13 @@ bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std
 }
 
 Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
-                                      const std::optional<OverallMarker>& found) {
+                                      const std::optional<OverallMarker>& found, FolderUse use) {
   FolderLocks locks;
   TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
   for (const Folder& folder : folders) {
     TF_ASSIGN(locks.emplace_back(), disk.Hold(folder.path));
   }
-  TF_TRY(CheckFoldersAreOwn(options, disk, found));
+  TF_TRY(CheckFoldersAreOwn(options, disk, found, use));
   return locks;
 }
 

@@ -6,7 +6,7 @@
 // directory's lock does not cover it, two directories may name it, and its volume may be away. So
 // a writer locks it too, and leaves two signs. An archive that is placed gets the first:
 //
-//   FOLDER/owner         the path of the data directory that uses it
+//   FOLDER/owner         the path and the inode of the data directory that uses it
 //   DIR/STORE.mounted    empty, and there if a volume was mounted on the folder itself
 //
 //   the folder's owner is                       a writer
@@ -15,7 +15,10 @@
 //   another, whose marker leads elsewhere       takes it over
 //   unknown, or has no marker                   takes it over if it holds no data, or if its own
 //                                               marker leads there, and otherwise fails as kLocked
+//
+// A directory that holds no ledger, and has the owner's path but not its inode, is not the owner.
 
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -27,19 +30,24 @@ namespace tallyfold {
 
 using FolderLocks = std::vector<std::unique_ptr<DirectoryLock>>;
 
+// A running engine still holds its folders, so it knows an emptied volume from one that is away.
+enum class FolderUse : std::uint8_t { kBeginning, kGoingOn };
+
 // `found` is the directory's marker, if it has one. None of these writes.
 
 // What every reader and writer checks after CheckStoreFolders. It is kNotFound for a bare mount
 // point.
 Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
-                          const std::optional<OverallMarker>& found);
+                          const std::optional<OverallMarker>& found,
+                          FolderUse use = FolderUse::kBeginning);
 // Whether `directory` is a copy that has its own copy of the store's folder, which its marker says
 // is in `place`.
 bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std::string& store,
                              const std::string& place);
 // Holds the placed folders that exist, and then makes that check.
 Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
-                                      const std::optional<OverallMarker>& found);
+                                      const std::optional<OverallMarker>& found,
+                                      FolderUse use = FolderUse::kBeginning);
 
 // Makes and holds the configured folders that are missing, and brings the signs up to date.
 Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, FolderLocks& locks);

@@ -31,8 +31,10 @@ class Recovery {
   Result<Recovered> Run() && {
     const Time began = site_.runtime.Now();
     TF_TRY(CheckStoreFolders(site_.options, site_.disk, result_.marker_files.found()));
+    const bool was_live = request_.last_durable && request_.last_durable->phase == Phase::kLive;
+    const FolderUse use = was_live ? FolderUse::kGoingOn : FolderUse::kBeginning;
     TF_ASSIGN(result_.folder_locks,
-              HoldPlacedFolders(site_.options, site_.disk, result_.marker_files.found()));
+              HoldPlacedFolders(site_.options, site_.disk, result_.marker_files.found(), use));
     if (request_.discard) {
       // Data with no marker is what a discard is for. Anything else in the way stops it too.
       const Status adopted = AdoptMarker(site_, result_.marker_files).status();

@@ -1,0 +1,86 @@
+"""Which directory a store's folder belongs to, and whether its volume is there."""
+
+import contextlib
+import shutil
+import subprocess
+
+from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold
+from machine import mount_until
+
+
+def with_outside_store(make_cluster, tmp_path):
+    """A stopped follower with its events in `volume`, and a backup."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    config, volume = cluster.directory / "f0/node.toml", tmp_path / "volume"
+    volume.mkdir()
+    (cluster.directory / "f0/data/events").rename(volume / "events")
+    placed = f'[storage.paths]\nevents = "{volume}"'
+    config.write_text(config.read_text().replace("[storage.paths]", placed))
+    cluster.start("f0")
+    cluster.submit([[open_account("alice", 100)]])
+    cluster.converge()
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.stop("f0")
+    return cluster
+
+
+def one_block(tmp_path):
+    blocks = tmp_path / "blocks.jsonl"
+    blocks.write_text(block_lines([[open_account("alice", 100)]]))
+    return blocks
+
+
+def test_a_directory_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    data.rename(tmp_path / "aside")
+    data.mkdir()
+    for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
+        cluster.run(*command, "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+    tallyfold("node", "--config", cluster.directory / "f0/node.toml", code=LOCKED)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+    # A copy that is put in its place is the same node.
+    shutil.copytree(tmp_path / "aside", data, dirs_exist_ok=True)
+    cluster.start("f0")
+    cluster.converge()
+
+
+def test_a_directory_of_an_earlier_release_that_lost_its_markers_resyncs(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    for path in (tmp_path / "volume/events/owner", *cluster.directory.glob("f0/data/marker.*")):
+        path.unlink()
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.start("f0")
+    cluster.converge()
+    assert cluster.balance("alice", "--node", "f0") == 100
+
+
+def test_a_relative_path_does_not_make_a_copy_the_owner(tmp_path):
+    for folder in ("original/data", "volume"):
+        (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / "original/data/events").symlink_to(tmp_path / "volume")
+    replay = [BINARY, "replay", "--data", "data", one_block(tmp_path)]
+    subprocess.run(replay, cwd=tmp_path / "original", check=True)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
+    assert subprocess.run(replay, cwd=tmp_path / "copy", check=False).returncode == LOCKED
+
+
+def test_a_sandboxs_bind_mount_does_not_pass_for_a_stores_volume(tmp_path):
+    data, volume, point = tmp_path / "data", tmp_path / "volume", tmp_path / "point"
+    for folder in (data, volume, point):
+        folder.mkdir()
+    (data / "metadata").symlink_to(point)
+    replay = ("replay", "--data", data, one_block(tmp_path))
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, "--bind", volume, point)
+        tallyfold(*replay)
+        (volume / "owner").unlink()
+        tallyfold(*replay)
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, "--bind", point, point)
+        tallyfold(*replay, code=NOT_FOUND)
+        assert not list(point.iterdir())
+        (data / "metadata.mounted").unlink()
+        tallyfold(*replay)
