@@ -141,11 +141,11 @@ bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk) {
   }
 }
 
-bool ArchiveMayBeAway(const Site& archive_site) {
-  const std::string& directory = archive_site.options.directory;
-  if (archive_site.disk.Stat(directory).status().code() == Code::kNotFound) return false;
-  const Result<MarkerFiles> files = MarkerFiles::Read(archive_site.disk, directory);
-  return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_site);
+bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk) {
+  const std::string& directory = archive_options.directory;
+  if (disk.Stat(directory).status().code() == Code::kNotFound) return false;
+  const Result<MarkerFiles> files = MarkerFiles::Read(disk, directory);
+  return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_options, disk);
 }
 
 bool ArchiveIsLost(const Status& status) {

@@ -42,7 +42,10 @@ inline bool ArchiveHoldsData(const Site& archive_site) {
 }
 
 // Whether its name is there with nothing behind it, like a link or a mount point with no volume.
-bool ArchiveMayBeAway(const Site& archive_site);
+bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk);
+inline bool ArchiveMayBeAway(const Site& archive_site) {
+  return ArchiveMayBeAway(archive_site.options, archive_site.disk);
+}
 
 // Whether an error from those says that the archive is unusable, and not that it might be retried.
 bool ArchiveIsLost(const Status& status);

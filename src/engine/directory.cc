@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/archive.h"
+#include "engine/at_stake.h"
 #include "engine/folders.h"
 #include "engine/placed_folders.h"
 #include "engine/recovery.h"
@@ -61,17 +62,9 @@ Result<Inspection> Inspect(const Visit& visit) {
   if (visit.written) inspection.identity = marker.identity;
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
-  inspection.floor = inspection.floor_on_disk = marker.floor;
-  for (EngineOptions level = visit.site->options; marker.archive == ArchiveState::kAttached;) {
-    level = ArchiveOptions(level);
-    const Result<MarkerFiles> archive = MarkerFiles::Read(visit.site->disk, level.directory);
-    if (!archive.ok() || !archive->found()) {
-      if (ArchiveHoldsData(level, visit.site->disk)) inspection.floor_on_disk = Version{0};
-      break;
-    }
-    inspection.floor = inspection.floor_on_disk = archive->found()->floor;
-    if (archive->found()->archive != ArchiveState::kAttached) break;
-  }
+  const OlderHistory older = FindOlderHistory(visit.site->disk, visit.site->options.directory);
+  inspection.floor = older.floor.value_or(marker.floor);
+  inspection.floor_on_disk = older.floor_at_stake.value_or(Version{0});
   return inspection;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/at_stake.h"
 #include "replica/lifecycle.h"
 
 namespace tallyfold::replica {
@@ -112,7 +113,11 @@ Stake Lifecycle::StakeFor(const ResyncRequest& request) const {
   const Engine* const engine = storage_.engine();
   if (engine == nullptr) return {Stake::Kind::kUnknown};
   const EngineStatistics held = engine->statistics();
-  return StakeOf(held.archive_unopened ? Version{0} : held.floor, engine->committed());
+  // An empty floor is the lowest, and stands for version 0.
+  const CommitPoint on_disk =
+      FindOlderHistory(context_.disk, context_.options.engine.directory).floor_at_stake;
+  return StakeOf(held.archive_unopened ? Version{0} : std::min(held.floor, on_disk),
+                 engine->committed());
 }
 
 }  // namespace tallyfold::replica

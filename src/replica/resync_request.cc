@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/at_stake.h"
 
 namespace tallyfold {
 namespace {
@@ -24,6 +25,7 @@ Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest re
 }
 
 Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request) {
+  TF_TRY(FindOlderHistory(disk, directory).present);
   // Neither way writes any data, since a resync is one way out of a full disk.
   const std::string path = PathOf(directory, request);
   const Status renamed = disk.Rename(HaltRecordPath(directory), path);

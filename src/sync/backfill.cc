@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "disk/stoppable_disk.h"
+#include "engine/at_stake.h"
 #include "engine/folders.h"
 #include "engine/marker.h"
 #include "engine/store_set.h"
@@ -173,6 +174,19 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
   return verified.ok() || stoppable.Check().ok() ? verified : stoppable.Check();
 }
 
+// An archive that ends above the floor can never be attached. It is left from before a discard, and
+// makes way once a source offers all that it holds.
+Status ClearStaleArchive(SyncSession& session, Disk& disk, const EngineOptions& archive_options,
+                         const Offered& offered) {
+  if (FindOlderHistory(disk, archive_options.directory).floor_at_stake >= *offered.floors.begin()) {
+    return DiscardDirectory(archive_options, disk, session.runtime());
+  }
+  return Error(Code::kUnavailable,
+               "{} is left from before a restore or a resync, and no member holds its oldest "
+               "versions. Move its files away to make room for a new one",
+               archive_options.directory);
+}
+
 Status Attach(SyncSession& session, Engine& engine) {
   TF_TRY(engine.AttachArchive());
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
@@ -207,6 +221,10 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   if (!begun.ok() || !begun->found() || begun->found()->commit_point() != floor) {
     TF_ASSIGN(offered, LowerFloors(session, *floor));
     if (offered.floors.empty()) return {};
+  }
+  if (begun.ok() && begun->found() && begun->found()->commit_point() > floor &&
+      begun->found()->identity.ledger == options.ledger) {
+    TF_TRY(ClearStaleArchive(session, disk, archive_options, offered));
   }
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/guarded_disk.h"
+#include "engine/at_stake.h"
 #include "engine/folders.h"
 #include "engine/placed_folders.h"
 #include "engine/reserve.h"
@@ -185,6 +186,7 @@ class Restorer {
 
   // Data is given up only for a backup that is whole.
   Status StartOver() {
+    TF_TRY(FindOlderHistory(disk_, directory_).present);
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_) TF_TRY(CheckUnsaved(*others_));

@@ -1,0 +1,27 @@
+#pragma once
+
+// What a discard of a data directory puts at stake below its floor (H1). Every guard asks here, for
+// a stopped node or a running one.
+
+#include <string>
+
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+struct OlderHistory {
+  // The lowest version of the directory and its attached archives, as far as they can be read.
+  // Both are empty unless the directory's marker shows a commit point.
+  CommitPoint floor;
+  // The lowest version that a discard would delete or cut off. An unfinished archive counts, since
+  // its source may be gone, and one that cannot be read or is away may hold any version.
+  CommitPoint floor_at_stake;
+  // kNotFound if an attached archive is away. Nothing may be discarded then, whatever the operator
+  // agrees to: its files would come back with their volume, and hide the next archive.
+  Status present;
+};
+
+// It writes nothing, and takes no lock.
+OlderHistory FindOlderHistory(Disk& disk, const std::string& directory);
+
+}  // namespace tallyfold

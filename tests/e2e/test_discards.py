@@ -1,0 +1,107 @@
+"""What `restore` and `resync` must count before they discard a directory."""
+
+import shutil
+
+from harness import DENIED, NOT_FOUND, open_account, tallyfold, wait_for
+
+
+def pay(cluster, name, count):
+    cluster.submit([[open_account(f"{name}{number}", 1)] for number in range(count)], "--as-blocks")
+    cluster.converge()
+
+
+def wait_for_archives(cluster, count):
+    filled = "history now reaches back to version 0"
+    wait_for(lambda: cluster.log("f0").count(filled) == count, "the archive")
+
+
+def with_archive(make_cluster, backups):
+    """A stopped follower whose archive ends at version 100, and a backup of version 20."""
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "early", 20)
+    cluster.run("backup", "create", "--to", backups)
+    pay(cluster, "late", 80)
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for_archives(cluster, 1)
+    cluster.stop("f0")
+    return cluster
+
+
+def test_nothing_is_discarded_while_the_archive_is_away(make_cluster, tmp_path):
+    cluster = with_archive(make_cluster, tmp_path / "backups")
+    archive, volume = cluster.directory / "f0/data/archive", tmp_path / "volume"
+    archive.rename(tmp_path / "unmounted")
+    archive.symlink_to(volume)
+    agreed = ("--node", "f0", "--yes", "--last-copy")
+    for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
+        assert "mount its volume" in cluster.run(*command, *agreed, code=NOT_FOUND).stderr
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    cluster.run("resync", *agreed, code=NOT_FOUND)
+    cluster.stop("f0")
+
+    (tmp_path / "unmounted").rename(volume)
+    assert "versions 0 to 100" in tallyfold("verify", "--data", archive.parent).stdout
+    shutil.rmtree(volume)
+    archive.unlink()
+    cluster.run("resync", *agreed)
+
+
+def test_an_archive_from_before_a_restore_makes_way(make_cluster, tmp_path):
+    cluster = with_archive(make_cluster, tmp_path / "backups")
+    archive = cluster.directory / "f0/data/archive"
+    archive.rename(tmp_path / "aside")
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
+    (tmp_path / "aside").rename(archive)
+    # So that it goes on from the restored version, and takes no snapshot.
+    config = cluster.directory / "f0/node.toml"
+    lines = [line for line in config.read_text().splitlines() if "replay_limit" not in line]
+    lines.insert(lines.index("[storage]") + 1, "replay_limit_versions = 1000")
+    config.write_text("\n".join(lines))
+    cluster.start("f0")
+    wait_for_archives(cluster, 2)
+
+
+def test_an_unfinished_archive_is_at_stake(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "early", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "old", "--since", 0)
+    pay(cluster, "late", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "new")
+    cluster.down()
+    restore = ("restore", "--from", tmp_path / "new", "--yes")
+    for name in ("v0", "f0"):
+        cluster.run(*restore, "--node", name, "--last-copy")
+    # As if it had filled in this far when the only holder of the rest was lost.
+    archive = cluster.directory / "f0/data/archive"
+    tallyfold("restore", "--from", tmp_path / "old", "--data", archive)
+    cluster.up()
+
+    resync = ("resync", "--node", "f0", "--yes")
+    assert "versions 0 to 10" in cluster.run(*resync, code=DENIED).stderr
+    cluster.stop("f0")
+    cluster.run(*resync, code=DENIED)
+    cluster.run(*restore, "--node", "f0", code=DENIED)
+    assert "versions 0 to 5" in tallyfold("verify", "--data", archive).stdout
+
+
+def test_going_back_over_damaged_stores_still_compares_histories(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    cluster.down()
+    data = cluster.directory / "v0/data"
+    shutil.copytree(data, tmp_path / "image")
+    for history in ("other", "own"):
+        shutil.rmtree(data)
+        shutil.copytree(tmp_path / "image", data)
+        cluster.up()
+        pay(cluster, f"{history} early", 3)
+        cluster.run("backup", "create", "--to", tmp_path / history, "--since", 0)
+        pay(cluster, f"{history} late", 3)
+        cluster.run("backup", "create", "--to", tmp_path / history)
+        cluster.down()
+    for store in ("metadata", "transactions"):
+        shutil.rmtree(data / store)
+
+    go_back = ("restore", "--node", "v0", "--go-back", "--version", 3, "--yes", "--from")
+    cluster.run(*go_back, tmp_path / "other", code=DENIED)
+    cluster.run(*go_back, tmp_path / "own")
