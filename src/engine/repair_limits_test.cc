@@ -6,6 +6,7 @@
 #include "disk/memory_disk.h"
 #include "log/format.h"
 #include "log/log.h"
+#include "support/sim_runtime.h"
 #include "support/test_peer.h"
 
 namespace tallyfold {
@@ -336,6 +337,23 @@ TEST_F(HardRepair, AShardIsNotReplacedBecausePeersOnceLackedABlockOfItsBase) {
   EXPECT_FALSE(ledger.engine->Repair(&*peer).ok());
   EXPECT_EQ(FilesOf("state_03", "0"), segments);
   ExpectCommitsAfterARestart();
+}
+
+TEST_F(HardRepair, TheScrubReachesAnArchivesLastStoreThoughItNeverHasTimeForAPass) {
+  EngineOptions options = MakeArchived();
+  ledger.options.directory = options.directory + "/archive";
+  ledger.FlipByte(FilesOf("state_15", "0").front(), 3000);  // Only the scrub reads a label.
+  // Each life has time for the wait before the scrub, and then for 128 KiB of it.
+  options.scrub_bytes_per_second = 32 << 10;
+  const auto runtime = SimRuntime::Create({.seed = 1, .time_limit = std::chrono::years(1)});
+  runtime->Run([&] {
+    for (int lives = 0;; ++lives) {
+      ASSERT_LT(lives, 1000);
+      const auto node = *Engine::Open(options, *ledger.base_disk, *runtime);
+      runtime->Sleep(std::chrono::seconds(512 + 3));
+      if (!node->statistics().damage.empty()) return;
+    }
+  });
 }
 
 TEST_F(HardRepair, ACopyOfAnArchivesMarkerIsMissedAndWrittenAgain) {

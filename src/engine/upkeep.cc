@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
@@ -225,21 +226,31 @@ Status Upkeep::DropFiles() {
 // A long pass that always began at the beginning would never reach the end on a node that restarts
 // often. Beginning at a random byte gives every byte its turn, and needs nothing stored.
 void Upkeep::ChooseScrubStart() {
-  const std::vector<StoreStatistics> stores = stores_.Statistics();
-  std::uint64_t left_bytes = 0;
-  for (const StoreStatistics& store : stores) left_bytes += store.disk_bytes;
-  if (TimeToRead(left_bytes, site_.options) < kLongPass) return;
+  const Archives archives = gate_.archives();
+  std::vector<StoreSet*> sets = {&stores_};
+  for (const std::shared_ptr<StoreSet>& archive : archives.open) sets.push_back(archive.get());
+  std::vector<std::uint64_t> bytes;  // Of each set's ledger stores in turn, and then its state.
+  for (StoreSet* const set : sets) {
+    const std::span<Store* const> stores = set->stores();
+    for (const LedgerPart part : kLedgerParts) bytes.push_back(stores[IndexOf(part)]->disk_bytes());
+    bytes.push_back(0);
+    for (const Store* store : stores.subspan(kFirstStateStore)) bytes.back() += store->disk_bytes();
+  }
+  const std::uint64_t total = std::reduce(bytes.begin(), bytes.end());
+  if (TimeToRead(total, site_.options) < kLongPass) return;
 
   partial_pass_ = true;
-  std::uint64_t offset = site_.runtime.Random() % left_bytes;
-  for (const LedgerPart part : kLedgerParts) {
-    const std::uint64_t bytes = stores[IndexOf(part)].disk_bytes;
-    if (offset < bytes) return stores_.ledger().StartScrubAt(part, offset);
-    offset -= bytes;
-    left_bytes -= bytes;
-  }
-  scrub_stage_ = 1;
-  stores_.state().StartScrubAt(static_cast<double>(offset) / static_cast<double>(left_bytes));
+  std::uint64_t offset = site_.runtime.Random() % total;
+  std::size_t chosen = 0;
+  while (offset >= bytes[chosen]) offset -= bytes[chosen++];
+  const std::size_t depth = chosen / (kLedgerParts.size() + 1);
+  const std::size_t part = chosen % (kLedgerParts.size() + 1);
+  scrub_stage_ = 2 * depth;
+  if (part < kLedgerParts.size())
+    return sets[depth]->ledger().StartScrubAt(kLedgerParts[part], offset);
+  ++scrub_stage_;
+  sets[depth]->state().StartScrubAt(static_cast<double>(offset) /
+                                    static_cast<double>(bytes[chosen]));
 }
 
 void Upkeep::RewindScrub() {

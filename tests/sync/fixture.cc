@@ -48,7 +48,8 @@ Status CompareAt(const Engine& engine, const Model& model, Version version) {
 
   const std::vector<std::string> names = model.Keys();
   const std::vector<std::string_view> keys(names.begin(), names.end());
-  TF_ASSIGN(const std::vector<Value> values, snapshot->Get(keys));
+  // An old value costs Get as much as a proof, so that reads only the keys that are proved.
+  TF_ASSIGN(const std::vector<Value> values, snapshot->Peek(keys));
   for (std::size_t i = 0; i < keys.size(); ++i) {
     if (values[i] != model.Get(version, keys[i])) {
       return Error(Code::kMismatch, "wrong value of {}", keys[i]);
@@ -57,10 +58,12 @@ Status CompareAt(const Engine& engine, const Model& model, Version version) {
 
   const std::vector<std::string_view> proved = {keys[Number(version) % keys.size()], "absent"};
   TF_ASSIGN(const std::vector<StateProof> proofs, snapshot->Prove(proved));
+  TF_ASSIGN(const std::vector<Value> checked, snapshot->Get(proved));
   for (std::size_t i = 0; i < proved.size(); ++i) {
     TF_ASSIGN(const Value value,
               VerifyStateProof(snapshot->header().state_root, proved[i], proofs[i]));
     if (value != model.Get(version, proved[i])) return Error(Code::kMismatch, "wrong proof");
+    if (checked[i] != value) return Error(Code::kMismatch, "wrong checked value");
   }
   return {};
 }
