@@ -8,4 +8,7 @@
 
 **Fix.** Such a replay is in doubt. Settling it finishes the submission in its way, whose owner still gets its own receipts, and then sends it.
 
-**Test.** `test_a_replay_that_is_blocked_is_in_doubt_and_can_be_settled`.
+**Failed attempt.** At first only its thread remembered it, so a new payment could take its number, as an independent model tester showed.
+Such replays now wait in one list, which blocks new submissions and is settled in order.
+
+**Tests.** `test_a_replay_that_is_blocked_is_in_doubt_and_can_be_settled` and `test_no_new_payment_takes_the_number_of_a_replay_that_was_put_off`.

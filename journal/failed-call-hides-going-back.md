@@ -10,4 +10,7 @@ the number of one that had been given up.
 **Fix.** It keeps the number unless the failure may have used it, and remembers the highest number that it has a receipt for. A default
 name is now replaced wherever going back is noticed, and not only after a doubt.
 
-**Tests.** `test_a_failed_call_does_not_hide_going_back` and `test_a_failed_call_does_not_hide_another_sender`.
+**Failed attempt.** Replacing every default name made a replay run again under the new one, as an independent model tester showed. A client
+whose caller has chosen numbers keeps its name, and one that has left a name refuses them.
+
+**Tests.** `test_a_replay_never_runs_again_under_a_new_default_name`, `test_a_failed_call_does_not_hide_going_back` and `test_a_failed_call_does_not_hide_another_sender`.

@@ -35,18 +35,40 @@ def commit(cluster, *operations):
         return client.submit(operations)[0].version
 
 
-def test_a_silent_node_that_calls_an_old_version_fresh_is_left(bank, nodes):
-    client, false, _, threads = nodes
-    version = commit(bank, Write())
+def keep_behind(node, version):
+    """Makes it look like an idle ledger that has yet to commit this version."""
 
     def stay_silent(method, is_waiting):
         if method == "Subscribe":
             wait_for(lambda: not is_waiting(), "the subscription to run out")
             raise ConnectionError("silent")
 
-    false.delay = stay_silent
-    false.tamper = lambda method, reply: setattr(reply, "version", version - 1)
+    node.delay = stay_silent
+    node.tamper = lambda method, reply: setattr(reply, "version", version - 1)
+
+
+def test_a_silent_node_that_calls_an_old_version_fresh_is_left(bank, nodes):
+    client, false, _, threads = nodes
+    version = commit(bank, Write())
+    keep_behind(false, version)
     assert threads.submit(next, client.blocks(version)).result(PATIENCE_SECONDS).version == version
+
+
+def test_an_idle_stream_stays_beside_a_node_that_has_more_but_nothing_fresh(bank, nodes, caplog):
+    client, chosen, left_out, threads = nodes
+    version, asked = commit(bank, Write()), []
+
+    def give_nothing_fresh(method, request):
+        asked.append(method)
+        if method != "GetHeader" or not request.HasField("version"):
+            raise Refusal("unavailable")
+
+    keep_behind(chosen, version)
+    left_out.rewrite = give_nothing_fresh
+    with caplog.at_level(logging.INFO, "tallyfold"):
+        threads.submit(next, client.blocks(version))
+        wait_for(lambda: len(asked) >= 3, "the stream to ask the other node")
+    assert "which another node holds" not in caplog.text
 
 
 def test_a_false_part_is_not_blamed_on_the_node_that_sends_the_rest(bank, nodes, caplog):

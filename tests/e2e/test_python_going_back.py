@@ -1,10 +1,10 @@
 """A Python client that outlives going back follows the ledger, and believes no stale answer."""
 
 import pytest
-from harness import PATIENCE_SECONDS, tallyfold
-from relay import Refusal, honest
-from tallyfold import Client, DidNotRun, SequenceError, Transfer, VerificationError
-from test_python_doubts import relay  # noqa: F401
+from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, wait_for
+from relay import Refusal, honest, in_place_of_follower
+from tallyfold import Client, DidNotRun, InvalidError, SequenceError, Transfer
+from test_python_doubts import hold_back, relay  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -60,22 +60,44 @@ def test_a_failed_call_does_not_hide_going_back(bank, go_back, relay, name, firs
     relay.rewrite = honest
     with pytest.raises(SequenceError):
         client.transfer("alice", "carol", 1)
-    assert (client.name == first_name) == (name is not None)
+    assert (client.name == first_name) == (name is not None or first_sequence is not None)
     assert client.transfer("alice", "carol", 1).ok
 
 
-def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, relay):
-    options = {"timeout_seconds": PATIENCE_SECONDS}
-    client = relay.client(**options)
-    replies = []
-    relay.tamper = lambda method, reply: replies.append(reply)
-    assert client.balance("bob").value == 0
+def test_a_replay_never_runs_again_under_a_new_default_name(bank, go_back):
+    payment = [Transfer("alice", "bob", 10)]
+    with Client(bank.directory, timeout_seconds=PATIENCE_SECONDS) as client:
+        client.submit(payment)
+        go_back()
+        with pytest.raises(SequenceError):
+            client.submit(payment)
+        with pytest.raises(InvalidError, match="left the name"):
+            client.submit(payment, first_sequence=1)
+
+
+def test_a_run_of_submit_that_outlives_going_back_owns_its_payment(bank, go_back):
+    with in_place_of_follower(bank) as follower:
+        held = hold_back(follower)
+        options = ("--cluster", bank.directory, "--node", "f0", "--timeout", f"{PATIENCE_SECONDS}s")
+        (file := bank.directory / "file").write_text(block_lines([[transfer("alice", "bob", 10)]]))
+        run = spawn("submit", file, *options)
+        wait_for(lambda: held, "the first attempt")
+    go_back()
+    output, errors = run.communicate(timeout=PATIENCE_SECONDS)
+    assert run.returncode == 0, errors
+    assert "replayed" not in output
+
+
+@pytest.mark.parametrize("version", [None, 2])
+def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, relay, version):
+    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    relay.tamper = lambda method, reply: old.append(reply)
+    assert client.balance("bob", version=version).value == 0
 
     go_back()
-    with Client(bank.directory, **options) as payer:
-        payer.submit([Transfer("alice", "bob", 10)])
+    bank.submit([[transfer("alice", "bob", 10)], [], []], "--as-blocks", "--node", "v0")
     relay.tamper = honest
     assert client.balance("bob").value == 10
-    relay.tamper = lambda method, reply: reply.CopyFrom(replies[0])
-    with pytest.raises(VerificationError, match="given up"):
-        client.balance("bob")
+    relay.tamper = lambda method, reply: old and reply.CopyFrom(old.pop())
+    assert client.balance("bob", version=version).value == 10
+    assert not old

@@ -1,11 +1,13 @@
 """What a replay is told holds for the attempts of earlier processes too."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from harness import MISMATCH, UNAVAILABLE, block_lines, transfer
 from known_issues import known_issue, promised
 from relay import Refusal, failing, honest, in_place_of_follower
 from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
-from test_python_doubts import hold_back, pass_on, pay, relay  # noqa: F401
+from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -42,6 +44,21 @@ def test_a_replay_that_is_blocked_is_in_doubt_and_can_be_settled(relay):
     assert client.settle() == first.settle() == paid[:1]
     assert client.settle() == []
     assert client.submit([pay("bob")])[0].ok
+
+
+def test_no_new_payment_takes_the_number_of_a_replay_that_was_put_off(relay):
+    client = relay.client(name="payroll")
+    relay.rewrite = failing("GetBatch", Refusal("denied"))
+    doubts = [client.send([pay("carol")], first_sequence=first) for first in (1, 2, 3)]
+    relay.rewrite = honest
+    doubts[0].settle()
+    with ThreadPoolExecutor(1) as other:
+        for send in (client.send, on(other, client.send)):
+            assert isinstance(send([pay("carol")]).cause, BlockedError)
+    third, second = client.settle(), client.settle()
+    assert [doubt.settle() for doubt in doubts[1:]] == [second, third]
+    assert client.submit([pay("carol")])[0].ok
+    assert relay.cluster.balance("carol") == 40
 
 
 @pytest.mark.parametrize("method", ["GetBatch", "Submit"])

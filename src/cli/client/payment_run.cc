@@ -145,8 +145,8 @@ Status PaymentRun::SendNumbered(const ByteList& transactions) {
     // A retry within this run is no replay. A number that the request held twice is.
     const bool is_repeat = !places.emplace(place.version, place.index).second;
     TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
-    const bool is_earlier = is_repeat || place.version <= start_.version ||
-                            receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
+    // A version says nothing of this, since the ledger may have gone back since the run began.
+    const bool is_earlier = is_repeat || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
     Report(place, OutcomeName(outcome), is_earlier && outcome != Outcome::kOutOfOrder);
   }
   return conflict;

@@ -3,7 +3,8 @@
 That knowledge is out of date once the ledger has gone back, which no single node's word can show:
 
 - Going back begins a new era of terms. A certificate of that era proves that the ledger was at its
-  version, and that what earlier eras certified from there on was given up.
+  version. A node confirms every version by its newest certificate, so from then on none of an
+  earlier era counts: it may be of a history that was given up.
 - Until there is such a certificate, an answer from before the client's own submission counts only
   if a quorum of the validators, each known by its TLS certificate, says that it is the newest.
 """
@@ -18,7 +19,12 @@ from tallyfold._nodes import Node, ask_each
 from tallyfold._reads import Reads
 from tallyfold._verifier import Verifier
 from tallyfold.config import Network, Validator
-from tallyfold.errors import NotYetCommittedError, TallyfoldError, VerificationError
+from tallyfold.errors import (
+    NotYetCommittedError,
+    TallyfoldError,
+    UnavailableError,
+    VerificationError,
+)
 
 _ERA_SHIFT = 24
 
@@ -41,7 +47,6 @@ class Freshness:
         # These change under _lock.
         self._newest = dict.fromkeys(Mark, 0)
         self.era = 0
-        self._era_reached = 0  # The version of the first certificate that showed the era.
         renew_after_fork(self)
 
     def _start_afresh(self) -> None:
@@ -83,11 +88,12 @@ class Freshness:
 
         return self.verifier.is_quorum(sum(ask_each(agrees, self._network.genesis.validators)))
 
-    def _witness(self, version: int, certified: int, term: int) -> None:
+    def _witness(self, certified: int, term: int) -> None:
         era = term >> _ERA_SHIFT
         with self._lock:
             if era > self.era:
                 self._newest = {mark: min(each, certified) for mark, each in self._newest.items()}
-                self.era, self._era_reached = era, certified
-            elif era < self.era and version >= self._era_reached:
-                raise VerificationError(f"version {version} is of a history that was given up")
+                self.era = era
+            elif era < self.era:
+                # That node may only be behind, so this is no lie.
+                raise UnavailableError("it answers from before the ledger's present era")

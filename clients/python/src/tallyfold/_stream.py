@@ -116,8 +116,12 @@ class Stream:
     def _ask_another(self, silent: Node, seconds: float) -> None:
         if others := [node for node in self._nodes.all if node is not silent]:
             with suppress(TallyfoldError):
-                self._reads.header(random.choice(others), seconds, self._version)
-                self._shown = self._version
+                # A node that was left out has versions that were given up, but no fresh one.
+                if (
+                    self._reads.header(random.choice(others), seconds, None).version
+                    >= self._version
+                ):
+                    self._shown = self._version
 
     def _assemble(self, node: Node, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
         for part in parts:

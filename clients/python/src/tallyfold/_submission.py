@@ -44,8 +44,6 @@ class Submission:
     compared: dict[int, Receipt | None] = field(default_factory=dict)
     compared_in: int = 0
     ending: Ran | DidNotRun | None = None
-    # It is a replay that has not had its turn. An earlier process may have sent it all the same.
-    put_off: bool = False
     # Another call was refused while it was open, and that caller may ask to settle too.
     has_rivals: bool = False
     # Another thread has asked to settle it, so its own may by now be working for someone else.

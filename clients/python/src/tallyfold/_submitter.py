@@ -46,14 +46,17 @@ class _Caller(threading.local):
     own: Submission | None = None
     # It called `submit`, which has neither made a submission nor returned.
     unsent: bool = False
-    # Its last call of `submit` was a replay that got no turn, and that it has yet to settle.
-    put_off: Submission | None = None
+
+    def __init__(self) -> None:
+        # Its replays that got no turn, and whose endings it has yet to get.
+        self.put_off: list[Submission] = []
 
     def move_on(self) -> Submission | None:
-        """Gives up an ending that some call has returned. Returns what is still to be settled."""
+        """Gives up endings that some call has returned. Returns what is still to be settled."""
         if self.own is not None and self.own.told:
             self.own = None
-        return self.own
+        self.put_off = [each for each in self.put_off if not each.told]
+        return self.own or next(iter(self.put_off), None)
 
 
 class Submitter:
@@ -74,6 +77,19 @@ class Submitter:
         self._next_sequence: int | None = None  # None until the ledger has been asked.
         self._used_through = 0  # The highest number that a receipt has shown to be used.
         self._open: Submission | None = None  # Under way, or in doubt.
+        self._caller_numbers = False  # Some submission has come with its own numbers.
+        self._left_name: str | None = None
+        # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
+        self._put_off: list[Submission] = []
+
+    @property
+    def _keeps_name(self) -> bool:
+        """A caller's numbers would run again under another name."""
+        return self._chosen_name is not None or self._caller_numbers
+
+    def _first_doubt(self) -> Submission | None:
+        """Only between turns does an open submission mean a doubt."""
+        return self._open or next(iter(self._put_off), None)
 
     def submit(
         self,
@@ -83,7 +99,6 @@ class Submitter:
     ) -> T:
         """Returns what `present` makes of the ending."""
         self._caller.unsent = True
-        self._caller.put_off = None
         self._caller.move_on()
         batch = list(operations)
         deadline = self._nodes.new_deadline()
@@ -106,8 +121,10 @@ class Submitter:
             submission = self._prepare(batch, first_sequence, 0)
         except errors.InvalidError as error:
             return DidNotRun(error)
-        submission.put_off = True
-        self._caller.put_off, self._caller.unsent = submission, False
+        submission.has_rivals = True
+        self._put_off.append(submission)
+        self._caller.put_off.append(submission)
+        self._caller.unsent = False
         return self._in_doubt(submission, cause)
 
     def settle(self) -> list[Receipt]:
@@ -117,12 +134,11 @@ class Submitter:
             earlier = caller.move_on()
             ending = Ran([]) if earlier is None else DidNotRun(self._blocked(earlier))
             return self._tell(None, ending, receipts_of)
-        own = caller.put_off or caller.own
+        own = caller.put_off[-1] if caller.put_off else caller.own
         if own is not None and not own.adopted:
             return self._settle(own)
         try:
-            # Only between turns does an open submission mean a doubt.
-            doubt = self._turns.take(self._nodes.new_deadline(), lambda: self._open)
+            doubt = self._turns.take(self._nodes.new_deadline(), self._first_doubt)
         except errors.TallyfoldError as error:
             return receipts_of(InDoubt(error, self.settle))
         if doubt is None or doubt is own:
@@ -160,8 +176,8 @@ class Submitter:
             submission.told = True
             if caller.own is submission:
                 caller.own = None
-            if caller.put_off is submission:
-                caller.put_off = None
+            if caller.put_off and caller.put_off[-1] is submission:
+                del caller.put_off[-1]
         if refusal is not None:
             raise refusal
         return answer
@@ -177,7 +193,7 @@ class Submitter:
         self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
     ) -> tuple[Submission | None, Ending]:
         """Raises only if nothing was sent."""
-        if (earlier := self._caller.move_on() or self._open) is not None:
+        if (earlier := self._caller.move_on() or self._first_doubt()) is not None:
             raise self._blocked(earlier)
         if not operations:
             return None, Ran([])
@@ -195,7 +211,13 @@ class Submitter:
         if first_sequence is None:
             first_sequence = self._choose_sequence(len(operations), deadline)
             request.request_id = 1 + secrets.randbits(63)
+        elif self._left_name is not None:
+            raise errors.InvalidError(
+                f"the ledger went back, and this client left the name {self._left_name!r}: give "
+                "first_sequence to a client with a chosen name"
+            )
         else:
+            self._caller_numbers = True
             check_unsigned(first_sequence)
             check_unsigned(first_sequence + len(operations) - 1)
         for sequence, transaction in enumerate(request.transactions, first_sequence):
@@ -222,24 +244,25 @@ class Submitter:
     def _number_afresh(self) -> None:
         """The caller is told that the ledger has gone back, or that it has another sender."""
         self._next_sequence, self._used_through = None, 0
-        if self._chosen_name is None:
-            self.name = _random_name()
+        if not self._keeps_name:
+            self._left_name, self.name = self.name, _random_name()
 
     def _finish(self, submission: Submission, deadline: float) -> Ending:
         if submission.ending is not None:
             return submission.ending
-        if submission.put_off:
-            if self._open is not None and self._open is not submission:
-                earlier = self._finish(self._open, deadline)
-                if isinstance(earlier, InDoubt):
-                    return self._in_doubt(submission, earlier.cause)
-            self._open, submission.put_off = submission, False
+        while submission in self._put_off:
+            self._open = first = self._open or self._put_off[0]
+            if first in self._put_off:
+                self._put_off.remove(first)
+            earlier = None if first is submission else self._finish(first, deadline)
+            if isinstance(earlier, InDoubt):
+                return self._in_doubt(submission, earlier.cause)
         if submission is not self._open:
             return InDoubt(errors.InvalidError("only the process that sent it can settle it"))
         try:
             ending = self._courier.deliver(submission, deadline)
         except errors.TallyfoldError as error:
-            if not isinstance(error, GapError) or self._chosen_name or submission.may_repeat:
+            if not isinstance(error, GapError) or self._keeps_name:
                 return self._in_doubt(submission, error)
             # Nobody will fill a gap in a name that was left, so its attempts can never run.
             ending = DidNotRun(error)
