@@ -6,10 +6,11 @@ restarted during `backup create`, which at once left a gap and said that the ver
 **Cause.** It took the lowest floor of the nodes that answered for the lowest of all.
 
 **Fix.** Wherever the answer would cost a version, every node must have given it. The command asks
-again until its timeout, and then exits as `unavailable` with nothing given up.
+again until its timeout, and then exits as `unavailable` with nothing given up. A node whose
+archive is away says so in its offer, and counts likewise.
 
-**Test.** `BackupHistory.NoGapIsLeftWhileASourceThatMayHoldItIsAway`.
+**Test.** `BackupHistory.NoGapIsLeftWhileASourceThatMayHoldItIsAway` and
+`test_versions_in_an_archive_that_is_away_are_not_called_pruned`.
 
 **Cost.** While a node is down and the others have pruned past the last backup, nothing is saved
-until it is back or `--node` names another. A node whose archive is away still answers with the
-floor of its other stores, so that gap needs `--since` afterwards.
+until it is back or `--node` names another.

@@ -44,7 +44,9 @@ Result<Offer> EngineSource::Describe(Duration) {
   const std::optional<Committed> newest = engine_.committed();
   const CommitPoint floor = engine_.floor();
   if (!newest || !floor) return Error(Code::kNotReady, "no version is committed");
-  return Offer{.floor = *floor, .newest = *newest};
+  return Offer{.floor = *floor,
+               .newest = *newest,
+               .archive_unopened = engine_.statistics().archive_unopened};
 }
 
 Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {

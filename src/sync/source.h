@@ -18,6 +18,7 @@ namespace tallyfold {
 struct Offer {
   Version floor{};
   Committed newest;
+  bool archive_unopened = false;  // It has older versions too, which it cannot read now.
 };
 
 // An anchor is a version whose header the asker already trusts. Every earlier header is a leaf of

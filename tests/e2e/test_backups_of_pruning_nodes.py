@@ -4,7 +4,7 @@ import itertools
 import shutil
 
 import pytest
-from harness import MISMATCH, open_account, tallyfold, wait_for
+from harness import MISMATCH, UNAVAILABLE, open_account, tallyfold, wait_for
 from known_issues import known_issue, promised
 from test_sync import wipe
 
@@ -109,7 +109,6 @@ def test_a_history_that_was_given_up_is_not_joined_after_further_permits(gone_ba
         assert created.returncode == MISMATCH
 
 
-@known_issue("A backup takes an archive that is away for pruned")
 def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster, tmp_path):
     cluster, backups = make_cluster(validators=1, followers=1), tmp_path / "backups"
     commit(cluster)
@@ -121,6 +120,8 @@ def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster,
     wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
     cluster.stop("f0")
     (data / "archive").rename(tmp_path / "away")
-    created = tallyfold("backup", "create", "--data", data, "--to", backups, code=None)
-    with promised():
-        assert "has pruned" not in created.stderr
+    create = ("backup", "create", "--data", data, "--to", backups)
+    assert "in an archive" in tallyfold(*create, code=UNAVAILABLE).stderr
+    (tmp_path / "away").rename(data / "archive")
+    tallyfold(*create)
+    tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", 50)

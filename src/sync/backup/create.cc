@@ -282,8 +282,15 @@ class Writer {
           [&](const auto& offers) { return !offers.empty() && lowest(offers) <= wanted; });
       if (survey.offers.empty()) return survey.error;
       const Version floor = lowest(survey.offers);
-      if (floor <= needed || survey.silent == 0) return floor;
+      const bool archive_away = std::ranges::any_of(survey.offers, &Offer::archive_unopened);
+      if (floor <= needed || (survey.silent == 0 && !archive_away)) return floor;
       if (context_.runtime->Now() >= deadline) {
+        if (archive_away) {
+          return Error(Code::kUnavailable,
+                       "version {} may be only in an archive that its node cannot open. Bring that "
+                       "back, or name another node with --node",
+                       Number(needed));
+        }
         return Error(Code::kUnavailable,
                      "version {} may be pruned: only a node that does not answer could still hold "
                      "it ({}). Bring that back, or go on without it by naming another with --node",
