@@ -1,13 +1,14 @@
-"""Directories that 0.3.0 wrote. They must open whole, so never remake them.
+"""Directories that 0.3.0 and 0.3.1 (format 3) wrote. They must open whole, so never remake them.
 
-All are of one ledger with a single validator, whose throwaway key is saved with them. Version 1
-opens alice and bob, and each later one pays bob 1.
+Each release's are of one ledger with a single validator, whose throwaway key is saved with them.
+Version 1 opens alice and bob, and each later one pays bob 1. That of 0.3.1 once went back to 70.
 
     validator   the validator, with its vote log
     archived    a follower that synced at version 70, and filled in `archive/`
-    pruned      a follower whose floor is at version 64
+    pruned      a follower that has pruned its oldest versions
     draft       a follower in the draft format
     restoring   a restore of `backup` (versions 60 to 70) that was killed
+    cut         0.3.1 only: backups of another ledger, whose source pruned the rest of the second
 """
 
 import json
@@ -22,9 +23,9 @@ MEMBERS = {"v0": "validator", "f0": "archived", "f1": "pruned", "f2": "draft"}
 OPENED_BY_EARLIER_RELEASES = {1, 2, 3001}
 
 
-@pytest.fixture
-def saved(tmp_path):
-    return unpack("format-2-by-0.3.0", tmp_path / "saved")
+@pytest.fixture(params=["format-2-by-0.3.0", "format-3"])
+def saved(request, tmp_path):
+    return unpack(request.param, tmp_path / "saved")
 
 
 def test_a_network_goes_on_from_each_and_earlier_releases_then_refuse_them(saved, make_cluster):
@@ -54,3 +55,9 @@ def test_the_backup_restores_and_the_killed_restore_goes_on(saved):
         tallyfold("restore", "--from", saved / "backup", "--data", data)
         assert "versions 60 to 70" in tallyfold("verify", "--data", data).stdout
     assert inspect(saved / "new")["state_root"] == inspect(saved / "restoring")["state_root"]
+
+
+@pytest.mark.parametrize("saved", ["format-3"], indirect=True)
+def test_a_backup_that_was_cut_short_restores_what_it_holds(saved):
+    tallyfold("restore", "--from", saved / "cut", "--data", saved / "new", "--version", 24)
+    assert "versions 5 to 24" in tallyfold("verify", "--data", saved / "new").stdout
