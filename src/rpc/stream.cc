@@ -69,6 +69,8 @@ class Stream {
     // it waited, it would miss the versions that take that history's place.
     TF_TRY(CatchUp(std::min(kQuorumPatience, TimeLeft(call_))));
     const Result<SnapshotPointer> before = ReadFor(call_, replica_, Previous(next_));
+    // The floor may have come as far as `next_`, whose header names its parent too.
+    if (before.status().code() == Code::kPruned) return replica_.ReadAt(next_).status();
     TF_TRY(before.status().During(fmt::format("resuming at version {}", Number(next_))));
     return CheckParent(HeaderHash((*before)->header()));
   }
