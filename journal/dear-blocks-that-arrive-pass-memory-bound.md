@@ -22,6 +22,8 @@ ended term left behind cannot keep out the live term's.
 the validator in four runs of eleven.
 
 **What is left.** When one of those waits runs out, the work goes on beside one more copy of a block, for each slow link.
+`LinkMemory.AReadIsNotAdmittedBesideAMessageThatStillFillsTheRoom` is expected to fail, and shows this for the wait of a read.
+A reply that the node asked a peer for is bounded only by 256 MiB, which no test shows.
 The test of three submitters is not in the suite. In twenty runs on a very busy machine no member died, and the peaks were 366 to
 481 MiB. But one submission lost the race for the stub's queue until its 27 s were over.
 

@@ -12,5 +12,9 @@
 
 **Test.** `test_a_directory_that_is_set_aside_keeps_its_store` and `test_a_relative_path_does_not_make_a_copy_the_owner`.
 
-**Cost.** After a data directory is replaced by an empty one, its outside folders must be emptied by hand. The roots of two
-volumes may have the same inode, and are then not told apart.
+**Cost.** After a data directory is replaced by an empty one, its outside folders must be emptied by hand.
+
+**What is left.** Directories on two volumes may have the same inode, as their roots usually do. A `restore` or `resync` on the
+new volume then deletes the old one's outside store. A device's number cannot tell them apart, since it may change at a boot. A fix needs
+an identity that is kept in the directory and outlives its markers, and none was tried.
+`test_a_volume_that_is_set_aside_keeps_its_store` is expected to fail.

@@ -11,4 +11,8 @@
 
 **Test.** `test_a_directory_of_an_earlier_release_that_lost_its_markers_resyncs`.
 
-**Cost.** None. A directory whose stores are all outside is still refused.
+**Cost.** None.
+
+**What is left.** A directory whose stores are all outside is still refused. Its halt record is no proof that they are its own:
+a new directory that names another node's stores may have halted too.
+`test_a_directory_without_markers_resyncs_with_all_its_stores_outside` is expected to fail.

@@ -1,10 +1,12 @@
 """Which directory a store's folder belongs to, and whether its volume is there."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 
 from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold
+from known_issues import known_issue, promised
 from machine import mount_until
 
 
@@ -55,6 +57,59 @@ def test_a_directory_of_an_earlier_release_that_lost_its_markers_resyncs(make_cl
     cluster.start("f0")
     cluster.converge()
     assert cluster.balance("alice", "--node", "f0") == 100
+
+
+@known_issue("A new volume at a data directory's path is taken for the old one")
+def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    data.rename(tmp_path / "contents")
+    data.mkdir()
+
+    @contextlib.contextmanager
+    def new_volume(image):
+        image.touch()
+        os.truncate(image, 300 << 20)
+        subprocess.run(["/sbin/mkfs.xfs", "-q", image], check=True)
+        with contextlib.ExitStack() as stack:
+            stack.callback(image.unlink)
+            mount_until(stack, "-o", "loop", image, data)
+            yield
+
+    with new_volume(tmp_path / "old"):
+        shutil.copytree(tmp_path / "contents", data, dirs_exist_ok=True)
+        cluster.start("f0")
+        cluster.converge()
+        cluster.stop("f0")
+    with new_volume(tmp_path / "new"):
+        restore = ("restore", "--from", tmp_path / "backups", "--node", "f0")
+        restored = cluster.run(*restore, "--yes", "--last-copy", code=None)
+    assert restored.returncode in (0, LOCKED), restored.stderr
+    with promised():
+        assert restored.returncode == LOCKED
+
+
+@known_issue("An upgraded node with no marker and no store inside is locked out")
+def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.converge()
+    cluster.stop("f0")
+    data, volume = cluster.directory / "f0/data", tmp_path / "volume"
+    volume.mkdir()
+    stores = ["transactions", "events", "write_sets", "accumulator", "metadata", "merkle"]
+    stores += [path.name for path in data.glob("state_*")]
+    for store in stores:
+        (data / store).rename(volume / store)
+    config = cluster.directory / "f0/node.toml"
+    placed = "[storage.paths]" + "".join(f'\n{store} = "{volume}"' for store in stores)
+    config.write_text(config.read_text().replace("[storage.paths]", placed))
+    # The folders have no `owner`, as an earlier release leaves them.
+    for path in data.glob("marker.*"):
+        path.unlink()
+    resynced = cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=None)
+    assert resynced.returncode in (0, LOCKED), resynced.stderr
+    with promised():
+        assert resynced.returncode == 0
 
 
 def test_a_relative_path_does_not_make_a_copy_the_owner(tmp_path):
