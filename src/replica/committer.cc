@@ -28,6 +28,7 @@ Committer::Committer(Context& context, FenceKeeper& fences)
 void Committer::Adopt(std::optional<Committed> committed) {
   if (!committed || !committed_ || committed->header != committed_->header) {
     context_.origins.ForgetCommitted();
+    ++jumps_;
   }
   MoveTo(std::move(committed));
 }
@@ -304,6 +305,9 @@ void Committer::Convict(HaltReason reason, const Header& own, const Header& sign
   if (reason == HaltReason::kContradicted && EraOf(others.term) < EraOf(TermOf(*committed_))) {
     fences_.Learn(FenceOf(*committed_));
     if (fence().Voids(others)) return;
+  }
+  if (reason == HaltReason::kContradicted && EraOf(others.term) > EraOf(TermOf(*committed_))) {
+    fences_.GiveUp(*committed_);
   }
   const auto describe = [](const Header& header) {
     return fmt::format("version {} with state root {} and accumulator root {}",

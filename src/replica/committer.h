@@ -64,6 +64,8 @@ class Committer {
   Fence fence() const { return fences_.fence(); }
   const Chain& chain() const { return chain_; }
   const std::optional<Committed>& committed() const { return committed_; }
+  // How often Adopt has moved the commit point. Each time, it may have moved to another history.
+  std::uint64_t jumps() const { return jumps_; }
   // Whether the marker holds the committed version's own certificate.
   bool directly_certified() const { return directly_certified_; }
   // The newest certificate, which may be unchecked. Null before the first.
@@ -131,6 +133,7 @@ class Committer {
   Fence applied_;
   Chain chain_;
   std::optional<Committed> committed_;
+  std::uint64_t jumps_ = 0;
   bool directly_certified_ = true;
   std::map<Version, Proof> proofs_;  // Above the commit point.
   std::shared_ptr<const Certificate> newest_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replica/era.h"
+
 namespace tallyfold::replica {
 
 Status FenceKeeper::Load() {
@@ -15,11 +17,28 @@ Status FenceKeeper::Load() {
   return {};
 }
 
-void FenceKeeper::Open() {
+void FenceKeeper::Open(const std::optional<Committed>* own) {
+  own_ = own;
   open_ = true;
   saved_ = loaded_;
   record_.intended = loaded_.intended;
-  Learn(loaded_.agreed);
+  const bool was_given_up = VoidsOwn(std::max(loaded_.agreed, loaded_.intended));
+  record_.agreed = was_given_up ? loaded_.agreed : std::max(record_.agreed, loaded_.agreed);
+}
+
+bool FenceKeeper::VoidsOwn(const Fence& fence) const {
+  return own_ != nullptr && *own_ && fence.Voids(**own_);
+}
+
+void FenceKeeper::Learn(const Fence& agreed) {
+  if (agreed <= record_.agreed) return;
+  if (goes_back() || !VoidsOwn(record_.agreed) || VoidsOwn(agreed)) record_.agreed = agreed;
+}
+
+// An era has only one history, so that of the commit point ended below it.
+void FenceKeeper::GiveUp(const Committed& own) {
+  if (goes_back() || own.header.version == Version{0} || agreed().Voids(own)) return;
+  record_ = {{NextEra(TermOf(own)), Previous(own.header.version)}};
 }
 
 void FenceKeeper::Drive(Time now) {

@@ -1,8 +1,10 @@
 #pragma once
 
-// Holds the newest fence that the node knows of, and keeps it on the disk (A11).
+// Holds the newest fence that the node knows of, and keeps it on the disk (A11). One that voids the
+// node's own commit point gives way to no other, since a later fence may lie beyond that version.
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "replica/context.h"
@@ -18,17 +20,22 @@ class FenceKeeper {
 
   // Blocks, and may run on any thread. Open then takes what it has read.
   Status Load();
-  void Open();
+  // `own` is the node's highest commit point, and is read again whenever the fence may change.
+  void Open(const std::optional<Committed>* own);
   void Drive(Time now);
 
-  // What this node goes by, and what it tells others.
+  // What this node goes by, and what the network has agreed on.
   Fence fence() const { return std::max(record_.agreed, record_.intended); }
   const Fence& agreed() const { return record_.agreed; }
+  // An operator may go back to a history that was given up, and then the node does not disown it.
+  Fence told() const { return goes_back() && VoidsOwn(agreed()) ? Fence{} : agreed(); }
   bool goes_back() const { return record_.intended > record_.agreed; }
   bool durable() const { return saved_ == record_; }
 
   // From a validator or a stub.
-  void Learn(const Fence& agreed) { record_.agreed = std::max(record_.agreed, agreed); }
+  void Learn(const Fence& agreed);
+  // A later era has certified another history than the one that ends in this commit point.
+  void GiveUp(const Committed& own);
   // A healer's quorum holds nothing beyond the fence, and has closed the terms before it.
   void Confirm() { record_ = {fence()}; }
   // A follower has heard a quorum, and goes by their fence from now on.
@@ -37,7 +44,10 @@ class FenceKeeper {
   void NoteDissent(NodeId validator);
 
  private:
+  bool VoidsOwn(const Fence& fence) const;
+
   Context& context_;
+  const std::optional<Committed>* own_ = nullptr;
   FenceRecord loaded_;  // Only Load and Open use it.
   FenceRecord record_;
   FenceRecord saved_;

@@ -66,6 +66,8 @@ void Lifecycle::Drive(Time now) {
   if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
     Halt({HaltReason::kRecurringFault, voter_.failure().message()});
   }
+  // The next attempt resumes the snapshot, unless the fence voids it.
+  if (storage_.SetFence(committer_.fence()) && Is<state::Syncing>()) storage_.Cancel();
   if (IsRunning(state_)) Watch(now);
   DriveResync(now);
   const bool disk_is_full = !DiskFull().ok();
@@ -292,7 +294,10 @@ void Lifecycle::Do(const action::BuildGenesis& /*action*/) {
 void Lifecycle::Do(const action::FetchSnapshot& action) {
   if (!voter_.SecureCommitPoint()) return;
   const Version voted = voter_.committed() ? voter_.committed()->header.version : Version{0};
-  RunPlainJob([this, minimum = std::max(action.minimum, voted),
+  // What lies below a permit's version may be of a history that no known fence voids.
+  const Version permitted = voter_.permit() ? voter_.permit()->version : Version{0};
+  const Version needed = std::min(permitted, Gather().target.value_or(Version{0}));
+  RunPlainJob([this, minimum = std::max({action.minimum, voted, needed}),
                peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
               [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
 }

@@ -15,7 +15,11 @@ std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::St
 }  // namespace
 
 PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.runtime) {
-  if (context.is_validator()) looker_.Start("permit");
+  if (context.is_validator()) StartLooker();
+}
+
+void PermitWatch::StartLooker() {
+  if (!std::exchange(started_, true)) looker_.Start("permit");
 }
 
 Status PermitWatch::Load() {
@@ -43,6 +47,23 @@ void PermitWatch::Drive(Time now, const Standing& standing) {
       const Status failure = found.status().During("looking for a permit");
       if (!failure.ok() && failure_.ok()) context_.Log(Severity::kWarning, "{}", failure.message());
       failure_ = failure;
+    });
+  });
+}
+
+void PermitWatch::DropReached(Time now) {
+  if (reached_ == Version{0} || now < drop_at_) return;
+  StartLooker();
+  drop_at_ = Time::max();
+  looker_.Post([this] {
+    const Status status = ForgetReached(context_.disk, context_.options.engine.directory);
+    context_.loop.Post([this, status] {
+      drop_at_ = context_.runtime.Now() + context_.timing.takeover;
+      if (status.ok()) {
+        reached_ = Version{0};
+        return;
+      }
+      context_.Log(Severity::kWarning, "removing a restore's note: {}", status.message());
     });
   });
 }

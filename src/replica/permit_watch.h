@@ -30,16 +30,22 @@ class PermitWatch {
   const std::optional<Permit>& permit() const { return permit_; }
   // The version that NoteReached left, or 0.
   Version reached() const { return reached_; }
+  // For a node that holds that version, or all that a quorum does. The note names no history, so
+  // it would go on counting once the version had been given up.
+  void DropReached(Time now);
   // Why the last look failed, if it did.
   const Status& failure() const { return failure_; }
 
  private:
+  void StartLooker();
   Result<std::optional<Permit>> Look(const Standing& standing) const;
 
   Context& context_;
   std::optional<Permit> permit_;
   Version reached_{};
+  Time drop_at_ = Time::min();  // Never, while it removes the note.
   Status failure_;
+  bool started_ = false;
   bool looking_ = false;
   Time look_at_ = Time::min();
   EventLoop looker_;

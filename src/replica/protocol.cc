@@ -123,7 +123,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.noted = std::max(voter_.reached(), storage_.given_up());
   status.term = voter_.term();
   status.certified_term = committer_.newest() ? committer_.newest()->term : Term{0};
-  status.fence = fences_.agreed();
+  status.fence = fences_.told();
   status.healed = voter_.healed();
   status.blank = voter_.blank() && !voter_.founding();
   status.stub = relay_.LiveStub(context_.runtime.Now());

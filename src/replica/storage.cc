@@ -86,6 +86,11 @@ Result<std::string> Storage::Serve(NodeId from, std::string_view request) {
   return server_->OnCall(from, request);
 }
 
+bool Storage::SetFence(const Fence& fence) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(fence_, fence) != fence;
+}
+
 SyncProgress Storage::sync_progress() const {
   const std::lock_guard lock(mutex_);
   return sync_ ? sync_->progress() : SyncProgress{};
@@ -182,7 +187,7 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
   StopBackfill();
   SnapshotSyncOptions options;
   options.check_certificate = [this](const Committed& committed) {
-    return CheckCommitted(context_.genesis, committed);
+    return CheckSnapshot(committed);
   };
   options.minimum_version = std::max(minimum_version, given_up());
   options.before_restore = [this](const Committed&) { return GiveUpLedger(); };
@@ -264,6 +269,14 @@ Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& p
 Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int patience) {
   return NewSession(sync_, peers, options_.memory_bytes / 4,
                     std::clamp<std::size_t>(2 * options_.threads, 2, 32), patience);
+}
+
+Status Storage::CheckSnapshot(const Committed& committed) const {
+  TF_TRY(CheckCommitted(context_.genesis, committed));
+  const std::lock_guard lock(mutex_);
+  if (!fence_.Voids(committed)) return {};
+  return Error(Code::kMismatch, "version {} is of a history that was given up",
+               Number(committed.header.version));
 }
 
 Status Storage::GiveUpLedger() {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "replica/context.h"
+#include "replica/fence.h"
 #include "sync/server.h"
 #include "sync/session.h"
 
@@ -32,6 +33,8 @@ class Storage {
   void SetSharing(bool sharing) { sharing_ = sharing; }
   // Slows the serving of peers while this node's own commits fall behind.
   void SetLate(bool late) { late_ = late; }
+  // SyncSnapshot neither takes nor resumes a version that it voids (A11). Says whether it is new.
+  bool SetFence(const Fence& fence);
   SyncProgress sync_progress() const;
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
@@ -74,6 +77,7 @@ class Storage {
   Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
                      std::size_t requests, int patience);
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
+  Status CheckSnapshot(const Committed& committed) const;
   Status GiveUpLedger();
   void RunBackfill();
   Status TryBackfill(const std::vector<NodeId>& peers);
@@ -92,7 +96,8 @@ class Storage {
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next five.
+  mutable std::mutex mutex_;  // Guards the next six.
+  Fence fence_;
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;

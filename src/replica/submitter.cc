@@ -158,6 +158,7 @@ void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
 }
 
 void Submitter::Drive(Time now, const Engine* engine, Term term) {
+  if (jumps_ != committer_.jumps()) ForgetSearches();
   if (const std::shared_ptr<const Certificate>& newest = committer_.newest()) {
     context_.origins.NoteCertified(newest->term, newest->header.version);
   }
@@ -304,7 +305,9 @@ bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engi
     last = Next(last);
   }
   entry->has_read = true;
-  const auto search_on = [this, entry, last, committed](std::optional<Version> anothers) {
+  const auto search_on = [this, entry, last, committed,
+                          jumps = jumps_](std::optional<Version> anothers) {
+    if (jumps != jumps_) return;
     entry->request.submission.whole_block_after = anothers.value_or(last);
     entry->searched = !anothers && last == committed;
     if (!entry->open()) MarkSearch(*entry);
@@ -313,6 +316,17 @@ bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engi
     return FindWholeBlock(engine, entry->transactions(), after, last);
   });
   return true;
+}
+
+// The versions that were searched may have been given up, and made again.
+void Submitter::ForgetSearches() {
+  jumps_ = committer_.jumps();
+  marks_ = {};
+  for (const auto& [serial, entry] : live_) {
+    if (!entry->is_whole()) continue;
+    entry->request.submission.whole_block_after = entry->given_after;
+    entry->searched = false;
+  }
 }
 
 void Submitter::MarkSearch(const Entry& entry) {

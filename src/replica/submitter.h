@@ -125,6 +125,7 @@ class Submitter {
   bool RefuseIfHeldTooLong(const EntryPointer& entry, Time now);
   bool MustWait(const EntryPointer& entry, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
+  void ForgetSearches();
   void MarkSearch(const Entry& entry);
   void ShareBlocks();
   void SendOffer(std::uint64_t number);
@@ -159,6 +160,7 @@ class Submitter {
   Version acknowledged_{};
   Fence fence_;  // The last that it has heeded.
   SearchMarks marks_;
+  std::uint64_t jumps_ = 0;  // The committer's, when searches last began afresh.
   LagMeter lag_;
   Time expire_at_ = Time::min();
 

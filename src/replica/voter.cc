@@ -46,7 +46,6 @@ void Voter::Stop() {
 }
 
 void Voter::Open(VoteRecord recovered) {
-  fences_.Open();
   recovered.term = std::max(recovered.term, record_.term);
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
@@ -59,6 +58,7 @@ void Voter::Open(VoteRecord recovered) {
   must_write_ = context_.is_validator();
   rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
   TrackCommitPoint();
+  fences_.Open(&record_.committed);
 }
 
 BlockPointer Voter::Find(const BlockId& id) const {
@@ -205,7 +205,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .boot = boot_,
                       .blank = blank(),
                       .founding = founding(),
-                      .fence = fences_.agreed(),
+                      .fence = fences_.told(),
                       .seat = seat_};
   answer.can_vote = CanVote();
   answer.reached = permit_.reached();
@@ -251,6 +251,9 @@ void Voter::Drive(bool may_vote, Version known) {
   if (!open_) return;
   ForgetGivenUp();
   TrackCommitPoint();
+  const bool is_level =
+      may_vote && (!context_.is_validator() || (!blank_on_disk_ && record_.voted.empty()));
+  if (is_level || held() >= permit_.reached()) permit_.DropReached(context_.runtime.Now());
   if (!context_.is_validator()) return;
 
   permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
@@ -379,7 +382,7 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .boot = boot_,
                     .blank = blank(),
                     .founding = founding(),
-                    .fence = fences_.agreed(),
+                    .fence = fences_.told(),
                     .seat = seat_,
                     .seatings = seats_.List()};
   if (record_.committed && record_.committed->header.version != Version{0}) {

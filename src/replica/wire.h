@@ -167,12 +167,16 @@ struct Grant {
   std::vector<Seating> seatings;
 };
 
-// Whether its sender holds a version that was given up, so that it counts in no quorum (A11).
+// Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
+// sender's own fence may show that where a later one does not.
 inline bool IsGivenUp(const Answer& answer, const Fence& fence) {
-  return fence.Voids(answer.committed.value_or(Version{0}), answer.certified_in);
+  const Version version = answer.committed.value_or(Version{0});
+  return fence.Voids(version, answer.certified_in) ||
+         answer.fence.Voids(version, answer.certified_in);
 }
 inline bool IsGivenUp(const Grant& grant, const Fence& fence) {
-  return grant.certificate && fence.Voids(*grant.certificate);
+  return grant.certificate &&
+         (fence.Voids(*grant.certificate) || grant.fence.Voids(*grant.certificate));
 }
 
 struct Want {

@@ -38,7 +38,8 @@ Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions op
 
 Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options) {
   const std::optional<Engine::RestoreTarget> begun = engine.restore_target();
-  if (begun && begun->committed.header.version >= options.minimum_version) {
+  if (begun && begun->committed.header.version >= options.minimum_version &&
+      options.check_certificate(begun->committed).ok()) {
     Status resumed = SyncTo(session, engine, *begun);
     if (resumed.code() != Code::kPruned) return resumed;
     session.runtime().Log(Severity::kWarning,

@@ -25,7 +25,7 @@ namespace tallyfold {
 using CertificateCheck = std::function<Status(const Committed&)>;
 
 struct SnapshotSyncOptions {
-  CertificateCheck check_certificate;
+  CertificateCheck check_certificate;  // No target that it refuses is taken, or resumed.
   // Rule A2: no lower target is taken, or resumed.
   Version minimum_version{};
   // If set, called with each new target before the engine discards anything for it. An error

@@ -128,3 +128,23 @@ def test_a_shorter_given_up_history_misleads_no_blank_validator(stopped, backups
     assert open_one(stopped, "newest") == GIVEN_UP + 7
     assert stopped.balance("new0", "--node", "v1") == 1
     assert stopped.balance("old0", "--node", "v1") is None
+
+
+@pytest.mark.parametrize("extra", [-3, 5], ids=["longer", "shorter"])
+def test_blank_validators_take_no_snapshot_of_a_given_up_history(stopped, backups, extra):
+    go_back_without_v3(stopped, backups)
+    start(stopped, *STUBS, "f0", *WENT_ON)
+    stopped.submit([[open_account(f"new{i}", 1)] for i in range(GIVEN_UP + extra)], "--as-blocks")
+    last = 1 + GIVEN_UP + extra
+    wait_for(lambda: stopped.nodes()["f0"]["version"] == last, "the follower to commit")
+    stopped.down()
+    empty(stopped, *WENT_ON)
+
+    start(stopped, "v3", *STUBS, "f0", *WENT_ON)
+    wait_for_reason(stopped, "v1", "blank disks")
+    stopped.manage("permit")
+    assert open_one(stopped, "newest") == last + 1
+    for name in WENT_ON:
+        assert f"a snapshot of version {1 + GIVEN_UP}" not in stopped.log(name)
+        stopped.wait_for_state(name, "serving")
+        assert stopped.balance("old0", "--node", name) is None

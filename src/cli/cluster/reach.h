@@ -18,7 +18,7 @@ struct Reach {
 };
 
 // `config_path` is the member's configuration, if that is on this machine. What the fence
-// voids was given up, and does not count.
+// or the member's own voids was given up, and does not count.
 Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
                         const std::optional<Path>& config_path, const Fence& fence);
 
