@@ -21,5 +21,4 @@ header. It checks the root before it says `pruned`. Pages of the newest versions
 in place of 83, and a statement of 200 lines 6,390 in place of 1,789. So a long page of a statement ends after two seconds.
 
 The sync tests read every key at every version, which took one of them from 11 s to 600 s. They now do that with `Peek`, which is the
-read that they made before, and also `Get` the keys that they prove. The engine's own tests still `Get` every key. Sharing one path among
-the keys of a bucket was tried, and gained too little.
+read that they made before, and also `Get` the keys that they prove. The engine's own tests still `Get` every key.

@@ -116,12 +116,17 @@ Status MarkOlderArchive(const Site& archive_site, ArchiveState state) {
   return files.Write(marker);
 }
 
-Status MendArchiveMarker(const Site& archive_site) {
-  const std::lock_guard lock(archive_site.archive_marker_mutex);
-  TF_ASSIGN(MarkerFiles files,
-            MarkerFiles::Read(archive_site.disk, archive_site.options.directory));
-  if (!files.found() || !files.copy_lost()) return {};
-  const OverallMarker marker = *files.found();
+Status MendArchiveMarker(StoreSet& archive, bool has_older) {
+  const Site& site = archive.site();
+  const std::lock_guard lock(site.archive_marker_mutex);
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.disk, site.options.directory));
+  if (files.found() && !files.copy_lost()) return {};
+  OverallMarker marker = files.found().value_or(archive.opened_at());
+  if (!files.found()) {
+    // Nothing is written where its volume has gone.
+    TF_TRY(archive.CheckFiles());
+    marker.archive = has_older ? ArchiveState::kAttached : ArchiveState::kNone;
+  }
   return files.Write(marker);
 }
 

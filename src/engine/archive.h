@@ -32,8 +32,8 @@ std::unique_ptr<RepairSource> NewArchiveSource(const Site& archive_site, RepairS
 
 // Durably says in an archive's marker whether it has an archive of its own.
 Status MarkOlderArchive(const Site& archive_site, ArchiveState state);
-// Writes the marker again if one of its copies is torn or damaged.
-Status MendArchiveMarker(const Site& archive_site);
+// Writes an open archive's marker again if a copy is torn or damaged, or both are.
+Status MendArchiveMarker(StoreSet& archive, bool has_older);
 
 // False only if none of its stores has a file, nor those of any archive within it.
 bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk);

@@ -67,12 +67,16 @@ Status Lifecycle::Repair(RepairSource* peers) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   Status repaired = Restart({.repair = true, .peers = peers});
-  if (repaired.code() == Code::kPruned && peers != nullptr && site_->options.retained_versions) {
+  const bool lacks_versions = repaired.code() == Code::kPruned || repaired.code() == Code::kCorrupt;
+  if (lacks_versions && peers != nullptr && site_->options.retained_versions) {
     const std::shared_ptr<const OverallMarker> marker = gate_->marker();
     const std::uint64_t end = Number(std::max(peers->newest(), marker->version())) + 1;
     const Version kept_from{end - std::min(end, *site_->options.retained_versions)};
     const Version floor = gate_->ClaimFloor(std::min(kept_from, marker->version()));
-    if (floor > marker->floor) repaired = Restart({.repair = true, .peers = peers, .floor = floor});
+    if (floor > marker->floor) {
+      Status again = Restart({.repair = true, .peers = peers, .floor = floor});
+      if (!LacksSource(again)) repaired = std::move(again);
+    }
     gate_->ClaimFloor(Version{0});
   }
   if (repaired.ok()) return {};

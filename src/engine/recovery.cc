@@ -127,9 +127,7 @@ class Recovery {
 
   // Pruning's first step, for stores that may not be able to run it.
   Status RaiseFloor() {
-    constexpr std::size_t kSampleBits = 32;
-    TF_ASSIGN(const VersionSummary floor, result_.stores->ledger().Summary(request_.floor));
-    TF_TRY(request_.peers->FetchEntries(floor.header, Prefix::Nth(0, kSampleBits)).status());
+    TF_TRY(request_.peers->FetchRecords(request_.floor).status());
     const View view{std::make_shared<OverallMarker>(marker()), result_.stores.get()};
     const Result<OpeningProof> proof = ProveOpening(site_, view, marker().committed.header);
     const Status kept = proof.ok() ? KeepOpeningProof(site_, *proof) : proof.status();

@@ -64,8 +64,7 @@ struct RecoveryRequest {
   bool repair = false;           // Also mend the damage that the site has noted.
   bool repair_archives = false;  // Even without `repair`.
   RepairSource* peers = nullptr;
-  Version
-      floor{};  // A repair raises a lower floor to this, if the peers have that version's state.
+  Version floor{};  // A repair raises a lower floor to this, if the peers have that version.
   bool reserve_spent = false;  // The disk is full, and nothing is left to free.
   // The newest marker that this engine has made durable, if it is running.
   std::shared_ptr<const OverallMarker> last_durable;

@@ -200,6 +200,22 @@ TEST_F(HardRepair, AShardIsFetchedAtTheWindowsEdgeOnceThePeersHavePrunedTheFloor
   ExpectWhole();
 }
 
+TEST_F(HardRepair, SoIsTheAccumulatorOrAShardWhoseWriteSetsBelowThatEdgeAreLost) {
+  DamageFrames("write_sets", 80);
+  ASSERT_NO_FATAL_FAILURE(PruneTo(150, [] { return true; }));
+  ledger.options.retained_versions = 150;
+  for (const auto& [store, floor] : {std::pair("state_03", 100), std::pair("accumulator", 150)}) {
+    ledger.Close();
+    ASSERT_OK(RemoveAll(*ledger.disk, ledger.PathOf(store)));
+    peer->floor = Version{static_cast<std::uint64_t>(floor)};
+    peer->reached = Version{Number(peer->floor) + 160};
+    ledger.Reopen();
+    ASSERT_OK(ledger.engine->Repair(&*peer)) << store;
+    EXPECT_EQ(ledger.engine->floor(), Version{Number(peer->floor) + 11});
+  }
+  ExpectWhole();
+}
+
 TEST_F(HardRepair, ALedgerStoreIsNotCutWhenThePeersLackOneOfItsVersions) {
   const std::vector<std::string> segments = FilesOf("events", "0");
   ASSERT_OK(ledger.disk->Remove(segments[segments.size() / 2]));
@@ -369,6 +385,19 @@ TEST_F(HardRepair, ACopyOfAnArchivesMarkerIsMissedAndWrittenAgain) {
   EXPECT_TRUE(ledger.Eventually([&] { return *ReadRawFile(*ledger.disk, copy) != damaged; }));
   node.reset();
   EXPECT_FALSE(copy_lost());
+}
+
+TEST_F(HardRepair, AnOpenArchiveThatLosesBothCopiesOfItsMarkerGetsThemBack) {
+  EngineOptions options = MakeArchived();
+  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  for (const char* const copy : {"/archive/marker.0", "/archive/marker.1"}) {
+    ASSERT_OK(ledger.disk->Remove(options.directory + copy));
+  }
+  const std::uint64_t passes = node->statistics().scrub.passes;
+  ASSERT_TRUE(ledger.Eventually([&] { return node->statistics().scrub.passes > passes + 1; }));
+  node.reset();
+  EXPECT_EQ((*Engine::Open(options, *ledger.disk, *ledger.runtime))->floor(), Version{0});
 }
 
 TEST_F(HardRepair, AVersionThatPeersHaveDamagedTooDoesNotHoldUpTheOthers) {

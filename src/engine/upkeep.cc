@@ -317,7 +317,10 @@ Time Upkeep::Scrub() {
 void Upkeep::MendArchiveMarkers() {
   const Archives archives = gate_.archives();
   for (const std::shared_ptr<StoreSet>& archive : archives.open) {
-    Report("mending an archive's marker", MendArchiveMarker(archive->site()));
+    const bool has_older = archive != archives.open.back() || archives.lacks_older;
+    const Status mended = MendArchiveMarker(*archive, has_older);
+    if (mended.ok()) continue;
+    archive->NoteDamage(Status(Code::kCorrupt, "its marker cannot be mended: " + mended.message()));
   }
 }
 

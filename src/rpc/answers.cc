@@ -6,11 +6,13 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/ics23.h"
+#include "merkle/sha256.h"
 #include "rpc/caller.h"
 #include "rpc/confirmations.h"
 #include "rpc/messages.h"
@@ -106,11 +108,51 @@ Status AnswerSlice(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
                                               : read(views);
 }
 
+// Checking an old value reads the keys near it in the tree, so neighbours go into one slice.
+Status AnswerByNeighbours(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim& claim,
+                          v1::GetBatchReply& reply) {
+  std::vector<v1::Key> keys;
+  std::vector<std::pair<Hash, int>> order;  // Each key's hash, and its place in the request.
+  while (batch.keys_left() > 0) {
+    TF_ASSIGN(v1::GetBatchRequest slice, batch.TakeKeys(kProvedSliceKeys));
+    TF_TRY(claim.Add(slice.SpaceUsedLong()));
+    for (v1::Key& key : *slice.mutable_keys()) {
+      TF_ASSIGN(const std::string state_key, StateKeyOf(key));
+      order.emplace_back(Sha256(state_key), static_cast<int>(keys.size()));
+      keys.push_back(std::move(key));
+    }
+  }
+  std::ranges::sort(order);
+
+  std::size_t reply_bytes = 0;
+  for (std::span rest(order); !rest.empty();) {
+    const auto part = rest.first(std::min(kProvedSliceKeys, rest.size()));
+    rest = rest.subspan(part.size());
+    v1::GetBatchRequest slice;
+    slice.set_version(Number(*batch.version()));
+    for (const auto& [hash, place] : part) *slice.add_keys() = std::move(keys[place]);
+    TF_TRY(CheckCaller(claim.call()));
+    TF_TRY(claim.Browse(part.size(),
+                        [&] { return AnswerSlice(snapshot, slice, claim, reply, reply_bytes); }));
+  }
+  for (int index = 0; index < reply.entries_size(); ++index) {
+    while (order[index].second != index) {
+      const int place = order[index].second;
+      reply.mutable_entries()->SwapElements(index, place);
+      std::swap(order[index], order[place]);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status AnswerBatch(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim& claim,
                    v1::GetBatchReply& reply) {
   TF_TRY(claim.Add(batch.keys_left() * kEntryOverheadBytes));
+  if (batch.version() && !batch.prove() && batch.keys_left() > kProvedSliceKeys) {
+    return AnswerByNeighbours(snapshot, std::move(batch), claim, reply);
+  }
   const std::size_t slice_keys =
       batch.prove() || batch.version() ? kProvedSliceKeys : kPlainSliceKeys;
   for (std::size_t reply_bytes = 0; batch.keys_left() > 0;) {

@@ -121,7 +121,7 @@ def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster,
     cluster.stop("f0")
     (data / "archive").rename(tmp_path / "away")
     create = ("backup", "create", "--data", data, "--to", backups)
-    assert "in an archive" in tallyfold(*create, code=UNAVAILABLE).stderr
+    assert "--since 2" in tallyfold(*create, code=UNAVAILABLE).stderr
     (tmp_path / "away").rename(data / "archive")
-    tallyfold(*create)
+    tallyfold(*create, "--since", 2)
     tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", 50)

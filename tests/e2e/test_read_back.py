@@ -7,7 +7,7 @@ from harness import DENIED, spawn, tallyfold, wait_for
 from test_access import Code, call, connect, refusal
 from test_history import edit, resync, with_keepers
 from test_mending import flip_middle, segments
-from test_sync import data_of, floor_of, open_accounts, pay_bob
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
 
 
 @pytest.fixture
@@ -79,6 +79,29 @@ def test_a_peer_whose_reads_never_end_holds_up_no_last_copy(pair):
     assert waiting.wait() != 0
     pair.fault("v0", "release")
     pair.converge()
+
+
+def test_a_restore_counts_a_peer_for_what_it_holds_after_its_read_back(make_cluster, tmp_path):
+    cluster = make_cluster("--allow-faults", validators=1, followers=2)
+    open_accounts(cluster)
+    pay_bob(cluster, 80)
+    cluster.converge()
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.stop("f1")
+    cluster.stop("v0")
+    edit(cluster.directory / "v0/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "0"')
+    cluster.start("v0")
+    cluster.wait_for_state("v0", "serving")
+    cluster.fault("v0", "hold op=read store=state_15")
+    source = ("--from", tmp_path / "backups", "--cluster", cluster.directory)
+    waiting = spawn("restore", *source, "--node", "f1", "--yes")
+    wait_for(lambda: status_of(cluster, "v0")["counters"].get("scrubbed_bytes", 0), "the read-back")
+    cluster.stop("f0")
+    edit(cluster.directory / "f0/node.toml", r"^(data_dir.*)", r"\1\nretain_versions = 20")
+    cluster.start("f0")
+    wait_for(lambda: floor_of(cluster, "f0"), "f0 to prune")
+    cluster.kill("v0")
+    assert waiting.wait() == DENIED
 
 
 def test_only_members_and_admins_may_ask(pair, tmp_path):

@@ -80,6 +80,15 @@ def test_old_history_is_cheap_and_its_reads_stop_with_their_caller(node):
     assert disk_reads(node) - before < 3 * tenth
 
 
+def test_the_old_values_of_a_batch_share_the_reads_that_check_them(node):
+    def old_values(count):
+        keys = [{"account": account(number)} for number in range(count)]
+        return node.call("GetBatch", keys=keys, version=VERSIONS // 2).entries
+
+    assert old_values(1000)[:32] == old_values(32)[:32]
+    assert reads_of(node, lambda: old_values(2000)) < 8 * reads_of(node, lambda: old_values(100))
+
+
 def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
     request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
     send = node.channel.unary_unary(SERVICE + "GetStatement")

@@ -90,14 +90,14 @@ TEST(BackupHistory, AnotherOpeningStateIsRefusedAcrossAGap) {
   });
 }
 
-TEST(BackupHistory, NoGapIsLeftWhileASourceThatMayHoldItIsAway) {
+TEST(BackupHistory, NothingIsCalledPrunedWhileASourceThatMayHoldItIsAway) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
     TestNode node(runtime, 1);
     ASSERT_OK(Create(node, ledger));
     ledger.Grow(6);
     const BackupContext context = ContextOf(node);
-    const auto create = [&](Duration away) {
+    const auto create = [&](Duration away, const CreateOptions& options = {}) {
       const Time back = runtime.Now() + away;
       const Interceptor restarts = [&](const wire::Request& request,
                                        const Forward& forward) -> Result<std::string> {
@@ -106,10 +106,12 @@ TEST(BackupHistory, NoGapIsLeftWhileASourceThatMayHoldItIsAway) {
       };
       Sources sources = PrunedTo(ledger, Version{6});
       sources.push_back(std::move(ledger.Peers(1, restarts).front()));
-      return CreateBackup(context, std::move(sources), {}).status();
+      return CreateBackup(context, std::move(sources), options).status();
     };
+    // The newest versions are saved all the same.
     EXPECT_TRUE(HasCode(create(10 * context.sync.pool.patience), Code::kUnavailable));
-    EXPECT_OK(create(context.sync.pool.patience / 2));
+    EXPECT_EQ(ListBackups(context)->back().version, Version{8});
+    EXPECT_OK(create(context.sync.pool.patience / 2, {.since = Version{3}}));
     EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
   });
 }

@@ -107,8 +107,15 @@ Status CheckPeersHold(const Target& target, const Stake& stake) {
       const Result<Header> header = HeaderOf(*members[i], stake.header.version, asker);
       if (header.ok()) peer.header = *header;
     }
-    if (AwaitsReadBack(stake, peers, peer)) peer.read_back = ReadBackOn(*members[i], asker);
-    if (peer.read_back == ReadBackProgress::Stage::kWhole) break;
+    if (!AwaitsReadBack(stake, peers, peer)) continue;
+    peer.read_back = ReadBackOn(*members[i], asker);
+    if (peer.read_back != ReadBackProgress::Stage::kWhole) continue;
+    // Read-backs may have taken hours, in which it may have come to hold less.
+    const Sighting now = Survey({}, std::span(&members[i], 1), &asker).front();
+    peer.holding = now.status.has_history() ? HoldingOf(now.status) : Holding{};
+    const Result<Header> header = HeaderOf(*members[i], stake.header.version, asker);
+    peer.header = header.ok() ? std::optional(*header) : std::nullopt;
+    if (CheckHeldElsewhere(stake, peers).ok()) break;
   }
   TF_TRY(CheckHeldElsewhere(stake, peers));
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());

@@ -72,6 +72,7 @@ class Writer {
     }
     TF_ASSIGN(const Route route, BringUpToDate());
     session_->ReleaseLease();
+    if (gap_ && holder_away_) return HolderAway(gap_->first);
     if (gap_) {
       return Error(Code::kPruned,
                    "versions {} to {} are not backed up, because the source has pruned them. "
@@ -155,6 +156,7 @@ class Writer {
       const std::optional<Version> missing = LowestMissing(since);
       if (!missing) return {};
       TF_ASSIGN(const Version floor, LowestFloor(*missing, *missing));
+      if (floor > *missing && holder_away_) return HolderAway(*missing);
       if (floor > *missing) {
         return Error(Code::kPruned,
                      "no backup in {} restores version {}, and the source holds only versions from "
@@ -249,6 +251,14 @@ class Writer {
     return std::nullopt;
   }
 
+  Status HolderAway(Version missing) const {
+    return Error(
+        Code::kUnavailable,
+        "the newest versions were saved in {}, but version {} was not. Only a node or an archive "
+        "that is away could still hold it: once that is back, run this again with --since {}",
+        context_.directory, Number(missing), Number(missing));
+  }
+
   Status OtherHistory(Version at) const {
     return Error(Code::kMismatch, "{} has another history than the source, at version {}",
                  context_.directory, Number(at));
@@ -269,8 +279,8 @@ class Writer {
     return LeaseSnapshot(*session_, leased, newest_.header);
   }
 
-  // The oldest version that any source holds. It asks no further once one holds `wanted`. The
-  // answer is above `needed` only if every source has said so, since a silent one may hold it.
+  // The oldest version that any source holds. It asks no further once one holds `wanted`. Before it
+  // answers above `needed` it waits, once in a run, for sources that are away and may hold that.
   Result<Version> LowestFloor(Version wanted, Version needed) {
     const auto lowest = [](const std::vector<Offer>& offers) {
       return std::ranges::min(offers, {}, &Offer::floor).floor;
@@ -284,17 +294,9 @@ class Writer {
       const Version floor = lowest(survey.offers);
       const bool archive_away = std::ranges::any_of(survey.offers, &Offer::archive_unopened);
       if (floor <= needed || (survey.silent == 0 && !archive_away)) return floor;
-      if (context_.runtime->Now() >= deadline) {
-        if (archive_away) {
-          return Error(Code::kUnavailable,
-                       "version {} may be only in an archive that its node cannot open. Bring that "
-                       "back, or name another node with --node",
-                       Number(needed));
-        }
-        return Error(Code::kUnavailable,
-                     "version {} may be pruned: only a node that does not answer could still hold "
-                     "it ({}). Bring that back, or go on without it by naming another with --node",
-                     Number(needed), survey.error.message());
+      if (holder_away_ || context_.runtime->Now() >= deadline) {
+        holder_away_ = true;
+        return floor;
       }
       context_.runtime->Sleep(kAskAgainAfter);
     }
@@ -448,6 +450,7 @@ class Writer {
   std::set<std::string> snapshots_read_;
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
   std::optional<VersionRange> gap_;
+  bool holder_away_ = false;
 };
 
 }  // namespace

@@ -405,8 +405,15 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
   Tree::OldDescent descent = shard_.tree().DescendOld(bound, top, depth_limit);
   std::vector<OldPiece*> tier_pieces;
   std::vector<OldPiece*> bucket_pieces;
+  const BucketRoots known = std::exchange(last_bucket_roots_, {});
+  const auto key_of = [](const OldPiece& piece) {
+    return std::pair(piece.place.bits, piece.place.depth);
+  };
   for (std::vector<OldPiece>& sibling : descent.siblings) {
-    for (OldPiece& piece : sibling) (piece.tier ? tier_pieces : bucket_pieces).push_back(&piece);
+    for (OldPiece& piece : sibling) {
+      if (piece.tier) tier_pieces.push_back(&piece);
+      if (!piece.tier && !known.contains(key_of(piece))) bucket_pieces.push_back(&piece);
+    }
   }
   if (descent.bucket) bucket_pieces.push_back(&*descent.bucket);
   TF_TRY(ResolveTiers(tier_pieces));
@@ -420,12 +427,24 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
   for (const std::vector<OldPiece>& sibling : descent.siblings) {
     SubtreeFold fold;
     for (const OldPiece& piece : sibling) {
-      fold.Add(piece.place, piece.tier ? piece.tier->subtree
-                                       : RootOfEntries(buckets.of(next++), piece.place.depth));
+      if (piece.tier) {
+        fold.Add(piece.place, piece.tier->subtree);
+        continue;
+      }
+      const auto found = known.find(key_of(piece));
+      const Subtree root = found != known.end()
+                               ? found->second
+                               : RootOfEntries(buckets.of(next++), piece.place.depth);
+      last_bucket_roots_.emplace(key_of(piece), root);
+      fold.Add(piece.place, root);
     }
     path.siblings.push_back(fold.result());
   }
-  if (path.reached_bucket) path.entries.assign(buckets.of(next).begin(), buckets.of(next).end());
+  if (path.reached_bucket) {
+    path.entries.assign(buckets.of(next).begin(), buckets.of(next).end());
+    last_bucket_roots_.emplace(key_of(*descent.bucket),
+                               RootOfEntries(path.entries, descent.bucket->place.depth));
+  }
 
   // A view may give many paths, so it keeps only the bucket that each ends in, which was read last.
   const bool in_cache = path.reached_bucket && descent.bucket->bucket;

@@ -144,11 +144,15 @@ Result<std::vector<Value>> StateView::Get(std::span<const Hash> key_hashes) {
 
 Result<std::vector<Value>> StateView::GetChecked(std::span<const Hash> key_hashes) {
   return ValuesOf(key_hashes, [this](std::span<Entry* const> entries) -> Status {
+    std::vector<Entry> held;  // At the end of the last path, which the next keys often share.
     for (Entry* entry : entries) {
       const Hash key_hash = entry->key_hash;
-      TF_ASSIGN(const std::vector<Path> paths, PathsTo({&key_hash, 1}));
-      const std::vector<Entry>& held = paths[0].entries;
-      const auto found = std::ranges::find(held, key_hash, &Entry::key_hash);
+      auto found = std::ranges::find(held, key_hash, &Entry::key_hash);
+      if (found == held.end()) {
+        TF_ASSIGN(std::vector<Path> paths, PathsTo({&key_hash, 1}));
+        held = std::move(paths[0].entries);
+        found = std::ranges::find(held, key_hash, &Entry::key_hash);
+      }
       *entry = found == held.end() ? Entry{.key_hash = key_hash} : *found;
     }
     return {};
