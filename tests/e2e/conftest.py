@@ -70,7 +70,6 @@ def cluster(make_cluster):
 def bank(make_cluster):
     """One validator, a follower and three accounts."""
     cluster = make_cluster(validators=1, followers=1)
-    cluster.submit(
-        [[open_account("alice", 1000), open_account("bob", 0), open_account("carol", 0)]]
-    )
+    accounts = [open_account("alice", 1000), open_account("bob", 0), open_account("carol", 0)]
+    cluster.submit([accounts], "--node", "v0")  # A copy sent to a second node could make version 2.
     return cluster

@@ -62,22 +62,24 @@ def dear(make_cluster, tmp_path):
     return cluster
 
 
-def peak_mib_of_a_backup(cluster, backups, memory):
+def peak_mib_of(*arguments, code=0):
     """A small process starts it, since a child's peak counts from its parent's size."""
     if SANITIZED:
         pytest.skip("a sanitizer takes memory of its own")
     launcher = (
-        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "import resource, subprocess, sys; print(subprocess.run(sys.argv[1:]).returncode); "
         "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
     )
-    create = ("backup", "create", "--cluster", cluster.directory, "--to", backups)
-    command = [sys.executable, "-c", launcher, harness.BINARY, *create, "--memory", memory]
+    command = [sys.executable, "-c", launcher, harness.BINARY, *arguments]
     result = subprocess.run(command, capture_output=True, text=True, check=True)
-    return int(result.stdout.splitlines()[-1]) / 1024
+    *_, exit_code, peak_kib = result.stdout.splitlines()
+    assert code is None or int(exit_code) == code, result.stderr
+    return int(peak_kib) / 1024
 
 
 def test_a_snapshot_at_a_dear_version_fits_the_networks_memory(dear, tmp_path):
-    assert peak_mib_of_a_backup(dear, tmp_path / "snapshot", "256MiB") <= 256
+    create = ("backup", "create", "--cluster", dear.directory, "--to", tmp_path / "snapshot")
+    assert peak_mib_of(*create, "--memory", "256MiB") <= 256
 
 
 @pytest.mark.parametrize("stopped", [False, True])
@@ -87,9 +89,19 @@ def test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it(dear, tmp_p
     source = ("--data", dear.directory / "v0/data") if stopped else ("--cluster", dear.directory)
     create = ("backup", "create", *source, "--to", tmp_path / "snapshot", "--memory")
     refusal = tallyfold(*create, "64MiB", code=INVALID).stderr
+    assert stopped or peak_mib_of(*create, "64MiB", code=INVALID) <= 64
     needed_mib = int(re.search(r"--memory (\d+)MiB", refusal)[1])
     assert needed_mib <= 256
-    tallyfold(*create, f"{needed_mib}MiB")
+    assert peak_mib_of(*create, f"{needed_mib}MiB") <= needed_mib
+
+
+@known_issue("A backup command with less memory than the nodes have can pass its bound")
+def test_a_restore_of_a_snapshot_at_a_dear_version_fits_any_memory(dear, tmp_path):
+    dear.run("backup", "create", "--to", tmp_path / "snapshot")
+    restore = ("restore", "--from", tmp_path / "snapshot", "--data", tmp_path / "new")
+    peak_mib = peak_mib_of(*restore, "--memory", "64MiB", code=None)
+    with promised():
+        assert peak_mib <= 64
 
 
 def test_a_restore_stops_at_a_block_that_its_memory_cannot_hold(dear, tmp_path):

@@ -1,6 +1,7 @@
 """How many disk reads old history costs, and that they stop when the caller leaves."""
 
 import contextlib
+import itertools
 import random
 import re
 import time
@@ -92,11 +93,16 @@ def test_the_old_values_of_a_batch_share_the_reads_that_check_them(node):
 def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
     request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
     send = node.channel.unary_unary(SERVICE + "GetStatement")
-    node.cluster.fault("v0", "slow delay=1ms op=read")
+    # Only the deadline ends a page within 2 s. Which delay shows that depends on the machine.
+    delays = itertools.cycle(["1ms", "200us", None])
 
-    def page():
+    def short_page():
+        node.cluster.fault("v0", "clear")
+        if delay := next(delays):
+            node.cluster.fault("v0", f"slow delay={delay} op=read")
         with contextlib.suppress(grpc.RpcError):
-            return pb.GetStatementReply.FromString(send(request, timeout=1.9))
+            page = pb.GetStatementReply.FromString(send(request, timeout=1.9))
+            return page if len(page.changes) < VERSIONS else None
 
-    changes = wait_for(page, "a page in time").changes
+    changes = wait_for(short_page, "a short page in time").changes
     assert [change.version for change in changes[:128]] == list(range(VERSIONS, VERSIONS - 128, -1))

@@ -18,6 +18,6 @@ def test_a_window_deletes_an_unfinished_archive(make_cluster):
 
     add_below(cluster.directory / "f0/node.toml", "data_dir =", "retain_versions = 20")
     cluster.start("f0")
-    wait_for(lambda: not any(archive.glob("**/*.*")), "the archive to go")
+    wait_for(lambda: not archive.exists(), "the archive to go")
     assert floor_of(cluster, "f0") == last
     assert cluster.balance("bob", "--node", "f0") == 100

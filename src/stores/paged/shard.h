@@ -29,6 +29,7 @@
 #include "stores/paged/format/log_store.h"
 #include "stores/paged/format/record.h"
 #include "stores/paged/history/base_file.h"
+#include "stores/paged/history/bucket_roots.h"
 #include "stores/paged/tree/tree.h"
 #include "stores/state.h"
 
@@ -44,6 +45,7 @@ class Shard final : public LogStore {
 
   // Any thread may call these.
 
+  LastBucketRoots& last_bucket_roots() { return last_bucket_roots_; }
   const StateOptions& options() const { return options_; }
   const Place& place() const { return place_; }
   Disk& disk() const { return *options_.disk; }
@@ -130,6 +132,7 @@ class Shard final : public LogStore {
   PageFiles pages_;
   Tree tree_;
   Checkpoints checkpoints_;
+  LastBucketRoots last_bucket_roots_;
   std::uint64_t replayed_versions_ = 0;
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;

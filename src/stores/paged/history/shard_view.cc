@@ -405,7 +405,8 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
   Tree::OldDescent descent = shard_.tree().DescendOld(bound, top, depth_limit);
   std::vector<OldPiece*> tier_pieces;
   std::vector<OldPiece*> bucket_pieces;
-  const BucketRoots known = std::exchange(last_bucket_roots_, {});
+  const LastBucketRoots::Roots known = shard_.last_bucket_roots().At(version_);
+  LastBucketRoots::Roots roots;
   const auto key_of = [](const OldPiece& piece) {
     return std::pair(piece.place.bits, piece.place.depth);
   };
@@ -435,16 +436,17 @@ Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t 
       const Subtree root = found != known.end()
                                ? found->second
                                : RootOfEntries(buckets.of(next++), piece.place.depth);
-      last_bucket_roots_.emplace(key_of(piece), root);
+      roots.emplace(key_of(piece), root);
       fold.Add(piece.place, root);
     }
     path.siblings.push_back(fold.result());
   }
   if (path.reached_bucket) {
     path.entries.assign(buckets.of(next).begin(), buckets.of(next).end());
-    last_bucket_roots_.emplace(key_of(*descent.bucket),
-                               RootOfEntries(path.entries, descent.bucket->place.depth));
+    roots.emplace(key_of(*descent.bucket),
+                  RootOfEntries(path.entries, descent.bucket->place.depth));
   }
+  if (!stale()) shard_.last_bucket_roots().Keep(version_, std::move(roots));
 
   // A view may give many paths, so it keeps only the bucket that each ends in, which was read last.
   const bool in_cache = path.reached_bucket && descent.bucket->bucket;

@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -116,9 +115,6 @@ class ShardView {
   std::optional<std::uint64_t> bound_;
   std::deque<std::string> bytes_;
   std::vector<BucketRef> buckets_;
-  // Of the buckets on and beside the last old path, by place. The next path often passes the same.
-  using BucketRoots = std::map<std::pair<std::uint64_t, std::uint8_t>, Subtree>;
-  BucketRoots last_bucket_roots_;
 };
 
 // Joins subtrees that cover a place, left to right, into the subtree at that place.
