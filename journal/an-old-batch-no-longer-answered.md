@@ -12,4 +12,5 @@ path reuses the roots of the last one's buckets.
 
 **Test.** `test_the_old_values_of_a_batch_share_the_reads_that_check_them`.
 
-**Cost.** None.
+**Cost.** That batch now takes 5 s, as it did unchecked, but reads 567 MB in place of 39. Reusing paths within one call was tried first,
+and gained nothing, since the port reads records of unknown size one or two at a time.

@@ -193,6 +193,12 @@ void Lifecycle::DriveResync(Time now) {
 
 void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
   if (keeper_.halt()) return;
+  // A resync lifts only the halt that stood when it was asked for.
+  if (resync_ && resync_->check) {
+    std::exchange(resync_, std::nullopt)
+        ->done(Error(Code::kHalted, "the node has halted meanwhile, so it keeps its stores: {}",
+                     halt.message));
+  }
   keeper_.Halt(std::move(halt), record);
   storage_.Cancel();
   Apply(event::HaltDecided{});

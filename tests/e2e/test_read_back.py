@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import DENIED, spawn, tallyfold, wait_for
+from harness import DENIED, HALTED, spawn, tallyfold, transfer, wait_for
 from test_access import Code, call, connect, refusal
 from test_history import edit, resync, with_keepers
 from test_mending import flip_middle, segments
@@ -102,6 +102,18 @@ def test_a_restore_counts_a_peer_for_what_it_holds_after_its_read_back(make_clus
     wait_for(lambda: floor_of(cluster, "f0"), "f0 to prune")
     cluster.kill("v0")
     assert waiting.wait() == DENIED
+
+
+def test_a_resync_that_waits_does_not_lift_a_later_halt(pair):
+    pair.fault("v0", "hold op=read store=state_15")
+    waiting = spawn("resync", "--cluster", pair.directory, "--node", "f0", "--yes")
+    wait_for(lambda: "DISCARDS" in pair.run("status", "--node", "f0", "--json").stdout, "the check")
+    pair.fault("f0", "execute-wrongly")
+    pair.submit([[transfer("alice", "bob", 1)]], "--node", "v0")
+    pair.wait_for_state("f0", "halted")
+    pair.fault("v0", "release")
+    assert waiting.wait() == HALTED
+    assert pair.nodes()["f0"]["state"] == "halted"
 
 
 def test_only_members_and_admins_may_ask(pair, tmp_path):
