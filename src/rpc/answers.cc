@@ -151,7 +151,7 @@ Status AnswerBatch(const Snapshot& snapshot, EncodedBatch batch, ReadRoom::Claim
                    v1::GetBatchReply& reply) {
   TF_TRY(claim.Add(batch.keys_left() * kEntryOverheadBytes));
   if (batch.version() && !batch.prove() && batch.keys_left() > kProvedSliceKeys) {
-    return AnswerByNeighbours(snapshot, std::move(batch), claim, reply);
+    return AnswerByNeighbours(snapshot, batch, claim, reply);
   }
   const std::size_t slice_keys =
       batch.prove() || batch.version() ? kProvedSliceKeys : kPlainSliceKeys;
