@@ -8,7 +8,7 @@ keeper be restored, and at its next start the archive could not be opened.
 **Cause.** The pass mended one bad copy from the other, and did nothing if there was no other.
 
 **Fix.** It writes both from the marker that the open archive holds in memory, if the archive's files are still there. A
-marker that cannot be mended is damage, which fails the read-back.
+marker that cannot be mended fails the read-back.
 
 **Test.** `HardRepair.AnOpenArchiveThatLosesBothCopiesOfItsMarkerGetsThemBack`.
 

@@ -400,6 +400,19 @@ TEST_F(HardRepair, AnOpenArchiveThatLosesBothCopiesOfItsMarkerGetsThemBack) {
   EXPECT_EQ((*Engine::Open(options, *ledger.disk, *ledger.runtime))->floor(), Version{0});
 }
 
+TEST_F(HardRepair, AShortageWhileAnArchivesMarkerIsReadIsNoDamage) {
+  EngineOptions options = MakeArchived();
+  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
+  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  ledger.disk->Inject({.operations = Operations::kRead,
+                       .path = "/archive/marker",
+                       .times = Fault::kForever,
+                       .error = Code::kOverloaded});
+  const std::uint64_t passes = node->statistics().scrub.passes;
+  ASSERT_TRUE(ledger.Eventually([&] { return node->statistics().scrub.passes > passes + 1; }));
+  EXPECT_TRUE(node->statistics().damage.empty());
+}
+
 TEST_F(HardRepair, AVersionThatPeersHaveDamagedTooDoesNotHoldUpTheOthers) {
   DamageFrames("transactions", 20);
   DamageFrames("events", 50);

@@ -294,17 +294,18 @@ Time Upkeep::Scrub() {
   std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
   pass_bytes_ += charged_bytes;
   const bool pass_ended = (!step.ok() || step->pass_ended) && ++scrub_stage_ >= stages;
+  bool markers_whole = true;
   if (pass_ended) {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;
-    MendArchiveMarkers();
+    markers_whole = MendArchiveMarkers();
     if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
   const Time ended = site_.runtime.Now();
   if (reading_back_) {
     read_backs_.NoteChecked(charged_bytes);
-    const bool whole = step.ok() && !KnowsOfDamage();
+    const bool whole = step.ok() && markers_whole && !KnowsOfDamage();
     if (whole && !pass_ended) return ended;
     read_backs_.EndPass(whole);
     reading_back_ = false;
@@ -314,14 +315,18 @@ Time Upkeep::Scrub() {
 }
 
 // Nothing else writes them again.
-void Upkeep::MendArchiveMarkers() {
+bool Upkeep::MendArchiveMarkers() {
+  bool all_whole = true;
   const Archives archives = gate_.archives();
   for (const std::shared_ptr<StoreSet>& archive : archives.open) {
     const bool has_older = archive != archives.open.back() || archives.lacks_older;
     const Status mended = MendArchiveMarker(*archive, has_older);
     if (mended.ok()) continue;
-    archive->NoteDamage(Status(Code::kCorrupt, "its marker cannot be mended: " + mended.message()));
+    all_whole = false;
+    Report("mending an archive's marker", mended);
+    NoteFailedVolume(*archive, mended);
   }
+  return all_whole;
 }
 
 void Upkeep::Report(std::string_view doing, const Status& status) {

@@ -55,7 +55,7 @@ class Upkeep {
   Status RaiseFloor(Version wanted);
   Status KeepOpening();
   Status DropFiles();
-  void MendArchiveMarkers();
+  bool MendArchiveMarkers();  // Whether they are all whole now.
   void Report(std::string_view doing, const Status& status);
 
   const Site& site_;

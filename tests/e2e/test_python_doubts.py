@@ -423,3 +423,28 @@ os.wait()
 """
     command = [sys.executable, "-c", program, relay.cluster.directory]
     assert subprocess.check_output(command, text=True, timeout=PATIENCE_SECONDS) == "1000\n"
+
+
+def test_a_thread_whose_generator_once_failed_still_settles_a_doubt(relay):
+    client = relay.client(timeout_seconds=3)
+    with ThreadPoolExecutor(1) as other:
+        with pytest.raises(ValueError):
+            on(other, client.submit)(pay("bob", int(amount)) for amount in ["ten"])
+        hold_back(relay)
+        assert isinstance(client.send([pay("carol")]), InDoubt)
+        relay.rewrite = honest
+        assert [receipt.ok for receipt in settled(on(other, client.settle))] == [True]
+
+
+def test_a_doubt_that_was_settled_elsewhere_does_not_answer_for_the_next(relay):
+    client = relay.client(timeout_seconds=3)
+    with ThreadPoolExecutor(1) as other:
+        hold_back(relay)
+        first = on(other, client.send)([pay("bob")])
+        relay.rewrite = honest
+        assert settled(first.settle)[0].ok
+        hold_back(relay)
+        assert isinstance(client.send([pay("carol", 10**6)]), InDoubt)
+        relay.rewrite = honest
+        with pytest.raises(UnsettledError):
+            on(other, client.settle)()

@@ -2,8 +2,9 @@
 
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, wait_for
+from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
-from tallyfold import Client, DidNotRun, InvalidError, SequenceError, Transfer
+from tallyfold import Client, DidNotRun, InvalidError, SequenceError, TallyfoldError, Transfer
 from test_python_doubts import hold_back, relay  # noqa: F401
 
 # ruff: noqa: F811
@@ -101,3 +102,18 @@ def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, 
     relay.tamper = lambda method, reply: old and reply.CopyFrom(old.pop())
     assert client.balance("bob", version=version).value == 10
     assert not old
+
+
+@known_issue("A Python client is locked out after a second going back")
+def test_a_client_reads_after_a_second_going_back(bank, go_back):
+    go_back()
+    with Client(bank.directory, timeout_seconds=10) as client:
+        bank.submit([[transfer("alice", "bob", 10)]], "--as-blocks")
+        assert client.balance("bob").value == 10
+        go_back()
+        try:
+            balance = client.balance("bob").value
+        except TallyfoldError:
+            balance = None
+        with promised():
+            assert balance == 0

@@ -46,6 +46,18 @@ def test_a_replay_that_is_blocked_is_in_doubt_and_can_be_settled(relay):
     assert client.submit([pay("bob")])[0].ok
 
 
+def test_a_replay_that_is_interrupted_before_its_turn_is_in_doubt(relay, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    paid = relay.client(name="payroll").submit([pay("carol")])
+    client = relay.client(name="payroll")
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("tallyfold._turns.Turns.take", interrupt)
+        client.submit([pay("carol")], first_sequence=1)
+    assert [(each.version, each.replayed) for each in client.settle()] == [(paid[0].version, True)]
+
+
 def test_no_new_payment_takes_the_number_of_a_replay_that_was_put_off(relay):
     client = relay.client(name="payroll")
     relay.rewrite = failing("GetBatch", Refusal("denied"))

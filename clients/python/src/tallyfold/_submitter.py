@@ -100,7 +100,11 @@ class Submitter:
         """Returns what `present` makes of the ending."""
         self._caller.unsent = True
         self._caller.move_on()
-        batch = list(operations)
+        try:
+            batch = list(operations)
+        except Exception:
+            self._caller.unsent = False  # The caller has been told, by its own error.
+            raise
         deadline = self._nodes.new_deadline()
         begin = partial(self._begin, batch, first_sequence, deadline)
         try:
@@ -109,6 +113,10 @@ class Submitter:
             if (in_the_way := self._open) is not None:
                 in_the_way.has_rivals = True
             submission, ending = None, self._refuse(batch, first_sequence, error)
+        except KeyboardInterrupt:
+            if self._caller.unsent:
+                self._refuse(batch, first_sequence, errors.UnavailableError("it was interrupted"))
+            raise
         return self._tell(submission, ending, present)
 
     def _refuse(
@@ -183,7 +191,11 @@ class Submitter:
         return answer
 
     def _in_doubt(self, submission: Submission, cause: errors.TallyfoldError) -> InDoubt:
-        return InDoubt(cause, partial(self._settle, submission))
+        def settle() -> list[Receipt]:
+            submission.adopted = True  # Its task may have moved to another thread.
+            return self._settle(submission)
+
+        return InDoubt(cause, settle)
 
     def _blocked(self, by: Submission) -> errors.BlockedError:
         message = "nothing was sent: an earlier submission awaits this error's settle()"
