@@ -18,3 +18,6 @@
 new volume then deletes the old one's outside store. A device's number cannot tell them apart, since it may change at a boot. A fix needs
 an identity that is kept in the directory and outlives its markers, and none was tried.
 `test_a_volume_that_is_set_aside_keeps_its_store` is expected to fail.
+
+Another tester showed the same loss on one file system: ext4 gives a directory's inode to the next one, once the first has been moved to
+another disk. A device's number would not tell them apart.

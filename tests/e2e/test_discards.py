@@ -1,8 +1,11 @@
 """What `restore` and `resync` must count before they discard a directory."""
 
+import contextlib
 import shutil
 
 from harness import DENIED, NOT_FOUND, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+from machine import mount_until
 
 
 def pay(cluster, name, count):
@@ -45,6 +48,20 @@ def test_nothing_is_discarded_while_the_archive_is_away(make_cluster, tmp_path):
     shutil.rmtree(volume)
     archive.unlink()
     cluster.run("resync", *agreed)
+
+
+@known_issue("A new, empty volume on `archive` blocks a resync or a restore")
+def test_a_new_volume_on_the_archive_allows_a_resync(make_cluster, tmp_path):
+    cluster = with_archive(make_cluster, tmp_path / "backups")
+    archive = cluster.directory / "f0/data/archive"
+    shutil.rmtree(archive)
+    archive.mkdir()
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, "-t", "tmpfs", "none", archive)
+        resynced = cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=None)
+    assert resynced.returncode in (0, NOT_FOUND), resynced.stderr
+    with promised():
+        assert resynced.returncode == 0
 
 
 def test_an_archive_from_before_a_restore_makes_way(make_cluster, tmp_path):

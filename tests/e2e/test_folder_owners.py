@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 
-from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold
+from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold, wait_for
 from known_issues import known_issue, promised
 from machine import mount_until
 
@@ -87,6 +87,29 @@ def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
     assert restored.returncode in (0, LOCKED), restored.stderr
     with promised():
         assert restored.returncode == LOCKED
+
+
+@known_issue("An older copy that is put in a directory's place cuts its outside stores")
+def test_an_older_copy_leaves_the_store_of_the_directory_that_was_set_aside(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    shutil.copytree(data, tmp_path / "cold")
+    shutil.copytree(tmp_path / "volume/events", tmp_path / "cold/events")
+    cluster.start("f0")
+    cluster.submit([[open_account("bob", 100)]])
+    cluster.converge()
+    cluster.down()
+    data.rename(tmp_path / "aside")
+    tallyfold("verify", "--data", tmp_path / "aside")
+    shutil.copytree(tmp_path / "cold", data)
+    cluster.manage("start", "f0", code=None)
+    wait_for(lambda: not cluster.pid("f0") or cluster.nodes()["f0"]["version"], "f0 to recover")
+    cluster.down()
+    shutil.rmtree(data)
+    (tmp_path / "aside").rename(data)
+    verified = tallyfold("verify", "--data", data, code=None)
+    with promised():
+        assert verified.returncode == 0, verified.stderr
 
 
 @known_issue("An upgraded node with no marker and no store inside is locked out")

@@ -5,7 +5,8 @@ from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, w
 from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import Client, DidNotRun, InvalidError, SequenceError, TallyfoldError, Transfer
-from test_python_doubts import hold_back, relay  # noqa: F401
+from test_python_doubts import hold_back, relay, settled  # noqa: F401
+from test_readers import Connection
 
 # ruff: noqa: F811
 
@@ -117,3 +118,22 @@ def test_a_client_reads_after_a_second_going_back(bank, go_back):
             balance = None
         with promised():
             assert balance == 0
+
+
+@known_issue("A payment that did not run after going back can run if its old name is replayed")
+def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, relay):
+    client = relay.client(timeout_seconds=3)
+    left_name, lost = client.name, Transfer("alice", "bob", 10)
+    assert client.submit([lost])[0].ok
+    go_back()
+    held = hold_back(relay)
+    doubt = client.send([Transfer("alice", "carol", 10)])
+    relay.rewrite = honest
+    with pytest.raises(SequenceError):
+        settled(doubt.settle)
+    with Client(bank.directory, name=left_name, timeout_seconds=PATIENCE_SECONDS) as replayer:
+        assert replayer.submit([lost], first_sequence=1)[0].ok
+    Connection(bank).call("Submit", transactions=held[0].transactions)
+    balance = bank.balance("carol")
+    with promised():
+        assert balance == 0
