@@ -1,12 +1,17 @@
 """A Python client that outlives going back follows the ledger, and believes no stale answer."""
 
+import contextlib
+import shutil
+
+import grpc
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, wait_for
 from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import Client, DidNotRun, InvalidError, SequenceError, TallyfoldError, Transfer
+from tallyfold.v1 import ledger_pb2 as pb
 from test_python_doubts import hold_back, relay, settled  # noqa: F401
-from test_readers import Connection
+from test_readers import SERVICE, Connection
 
 # ruff: noqa: F811
 
@@ -137,3 +142,28 @@ def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, r
     balance = bank.balance("carol")
     with promised():
         assert balance == 0
+
+
+@known_issue("A client with a short timeout may never settle a payment of unknown origin")
+def test_a_retry_whose_origin_nobody_knows_is_answered_within_a_short_deadline(bank, tmp_path):
+    payment = transfer("alice", "bob", 10) | {"client": "payroll", "sequence": 1}
+    Connection(bank).call("Submit", transactions=[payment], request_id=7)
+    bank.converge()
+    bank.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    bank.down()
+    for name in ("v0", "f0"):  # Backups hold no origins.
+        shutil.rmtree(bank.directory / name / "data")
+        (bank.directory / name / "data").mkdir()
+        bank.run("restore", "--from", tmp_path / "backups", "--node", name)
+    bank.manage("permit")
+    bank.up()
+    send = Connection(bank).channel.unary_unary(SERVICE + "Submit")
+    retry = pb.SubmitRequest(transactions=[payment], request_id=7).SerializeToString()
+    assert pb.SubmitReply.FromString(send(retry, timeout=PATIENCE_SECONDS)).receipts[0].replayed
+
+    def is_answered():
+        with contextlib.suppress(grpc.RpcError):
+            return bool(send(retry, timeout=1))
+
+    with promised():
+        assert any(is_answered() for _ in range(3))
