@@ -42,6 +42,7 @@ struct MemoryNeed {
   std::uint64_t bytes = 0;
   bool to_commit = false;          // Otherwise it is to read.
   std::function<bool()> given_up;  // If set, it ends the wait with kCancelled once it is true.
+  bool to_send = false;  // A copy will wait on a link, so it may be refused as kOverloaded.
 };
 
 struct EngineOptions {

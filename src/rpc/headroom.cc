@@ -109,7 +109,11 @@ Result<std::unique_ptr<Pin>> Headroom::Lend(const MemoryNeed& need) {
     auto read = std::make_unique<ReadLoan>(*this);
     const auto patient = [&] { return wanted() && running(); };
     if (!read->loan.Await(need.bytes, patient, Budget::Rank::kUrgent).ok()) return given_up();
-    if (read->loan.share().held() > 0) read->reading = links_.AwaitRoomToRead(need.bytes, patient);
+    if (read->loan.share().held() > 0) {
+      read->reading = need.to_send ? links_.AwaitRoomToSend(need.bytes, patient)
+                                   : links_.AwaitRoomToRead(need.bytes, patient);
+      if (!read->reading) return Error(Code::kOverloaded, "slow links hold the memory");
+    }
     if (!wanted()) return given_up();
     return std::unique_ptr<Pin>(std::move(read));
   }

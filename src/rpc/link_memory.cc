@@ -65,7 +65,7 @@ std::unique_lock<std::mutex> LinkMemory::Await(std::uint64_t bytes, bool beside_
     std::unique_lock lock(mutex_);
     const std::uint64_t held =
         DepartingBytes() + (beside_arrivals ? std::max(arriving_bytes_, arrival_.now()) : 0);
-    if (!waiting || held == 0 || held + bytes <= room_bytes_) return lock;
+    if (!waiting || Fits(held, bytes)) return lock;
   }
 }
 
@@ -77,6 +77,16 @@ void LinkMemory::AwaitRoomToCommit(std::uint64_t bytes, const std::function<bool
 std::shared_ptr<void> LinkMemory::AwaitRoomToRead(std::uint64_t bytes,
                                                   const std::function<bool()>& patient) {
   const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, patient);
+  return CountRead(bytes);
+}
+
+std::shared_ptr<void> LinkMemory::AwaitRoomToSend(std::uint64_t bytes,
+                                                  const std::function<bool()>& patient) {
+  const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, patient);
+  return Fits(DepartingBytes(), bytes) ? CountRead(bytes) : nullptr;
+}
+
+std::shared_ptr<void> LinkMemory::CountRead(std::uint64_t bytes) {
   reading_bytes_ += bytes;
   return UntilDropped(this, [this, bytes] {
     const std::lock_guard relock(mutex_);

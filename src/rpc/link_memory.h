@@ -1,7 +1,8 @@
 #pragma once
 
 // The large messages that a node's links hold. They cannot wait for a loan, so work that would not
-// fit beside them lets them pass first. It waits only for so long, since a peer may be slow.
+// fit beside them lets them pass first. It waits only for so long, since a peer may be slow. A read
+// that would add another copy for a peer is then refused, so slow links take turns.
 
 #include <chrono>
 #include <cstdint>
@@ -31,6 +32,8 @@ class LinkMemory {
   void AwaitRoomToCommit(std::uint64_t bytes, const std::function<bool()>& patient);
   // The same for one of the node's own reads, which counts until the result is dropped.
   std::shared_ptr<void> AwaitRoomToRead(std::uint64_t bytes, const std::function<bool()>& patient);
+  // The same for a read that a peer asked for. Null if slow links still hold the room.
+  std::shared_ptr<void> AwaitRoomToSend(std::uint64_t bytes, const std::function<bool()>& patient);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -47,7 +50,14 @@ class LinkMemory {
   // Returns with the lock held.
   std::unique_lock<std::mutex> Await(std::uint64_t bytes, bool beside_arrivals,
                                      const std::function<bool()>& patient);
+  // These need the lock.
   std::uint64_t DepartingBytes();
+  std::shared_ptr<void> CountRead(std::uint64_t bytes);
+
+  // One piece of work alone may be larger than the room.
+  bool Fits(std::uint64_t held, std::uint64_t bytes) const {
+    return held == 0 || held + bytes <= room_bytes_;
+  }
 
   const std::uint64_t room_bytes_;
   std::mutex mutex_;  // Guards everything below.

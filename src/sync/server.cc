@@ -109,7 +109,8 @@ class SyncServer::Parts {
     const Time deadline = runtime_.Now() + kLongestWaitForMemory;
     Result<std::unique_ptr<Pin>> loan =
         engine_.Borrow({.bytes = reading.version + reading.version / 2,
-                        .given_up = [&] { return runtime_.Now() > deadline; }});
+                        .given_up = [&] { return runtime_.Now() > deadline; },
+                        .to_send = true});
     if (loan.ok()) return loan;
     return Error(Code::kOverloaded, "the memory to read version {} is in use", Number(version));
   }

@@ -1,4 +1,4 @@
-"""Records that a member sends over its link out of order, or begins and never finishes."""
+"""Records that a member sends out of order, begins and never finishes, or takes slowly."""
 
 import contextlib
 import re
@@ -12,12 +12,14 @@ from pathlib import Path
 
 import pytest
 import tomllib
-from test_readers import MIB, Connection
+from test_large_work import documents
+from test_readers import BOUND, MIB, Connection, value_at
 
 HELLO, PIECE = 0, 4
 MESSAGE, REQUEST, REPLY = 0, 1, 2
 VOTES, CALLS = 0, 2
 PIECE_BYTES = 32 << 10
+RECORDS_OF_VERSION_1 = bytes([0x45, 1, 1])
 
 
 def frame(kind, body):
@@ -98,3 +100,24 @@ def test_a_link_waits_for_a_connection_that_is_far_behind_another(make_cluster):
         sent.result()
         (answering, *_), _, _ = select.select([behind, ahead], [], [], 60)
         assert struct.pack(">Q", 7) in answering.recv(1024)
+
+
+def test_replies_that_a_follower_takes_slowly_do_not_pile_up(make_cluster):
+    cluster = make_cluster("--memory", BOUND, validators=1, followers=1)
+    cluster.stop("f0")
+    node = Connection(cluster)
+    node.call("Submit", transactions=documents(6, value_at(1)))
+    taken = 0
+    with open_strand(cluster, "f0", 1, VOTES), open_strand(cluster, "f0", 1, CALLS) as calls:
+        for number in range(6):
+            header = struct.pack(">BQII", REQUEST, number + 1, 600_000, len(RECORDS_OF_VERSION_1))
+            calls.sendall(frame(PIECE, varint(number) + b"\0" + header + RECORDS_OF_VERSION_1))
+            # Longer than a read waits for the links.
+            until = time.monotonic() + 5.5
+            while time.monotonic() < until:
+                taken += len(calls.recv(1 << 14))
+                time.sleep(0.03)
+        node.check_peak()
+    assert taken > MIB
+    cluster.start("f0")
+    assert cluster.converge()["version"] == 1
