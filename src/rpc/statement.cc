@@ -24,10 +24,12 @@ using Change = Snapshot::Change;
 
 constexpr std::uint32_t kDefaultChanges = 100;
 constexpr std::size_t kMostRecordChanges = 32;
-// The work stops between lots of this many, if the caller has left.
+// Each change costs as much as a proof, so they are read in lots, between which the work can stop.
+// No later lot is larger than those before it together. So a page that ends after a third of its
+// caller's time has left room for the lot under way.
+constexpr std::size_t kFirstLotChanges = 8;
 constexpr std::size_t kLotChanges = 128;
-// Each change costs as much as a proof. So a page that has one lot ends once it has taken this
-// long, or a third of its caller's time, which leaves room for the lot under way.
+// A page that holds a full lot also ends once it has taken this long.
 constexpr Duration kLongPage = std::chrono::seconds(2);
 
 // The last write to the key in a version, if there is one.
@@ -82,13 +84,21 @@ class StatementPage {
         TF_TRY(claim_.AddWhile(reading.version, [&] { return ReadFloor(*source); }));
         continue;
       }
-      const std::size_t count = std::min(wanted(), large ? claim_.widest_look() : kLotChanges);
+      const std::size_t lot =
+          std::clamp<std::size_t>(reply_.changes_size(), kFirstLotChanges, kLotChanges);
+      const std::size_t count = std::min({wanted(), lot, large ? claim_.widest_look() : lot});
       const auto read = [&] { return ReadLot(*source, count, floor); };
       TF_TRY(claim_.Look(large ? count : 1, read));
-      out_of_time_ = std::cmp_greater_equal(reply_.changes_size(), kLotChanges) &&
-                     Budget::Clock::now() >= end_at_;
+      out_of_time_ = HasTakenLongEnough();
     }
     return {};
+  }
+
+  bool HasTakenLongEnough() const {
+    const Duration taken = Budget::Clock::now() - began_at_;
+    if (std::cmp_greater_equal(reply_.changes_size(), kLotChanges) && taken >= kLongPage)
+      return true;
+    return reply_.changes_size() > 0 && taken >= allowed_;
   }
 
   Status ReadLot(const Snapshot& source, std::size_t count, Version floor) {
@@ -147,8 +157,8 @@ class StatementPage {
   v1::GetStatementReply& reply_;
   Version first_{};  // The page holds every change from this version up.
   std::size_t bytes_ = 0;
-  const Budget::Clock::time_point end_at_ =
-      Budget::Clock::now() + std::min(kLongPage, TimeLeft(claim_.call()) / 3);
+  const Budget::Clock::time_point began_at_ = Budget::Clock::now();
+  const Duration allowed_ = TimeLeft(claim_.call()) / 3;
   bool out_of_time_ = false;
 };
 

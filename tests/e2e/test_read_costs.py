@@ -1,12 +1,9 @@
 """How many disk reads old history costs, and that they stop when the caller leaves."""
 
-import contextlib
-import itertools
 import random
 import re
 import time
 
-import grpc
 import pytest
 from harness import transfer, wait_for
 from tallyfold import Client
@@ -93,16 +90,15 @@ def test_the_old_values_of_a_batch_share_the_reads_that_check_them(node):
 def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
     request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
     send = node.channel.unary_unary(SERVICE + "GetStatement")
-    # Only the deadline ends a page within 2 s. Which delay shows that depends on the machine.
-    delays = itertools.cycle(["1ms", "200us", None])
+    # The reads of a hundred changes would take longer than the call has.
+    node.cluster.fault("v0", "slow delay=30ms op=read")
+    page = pb.GetStatementReply.FromString(send(request, timeout=10))
+    versions = [change.version for change in page.changes]
+    assert versions and versions == list(range(VERSIONS, page.next_version, -1))
+    assert page.first_version == page.next_version + 1
 
-    def short_page():
-        node.cluster.fault("v0", "clear")
-        if delay := next(delays):
-            node.cluster.fault("v0", f"slow delay={delay} op=read")
-        with contextlib.suppress(grpc.RpcError):
-            page = pb.GetStatementReply.FromString(send(request, timeout=1.9))
-            return page if len(page.changes) < VERSIONS else None
-
-    changes = wait_for(short_page, "a short page in time").changes
-    assert [change.version for change in changes[:128]] == list(range(VERSIONS, VERSIONS - 128, -1))
+    node.cluster.fault("v0", "clear")
+    rest = node.call("GetStatement", key={"client": "busy"}, version=page.next_version, limit=128)
+    assert [change.version for change in rest.changes] == [
+        page.next_version - n for n in range(128)
+    ]
