@@ -91,12 +91,18 @@ Status CheckGenesisHeader(std::optional<Verifier>& verifier, const Header& heade
 }
 
 // Rule A7: no commit that was acknowledged before now is later than this.
-Result<Version> FreshVersion(const ClientOptions& nodes) {
+Result<Committed> ReadFresh(const ClientOptions& nodes) {
   const Result<v1::GetHeaderReply> reply =
       Client(nodes).Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest());
   TF_TRY(
       reply.status().During("nothing was backed up, since no node could show that it is current"));
-  return Version{reply->version()};
+  const v1::Confirmation& confirmation = reply->confirmation();
+  if (!confirmation.has_certificate()) {
+    TF_ASSIGN(const Header first, FromMessage(confirmation.header()));
+    return Committed{.header = first};
+  }
+  TF_ASSIGN(const Certificate certificate, FromMessage(confirmation.certificate()));
+  return CommittedOf(certificate);
 }
 
 Json NumberOrNull(std::optional<Version> version) {
@@ -151,7 +157,7 @@ class BackupCommand {
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
-      TF_ASSIGN(options.minimum_version, FreshVersion(target_->client));
+      TF_ASSIGN(context_.current, ReadFresh(target_->client));
       return CreateFrom(RunningNodes(), options);
     }
 

@@ -49,6 +49,7 @@ Status SourcePool::Ask(const Attempt& attempt) {
     const Time now = runtime_.Now();
     const bool out_of_patience = now >= std::max(asked, last_success_) + options_.patience;
     if (std::ranges::all_of(members_, &Member::dropped) || (failed && out_of_patience)) {
+      gave_up_on_pruned_ = SomeHavePruned();
       return GiveUp();
     }
     Member* member = Pick(now);
@@ -175,11 +176,14 @@ void SourcePool::NoteFailure(Member& member, const Status& error, Time started) 
   }
 }
 
+bool SourcePool::SomeHavePruned() const {
+  return std::ranges::any_of(
+      members_, [](const Member& member) { return member.standing == Standing::kPruned; });
+}
+
 Status SourcePool::GiveUp() const {
   if (options_.pass_errors) return last_error_;
-  const bool pruned = std::ranges::any_of(
-      members_, [](const Member& member) { return member.standing == Standing::kPruned; });
-  if (pruned) {
+  if (SomeHavePruned()) {
     return Error(Code::kPruned, "no source that answers still holds the version: {}",
                  last_error_.message());
   }
@@ -222,8 +226,14 @@ std::vector<Source*> SourcePool::InUse() const {
   return sources;
 }
 
+bool SourcePool::gave_up_on_pruned() const {
+  const std::lock_guard lock(mutex_);
+  return gave_up_on_pruned_;
+}
+
 void SourcePool::Reconsider() {
   const std::lock_guard lock(mutex_);
+  gave_up_on_pruned_ = false;
   // A source may have sent bad bytes from a disk that it has since repaired.
   const bool none_left = std::ranges::all_of(members_, &Member::dropped);
   for (Member& member : members_) {

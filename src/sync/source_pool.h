@@ -61,6 +61,9 @@ class SourcePool {
   // The sources whose last answer was good.
   std::vector<Source*> InUse() const;
 
+  // Whether an Ask has failed since the last Reconsider, after some source said that it had pruned.
+  bool gave_up_on_pruned() const;
+
   // Before work on other versions: takes back the sources that lacked one, or all if none is left.
   void Reconsider();
 
@@ -90,16 +93,18 @@ class SourcePool {
   Duration TimeoutOf(const Member& member) const;
   void NoteSuccess(Member& member, std::size_t bytes, Time started);
   void NoteFailure(Member& member, const Status& error, Time started);
+  bool SomeHavePruned() const;
   Status GiveUp() const;
 
   Runtime& runtime_;
   const PoolOptions options_;
   mutable std::mutex mutex_;
   const std::unique_ptr<Condition> changed_;
-  std::vector<Member> members_;  // Guarded by mutex_, but for each one's source.
-  Time last_success_;            // Guarded by mutex_.
-  Status last_error_;            // Guarded by mutex_.
-  bool cancelled_ = false;       // Guarded by mutex_.
+  std::vector<Member> members_;     // Guarded by mutex_, but for each one's source.
+  Time last_success_;               // Guarded by mutex_.
+  Status last_error_;               // Guarded by mutex_.
+  bool cancelled_ = false;          // Guarded by mutex_.
+  bool gave_up_on_pruned_ = false;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

@@ -1,5 +1,7 @@
 """Versions that were given up are not served, do not return, and stop nobody that went on."""
 
+import json
+
 import pytest
 from harness import HALTED, open_account, wait_for
 from revival import STUBS, empty, open_one, permit, restore, start, wait_for_reason
@@ -38,6 +40,10 @@ def expect_to_halt(cluster, name):
     assert "given up" in cluster.run("get", "--node", name, "account", "new", code=HALTED).stderr
 
 
+def backed_up_version(cluster, backups):
+    return json.loads(cluster.run("backup", "create", "--to", backups, "--json").stdout)["version"]
+
+
 def restart_each_and_commit(cluster):
     for name in WENT_ON:
         cluster.stop(name)
@@ -51,6 +57,39 @@ def test_a_returning_follower_is_neither_read_nor_backed_up(stopped, backups):
     stopped.start("f0")
     expect_to_halt(stopped, "f0")
     assert "to 2" in stopped.run("backup", "create", "--to", backups).stdout
+
+
+def test_a_follower_that_waits_with_later_versions_is_not_backed_up(stopped, backups):
+    empty(stopped, *WENT_ON, "v3")
+    restore(stopped, backups, "v0")
+    stopped.manage("permit", "--without", "f0")
+    start(stopped, *WENT_ON, "v3", *STUBS)
+    for name in (*WENT_ON, "v3"):
+        stopped.wait_for_state(name, "serving")
+    stopped.start("f0")
+    wait_for_reason(stopped, "f0", "holds later versions")
+    assert backed_up_version(stopped, backups) == 1
+    assert open_one(stopped, "new") == 2
+    assert backed_up_version(stopped, backups) == 2
+
+
+def test_a_follower_that_is_cut_off_from_going_back_is_not_backed_up(
+    make_cluster, backups, tmp_path
+):
+    cluster, validators = make_cluster("--allow-faults", followers=1), (*WENT_ON, "v3")
+    open_one(cluster, "kept")
+    cluster.run("backup", "create", "--to", backups)
+    cluster.submit([[open_account(f"old{i}", 1)] for i in range(5)], "--as-blocks")
+    cluster.converge()
+    cluster.fault("f0", "partition peers=all")
+    for name in (*validators, *STUBS):
+        cluster.stop(name)
+    for name in validators:
+        restore(cluster, backups, name, "--go-back", "--last-copy")
+    cluster.manage("permit", "--without", "f0")
+    start(cluster, *validators, *STUBS)
+    assert open_one(cluster, "new", "--node", "v0") == 2
+    assert backed_up_version(cluster, tmp_path / "fresh") == 2
 
 
 def test_a_returning_validator_halts_alone_and_rejoins_after_a_resync(stopped, backups):

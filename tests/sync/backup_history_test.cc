@@ -116,6 +116,75 @@ TEST(BackupHistory, NothingIsCalledPrunedWhileASourceThatMayHoldItIsAway) {
   });
 }
 
+// Beside `other`, a source that also refuses what is below `floor`.
+Sources PrunedBeside(ServingLedger& ledger, Version floor, std::unique_ptr<Source> other) {
+  Sources sources = OneSource(std::move(other));
+  const std::shared_ptr<Source> offering = std::move(PrunedTo(ledger, floor).front());
+  sources.push_back(
+      ledger.Connect([floor, offering](const wire::Request& request,
+                                       const Forward& forward) -> Result<std::string> {
+        if (std::holds_alternative<wire::DescribeRequest>(request)) {
+          TF_ASSIGN(const Offer offer, offering->Describe(std::chrono::seconds(1)));
+          return wire::Encode(offer);
+        }
+        const auto* const lease = std::get_if<wire::LeaseRequest>(&request);
+        if (lease != nullptr && lease->version < floor) return Error(Code::kPruned, "pruned");
+        return forward(request);
+      }));
+  return sources;
+}
+
+TEST(BackupHistory, ASourceThatIsFarBehindDoesNotHideAGap) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger stranded(runtime, {.accounts = 40, .versions = 3});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    const Result<BackupSummary> created =
+        CreateBackup(ContextOf(node), PrunedBeside(ledger, Version{6}, stranded.Connect()), {});
+    EXPECT_THAT(created.status().message(), testing::HasSubstr("--since 3"));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{6}));
+  });
+}
+
+TEST(BackupHistory, NorDoesALongerHistoryThatWasGivenUp) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger fork(runtime, {.seed = 2, .accounts = 40, .versions = 12});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    BackupContext context = ContextOf(node);
+    context.current = ledger.node().engine().committed();
+    context.gave_up = [&](const Committed&, const Committed& earlier) {
+      return earlier.header == fork.newest();
+    };
+    EXPECT_FALSE(CreateBackup(context, PrunedBeside(ledger, Version{6}, fork.Connect()), {}).ok());
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{8}));
+  });
+}
+
+TEST(BackupHistory, AnInterruptedOneDoesNotWaitForEverForASourceThatIsAway) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    ASSERT_FALSE(CreateBackup(ContextOf(node), ledger.Peers(1, DiesAfterFour), {}).ok());
+    ledger.Grow(2);
+    const Interceptor away = [](const wire::Request&, const Forward&) -> Result<std::string> {
+      return Error(Code::kUnavailable, "away");
+    };
+    const Result<BackupSummary> created =
+        CreateBackup(ContextOf(node), PrunedBeside(ledger, Version{7}, ledger.Connect(away)), {});
+    EXPECT_TRUE(HasCode(created, Code::kUnavailable));
+    EXPECT_THAT(created.status().message(), testing::HasSubstr("--since 5"));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{10}));
+  });
+}
+
 TEST(BackupHistory, OneThatWasCutShortCountsAsFarAsItGoes) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});

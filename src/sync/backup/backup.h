@@ -39,6 +39,9 @@ struct BackupContext {
   std::function<bool(const Committed&)> has_own_certificate;
   // If set, whether the ledger of the first is known to have gone back on the second.
   std::function<bool(const Committed& later, const Committed& earlier)> gave_up;
+  // If set, this is what a new backup ends with. A source that offers a later version may have been
+  // left with a history that was given up.
+  std::optional<Committed> current;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
 };

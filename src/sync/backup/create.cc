@@ -50,8 +50,7 @@ class Writer {
         session_(context, std::move(sources), context.sync) {}
 
   Result<BackupSummary> Run() {
-    TF_ASSIGN(newest_, FindNewest(*session_, {.check_certificate = context_.check_certificate,
-                                              .minimum_version = options_.minimum_version}));
+    TF_ASSIGN(newest_, ChooseNewest());
     TF_TRY(CreateDirectories(disk_, context_.directory));
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(context_.directory));
     Result<BackupSummary> summary = Save();
@@ -60,6 +59,17 @@ class Writer {
   }
 
  private:
+  Result<Committed> ChooseNewest() {
+    const std::optional<Committed>& current = context_.current;
+    const Version least = current ? current->header.version : options_.minimum_version;
+    TF_ASSIGN(Committed offered,
+              FindNewest(*session_, {.check_certificate = context_.check_certificate,
+                                     .minimum_version = least}));
+    if (!current) return offered;
+    TF_TRY(context_.check_certificate(*current));
+    return *current;
+  }
+
   Result<BackupSummary> Save() {
     // After a kill, names that are only in cache must become durable before they are relied on.
     TF_TRY(disk_.SyncDirectory(context_.directory));
@@ -111,7 +121,17 @@ class Writer {
 
     Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
-    return last.manifest && !IsWorthAnotherPlan(resumed) ? resumed : GiveUpLast(resumed);
+    if (!last.manifest) return GiveUpLast(resumed);
+    resumed = AsTheRestSeeIt(resumed);
+    return IsWorthAnotherPlan(resumed) ? GiveUpLast(resumed) : resumed;
+  }
+
+  // A source that fails may hold what the rest have pruned. It has been waited for, and what they
+  // still hold must be saved before they prune that too.
+  Status AsTheRestSeeIt(const Status& error) {
+    if (error.ok() || !session_->pool().gave_up_on_pruned()) return error;
+    if (!IsWorthAnotherPlan(error)) holder_away_ = true;
+    return {Code::kPruned, error.message()};
   }
 
   static bool IsWorthAnotherPlan(const Status& error) {
@@ -201,8 +221,12 @@ class Writer {
                  : failure;
     }
     failure = AddBackup(base);
-    if (failure.ok() || !IsWorthAnotherPlan(failure)) return failure;
-    return !folders_.empty() && !folders_.back().finished ? GiveUpLast(failure) : Status();
+    // Each wait for a source that fails takes the whole patience, so only one leads to a new plan.
+    const Status cause =
+        attempts == 0 || IsWorthAnotherPlan(failure) ? AsTheRestSeeIt(failure) : failure;
+    if (!IsWorthAnotherPlan(cause)) return failure;
+    a_plan_failed_ = true;
+    return !folders_.empty() && !folders_.back().finished ? GiveUpLast(cause) : Status();
   }
 
   bool Suffices(const Route& route) const {
@@ -279,24 +303,46 @@ class Writer {
     return LeaseSnapshot(*session_, leased, newest_.header);
   }
 
-  // The oldest version that any source holds. It asks no further once one holds `wanted`. Before it
-  // answers above `needed` it waits, once in a run, for sources that are away and may hold that.
+  // Whether the source can prove what it holds against the version that is being saved. Asking what
+  // was given up takes a while, so that waits until some plan has failed.
+  bool CanServe(const Offer& offer) const {
+    if (offer.newest.header.version <= version()) return offer.newest.header == newest_.header;
+    return !(a_plan_failed_ && context_.gave_up && context_.gave_up(newest_, offer.newest));
+  }
+
+  // The oldest version that any source can give. It asks no further once one has `wanted`. Before
+  // it answers above `needed` it waits, once in a run, for sources that may hold that, and are away
+  // or behind.
   Result<Version> LowestFloor(Version wanted, Version needed) {
-    const auto lowest = [](const std::vector<Offer>& offers) {
-      return std::ranges::min(offers, {}, &Offer::floor).floor;
+    const auto lowest = [this](const std::vector<Offer>& offers) {
+      std::optional<Version> floor;
+      for (const Offer& offer : offers) {
+        if (CanServe(offer)) floor = std::min(floor.value_or(offer.floor), offer.floor);
+      }
+      return floor;
+    };
+    const auto enough = [&](const std::vector<Offer>& offers) {
+      const std::optional<Version> floor = lowest(offers);
+      return floor && *floor <= wanted;
+    };
+    const auto may_hold = [&](const Offer& offer) {
+      return offer.archive_unopened || offer.floor <= needed;
     };
     const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
     while (true) {
-      const SourcePool::Survey survey = session_->pool().AskForOffers(
-          [](const Offer&) { return Status(); },
-          [&](const auto& offers) { return !offers.empty() && lowest(offers) <= wanted; });
+      const SourcePool::Survey survey =
+          session_->pool().AskForOffers([](const Offer&) { return Status(); }, enough);
       if (survey.offers.empty()) return survey.error;
-      const Version floor = lowest(survey.offers);
-      const bool archive_away = std::ranges::any_of(survey.offers, &Offer::archive_unopened);
-      if (floor <= needed || (survey.silent == 0 && !archive_away)) return floor;
-      if (holder_away_ || context_.runtime->Now() >= deadline) {
+      const std::optional<Version> floor = lowest(survey.offers);
+      const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, may_hold);
+      if (floor && (*floor <= needed || !away)) return *floor;
+      const bool waited = context_.runtime->Now() >= deadline;
+      if (floor && (holder_away_ || waited)) {
         holder_away_ = true;
-        return floor;
+        return *floor;
+      }
+      if (waited) {
+        return Error(Code::kUnavailable, "no source offers version {} any more", Number(version()));
       }
       context_.runtime->Sleep(kAskAgainAfter);
     }
@@ -451,6 +497,7 @@ class Writer {
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
   std::optional<VersionRange> gap_;
   bool holder_away_ = false;
+  bool a_plan_failed_ = false;
 };
 
 }  // namespace
