@@ -14,10 +14,7 @@
 
 **Cost.** After a data directory is replaced by an empty one, its outside folders must be emptied by hand.
 
-**What is left.** Directories on two volumes may have the same inode, as their roots usually do. A `restore` or `resync` on the
-new volume then deletes the old one's outside store. A device's number cannot tell them apart, since it may change at a boot. A fix needs
-an identity that is kept in the directory and outlives its markers, and none was tried.
-`test_a_volume_that_is_set_aside_keeps_its_store` is expected to fail.
-
-Another tester showed the same loss on one file system: ext4 gives a directory's inode to the next one, once the first has been moved to
-another disk. A device's number would not tell them apart.
+**An inode is no identity.** Two more testers showed the same loss with a new volume, whose root has the old one's inode, and on
+ext4, which gives a directory's inode to the next one. A device's number would tell neither apart. A directory with no marker now needs
+the token of the folder's [claim](an-older-copy-cuts-an-outside-store.md). Where an earlier release left no claim, it needs the inode and
+a file that shows that it once had a marker. `test_a_volume_that_is_set_aside_keeps_its_store` shows both.

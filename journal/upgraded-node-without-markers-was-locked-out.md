@@ -13,6 +13,6 @@
 
 **Cost.** None.
 
-**What is left.** A directory whose stores are all outside is still refused. Its halt record is no proof that they are its own:
-a new directory that names another node's stores may have halted too.
-`test_a_directory_without_markers_resyncs_with_all_its_stores_outside` is expected to fail.
+**With all its stores outside** the directory was still refused. Its halt record is no proof that they are its own, since a new
+directory that names another node's stores may have halted too. A reserve or a damaged marker is, since both are written only after the
+folders were accepted. `test_a_directory_without_markers_resyncs_with_all_its_stores_outside` shows it.

@@ -49,7 +49,8 @@ Status CheckBlock(const ExecutedBlock& block) {
 }  // namespace
 
 Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
-                     MarkerFiles marker_files, OverallMarker marker, Frontier frontier)
+                     MarkerFiles marker_files, Claims claims, OverallMarker marker,
+                     Frontier frontier)
     : site_(site),
       stores_(stores),
       gate_(gate),
@@ -57,6 +58,7 @@ Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCount
       frontier_(std::move(frontier)),
       marker_mutex_(site.runtime),
       marker_files_(std::move(marker_files)),
+      claims_(std::move(claims)),
       marker_(std::move(marker)),
       staged_or_stopping_(site.runtime.NewCondition()),
       staged_or_failed_(site.runtime.NewCondition()),
@@ -262,7 +264,8 @@ Status Committer::Amend(const std::function<void(OverallMarker&)>& change) {
 
 Status Committer::WriteMarker(const OverallMarker& marker) {
   ++counters_.marker_writes;
-  return Latch(marker_files_.Write(marker));
+  TF_TRY(Latch(marker_files_.Write(marker)));
+  return Latch(claims_.Raise(site_, marker));
 }
 
 void Committer::Publish(OverallMarker marker) {

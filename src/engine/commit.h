@@ -31,6 +31,7 @@
 #include <vector>
 
 #include "base/blocking_mutex.h"
+#include "engine/claims.h"
 #include "engine/gate.h"
 #include "engine/store_set.h"
 
@@ -47,7 +48,7 @@ class Committer {
  public:
   // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
   Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
-            MarkerFiles marker_files, OverallMarker marker, Frontier frontier);
+            MarkerFiles marker_files, Claims claims, OverallMarker marker, Frontier frontier);
   // Waits for the round that is under way, so that no write can land after a rollback.
   ~Committer();
 
@@ -91,8 +92,9 @@ class Committer {
   std::optional<Header> tip_;
   Frontier frontier_;
 
-  BlockingMutex marker_mutex_;  // Guards these two, and is taken before mutex_.
+  BlockingMutex marker_mutex_;  // Guards these three, and is taken before mutex_.
   MarkerFiles marker_files_;
+  Claims claims_;
   OverallMarker marker_;
 
   mutable std::mutex mutex_;  // Guards everything below but the thread.

@@ -140,7 +140,7 @@ Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime
   }
   TF_TRY(CheckStoreFolders(options, disk, files.found()));
   // A copy's marker leads to the original's folders, which say nothing of the copy.
-  TF_TRY(CheckFoldersAreOwn(options, disk, files.found()));
+  TF_TRY(CheckFoldersAreOwn(options, disk, files.found(), FolderUse::kReading));
   Visit visit{.site = std::make_unique<Site>(std::move(options), disk, runtime),
               .written = files.found().has_value(),
               .marker_copy_lost = files.copy_lost()};

@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/folders.h"
+#include "engine/reserve.h"
 
 namespace tallyfold {
 namespace {
@@ -125,60 +126,123 @@ Status CheckMounted(const EngineOptions& options, Disk& disk, const Folder& fold
       .At({.store = folder.store, .file = folder.path});
 }
 
-// Whether a directory with no marker has lost it, and is not new.
-Result<bool> HoldsStoresOfItsOwn(const EngineOptions& options, Disk& disk) {
+// Whether a directory with no marker has lost it, and is not new. One that was refused its folders,
+// or has halted at the sight of another's stores, has none of these files.
+Result<bool> HasLostItsMarker(const EngineOptions& options, Disk& disk) {
+  const auto follows_marker = [](std::string_view name) {
+    return IsMarkerFileName(name) || name == kReserveName;
+  };
+  TF_ASSIGN(const auto traces, ListOwnFiles(disk, options.directory, follows_marker));
+  if (!traces.empty()) return true;
   TF_ASSIGN(std::vector<std::string> held, ListStoresWithData(options, disk));
   TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
   for (const Folder& folder : folders) std::erase(held, folder.store);
   return !held.empty();
 }
 
-Status CheckOwner(const EngineOptions& options, Disk& disk,
-                  const std::optional<OverallMarker>& found, const Folder& folder,
-                  const std::optional<Owner>& owner) {
-  TF_ASSIGN(const std::optional<PathFacts> own, FactsOf(disk, options.directory));
-  const bool has_ledger = found && found->phase != Phase::kEmpty;
-  const bool at_owners_path = owner && own && LeadsTo(disk, owner->directory, own->id);
-  // The owner may have been set aside, and a new directory made in its place.
-  if (at_owners_path && (has_ledger || owner->inode == own->id.inode)) return {};
-  if (owner && !at_owners_path) {
-    const Result<MarkerFiles> theirs = MarkerFiles::Read(disk, owner->directory);
-    if (theirs.ok() && theirs->found()) {
-      const EngineOptions places{.directory = owner->directory,
-                                 .store_directories = theirs->found()->store_directories};
-      if (LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id)) {
-        return Error(Code::kLocked,
-                     "{} belongs to the data directory {}, so give the {} store of {} another "
-                     "place, or copy "
-                     "that folder into it. If the first will never run again, delete {}",
-                     folder.path, owner->directory, folder.store, options.directory,
-                     folder.owner_path());
-      }
-      const Result<PathFacts> there = disk.Stat(owner->directory);
-      if (there.ok() && there->id.inode == owner->inode) return {};
-    }
-  }
-  // A store that was moved by hand has no owner yet, and its marker does not know of the move.
-  const bool configured = options.store_directories.contains(folder.store);
-  if (found &&
-      (!configured || found->store_directories.contains(folder.store) || (!owner && has_ledger))) {
-    return {};
-  }
-  // Nor has a folder of an earlier release.
-  if (!owner && !found) {
-    TF_ASSIGN(const bool lost_its_marker, HoldsStoresOfItsOwn(options, disk));
-    if (lost_its_marker) return {};
-  }
-  TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options, disk));
-  const bool is_store = std::ranges::count(StoreNames(), folder.store) > 0;
-  if (is_store && std::ranges::count(held, folder.store) == 0) return {};
-  return Error(
-      Code::kLocked,
-      "{} holds data of {}, and nothing shows that it is the one now at {}. Give the {} store "
-      "another place, or empty that folder if no node needs it",
-      folder.path, owner ? "a data directory that was at " + owner->directory : "some node",
-      options.directory, folder.store);
+// Deleting the owner's file is how an operator gives a folder away, so the claim goes with it.
+Result<std::optional<Claim>> ClaimOn(Disk& disk, const Folder& folder,
+                                     const std::optional<Owner>& owner) {
+  if (!owner) return std::nullopt;
+  return ReadClaim(disk, folder.path);
 }
+
+// Decides whether a directory may use one folder.
+class OwnerCheck {
+ public:
+  OwnerCheck(const EngineOptions& options, Disk& disk, const std::optional<OverallMarker>& found,
+             const Folder& folder, const std::optional<Owner>& owner)
+      : options_(options), disk_(disk), found_(found), folder_(folder), owner_(owner) {}
+
+  Status Run(FolderUse use) {
+    TF_ASSIGN(claim_, ClaimOn(disk_, folder_, owner_));
+    TF_ASSIGN(const std::optional<PathFacts> own, FactsOf(disk_, options_.directory));
+    const bool at_owners_path = owner_ && own && LeadsTo(disk_, owner_->directory, own->id);
+    const bool has_owners_inode = at_owners_path && owner_->inode == own->id.inode;
+    // An inode is not used again while a running engine holds it.
+    if (has_owners_inode && use == FolderUse::kGoingOn) return {};
+    if (owner_ && !at_owners_path) {
+      TF_ASSIGN(const bool given_up, OwnerHasGivenItUp());
+      if (given_up) return {};
+    }
+    TF_ASSIGN(const bool own_folder, IsOwnFolder(at_owners_path, has_owners_inode));
+    Status checked = own_folder ? Status() : NotTheOwner();
+    if (own_folder && claim_ && found_ && use != FolderUse::kReading) checked = CheckClaim();
+    if (checked.code() != Code::kLocked) return checked;
+    TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options_, disk_));
+    const bool is_store = std::ranges::count(StoreNames(), folder_.store) > 0;
+    return is_store && std::ranges::count(held, folder_.store) == 0 ? Status() : checked;
+  }
+
+ private:
+  // Of an owner at another path. kLocked if it still uses the folder.
+  Result<bool> OwnerHasGivenItUp() const {
+    const Result<MarkerFiles> theirs = MarkerFiles::Read(disk_, owner_->directory);
+    if (!theirs.ok() || !theirs->found()) return false;
+    const EngineOptions places{.directory = owner_->directory,
+                               .store_directories = theirs->found()->store_directories};
+    if (LeadsTo(disk_, StoreFolderOf(places, folder_.store), folder_.facts.id)) {
+      return Error(Code::kLocked,
+                   "{} belongs to the data directory {}, so give the {} store of {} another place, "
+                   "or copy that folder into it. If the first will never run again, delete {}",
+                   folder_.path, owner_->directory, folder_.store, options_.directory,
+                   folder_.owner_path());
+    }
+    if (claim_) return HoldsToken(disk_, owner_->directory, *claim_);
+    const Result<PathFacts> there = disk_.Stat(owner_->directory);
+    return there.ok() && there->id.inode == owner_->inode;
+  }
+
+  // The owner may have been set aside, and a new directory made in its place.
+  Result<bool> IsOwnFolder(bool at_owners_path, bool has_owners_inode) const {
+    if (found_) {
+      // A store that was moved by hand has no owner yet, and its marker does not know of the move.
+      const bool has_ledger = found_->phase != Phase::kEmpty;
+      return has_owners_inode || (has_ledger && (at_owners_path || !owner_)) ||
+             !options_.store_directories.contains(folder_.store) ||
+             found_->store_directories.contains(folder_.store);
+    }
+    if (claim_) return at_owners_path ? HoldsToken(disk_, options_.directory, *claim_) : false;
+    // A folder of an earlier release has no claim, and may have no owner.
+    return has_owners_inode || !owner_ ? HasLostItsMarker(options_, disk_) : false;
+  }
+
+  Status CheckClaim() const {
+    // A marker that ends where the claim does cuts nothing of it, even if the token has been lost.
+    if (claim_->progress && claim_->progress == ProgressOf(*found_, folder_.store)) return {};
+    TF_ASSIGN(const bool has_token, HoldsToken(disk_, options_.directory, *claim_));
+    if (has_token && !claim_->IsAheadOf(*found_)) return {};
+    if (has_token) {
+      // A caller that holds no lock may have read the marker before the node's latest commit.
+      TF_ASSIGN(const MarkerFiles now, MarkerFiles::Read(disk_, options_.directory));
+      if (now.found() && !claim_->IsAheadOf(*now.found())) return {};
+    }
+    return Error(
+        Code::kLocked,
+        "{} was last used{} by a data directory at {}, and {} is an older copy of that, or "
+        "another. Put that directory back, or give the {} store another place. If it will never "
+        "run again, delete {}, and the store is cut back to this one's version",
+        folder_.path,
+        claim_->progress ? fmt::format(", at version {},", Number(claim_->progress->version)) : "",
+        owner_->directory, options_.directory, folder_.store, folder_.owner_path());
+  }
+
+  Status NotTheOwner() const {
+    return Error(
+        Code::kLocked,
+        "{} holds data of {}, and nothing shows that it is the one now at {}. Give the {} store "
+        "another place, or empty that folder if no node needs it",
+        folder_.path, owner_ ? "a data directory that was at " + owner_->directory : "some node",
+        options_.directory, folder_.store);
+  }
+
+  const EngineOptions& options_;
+  Disk& disk_;
+  const std::optional<OverallMarker>& found_;
+  const Folder& folder_;
+  const std::optional<Owner>& owner_;
+  std::optional<Claim> claim_;
+};
 
 // A discard or a prune deletes the archive too, wherever it or its stores lie.
 Status CheckArchiveOwners(const EngineOptions& options, Disk& disk,
@@ -186,7 +250,9 @@ Status CheckArchiveOwners(const EngineOptions& options, Disk& disk,
   const auto check = [&](const EngineOptions& holder, const Folder& folder) -> Status {
     if (!folder.placed) return {};
     TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
-    return owner ? CheckOwner(holder, disk, found, folder, owner) : Status();
+    // The archive's own recovery compares the claims with the archive's marker.
+    return owner ? OwnerCheck(holder, disk, found, folder, owner).Run(FolderUse::kReading)
+                 : Status();
   };
   TF_ASSIGN(const std::optional<Folder> archive, ArchiveFolderOf(options, disk));
   if (!archive) return {};
@@ -210,7 +276,10 @@ Status Sign(const EngineOptions& options, Disk& disk, const Folder& folder) {
   const Owner owner{FullPathOf(disk, options.directory, own.id), own.id.inode,
                     folder.facts.is_mount_point};
   if (!owner.mounted && folder.was_mounted) TF_TRY(RemoveFile(disk, folder.mount_note));
-  if (!folder.placed) return RemoveFile(disk, folder.owner_path());
+  if (!folder.placed) {
+    TF_TRY(RemoveClaim(disk, folder.path));
+    return RemoveFile(disk, folder.owner_path());
+  }
   TF_ASSIGN(const std::optional<Owner> written, ReadOwner(disk, folder));
   if (written != owner) TF_TRY(WriteOwner(disk, folder, owner));
   if (!owner.mounted || folder.was_mounted) return {};
@@ -242,7 +311,7 @@ Status CheckFoldersAreOwn(const EngineOptions& options, Disk& disk,
   for (const Folder& folder : folders) {
     TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
     TF_TRY(CheckMounted(options, disk, folder, owner, use));
-    if (folder.placed) TF_TRY(CheckOwner(options, disk, found, folder, owner));
+    if (folder.placed) TF_TRY(OwnerCheck(options, disk, found, folder, owner).Run(use));
   }
   // An archive that cannot be read is the engine's to report.
   Status archives = CheckArchiveOwners(options, disk, found);
@@ -271,7 +340,9 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
   return locks;
 }
 
-Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, FolderLocks& locks) {
+Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next, FolderLocks& locks) {
+  const EngineOptions& options = site.options;
+  GuardedDisk& disk = site.disk;
   for (const auto& [store, directory] : options.store_directories) {
     const std::string path = StoreFolderOf(options, store);
     TF_ASSIGN(const std::optional<PathFacts> facts, FactsOf(disk, path));
@@ -280,6 +351,15 @@ Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, Folder
     TF_ASSIGN(locks.emplace_back(), disk.Hold(path));
   }
   TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  std::vector<Claims::Place> places;
+  for (const Folder& folder : folders) {
+    if (!folder.placed) continue;
+    TF_ASSIGN(const std::optional<Owner> owner, ReadOwner(disk, folder));
+    TF_ASSIGN(const std::optional<Claim> claim, ClaimOn(disk, folder, owner));
+    places.push_back({.store = folder.store, .folder = folder.path, .standing = claim});
+  }
+  // The claims go first, or a new owner's file would bring an old claim back into force.
+  TF_ASSIGN(Claims claims, Claims::Stake(site, places, next));
   for (const Folder& folder : folders) {
     // A full disk must not stop recovery (C6), and the next one signs again.
     const Status status = Sign(options, disk, folder);
@@ -289,7 +369,7 @@ Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, Folder
   // attached.
   const EngineOptions outer{.directory = ParentOf(options.directory)};
   SignArchives(ArchiveOptions(outer).directory == options.directory ? outer : options, disk);
-  return {};
+  return claims;
 }
 
 }  // namespace tallyfold

@@ -4,7 +4,8 @@
 //
 // A folder is *placed* if it is configured to be elsewhere, or is a link or a mount point. The data
 // directory's lock does not cover it, two directories may name it, and its volume may be away. So
-// a writer locks it too, and leaves two signs. An archive that is placed gets the first:
+// a writer locks it too, and leaves two signs and a claim (claims.h). An archive that is placed
+// gets the first:
 //
 //   FOLDER/owner         the path and the inode of the data directory that uses it
 //   DIR/STORE.mounted    empty, and there if a volume was mounted on the folder itself
@@ -16,7 +17,9 @@
 //   unknown, or has no marker                   takes it over if it holds no data, or if its own
 //                                               marker leads there, and otherwise fails as kLocked
 //
-// A directory that holds no ledger, and has the owner's path but not its inode, is not the owner.
+// A directory that holds no ledger is the owner only if it has the claim's token, or, where there
+// is no claim, if it has the owner's inode and is not new. Unless the owner has given the folder
+// up, a writer that is not the claim's fails as kLocked too.
 
 #include <cstdint>
 #include <memory>
@@ -24,6 +27,7 @@
 #include <vector>
 
 #include "disk/guarded_disk.h"
+#include "engine/claims.h"
 #include "engine/marker.h"
 
 namespace tallyfold {
@@ -31,7 +35,8 @@ namespace tallyfold {
 using FolderLocks = std::vector<std::unique_ptr<DirectoryLock>>;
 
 // A running engine still holds its folders, so it knows an emptied volume from one that is away.
-enum class FolderUse : std::uint8_t { kBeginning, kGoingOn };
+// A reader cuts nothing, so it may be an older copy.
+enum class FolderUse : std::uint8_t { kReading, kBeginning, kGoingOn };
 
 // `found` is the directory's marker, if it has one. None of these writes.
 
@@ -49,7 +54,8 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
                                       const std::optional<OverallMarker>& found,
                                       FolderUse use = FolderUse::kBeginning);
 
-// Makes and holds the configured folders that are missing, and brings the signs up to date.
-Status SignPlacedFolders(const EngineOptions& options, GuardedDisk& disk, FolderLocks& locks);
+// Makes and holds the configured folders that are missing, and brings the signs up to date. `next`
+// is the marker that is about to be written.
+Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next, FolderLocks& locks);
 
 }  // namespace tallyfold

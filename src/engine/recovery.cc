@@ -170,10 +170,11 @@ class Recovery {
   Status WriteMarker() {
     // Once a marker names a store's directory, a missing folder there means a missing volume.
     if (!std::exchange(folders_made_, true)) {
-      TF_TRY(SignPlacedFolders(site_.options, site_.disk, result_.folder_locks));
+      TF_ASSIGN(result_.claims, SignPlacedFolders(site_, marker(), result_.folder_locks));
     }
     marker().store_directories = site_.options.store_directories;
-    return result_.marker_files.Write(marker());
+    TF_TRY(result_.marker_files.Write(marker()));
+    return result_.claims.Raise(site_, marker());
   }
 
   Status CutStores() {

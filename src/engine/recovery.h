@@ -12,7 +12,7 @@
 //   marker      a store is          recovery
 //   none        missing or empty    write an Empty marker
 //   none        not empty           fail, and write nothing
-//   any         another's           fail, and write nothing (placed_folders.h)
+//   any         another's           fail, and write nothing (placed_folders.h, claims.h)
 //   any         on a lost volume    fail, and write nothing (folders.h)
 //   Empty       anything            cut it to nothing
 //   Restoring   a ledger store      cut it to nothing
@@ -72,6 +72,7 @@ struct RecoveryRequest {
 
 struct Recovered {
   MarkerFiles marker_files;
+  Claims claims;
   OverallMarker marker;  // Durable.
   RecoveryReport report;
   bool repaired = false;

@@ -5,8 +5,8 @@ import os
 import shutil
 import subprocess
 
+import pytest
 from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from machine import mount_until
 
 
@@ -59,7 +59,6 @@ def test_a_directory_of_an_earlier_release_that_lost_its_markers_resyncs(make_cl
     assert cluster.balance("alice", "--node", "f0") == 100
 
 
-@known_issue("A new volume at a data directory's path is taken for the old one")
 def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
     cluster = with_outside_store(make_cluster, tmp_path)
     data = cluster.directory / "f0/data"
@@ -83,13 +82,13 @@ def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
         cluster.stop("f0")
     with new_volume(tmp_path / "new"):
         restore = ("restore", "--from", tmp_path / "backups", "--node", "f0")
-        restored = cluster.run(*restore, "--yes", "--last-copy", code=None)
-    assert restored.returncode in (0, LOCKED), restored.stderr
-    with promised():
-        assert restored.returncode == LOCKED
+        for command in (restore, ("resync", "--node", "f0")):
+            cluster.run(*command, "--yes", "--last-copy", code=LOCKED)
+        # Nor does a folder of an earlier release, which has no claim, go by the inode alone.
+        (tmp_path / "volume/events/claim").unlink()
+        cluster.run(*restore, "--yes", "--last-copy", code=LOCKED)
 
 
-@known_issue("An older copy that is put in a directory's place cuts its outside stores")
 def test_an_older_copy_leaves_the_store_of_the_directory_that_was_set_aside(make_cluster, tmp_path):
     cluster = with_outside_store(make_cluster, tmp_path)
     data = cluster.directory / "f0/data"
@@ -107,12 +106,61 @@ def test_an_older_copy_leaves_the_store_of_the_directory_that_was_set_aside(make
     cluster.down()
     shutil.rmtree(data)
     (tmp_path / "aside").rename(data)
-    verified = tallyfold("verify", "--data", data, code=None)
-    with promised():
-        assert verified.returncode == 0, verified.stderr
+    tallyfold("verify", "--data", data)
 
 
-@known_issue("An upgraded node with no marker and no store inside is locked out")
+def test_an_image_of_a_running_node_needs_the_operators_word_to_catch_up(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    cluster.start("f0")
+    cluster.converge()
+    cluster.pause("f0")
+    shutil.copytree(data, tmp_path / "image")
+    cluster.resume("f0")
+    cluster.submit([[open_account("bob", 100)]])
+    cluster.converge()
+    cluster.stop("f0")
+    shutil.copytree(tmp_path / "image", data, dirs_exist_ok=True)
+    for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
+        cluster.run(*command, "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+    refused = tallyfold("node", "--config", cluster.directory / "f0/node.toml", code=LOCKED)
+    owner = tmp_path / "volume/events/owner"
+    assert f"delete {owner}" in refused.stderr
+
+    owner.unlink()
+    cluster.start("f0")
+    cluster.converge()
+    assert cluster.balance("bob", "--node", "f0") == 100
+
+
+def test_a_copy_from_before_a_restore_leaves_the_restored_store(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    cluster.start("f0")
+    cluster.submit([[open_account("bob", 100)]])
+    cluster.converge()
+    cluster.stop("f0")
+    shutil.copytree(data, tmp_path / "copy")
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes", "--last-copy")
+    data.rename(tmp_path / "aside")
+    (tmp_path / "copy").rename(data)
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+    shutil.rmtree(data)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+
+@pytest.mark.parametrize("lost", ["marker.*", "claim.*"])
+def test_a_directory_keeps_its_store_without_its_markers_or_its_token(make_cluster, tmp_path, lost):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    paths = list(cluster.directory.glob(f"f0/data/{lost}"))
+    assert paths
+    for path in paths:
+        path.unlink()
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.start("f0")
+    cluster.converge()
+
+
 def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     cluster.converge()
@@ -129,10 +177,14 @@ def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cl
     # The folders have no `owner`, as an earlier release leaves them.
     for path in data.glob("marker.*"):
         path.unlink()
-    resynced = cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=None)
-    assert resynced.returncode in (0, LOCKED), resynced.stderr
-    with promised():
-        assert resynced.returncode == 0
+    resync = ("resync", "--node", "f0", "--yes", "--last-copy")
+    data.rename(tmp_path / "aside")
+    data.mkdir()
+    cluster.run(*resync, code=LOCKED)
+    (tmp_path / "aside").rename(data)
+    cluster.run(*resync)
+    cluster.start("f0")
+    cluster.converge()
 
 
 def test_a_relative_path_does_not_make_a_copy_the_owner(tmp_path):

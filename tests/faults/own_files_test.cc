@@ -74,6 +74,25 @@ struct OwnFiles : SweepTest {
                   }});
   }
 
+  // The discard replaces the token, and lowers the claims.
+  static void SweepDiscardOfPlacedStores(Kind kind) {
+    RunSweep({.rig = {.history = {.key_count = 6, .genesis_keys = 6}},
+              .fault = {.kind = kind, .operations = Operations::kChanges},
+              .before = [](CrashRig& rig) -> Status {
+                rig.engine_options().store_directories = {{"events", "/a"}, {"metadata", "/a"}};
+                TF_TRY(rig.files().CreateDirectory("/a"));
+                TF_TRY(rig.Boot(1));
+                rig.Stop();
+                return {};
+              },
+              .during = Discard,
+              .after =
+                  [](CrashRig& rig) {
+                    rig.Kill();
+                    EXPECT_OK(rig.Open());
+                  }});
+  }
+
   // The device stores something else, and says nothing.
   static void SweepNewBases(Kind kind) {
     const auto rewrite = [](CrashRig& rig) -> Status {
@@ -92,6 +111,8 @@ struct OwnFiles : SweepTest {
 
 INSTANTIATE_TEST_SUITE_P(Sweep, OwnFiles, AllSlices());
 TEST_P(OwnFiles, PowerCutInADiscard) { SweepDiscard(Kind::kPowerCut); }
+TEST_P(OwnFiles, APowerCutLocksNoOwnerOut) { SweepDiscardOfPlacedStores(Kind::kPowerCut); }
+TEST_P(OwnFiles, AKillLocksNoOwnerOut) { SweepDiscardOfPlacedStores(Kind::kKill); }
 TEST_P(OwnFiles, ALostWriteOfANewBaseCostsNothing) { SweepNewBases(Kind::kLoseWrite); }
 TEST_P(OwnFiles, AMisdirectedWriteOfANewBaseCostsNothing) { SweepNewBases(Kind::kMisdirectWrite); }
 
