@@ -13,6 +13,11 @@ number. The replay got `DidNotRun`, and when the link returned the rest of the b
 
 **Cost.** A batch that is replayed under the wrong numbers uses up those that were free.
 
-**Still open in `submit --client`.** A rerun that finds the name used for other transactions sends nothing, though an earlier run's
-request may be on its way. Nothing tells that from a name that was given by mistake, where using up numbers would wreck the
-rerun of the name's own file. Its message now says so, and `test_nothing_of_a_file_runs_after_its_rerun_was_refused` is expected to fail.
+**The same in `submit --client`.** A rerun that found the name used for other transactions exited as `mismatch`, though an earlier run's
+request could still pay the rest. It now stays in doubt, as `unavailable`, while any of the file's numbers is free, and so does a run that
+meets a conflict partway. Using the numbers up lost: nothing tells this from a name that was given by mistake, where it would
+wreck the rerun of the name's own file, and a reused name must send nothing. The tests are
+`test_a_file_in_conflict_is_in_doubt_while_an_earlier_run_can_pay_it` and the one after it.
+
+The cost is that a longer file under a used name exits as `unavailable` at every try, so a script must bound its retries.
+A conflict of a line's own number still exits as `mismatch`: the later lines keep their numbers, so sending them again pays nobody twice.

@@ -53,8 +53,10 @@ def test_a_file_pays_once_however_it_is_saved(bank):
 def test_a_name_that_was_used_for_other_transactions_sends_nothing(bank):
     bob, carol = transfer("alice", "bob", 5), transfer("alice", "carol", 70)
     bank.submit([[bob, bob]], "--client", "payroll")
-    for other in ([carol, bob, bob], [bob, carol, bob], [bob]):
-        refused = submit(bank, block_lines([other]), "--client", "payroll", code=harness.MISMATCH)
+    for other in ([carol, bob, bob], [bob, carol, bob], [carol, bob], [bob, carol], [bob]):
+        # An earlier run could still pay a third line.
+        code = harness.UNAVAILABLE if len(other) > 2 else harness.MISMATCH
+        refused = submit(bank, block_lines([other]), "--client", "payroll", code=code)
         assert refused.stdout == "" and "2 transactions have already run" in refused.stderr
     assert bank.get("account", "carol") == {"version": 2, "found": True, "balance": 0}
 

@@ -23,6 +23,7 @@ from tallyfold import (
     PrunedError,
     SequenceError,
     Transfer,
+    UnsettledError,
     VerificationError,
     Versioned,
     Write,
@@ -126,7 +127,7 @@ def test_a_named_client_goes_on_from_an_earlier_run(cluster):
             assert second.submit(batch[:3], first_sequence=1) == receipts[:3]
             assert second.submit(batch, first_sequence=1) == receipts
             assert second.transfer("a", "b", 5).ok
-            with pytest.raises(SequenceError):
+            with pytest.raises(UnsettledError, match="is 14, not 99"):
                 second.submit([Transfer("a", "b", 50)], first_sequence=99)
 
         # The first run does not know that its next number has been taken.

@@ -8,9 +8,19 @@ import pytest
 from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, wait_for
 from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
-from tallyfold import Client, DidNotRun, InvalidError, SequenceError, TallyfoldError, Transfer
+from tallyfold import (
+    Client,
+    DidNotRun,
+    InDoubt,
+    InvalidError,
+    Ran,
+    SequenceError,
+    TallyfoldError,
+    Transfer,
+    UnsettledError,
+)
 from tallyfold.v1 import ledger_pb2 as pb
-from test_python_doubts import hold_back, relay, settled  # noqa: F401
+from test_python_doubts import hold_back, pass_on, pay, relay, settled  # noqa: F401
 from test_readers import SERVICE, Connection
 
 # ruff: noqa: F811
@@ -125,23 +135,65 @@ def test_a_client_reads_after_a_second_going_back(bank, go_back):
             assert balance == 0
 
 
-@known_issue("A payment that did not run after going back can run if its old name is replayed")
-def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, relay):
-    client = relay.client(timeout_seconds=3)
-    left_name, lost = client.name, Transfer("alice", "bob", 10)
-    assert client.submit([lost])[0].ok
+def in_doubt_after_a_gap(client, relay, go_back):
+    """Loses a payment to bob, and gives the doubt and the held attempts of the next, to carol."""
+
+    def pay_bob():
+        ending = client.send([pay("bob")])
+        return settled(ending.settle) if isinstance(ending, InDoubt) else isinstance(ending, Ran)
+
+    wait_for(pay_bob, "the first payment")
     go_back()
     held = hold_back(relay)
-    doubt = client.send([Transfer("alice", "carol", 10)])
+    doubt = client.send([pay("carol")])
+    wait_for(lambda: held, "the attempt")
     relay.rewrite = honest
-    with pytest.raises(SequenceError):
+    return doubt, held
+
+
+def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, relay):
+    client = relay.client(timeout_seconds=3)
+    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+    with pytest.raises(SequenceError, match="went back"):
         settled(doubt.settle)
-    with Client(bank.directory, name=left_name, timeout_seconds=PATIENCE_SECONDS) as replayer:
-        assert replayer.submit([lost], first_sequence=1)[0].ok
-    Connection(bank).call("Submit", transactions=held[0].transactions)
-    balance = bank.balance("carol")
-    with promised():
-        assert balance == 0
+    replay = relay.client(name=left_name).send([pay("bob")], first_sequence=1)
+    pass_on(relay, held[0])
+    assert (bank.balance("bob"), bank.balance("carol")) == (0, 0)
+    assert isinstance(replay, DidNotRun)
+
+
+def test_an_attempt_that_runs_as_the_gap_is_filled_is_reported(bank, go_back, relay):
+    client = relay.client(timeout_seconds=3)
+    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+
+    def arrive_first(method, request):
+        first = request.transactions[0] if method == "Submit" else None
+        if first and first.HasField("write") and first.sequence == 2:
+            Connection(bank).call(
+                "Submit", transactions=held[0].transactions, request_id=held[0].request_id
+            )
+
+    relay.rewrite = arrive_first
+    assert [receipt.ok for receipt in settled(doubt.settle)] == [True]
+    with pytest.raises(SequenceError, match="went back"):
+        client.submit([pay("carol")])
+    assert client.name != left_name
+    assert bank.balance("carol") == 10
+
+
+def test_a_replay_after_a_gap_is_in_doubt_and_lets_the_gap_be_filled(bank, go_back, relay):
+    crashed = relay.client(timeout_seconds=3)
+    _, held = in_doubt_after_a_gap(crashed, relay, go_back)
+    client = relay.client(name=crashed.name)
+    early = client.send([pay("carol")], first_sequence=2)
+    assert isinstance(early, InDoubt)
+    with pytest.raises(UnsettledError, match="is 1, not 2"):
+        client.settle()
+    assert client.submit([pay("bob")], first_sequence=1)[0].ok
+    pass_on(relay, held[0])
+    assert [(receipt.ok, receipt.replayed) for receipt in early.settle()] == [(True, True)]
+    assert client.submit([pay("carol")])[0].ok
+    assert (bank.balance("bob"), bank.balance("carol")) == (10, 20)
 
 
 @known_issue("A client with a short timeout may never settle a payment of unknown origin")

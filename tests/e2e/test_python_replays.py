@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MISMATCH, UNAVAILABLE, block_lines, transfer
-from known_issues import known_issue, promised
 from relay import Refusal, failing, honest, in_place_of_follower
 from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
 from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
@@ -85,19 +84,48 @@ def test_a_failed_call_does_not_hide_another_sender(relay, method):
         client.submit([pay("bob")])
 
 
-@known_issue("A file that is refused for a conflict can still be paid by an earlier run")
-def test_nothing_of_a_file_runs_after_its_rerun_was_refused(bank):
-    def submit(payees, node, timeout, code):
-        lines = block_lines([[transfer("alice", payee, 10) for payee in payees]])
-        options = ("--client", "payroll", "--node", node, "--timeout", timeout)
-        return bank.run("submit", "-", *options, input=lines, code=code)
+def test_a_replay_that_is_denied_is_in_doubt(relay):
+    client, relay.rewrite = relay.client(name="payroll"), failing("Submit", Refusal("denied"))
+    assert isinstance(client.send([pay("bob")], first_sequence=1), InDoubt)
+    relay.rewrite = honest
+    assert client.settle()[0].ok
 
+
+def test_replays_that_were_put_off_in_the_wrong_order_are_all_settled(relay):
+    client = relay.client(name="payroll")
+    relay.rewrite = failing("GetBatch", Refusal("denied"))
+    second, first = (client.send([pay("bob")], first_sequence=number) for number in (2, 1))
+    relay.rewrite = honest
+    assert first.settle()[0].version < second.settle()[0].version
+    assert relay.cluster.balance("bob") == 20
+
+
+def submit_payroll(bank, payees, node, code, timeout="60s"):
+    lines = block_lines([[transfer("alice", payee, 10) for payee in payees]])
+    options = ("--client", "payroll", "--node", node, "--timeout", timeout)
+    return bank.run("submit", "-", *options, input=lines, code=code)
+
+
+def test_a_file_in_conflict_is_in_doubt_while_an_earlier_run_can_pay_it(bank):
     with in_place_of_follower(bank) as follower:
         follower.cluster, held = bank, hold_back(follower)
         while not held:
-            submit(["bob", "carol"], "f0", "2s", UNAVAILABLE)
-    submit(["alice"], "v0", "60s", 0)
-    submit(["bob", "carol"], "v0", "60s", MISMATCH)
+            submit_payroll(bank, ["bob", "carol"], "f0", UNAVAILABLE, timeout="2s")
+    submit_payroll(bank, ["alice"], "v0", 0)
+    doubt = submit_payroll(bank, ["bob", "carol"], "v0", UNAVAILABLE)
+    assert "may yet pay its numbers 2 to 2" in doubt.stderr
+    assert bank.balance("carol", "--node", "v0") == 0
     pass_on(follower, held[0])
-    with promised():
-        assert bank.balance("carol", "--node", "v0") == 0
+    assert bank.balance("carol", "--node", "v0") == 10
+    assert "may yet" not in submit_payroll(bank, ["bob", "carol"], "v0", MISMATCH).stderr
+
+
+def test_a_conflict_during_a_run_leaves_its_unsent_lines_in_doubt(bank):
+    def take_the_name(method, _):
+        if method == "Submit":
+            submit_payroll(bank, ["alice"], "v0", 0)
+
+    with in_place_of_follower(bank) as follower:
+        follower.rewrite = take_the_name
+        doubt = submit_payroll(bank, ["bob"] * 5001, "f0", UNAVAILABLE)
+    assert "may yet pay its numbers 5001 to 5001" in doubt.stderr

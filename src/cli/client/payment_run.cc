@@ -138,7 +138,8 @@ Status PaymentRun::SendNumbered(const ByteList& transactions) {
       const Sender sender = NumberOf(transactions[index]);
       conflict = Error(Code::kMismatch,
                        "conflict: transaction {} did not run, because sequence {} of {} was used "
-                       "for another. Those that have no line above were not sent",
+                       "for another. This run sent none of those that have no line above. If an "
+                       "earlier run may have, send them again only under the same numbers",
                        tally_.printed, sender.sequence, Quote(sender.client));
       continue;
     }

@@ -41,6 +41,8 @@ class PaymentRun {
     std::uint64_t pruned = 0;  // Replayed, with an outcome that no node holds.
   };
   const Tally& tally() const { return tally_; }
+  // The last number that is known to be used under the run's own name.
+  std::uint64_t used() const { return used_.at(start_.client); }
 
  private:
   Result<std::vector<bool>> AreUsed(const ByteList& transactions);

@@ -76,24 +76,38 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
 Status NameRefusal(Code code, const PaymentRun::Start& start, std::string_view reason) {
   return Error(code,
                "nothing was sent: {} transactions have already run under the name {}, and {}. "
-               "To run this file from its start, give a new --client NAME. If an earlier run of it "
-               "ended in doubt, part of it may have run under the old name, or may yet",
+               "If this file was never sent under that name, give a new --client NAME. If it was, "
+               "part of it may have run",
                start.used, Quote(start.client), reason);
 }
 
-Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start) {
+// An earlier run's request may be on its way, and would run under any number that is still free.
+// Using those up would wreck the rerun of the name's own file, so the doubt stays.
+Status WithFreeNumbers(const Status& refusal, std::uint64_t used, std::uint64_t count) {
+  if (used >= count) return refusal;
+  return Error(refusal.code() == Code::kMismatch ? Code::kUnavailable : refusal.code(),
+               "{}. An earlier run of this file may yet pay its numbers {} to {}, until they are "
+               "used. The same command will not settle that",
+               refusal.message(), used + 1, count);
+}
+
+Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start,
+                       std::uint64_t count) {
+  const auto refusal = [&](Code code, std::string_view reason) {
+    return WithFreeNumbers(NameRefusal(code, start, reason), start.used, count);
+  };
   return ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
     const Sender sender = SenderOf(transaction).value_or(Sender{});
     if (sender.client != start.client || sender.sequence > start.used) return {};
     const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender);
     if (use.status().code() == Code::kPruned) {
-      return NameRefusal(Code::kPruned, start,
-                         "no node still holds them all, to check that they were this file's");
+      return refusal(Code::kPruned,
+                     "no node still holds them all, to check that they were this file's");
     }
     TF_TRY(use.status());
     if (use->transaction == transaction) return {};
-    return NameRefusal(Code::kMismatch, start,
-                       fmt::format("number {} is in conflict with this file's", sender.sequence));
+    return refusal(Code::kMismatch,
+                   fmt::format("number {} is in conflict with this file's", sender.sequence));
   });
 }
 
@@ -131,7 +145,7 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                        fmt::format("that is in conflict with this file of {}", *count));
   }
   // The default name fixes the content.
-  if (start.used > 0 && !is_default_name) TF_TRY(CheckEarlierUse(spool, ledger, start));
+  if (start.used > 0 && !is_default_name) TF_TRY(CheckEarlierUse(spool, ledger, start, *count));
 
   PaymentRun run(nodes, ledger, limit, start);
   Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
@@ -148,6 +162,7 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
     return {status.code(),
             status.message() + ". The same command finishes the file, and pays nobody twice"};
   }
+  if (status.code() == Code::kMismatch) return WithFreeNumbers(status, run.used(), *count);
   if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
     return status;
   return Error(Code::kExists,

@@ -5,7 +5,8 @@ a retry with the original's receipt. Another sender under the same name could ha
 with an identical payment. So each request has a random id, and the node says whose receipt it is.
 
 An attempt that is in doubt cannot be called back, and no refusal shows that it will not run. To
-give it up, the client uses up its numbers with writes of nothing.
+give it up, the client uses up its numbers with writes of nothing. Nor does a gap before its numbers
+show it, since anyone may fill that. A replay counts an earlier process's attempt as in doubt.
 """
 
 from collections.abc import Sequence
@@ -34,6 +35,10 @@ class GapError(errors.SequenceError):
     """The ledger has gone back to before the number that a request follows."""
 
 
+class EarlyError(errors.SequenceError):
+    """A replay that this process has not sent follows a number that is not used."""
+
+
 @dataclass(eq=False)
 class Submission:
     request: pb.SubmitRequest
@@ -43,6 +48,10 @@ class Submission:
     # What used each number that has been compared, as far as the era `compared_in` knows.
     compared: dict[int, Receipt | None] = field(default_factory=dict)
     compared_in: int = 0
+    # The ledger went back to before it, so it is being given up.
+    gap: GapError | None = None
+    # It ended as early. It is in doubt, but holds up nothing, since the gap must be filled first.
+    is_set_aside: bool = False
     ending: Ran | DidNotRun | None = None
     # Another call was refused while it was open, and that caller may ask to settle too.
     has_rivals: bool = False
@@ -74,11 +83,33 @@ class Courier:
             deadline=deadline,
         )[1]
 
-    def deliver(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
+    def deliver(
+        self, submission: Submission, deadline: float, *, may_fill_gap: bool
+    ) -> Ran | DidNotRun:
         """Raises if the outcome is not known. It may then be called again."""
         if submission.may_repeat:
             return self._deliver_repeat(submission, deadline)
-        return self._deliver_new(submission, submission.request, deadline)
+        if submission.gap is None:
+            try:
+                return self._deliver_new(submission, submission.request, deadline)
+            except GapError as error:
+                if not may_fill_gap:
+                    raise
+                submission.gap = error
+        return self._give_up(submission, submission.gap, deadline)
+
+    def _give_up(self, submission: Submission, gap: GapError, deadline: float) -> Ran | DidNotRun:
+        """Uses up the numbers that were lost, and then the submission's own."""
+        transactions = submission.request.transactions
+        name, first = transactions[0].client, transactions[0].sequence
+        last = transactions[-1].sequence
+        self._use_up(name, range(self.last_sequence(name, deadline) + 1, first), deadline)
+        if not self._use_up(name, range(first, last + 1), deadline):
+            receipts = self._compare(submission, transactions, deadline)
+            if any(receipts):
+                return Ran(receipts)
+        message = f"{gap}, whose free numbers up to {last} were then used up by empty writes"
+        return DidNotRun(GapError(message, gap.receipts))
 
     def _deliver_new(
         self, submission: Submission, request: pb.SubmitRequest, deadline: float
@@ -90,7 +121,9 @@ class Courier:
                 return DidNotRun(error)
             if not isinstance(error, errors.InvalidError):
                 raise
-            if self._use_up(request.transactions, deadline):
+            first = request.transactions[0]
+            numbers = range(first.sequence, first.sequence + len(request.transactions))
+            if self._use_up(first.client, numbers, deadline):
                 return DidNotRun(error)
         return Ran(self._compare(submission, request.transactions, deadline))
 
@@ -101,14 +134,19 @@ class Courier:
         if not 0 < first <= following:
             if doubt.attempts > 0:
                 raise errors.DivergedError(f"the next sequence of {name!r} fell to {following}")
-            return DidNotRun(not_next(name, first, following, len(transactions)))
+            refusal = not_next(name, first, following, len(transactions))
+            if first == 0:
+                return DidNotRun(refusal)
+            # An earlier process may have sent it before the ledger went back.
+            raise EarlyError(f"{refusal}. An earlier attempt may run once the gap is filled", [])
 
         used, rest = transactions[: following - first], transactions[following - first :]
         receipts = self._compare(submission, used, deadline)
         unsent: list[Receipt | None] = [None] * len(rest)
         if None in receipts:
             # An earlier process's attempt may still be on its way, and would run the rest.
-            if not self._use_up(rest, deadline) or doubt.attempts > 0:
+            numbers = range(following, first + len(transactions))
+            if not self._use_up(name, numbers, deadline) or doubt.attempts > 0:
                 return Ran(self._compare(submission, transactions, deadline))
             message = (
                 f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "
@@ -119,8 +157,8 @@ class Courier:
         ending = self._deliver_new(submission, pb.SubmitRequest(transactions=rest), deadline)
         if isinstance(ending, Ran):
             return Ran([*receipts, *ending.receipts])
-        # Unless it is refused outright, what an earlier process sent is as unknown as it was.
-        if not isinstance(ending.cause, errors.InvalidError | errors.DeniedError):
+        # Unless it is refused for its content, what an earlier process sent is as unknown as ever.
+        if not isinstance(ending.cause, errors.InvalidError):
             raise ending.cause
         if not receipts:
             return ending
@@ -158,16 +196,17 @@ class Courier:
         self._freshness.note(Mark.ACKNOWLEDGED, receipt.version)
         return replace(receipt, replayed=True)
 
-    def _use_up(self, transactions: Sequence[pb.Transaction], deadline: float) -> bool:
-        """Leaves none of their numbers free. Returns whether writes of nothing took them all."""
-        receipts: list[Receipt | None] = []
-        for start in range(0, len(transactions), _BLANKS_PER_REQUEST):
+    def _use_up(self, name: str, numbers: range, deadline: float) -> bool:
+        """Leaves none of the numbers free. Returns whether writes of nothing took them all."""
+        took_all = True
+        for start in range(0, len(numbers), _BLANKS_PER_REQUEST):
             blanks = [
-                pb.Transaction(write=pb.Write(), client=each.client, sequence=each.sequence)
-                for each in transactions[start : start + _BLANKS_PER_REQUEST]
+                pb.Transaction(write=pb.Write(), client=name, sequence=sequence)
+                for sequence in numbers[start : start + _BLANKS_PER_REQUEST]
             ]
-            receipts += self._send(pb.SubmitRequest(transactions=blanks), Doubt(), deadline)
-        return None not in receipts
+            receipts = self._send(pb.SubmitRequest(transactions=blanks), Doubt(), deadline)
+            took_all &= None not in receipts
+        return took_all
 
     def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
         check = self._freshness.expect(Mark.NUMBERED, seconds)

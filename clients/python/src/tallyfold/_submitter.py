@@ -25,6 +25,7 @@ from tallyfold._submission import (
     MAX_BYTES,
     MAX_TRANSACTIONS,
     Courier,
+    EarlyError,
     GapError,
     Submission,
     not_next,
@@ -52,10 +53,10 @@ class _Caller(threading.local):
         self.put_off: list[Submission] = []
 
     def move_on(self) -> Submission | None:
-        """Gives up endings that some call has returned. Returns what is still to be settled."""
-        if self.own is not None and self.own.told:
+        """Gives up what has been told or set aside. Returns what is still to be settled."""
+        if self.own is not None and (self.own.told or self.own.is_set_aside):
             self.own = None
-        self.put_off = [each for each in self.put_off if not each.told]
+        self.put_off = [each for each in self.put_off if not (each.told or each.is_set_aside)]
         return self.own or next(iter(self.put_off), None)
 
 
@@ -79,6 +80,7 @@ class Submitter:
         self._open: Submission | None = None  # Under way, or in doubt.
         self._caller_numbers = False  # Some submission has come with its own numbers.
         self._left_name: str | None = None
+        self._untold_gap: GapError | None = None
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
         self._put_off: list[Submission] = []
 
@@ -241,6 +243,9 @@ class Submitter:
 
     def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
+        if (gap := self._untold_gap) is not None:
+            self._number_afresh()
+            raise GapError(f"nothing was sent: {gap}", [None] * count)
         expected = following = self._next_sequence
         if following is None or self._chosen_name is not None:
             following = self._courier.last_sequence(self.name, deadline) + 1
@@ -255,29 +260,32 @@ class Submitter:
 
     def _number_afresh(self) -> None:
         """The caller is told that the ledger has gone back, or that it has another sender."""
-        self._next_sequence, self._used_through = None, 0
+        self._next_sequence, self._used_through, self._untold_gap = None, 0, None
         if not self._keeps_name:
             self._left_name, self.name = self.name, _random_name()
 
     def _finish(self, submission: Submission, deadline: float) -> Ending:
         if submission.ending is not None:
             return submission.ending
+        if submission.is_set_aside:
+            submission.is_set_aside = False
+            self._put_off.append(submission)
         while submission in self._put_off:
             self._open = first = self._open or self._put_off[0]
             if first in self._put_off:
                 self._put_off.remove(first)
             earlier = None if first is submission else self._finish(first, deadline)
-            if isinstance(earlier, InDoubt):
+            if isinstance(earlier, InDoubt) and not first.is_set_aside:
                 return self._in_doubt(submission, earlier.cause)
         if submission is not self._open:
             return InDoubt(errors.InvalidError("only the process that sent it can settle it"))
         try:
-            ending = self._courier.deliver(submission, deadline)
+            # Under a name that is kept, the caller may want the lost numbers for its replays.
+            ending = self._courier.deliver(submission, deadline, may_fill_gap=not self._keeps_name)
         except errors.TallyfoldError as error:
-            if not isinstance(error, GapError) or self._keeps_name:
-                return self._in_doubt(submission, error)
-            # Nobody will fill a gap in a name that was left, so its attempts can never run.
-            ending = DidNotRun(error)
+            if isinstance(error, EarlyError):
+                submission.is_set_aside, self._open = True, None
+            return self._in_doubt(submission, error)
         self._number_after(submission, ending)
         submission.ending, self._open = ending, None
         return ending
@@ -287,6 +295,9 @@ class Submitter:
         last = submission.request.transactions[-1].sequence
         if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
             self._number_afresh()
+        elif submission.gap is not None:
+            # It ran once the gap was filled, so the next call must tell of going back.
+            self._untold_gap = submission.gap
         elif isinstance(ending, Ran) and None not in ending.receipts:
             self._used_through = max(self._used_through, last)
             # The caller's numbers may be old ones.
