@@ -12,6 +12,10 @@ voids an earlier backup. `verify` compares version 0 too.
 **Test.** `BackupHistory.AnotherOpeningStateIsRefusedAcrossAGap` and
 `test_a_history_that_was_given_up_is_not_joined_across_a_gap`.
 
-**Cost.** One more round of status calls at a gap. Nodes keep only their latest fence, and no pruned
-header, so a history that was given up before a later round of permits is not recognised. Nor is a
-rehearsal with the very same genesis.
+**A later round of permits** hid the going back again, since nodes keep only their latest fence. Even a fence at the backup's own
+version proves nothing: it may stand for another version of that number. So across a gap the last backup's certificate must now be of the
+source's era. `test_a_history_that_was_given_up_is_not_joined_after_further_permits` and
+`test_a_fence_at_a_backups_version_does_not_show_that_it_was_kept` show it. The first test above used to expect a join on such a fence.
+
+**Cost.** One more round of status calls at a gap. A gap that spans any permits needs a new directory, even if nothing was given up. A
+rehearsal with the very same genesis is not recognised.

@@ -19,6 +19,7 @@
 #include "cli/program.h"
 #include "replica/certificate.h"
 #include "replica/earlier_versions.h"
+#include "replica/era.h"
 #include "replica/fence.h"
 #include "replica/restored_node.h"
 #include "replica/resync_request.h"
@@ -153,6 +154,10 @@ class BackupCommand {
     context_.gave_up = [this](const Committed& later, const Committed& earlier) {
       if (!fence_) fence_ = FenceOfSource();
       return fence_->Voids(earlier) && !fence_->Voids(later);
+    };
+    // Every going back, and every round of permits, begins an era (A10).
+    context_.went_straight_on = [](const Committed& later, const Committed& earlier) {
+      return EraOf(TermOf(later)) == EraOf(TermOf(earlier));
     };
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from harness import MISMATCH, UNAVAILABLE, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from test_sync import wipe
 
 CORRUPT = 10
@@ -71,10 +70,10 @@ def test_a_history_that_was_given_up_is_not_joined_across_a_gap(gone_back):
     data = cluster.directory / "v0/data"
     tallyfold("backup", "create", "--data", data, "--to", backups, code=MISMATCH)
 
-    # What was kept is the same history, with a gap.
+    # Nothing shows that the version which was kept is this backup's, and not another of its number.
     shutil.rmtree(max(backups.glob("backup-*")))
-    created = tallyfold("backup", "create", "--data", data, "--to", backups, code=None)
-    assert "are not backed up" in created.stderr
+    created = tallyfold("backup", "create", "--data", data, "--to", backups, code=MISMATCH)
+    assert "may hold a history that was given up" in created.stderr
 
 
 def test_a_damaged_proof_of_version_0_is_found_and_fetched_again(make_cluster):
@@ -97,16 +96,39 @@ def test_a_damaged_proof_of_version_0_is_found_and_fetched_again(make_cluster):
     tallyfold("verify", "--data", data)
 
 
-@known_issue("A backup across a gap can join a history that was given up")
 def test_a_history_that_was_given_up_is_not_joined_after_further_permits(gone_back, tmp_path):
     cluster, backups, given_up = gone_back
     prune_past(cluster, given_up + 1, "v0")
     newest = commit(cluster)
     cluster.run("backup", "create", "--to", tmp_path / "new")
     go_back(cluster, tmp_path / "new", newest)
-    created = cluster.run("backup", "create", "--to", backups, code=None)
-    with promised():
-        assert created.returncode == MISMATCH
+    cluster.run("backup", "create", "--to", backups, code=MISMATCH)
+
+
+def test_a_fence_at_a_backups_version_does_not_show_that_it_was_kept(make_cluster, tmp_path):
+    cluster, backups = make_cluster("--retain", 4, validators=1), tmp_path / "backups"
+    kept = commit(cluster)
+    cluster.run("backup", "create", "--to", tmp_path / "early")
+    for _ in range(3):
+        given_up = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    go_back(cluster, tmp_path / "early", kept)
+    cluster.run("backup", "create", "--to", tmp_path / "new")
+    go_back(cluster, tmp_path / "new", given_up)
+    prune_past(cluster, given_up + 1, "v0")
+    cluster.run("backup", "create", "--to", backups, code=MISMATCH)
+
+
+def test_a_gap_since_the_last_permits_is_joined(make_cluster, tmp_path):
+    cluster, backups = make_cluster("--retain", 4, validators=1), tmp_path / "backups"
+    kept = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    go_back(cluster, backups, kept)
+    cluster.run("backup", "create", "--to", backups)
+    prune_past(cluster, commit(cluster), "v0")
+    cluster.down()
+    create = ("backup", "create", "--data", cluster.directory / "v0/data", "--to", backups)
+    assert "are not backed up" in tallyfold(*create, code=None).stderr
 
 
 def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster, tmp_path):

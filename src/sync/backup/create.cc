@@ -394,13 +394,36 @@ class Writer {
   }
 
   // No header links the plan to the backups before it.
-  Status CheckAcrossGap(const Manifest& plan) const {
+  Status CheckAcrossGap(const Manifest& plan) {
+    const Folder* last = nullptr;
     for (const Folder& folder : folders_) {
       if (!folder.manifest) continue;
       TF_TRY(CheckGenesisOf(context_, *folder.manifest).During(folder.path));
       TF_TRY(CheckMayPrecede(context_, folder, plan, "the source"));
+      last = &folder;
     }
-    return {};
+    return last == nullptr ? Status() : CheckLeadsTo(*last, plan);
+  }
+
+  // The source knows only of its latest going back, so its silence shows nothing. The backups
+  // before this one were compared with it when it was made.
+  Status CheckLeadsTo(const Folder& folder, const Manifest& plan) {
+    const Committed& earlier = folder.manifest->newest;
+    const Version saved = earlier.header.version;
+    if (saved == Version{0} || !context_.went_straight_on ||
+        context_.went_straight_on(plan.newest, earlier)) {
+      return {};
+    }
+    if (saved >= plan.after) return Continues(earlier.header);
+    if (Next(saved) == plan.after) {
+      const bool linked = plan.snapshot->header.parent == HeaderHash(earlier.header);
+      return linked ? Status() : OtherHistory(saved);
+    }
+    return Error(Code::kMismatch,
+                 "nothing was backed up, since {} may hold a history that was given up: the ledger "
+                 "has had permits since, and has pruned the versions that would show it. Use "
+                 "another directory",
+                 folder.path);
   }
 
   Status AddBackup(const std::optional<Base>& base) {
