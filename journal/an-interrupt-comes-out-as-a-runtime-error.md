@@ -5,10 +5,10 @@
 **How it showed.** Ctrl-C in `submit` raised "release unlocked lock", so a handler for `KeyboardInterrupt` did not
 settle.
 
-**Cause.** The interrupt struck inside CPython's `Event.wait`, which `Thread.start` calls.
+**Cause.** The interrupt struck inside CPython's `Event.wait`, which `Thread.start` calls, just after it had released its lock.
 
-**Fix.** None was tried, and it is a known issue.
+**Fix.** Wherever the client starts threads or waits for them, it raises the interrupt that such an error hides.
 
-**Test.** None.
+**Test.** `test_an_interrupt_while_a_thread_starts_is_raised_as_itself`.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ import pickle
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -146,6 +147,26 @@ def test_settle_tells_the_truth_wherever_a_submission_is_interrupted(relay):
     for place, receipts in enumerate(interrupted_everywhere(client, [pay("bob", 1)])):
         paid += len(receipts)
         assert reader.balance("bob").value == paid, place
+
+
+@pytest.mark.parametrize("call", ["submit", "status"])
+def test_an_interrupt_while_a_thread_starts_is_raised_as_itself(relay, call):
+    client, struck = relay.client(), []
+
+    def interrupt(frame, event, _):
+        if event == "c_return" and frame.f_code is threading.Condition._release_save.__code__:
+            struck.append(call)
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        sys.setprofile(interrupt)
+        try:
+            while not struck:  # A thread may start so soon that nothing waits for it.
+                client.submit([Write()]) if call == "submit" else client.status()
+        finally:
+            sys.setprofile(None)
+    client.settle()
+    assert client.submit([pay("bob")])[0].ok
 
 
 def in_doubt(relay, send, payee):

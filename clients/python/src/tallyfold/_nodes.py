@@ -6,6 +6,7 @@ import math
 import os
 import queue
 import random
+import sys
 import threading
 import time
 from collections import Counter
@@ -115,9 +116,23 @@ def _describe(error: errors.TallyfoldError) -> str:
     return f"pruned: {error}" if isinstance(error, errors.PrunedError) else str(error)
 
 
+@contextmanager
+def _keeping_interrupts() -> Iterator[None]:
+    """An interrupt that strikes inside one of `threading`'s waits can leave its lock released.
+    Releasing that again raises RuntimeError, in place of the interrupt."""
+    handled = sys.exception()
+    try:
+        yield
+    except RuntimeError as error:
+        hidden = error.__context__
+        if hidden is None or hidden is handled or isinstance(hidden, Exception):
+            raise
+        raise hidden from None
+
+
 def ask_each(ask: Callable[[Member], T], members: Sequence[Member]) -> list[T]:
     """Asks many at once, so that the silent ones do not add up."""
-    with ThreadPoolExecutor(_MAX_THREADS) as threads:
+    with _keeping_interrupts(), ThreadPoolExecutor(_MAX_THREADS) as threads:
         return list(threads.map(ask, members))
 
 
@@ -273,7 +288,8 @@ class _Attempts(Generic[T]):
 
         self.began[node] = time.monotonic()
         if self._on_threads:
-            threading.Thread(target=run, name="tallyfold", daemon=True).start()
+            with _keeping_interrupts():
+                threading.Thread(target=run, name="tallyfold", daemon=True).start()
         else:
             run()
 
