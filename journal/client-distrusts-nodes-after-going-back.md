@@ -23,5 +23,5 @@ it, as an independent model tester showed.
 
 **Tests.** `tests/e2e/test_python_going_back.py`, and `test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version`.
 
-**Cost.** A replayed old answer makes the client ask every validator before it moves on. A client that has only read, or that may not
+**Cost.** A replayed old answer makes the client ask every validator before it moves on. A client that may not
 read from the validators, gets errors until the first commit after going back. One with `verify=False` that has only read gets them until the ledger passes what it saw.

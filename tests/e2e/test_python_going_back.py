@@ -15,7 +15,6 @@ from tallyfold import (
     InvalidError,
     Ran,
     SequenceError,
-    TallyfoldError,
     Transfer,
     UnsettledError,
 )
@@ -120,19 +119,33 @@ def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, 
     assert not old
 
 
-@known_issue("A Python client is locked out after a second going back")
-def test_a_client_reads_after_a_second_going_back(bank, go_back):
-    go_back()
-    with Client(bank.directory, timeout_seconds=10) as client:
-        bank.submit([[transfer("alice", "bob", 10)]], "--as-blocks")
-        assert client.balance("bob").value == 10
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_reader_follows_an_idle_ledger_back_and_refuses_what_was_given_up(
+    bank, go_back, relay, times
+):
+    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    if times == 2:
         go_back()
-        try:
-            balance = client.balance("bob").value
-        except TallyfoldError:
-            balance = None
-        with promised():
-            assert balance == 0
+    bank.submit([[transfer("alice", "bob", 10)]], "--as-blocks", "--node", "v0")
+    relay.tamper = lambda method, reply: old.append(reply)
+    assert client.balance("bob").value == 10
+    relay.tamper = honest
+    go_back()
+    assert client.balance("bob").value == 0
+    relay.tamper = lambda method, reply: old and reply.CopyFrom(old.pop())
+    assert client.balance("bob").value == 0
+    assert not old
+
+
+def test_a_payer_goes_on_after_a_second_going_back(bank, go_back):
+    go_back()
+    with Client(bank.directory, name="payroll", timeout_seconds=PATIENCE_SECONDS) as client:
+        assert client.transfer("alice", "bob", 10).ok
+        go_back()
+        with pytest.raises(SequenceError):
+            client.transfer("alice", "carol", 1)
+        assert client.transfer("alice", "carol", 2).ok
+        assert (client.balance("bob").value, client.balance("carol").value) == (0, 2)
 
 
 def in_doubt_after_a_gap(client, relay, go_back):

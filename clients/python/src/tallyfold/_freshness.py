@@ -7,10 +7,13 @@ That knowledge is out of date once the ledger has gone back, which no single nod
   earlier era counts: it may be of a history that was given up.
 - Until there is such a certificate, an answer from before the client's own submission counts only
   if a quorum of the validators, each known by its TLS certificate, says that it is the newest.
+- A quorum that is in a later era, and agrees on the newest header, stands for a certificate of that
+  era. The old certificate of that one header then counts, since an idle ledger has no other.
 """
 
 import enum
 import threading
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing, suppress
 
@@ -25,6 +28,9 @@ from tallyfold.errors import (
     UnavailableError,
     VerificationError,
 )
+from tallyfold.ledger import Header
+from tallyfold.v1 import ledger_pb2 as pb
+from tallyfold.v1 import status_pb2
 
 _ERA_SHIFT = 24
 
@@ -41,12 +47,15 @@ class Mark(enum.Enum):
 class Freshness:
     """Any thread may call it."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, attempt_seconds: float, *, verify: bool) -> None:
         self._network = network
+        self._attempt_seconds = attempt_seconds
+        self._verify = verify
         self.verifier = Verifier(network.genesis, self._witness)
         # These change under _lock.
         self._newest = dict.fromkeys(Mark, 0)
         self.era = 0
+        self._inherited: Header | None = None  # A quorum in `era` has given it as the newest.
         renew_after_fork(self)
 
     def _start_afresh(self) -> None:
@@ -66,6 +75,9 @@ class Freshness:
         acknowledged = known[Mark.ACKNOWLEDGED]
 
         def check(version: int) -> None:
+            # Unless its reads are verified, the client does not know which era they were of.
+            if self._verify and mark is Mark.READ and acknowledged <= version < known[mark]:
+                self._learn_era()
             is_stale = version < acknowledged and not self._is_newest_at_a_quorum(version, seconds)
             if any(self._newest[each] < known[each] for each in Mark):
                 raise NotYetCommittedError("the ledger has gone back")
@@ -88,12 +100,43 @@ class Freshness:
 
         return self.verifier.is_quorum(sum(ask_each(agrees, self._network.genesis.validators)))
 
-    def _witness(self, certified: int, term: int) -> None:
+    def _learn_era(self) -> None:
+        def ask(validator: Validator) -> tuple[int, Header] | None:
+            node, seconds = Node(validator.endpoint, self._network.identity), self._attempt_seconds
+            with closing(node), suppress(TallyfoldError):
+                # The term comes first, so that the header is of no earlier era.
+                status = node.call(
+                    "GetStatus", pb.GetStatusRequest(), status_pb2.NodeStatus, seconds
+                )
+                return status.term >> _ERA_SHIFT, Reads(None).header(node, seconds, None)
+            return None
+
+        eras: dict[Header, list[int]] = defaultdict(list)
+        for era, header in filter(None, ask_each(ask, self._network.genesis.validators)):
+            eras[header].append(era)
+        for header, each in eras.items():
+            reached = [era for era in each if self.verifier.is_quorum(sum(e >= era for e in each))]
+            with self._lock:
+                if reached and max(reached) >= self.era:
+                    self._enter(max(reached), header.version)
+                    self._inherited = header
+
+    def _enter(self, era: int, version: int) -> None:
+        """The ledger was at `version` in `era`. The caller holds _lock."""
+        if era > self.era:
+            self._newest = {mark: min(each, version) for mark, each in self._newest.items()}
+            self.era, self._inherited = era, None
+
+    def _witness(self, certified: Header, term: int) -> None:
         era = term >> _ERA_SHIFT
-        with self._lock:
-            if era > self.era:
-                self._newest = {mark: min(each, certified) for mark, each in self._newest.items()}
-                self.era = era
-            elif era < self.era:
+
+        def counts() -> bool:
+            with self._lock:
+                self._enter(era, certified.version)
+                return era == self.era or certified == self._inherited
+
+        if not counts():
+            self._learn_era()
+            if not counts():
                 # That node may only be behind, so this is no lie.
                 raise UnavailableError("it answers from before the ledger's present era")

@@ -35,8 +35,8 @@ def tree_of(header: Header) -> TreeHead:
 class Verifier:
     """Any thread may call it."""
 
-    def __init__(self, genesis: Genesis, witness: Callable[[int, int], None]) -> None:
-        """`witness` gets the version and term of each sound certificate, and may refuse it."""
+    def __init__(self, genesis: Genesis, witness: Callable[[Header, int], None]) -> None:
+        """`witness` gets the header and term of each sound certificate, and may refuse it."""
         self._witness = witness
         keys = [validator.public_key for validator in genesis.validators]
         self._genesis = genesis
@@ -62,7 +62,7 @@ class Verifier:
         if header != certified:
             leaf = header_leaf(header)
             verify_inclusion(tree_of(certified), header.accumulator_size, leaf, confirmation.path)
-        self._witness(certified.version, confirmation.certificate.term)
+        self._witness(certified, confirmation.certificate.term)
         return header
 
     def check_transaction(self, reply: pb.GetTransactionReply, version: int, index: int) -> None:

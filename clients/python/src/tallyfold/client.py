@@ -67,7 +67,9 @@ class Client:
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
         self._attempt_seconds = attempt_seconds
-        self._freshness = Freshness(network)
+        self._freshness = Freshness(
+            network, min(attempt_seconds, timeout_seconds / 3), verify=verify
+        )
         self._reads = Reads(self._freshness.verifier if verify else None)
         nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
