@@ -7,9 +7,10 @@ and the folder could not be removed while it was mounted.
 
 **Cause.** The rule that keeps an archive that is away cannot tell an empty volume from a missing one.
 
-**Fix.** None was tried, and it is a known issue. The rule stays, since without it the only copy of old versions was
-lost.
+**Fix.** An empty mount point no longer stops the commands. A sandbox can make one of a folder whose volume is away, so every version
+below the floor is at stake: a peer must hold them, or the operator gives `--last-copy`. If the old files do come back, they are
+[kept](an-unattached-archive-was-the-only-copy.md).
 
-**Test.** `test_a_new_volume_on_the_archive_allows_a_resync`, which is expected to fail.
+**Test.** `test_a_new_volume_on_the_archive_allows_a_resync`.
 
 **Cost.** None.

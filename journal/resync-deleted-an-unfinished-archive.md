@@ -12,4 +12,4 @@ fetched, and a plain `resync` deleted it.
 **Test.** `test_an_unfinished_archive_is_at_stake`.
 
 **Cost.** What is at stake is one range, so a peer or a backup must also hold the versions between that archive and the
-floor. A full disk still deletes an unfinished archive (H4).
+floor.

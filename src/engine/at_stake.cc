@@ -14,6 +14,11 @@ std::optional<OverallMarker> MarkerOf(Disk& disk, const std::string& directory) 
   return files.ok() ? files->found() : std::nullopt;
 }
 
+bool IsMounted(Disk& disk, const std::string& directory) {
+  const Result<PathFacts> facts = disk.Stat(directory);
+  return facts.ok() && facts->is_mount_point;
+}
+
 }  // namespace
 
 OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
@@ -27,13 +32,14 @@ OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
     level = ArchiveOptions(level);
     marker = MarkerOf(disk, level.directory);
     if (!marker) {
-      if (attached && ArchiveMayBeAway(level, disk)) {
+      const bool away = attached && ArchiveMayBeAway(level, disk);
+      if (away && !IsMounted(disk, level.directory)) {
         older.present = Error(Code::kNotFound,
                               "the archive in {} would be cut off, and is away: mount its volume, "
                               "or remove that folder if it is lost",
                               level.directory);
       }
-      if (!older.present.ok() || ArchiveHoldsData(level, disk)) older.floor_at_stake = Version{0};
+      if (away || ArchiveHoldsData(level, disk)) older.floor_at_stake = Version{0};
       break;
     }
     // The genesis gives version 0 again, and a discard spares another ledger's archive.

@@ -17,8 +17,16 @@ struct OlderHistory {
   // its source may be gone, and one that cannot be read or is away may hold any version.
   CommitPoint floor_at_stake;
   // kNotFound if an attached archive is away. Nothing may be discarded then, whatever the operator
-  // agrees to: its files would come back with their volume, and hide the next archive.
+  // agrees to: its files would come back with their volume, and hide the next archive. An
+  // empty volume that is mounted in its place is no obstacle, though every version is at stake.
   Status present;
+
+  // Whether any version is at stake that the directory does not serve.
+  bool HasUnattached() const { return floor_at_stake < floor; }
+  // Whether a member with these versions has all of those.
+  bool IsWithin(Version first, Version last) const {
+    return first <= floor_at_stake && last >= floor;
+  }
 };
 
 // It writes nothing, and takes no lock.

@@ -175,16 +175,34 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
 }
 
 // An archive that ends above the floor can never be attached. It is left from before a discard, and
-// makes way once a source offers all that it holds.
-Status ClearStaleArchive(SyncSession& session, Disk& disk, const EngineOptions& archive_options,
+// makes way once the engine has its last version, and a source offers its first.
+Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
+                         const EngineOptions& archive_options, const Header& last,
                          const Offered& offered) {
-  if (FindOlderHistory(disk, archive_options.directory).floor_at_stake >= *offered.floors.begin()) {
+  const Result<Header> own = engine.HeaderAt(last.version);
+  const bool has_last = own.ok() && *own == last;
+  if (has_last &&
+      FindOlderHistory(disk, archive_options.directory).floor_at_stake >= *offered.floors.begin()) {
     return DiscardDirectory(archive_options, disk, session.runtime());
   }
   return Error(Code::kUnavailable,
-               "{} is left from before a restore or a resync, and no member holds its oldest "
+               "{} is left from before a restore or a resync, and may be the only copy of its {} "
                "versions. Move its files away to make room for a new one",
-               archive_options.directory);
+               archive_options.directory, has_last ? "oldest" : "newest");
+}
+
+// Rule H1. It asks afresh, since the source may have gone while the archive was being built.
+bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options) {
+  const OlderHistory older = FindOlderHistory(disk, options.directory);
+  if (!older.HasUnattached()) return false;
+  const auto any_holds = [&](const std::vector<Offer>& offers) {
+    return std::ranges::any_of(offers, [&](const Offer& offer) {
+      return older.IsWithin(offer.floor, offer.newest.header.version);
+    });
+  };
+  session.pool().Reconsider();
+  return !any_holds(
+      session.pool().AskForOffers([](const Offer&) { return Status(); }, any_holds).offers);
 }
 
 Status Attach(SyncSession& session, Engine& engine) {
@@ -217,18 +235,23 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   archive_options.draft_format = lowest->second.draft_format;
   // An archive that an earlier attempt finished needs no source, and may be the only copy by now.
   const Result<MarkerFiles> begun = MarkerFiles::Read(disk, archive_options.directory);
+  const bool finished = begun.ok() && begun->found() && begun->found()->commit_point() == floor;
   Offered offered;
-  if (!begun.ok() || !begun->found() || begun->found()->commit_point() != floor) {
+  if (!finished) {
     TF_ASSIGN(offered, LowerFloors(session, *floor));
     if (offered.floors.empty()) return {};
   }
   if (begun.ok() && begun->found() && begun->found()->commit_point() > floor &&
       begun->found()->identity.ledger == options.ledger) {
-    TF_TRY(ClearStaleArchive(session, disk, archive_options, offered));
+    TF_TRY(ClearStaleArchive(session, engine, disk, archive_options,
+                             begun->found()->committed.header, offered));
   }
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
-  TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(options.directory));
+  // The archive may have a volume of its own, or share one with some of the stores.
+  const std::string& volume = disk.List(archive_options.directory).ok() ? archive_options.directory
+                                                                        : lowest->first.directory;
+  TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(volume));
   TF_ASSIGN(const std::uint64_t fetched_bytes, BytesIn(disk, archive_options.directory));
   room_bytes += fetched_bytes;
   const std::uint64_t margin_bytes = MarginBytes(engine, room_bytes);
@@ -240,8 +263,8 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
     return LacksRoom(needed_after(*outgrown_bytes));
   }
   const auto check_room = [&]() -> Status {
-    TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(options.directory));
-    if (free_bytes >= margin_bytes) return {};
+    TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(volume));
+    if (finished || free_bytes >= margin_bytes) return {};
     return LacksRoom(margin_bytes);
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
@@ -249,12 +272,17 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   const Status built = BuildAndVerify(
       session, archive_options, disk, offered,
       {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
+  const bool must_go = built.code() == Code::kDiskFull || built.code() == Code::kCorrupt;
+  if (must_go && MayBeOnlyCopy(session, disk, options)) {
+    return Error(built.code(), "it keeps {}, since no member offers those versions now: {}",
+                 archive_options.directory, built.message());
+  }
   if (built.code() == Code::kDiskFull) {
     TF_ASSIGN(const std::uint64_t deleted_bytes, AbandonBackfill(disk, options));
     if (outgrown_bytes != nullptr) *outgrown_bytes = deleted_bytes;
     return LacksRoom(needed_after(deleted_bytes));
   }
-  // Nothing in an archive that is not attached is worth a repair: the next attempt starts again.
+  // What can be fetched again is not worth a repair: the next attempt starts again.
   if (built.code() == Code::kCorrupt) {
     TF_TRY(DiscardDirectory(archive_options, disk, session.runtime()));
   }

@@ -13,6 +13,8 @@
 // H4  It leaves commits a tenth of the space that the ledger can use, or room for the state to
 //     double if that is more. Where the history does not fit beside that, it deletes what it has
 //     fetched and fails with kDiskFull.
+// H1  What it has fetched may have become the only copy. Neither a full disk nor damage deletes it,
+//     unless a member offers those versions at that time.
 
 #include <cstdint>
 #include <functional>

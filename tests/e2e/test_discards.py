@@ -2,9 +2,9 @@
 
 import contextlib
 import shutil
+import subprocess
 
 from harness import DENIED, NOT_FOUND, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from machine import mount_until
 
 
@@ -50,7 +50,6 @@ def test_nothing_is_discarded_while_the_archive_is_away(make_cluster, tmp_path):
     cluster.run("resync", *agreed)
 
 
-@known_issue("A new, empty volume on `archive` blocks a resync or a restore")
 def test_a_new_volume_on_the_archive_allows_a_resync(make_cluster, tmp_path):
     cluster = with_archive(make_cluster, tmp_path / "backups")
     archive = cluster.directory / "f0/data/archive"
@@ -58,10 +57,36 @@ def test_a_new_volume_on_the_archive_allows_a_resync(make_cluster, tmp_path):
     archive.mkdir()
     with contextlib.ExitStack() as stack:
         mount_until(stack, "-t", "tmpfs", "none", archive)
-        resynced = cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=None)
-    assert resynced.returncode in (0, NOT_FOUND), resynced.stderr
-    with promised():
-        assert resynced.returncode == 0
+        # It may be a sandbox's view of a volume that is away, so its versions are still at stake.
+        cluster.stop("v0")
+        resync = ("resync", "--node", "f0", "--yes")
+        assert "versions 0 to 100" in cluster.run(*resync, code=DENIED).stderr
+        cluster.start("v0")
+        cluster.run(*resync, "--last-copy")
+        stack.callback(cluster.down)
+        cluster.start("f0")
+        wait_for_archives(cluster, 2)
+
+
+def test_an_archive_leaves_room_on_its_own_volume(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "early", 100)
+    archive = cluster.directory / "f0/data/archive"
+    archive.mkdir()
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, "-t", "tmpfs", "-o", "size=64m", "none", archive)
+        stack.callback(cluster.down)
+        cluster.run("resync", "--node", "f0", "--yes")
+        wait_for_archives(cluster, 1)
+        # The history would fit again, but leave next to nothing for a store that shares the volume.
+        size = sum(path.stat().st_blocks * 512 for path in archive.glob("*/*")) * 21 // 20
+        (archive / "reserve").unlink(missing_ok=True)
+        subprocess.run(["mount", "-o", f"remount,size={size}", archive], check=True)
+        cluster.run("resync", "--node", "f0", "--yes")
+        ends = ("space that commits need", "history now reaches back")
+        wait_for(lambda: sum(map(cluster.log("f0").count, ends)) > 1, "the backfill to end")
+        assert ends[0] in cluster.log("f0")
+        assert "disk_full" not in cluster.log("f0")
 
 
 def test_an_archive_from_before_a_restore_makes_way(make_cluster, tmp_path):

@@ -201,23 +201,85 @@ TEST(Backfill, CancellingEndsTheFinalCheckAndKeepsTheArchive) {
   });
 }
 
+// As if it had been killed just before the marker's write.
+void FinishWithoutAttaching(TestNode& node, ServingLedger& ledger, Version floor) {
+  ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, floor));
+  ASSERT_OK(FillIn(node, ledger.Peers(1)));
+  MarkerFiles files = *MarkerFiles::Read(node.disk(), node.options().directory);
+  OverallMarker marker = *files.found();
+  marker.archive = ArchiveState::kNone;
+  ASSERT_OK(files.Write(marker));
+  ASSERT_OK(node.PowerCycle());
+  ASSERT_EQ(node.engine().floor(), floor);
+}
+
+CommitPoint ArchivedUpTo(TestNode& node) {
+  const auto files = MarkerFiles::Read(node.disk(), ArchiveOptions(node.options()).directory);
+  return files.ok() && files->found() ? files->found()->commit_point() : std::nullopt;
+}
+
 TEST(Backfill, AttachesAFinishedArchiveThatNoPeerHoldsAnyMore) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
     TestNode node(runtime, 1);
-    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{8}));
-    ASSERT_OK(FillIn(node, ledger.Peers(1)));
-    // As if it had been killed just before the marker's write.
-    MarkerFiles files = *MarkerFiles::Read(node.disk(), node.options().directory);
-    OverallMarker marker = *files.found();
-    marker.archive = ArchiveState::kNone;
-    ASSERT_OK(files.Write(marker));
-    ASSERT_OK(node.PowerCycle());
-    ASSERT_EQ(node.engine().floor(), Version{8});
-
+    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(node, ledger, Version{8}));
     ASSERT_OK(FillIn(node, {}));
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
+}
+
+TEST(Backfill, DamageDeletesNoArchiveThatIsTheOnlyCopy) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(node, ledger, Version{8}));
+    const std::string events = JoinPath(ArchiveOptions(node.options()).directory, "events");
+    ASSERT_OK(RemoveAll(node.disk(), events));
+    EXPECT_TRUE(HasCode(FillIn(node, {}), Code::kCorrupt));
+    EXPECT_EQ(ArchivedUpTo(node), Version{8});
+
+    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1)), Code::kCorrupt));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Backfill, ALackOfRoomDeletesNoArchiveThatIsTheOnlyCopy) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 60};
+    ServingLedger keeper(runtime, shape);
+    const auto pruned = Pruned(runtime, shape, 10);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, keeper.model().tip()));
+    EXPECT_FALSE(FillIn(node, keeper.Peers(1, StallsAt(Version{16}))).ok());
+    const CommitPoint fetched = ArchivedUpTo(node);
+    ASSERT_GT(fetched, Version{0});
+    ASSERT_OK(node.disk().SetQuota({.bytes = node.disk().Usage()->bytes}));
+    EXPECT_TRUE(HasCode(FillIn(node, pruned->Peers(2)), Code::kDiskFull));
+    EXPECT_EQ(ArchivedUpTo(node), fetched);
+
+    EXPECT_TRUE(HasCode(FillIn(node, keeper.Peers(1)), Code::kDiskFull));
+    EXPECT_EQ(ArchivedUpTo(node), std::nullopt);
+  });
+}
+
+TEST(Backfill, AnArchiveFromBeforeARestoreKeepsVersionsThatTheLedgerLacks) {
+  // The ledger is shorter than the archive, or has other versions of the same numbers.
+  for (const LedgerShape& shape : {LedgerShape{.accounts = 20, .versions = 5},
+                                   LedgerShape{.seed = 7, .accounts = 20, .versions = 12}}) {
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger before(runtime, {.accounts = 20, .versions = 10});
+      ServingLedger after(runtime, shape);
+      TestNode old(runtime, 1);
+      ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(old, before, Version{8}));
+      TestNode node(runtime, 2);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, after, Version{3}));
+      const std::string archive = ArchiveOptions(node.options()).directory;
+      ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
+      EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kUnavailable));
+      EXPECT_EQ(ArchivedUpTo(node), Version{8});
+    });
+  }
 }
 
 TEST(Backfill, AnArchiveHasTheFormatOfItsDirectory) {
