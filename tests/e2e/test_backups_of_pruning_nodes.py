@@ -147,3 +147,24 @@ def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster,
     (tmp_path / "away").rename(data / "archive")
     tallyfold(*create, "--since", 2)
     tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", 50)
+
+
+@pytest.mark.parametrize("versions_since", [0, 10])
+def test_an_interrupted_backup_does_not_block_a_revived_ledgers(
+    make_cluster, tmp_path, versions_since
+):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    kept = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    cluster.submit([[open_account(next(NAMES), 1)] for _ in range(8)], "--as-blocks")
+    cluster.run("backup", "create", "--to", backups)
+    # As a kill before its last step leaves it.
+    lost = max(backups.glob("backup-*"))
+    (lost / "manifest").rename(lost / "plan")
+    go_back(cluster, backups, kept)
+    for _ in range(versions_since):
+        commit(cluster)
+
+    assert "was moved to" in cluster.run("backup", "create", "--to", backups).stderr
+    assert list((backups / f"given-up-{lost.name}").glob("history-*"))
+    tallyfold("backup", "verify", backups)

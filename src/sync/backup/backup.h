@@ -42,7 +42,7 @@ struct BackupContext {
   // If set, this is what a new backup ends with. A source that offers a later version may have been
   // left with a history that was given up.
   std::optional<Committed> current;
-  // If set, whether the ledger cannot have gone back on anything between these two.
+  // Set if that is. Whether the ledger cannot have gone back on anything between these two.
   std::function<bool(const Committed& later, const Committed& earlier)> went_straight_on;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;

@@ -106,6 +106,8 @@ class Writer {
       if (!folder.manifest) continue;
       TF_TRY(CheckSameLedger(folder.manifest->newest.header, newest_.header, folder.path));
     }
+    TF_TRY(SetAsideIfGivenUp());
+    if (folders_.empty()) return {};
     const Folder& last = folders_.back();
     if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
     if (last.version > version()) {
@@ -124,6 +126,26 @@ class Writer {
     if (!last.manifest) return GiveUpLast(resumed);
     resumed = AsTheRestSeeIt(resumed);
     return IsWorthAnotherPlan(resumed) ? GiveUpLast(resumed) : resumed;
+  }
+
+  // A restore passes over an unfinished backup, so a ledger that was revived has another history.
+  // That backup can never be finished, and its blocks may be the only trace of the lost payments.
+  Status SetAsideIfGivenUp() {
+    const Folder& last = folders_.back();
+    if (last.finished || !last.manifest || !context_.gave_up) return {};
+    const Committed& planned = last.manifest->newest;
+    if (context_.went_straight_on(newest_, planned)) return {};
+    const bool given_up =
+        context_.gave_up(newest_, planned) ||
+        (last.version <= version() && Continues(planned.header).code() == Code::kMismatch);
+    if (!given_up) return {};
+    TF_ASSIGN(const std::string path, SetAside(disk_, last));
+    context_.runtime->Log(Severity::kWarning,
+                          fmt::format("backup: an unfinished one has a history that the ledger "
+                                      "gave up, and was moved to {}",
+                                      path));
+    folders_.pop_back();
+    return {};
   }
 
   // A source that fails may hold what the rest have pruned. It has been waited for, and what they

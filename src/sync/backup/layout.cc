@@ -262,6 +262,20 @@ Status RemoveFolder(Disk& disk, const Folder& folder) {
   return RemoveIfEmpty(disk, folder.path);
 }
 
+Result<std::string> SetAside(Disk& disk, const Folder& folder) {
+  TF_CHECK(!folder.finished);
+  const std::string directory = ParentOf(folder.path);
+  for (std::uint64_t number = 1;; ++number) {
+    const std::string path = JoinPath(directory, "given-up-" + FolderName(folder.version, number));
+    const Status taken = disk.Stat(path).status();
+    if (taken.ok()) continue;
+    if (taken.code() != Code::kNotFound) return taken;
+    TF_TRY(disk.Rename(folder.path, path));
+    TF_TRY(disk.SyncDirectory(directory));
+    return path;
+  }
+}
+
 // The manifest takes effect in one step. What a crash leaves beside it is ignored.
 Status CutShort(Disk& disk, Folder& folder) {
   Manifest manifest = *folder.manifest;

@@ -99,6 +99,8 @@ std::uint64_t BytesOf(Disk& disk, const Folder& folder);
 
 // Removes an unfinished backup, in an order that leaves it recognisable after a crash.
 Status RemoveFolder(Disk& disk, const Folder& folder);
+// Gives an unfinished backup a name that no command reads, and returns its new path.
+Result<std::string> SetAside(Disk& disk, const Folder& folder);
 // Finishes a backup with only what is usable of it, which its source can no longer add to.
 Status CutShort(Disk& disk, Folder& folder);
 // Removes the files that an interrupted run had not yet given their names.
