@@ -112,6 +112,30 @@ def test_an_interrupted_file_is_finished_after_its_first_receipts_are_pruned(mak
     assert "2 transactions had run before" in finished.stderr
 
 
+def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(make_cluster):
+    cluster, other = make_cluster("--retain", 5, validators=1), make_cluster(validators=1)
+    opens = [open_account(f"w{number}", 1) for number in range(4)]
+    opens[1] |= {"client": "teller", "sequence": 1}
+    other.submit([opens])
+    name = json.loads(other.run("transaction", "--json", 1, 0).stdout)["transaction"]["client"]
+    cluster.submit([opens[:2]], "--client", name)
+
+    def is_pruned():
+        cluster.submit([[open_account("x" * 4000, 1)] * 20], "--as-blocks")
+        return cluster.run("receipt", "teller", 1, code=None).returncode == harness.PRUNED
+
+    wait_for(is_pruned, "pruning")
+    finished = submit(cluster, block_lines([opens]), code=harness.PRUNED)
+    lines = [(line["outcome"], line.get("replayed")) for line in json_lines(finished.stdout)]
+    assert lines == [(None, True), (None, None), ("ok", None), ("ok", None)]
+    assert "the file is finished" in finished.stderr
+    # Nothing shows that this other file was ever sent, so its first line may be in conflict.
+    refused = submit(
+        cluster, block_lines([[opens[1], open_account("new", 1)]]), code=harness.PRUNED
+    )
+    assert refused.stdout == "" and not cluster.get("account", "new")["found"]
+
+
 def test_a_pipe_that_does_not_block_is_read_to_its_end(bank):
     reader, writer = os.pipe()
     os.set_blocking(reader, False)

@@ -112,7 +112,15 @@ Status PaymentRun::Recall(std::string_view transaction) {
       conflicting.Add(transaction);
       return SendNumbered(conflicting);
     }
-    if (!is_own || use.status().code() != Code::kPruned) {
+    const bool is_pruned = use.status().code() == Code::kPruned;
+    // An earlier run got about this far. The line cannot run now, and must not hold up the rest.
+    if (is_pruned && !is_own && start_.used > 0 && used() == start_.used) {
+      lines_.append(R"({"version":null,"index":null,"outcome":null})").push_back('\n');
+      ++tally_.printed;
+      ++tally_.unknown;
+      return {};
+    }
+    if (!is_own || !is_pruned) {
       return use.status().During(
           fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
     }

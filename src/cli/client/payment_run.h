@@ -38,7 +38,8 @@ class PaymentRun {
   struct Tally {
     std::uint64_t printed = 0;
     std::uint64_t replayed = 0;
-    std::uint64_t pruned = 0;  // Replayed, with an outcome that no node holds.
+    std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
+    std::uint64_t unknown = 0;  // Their own numbers are used, and no node holds what used them.
   };
   const Tally& tally() const { return tally_; }
   // The last number that is known to be used under the run's own name.

@@ -162,6 +162,18 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
     return {status.code(),
             status.message() + ". The same command finishes the file, and pays nobody twice"};
   }
+  if (status.ok() && tally.unknown > 0) {
+    return Error(
+        Code::kPruned,
+        "the file is finished, but for {} transactions whose own numbers were used so long "
+        "ago that no node can show by what. Their lines say null, and not replayed",
+        tally.unknown);
+  }
+  if (status.code() == Code::kPruned && is_default_name && run.used() > 0) {
+    return Error(Code::kPruned,
+                 "{}. {} have run under the file's name, and would run again if it were edited",
+                 status.message(), run.used());
+  }
   if (status.code() == Code::kMismatch) return WithFreeNumbers(status, run.used(), *count);
   if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
     return status;
