@@ -5,12 +5,22 @@ import shutil
 
 import grpc
 import pytest
-from harness import PATIENCE_SECONDS, block_lines, spawn, tallyfold, transfer, wait_for
+from harness import (
+    MISMATCH,
+    PATIENCE_SECONDS,
+    block_lines,
+    json_lines,
+    spawn,
+    tallyfold,
+    transfer,
+    wait_for,
+)
 from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import (
     Client,
     DidNotRun,
+    DivergedError,
     InDoubt,
     InvalidError,
     Ran,
@@ -146,6 +156,50 @@ def test_a_payer_goes_on_after_a_second_going_back(bank, go_back):
             client.transfer("alice", "carol", 1)
         assert client.transfer("alice", "carol", 2).ok
         assert (client.balance("bob").value, client.balance("carol").value) == (0, 2)
+
+
+def pay_bob_in_each_version(bank, amount):
+    """Ends beyond a page of a statement."""
+    bank.submit([[transfer("alice", "bob", amount)]] * 40, "--as-blocks", "--node", "v0")
+
+
+def test_a_statement_keeps_to_one_history(bank, go_back):
+    pay_bob_in_each_version(bank, 1)
+    with Client(bank.directory, timeout_seconds=PATIENCE_SECONDS) as client:
+        statement = client.statement("bob")
+        assert next(statement).value == 40
+        go_back()
+        bank.submit([[]] * 20, "--as-blocks", "--node", "v0")
+        pay_bob_in_each_version(bank, 2)
+        with pytest.raises(DivergedError):
+            list(statement)
+
+
+def test_the_statement_command_keeps_to_one_history(bank, go_back):
+    pay_bob_in_each_version(bank, 1)
+    top, old = bank.get("account", "bob")["version"], {}
+
+    def statement(code):
+        options = ("--node", "f0", "--json", "--version", top, "--timeout", f"{PATIENCE_SECONDS}s")
+        return json_lines(bank.run("statement", *options, "account", "bob", code=code).stdout)
+
+    with in_place_of_follower(bank) as follower:
+        follower.tamper = lambda method, reply: old.setdefault((method, reply.version), reply)
+        whole = statement(0)
+    go_back()
+    bank.submit([[]] * 20, "--as-blocks", "--node", "v0")
+    pay_bob_in_each_version(bank, 2)
+    pages = []
+
+    def answer_the_first_page_as_before(method, reply):
+        if method == "GetStatement":
+            pages.append(reply.version)
+        if pages[-1] == top:
+            reply.CopyFrom(old[method, reply.version])
+
+    with in_place_of_follower(bank) as follower:
+        follower.tamper = answer_the_first_page_as_before
+        assert statement(MISMATCH) == whole[:16]
 
 
 def in_doubt_after_a_gap(client, relay, go_back):

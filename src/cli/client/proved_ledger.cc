@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 #include "rpc/messages.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
@@ -80,6 +81,11 @@ Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients,
   Client& nodes = denied_by_trusted_ ? entries_ : sequences_;
   TF_ASSIGN(const v1::GetBatchReply reply, nodes.Call(&Ledger::GetBatch, request, check));
   sequences.version = Version{reply.version()};
+  sequences.header_hash.reset();
+  if (reply.version() > 0) {
+    TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
+    sequences.header_hash = HeaderHash(header);
+  }
   for (int index = 0; index < request.keys_size(); ++index) {
     sequences.last.push_back(reply.version() == 0 ? 0 : reply.entries(index).sequence());
   }
@@ -123,7 +129,7 @@ Result<std::uint64_t> ProvedLedger::FirstHeld(const Sender& pruned, std::uint64_
   return held;
 }
 
-Result<v1::Entry> ProvedLedger::EntryAt(Version version, const v1::Key& key) {
+Result<ProvedLedger::ProvedEntry> ProvedLedger::EntryAt(Version version, const v1::Key& key) {
   v1::GetBatchRequest request;
   request.set_prove(true);
   request.set_version(Number(version));
@@ -132,7 +138,8 @@ Result<v1::Entry> ProvedLedger::EntryAt(Version version, const v1::Key& key) {
     return verifier_.Check(request, reply);
   };
   TF_ASSIGN(const v1::GetBatchReply reply, entries_.Call(&Ledger::GetBatch, request, check));
-  return reply.entries(0);
+  TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
+  return ProvedEntry{header, reply.entries(0)};
 }
 
 Result<bool> ProvedLedger::Writes(Version version, const v1::Key& key) {

@@ -26,6 +26,7 @@ class ProvedLedger {
 
   struct Sequences {
     Version version{};
+    std::optional<Hash> header_hash;  // Of that version. Version 0's is not proved.
     std::vector<std::uint64_t> last;  // For each client. Zero if it has used none.
   };
   // A fresh read.
@@ -40,8 +41,12 @@ class ProvedLedger {
   // The lowest of a client's used numbers up to `last` that some node holds, or else one more.
   Result<std::uint64_t> FirstHeld(const Sender& pruned, std::uint64_t last);
 
+  struct ProvedEntry {
+    Header header;
+    v1::Entry entry;
+  };
   // These two ask only about versions that are known to be committed.
-  Result<v1::Entry> EntryAt(Version version, const v1::Key& key);
+  Result<ProvedEntry> EntryAt(Version version, const v1::Key& key);
   // Whether any of the version's transactions writes or deletes the key.
   Result<bool> Writes(Version version, const v1::Key& key);
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 #include "rpc/messages.h"
 
 namespace tallyfold {
@@ -45,13 +46,22 @@ class Audit {
     return Require(changed == false, first);
   }
 
+  Result<Header> HeaderAt(Version version) {
+    TF_TRY(Fetch(version));
+    return entries_[version].header;
+  }
+
  private:
+  Status Fetch(Version version) {
+    if (entries_.contains(version)) return {};
+    TF_ASSIGN(ProvedLedger::ProvedEntry proved, ledger_.EntryAt(version, key_));
+    entries_[version] = std::move(proved);
+    return {};
+  }
+
   Result<v1::Entry> At(Version version) {
-    if (!entries_.contains(version)) {
-      TF_ASSIGN(v1::Entry entry, ledger_.EntryAt(version, key_));
-      entries_[version] = std::move(entry);
-    }
-    return entries_[version];
+    TF_TRY(Fetch(version));
+    return entries_[version].entry;
   }
 
   Status CheckHolds(Version version, const v1::Entry& entry) {
@@ -71,21 +81,32 @@ class Audit {
 
   ProvedLedger& ledger_;
   const v1::Key& key_;
-  std::map<Version, v1::Entry> entries_;
+  std::map<Version, ProvedLedger::ProvedEntry> entries_;
 };
 
 }  // namespace
 
-Result<Version> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                                   const v1::GetStatementReply& page, Version since) {
+Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
+                                      const v1::GetStatementReply& page, Version since,
+                                      const std::optional<Hash>& newest_hash) {
   const Version newest{request.version()};
   TF_TRY(Require(page.version() == request.version() && page.first_version() <= page.version() &&
                      std::cmp_less_equal(page.changes_size(), request.limit()),
                  newest));
   const Version first = std::max(Version{page.first_version()}, since);
   Audit audit(ledger, request.key());
+  TF_ASSIGN(const Header top, audit.HeaderAt(newest));
+  if (newest_hash && HeaderHash(top) != *newest_hash) {
+    return Error(Code::kMismatch, "its version {} is not of the statement's history",
+                 Number(newest));
+  }
+  const auto down_to = [&](Version version) -> Result<ProvedPage> {
+    if (version <= since) return ProvedPage{.first = version};
+    TF_ASSIGN(const Header header, audit.HeaderAt(version));
+    return ProvedPage{version, header.parent};
+  };
   Version checked = Next(newest);  // The page is true from this version up.
-  const auto walk = [&]() -> Status {
+  const auto walk = [&]() -> Result<ProvedPage> {
     for (const v1::GetStatementReply::Change& change : page.changes()) {
       const Version version{change.version()};
       TF_TRY(Require(change.version() >= page.first_version() && version < checked, version));
@@ -93,12 +114,12 @@ Result<Version> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementR
       TF_TRY(audit.CheckChange(version, change.entry(), Previous(checked)));
       checked = version;
     }
-    return first < checked ? audit.CheckUnchanged(first, Previous(checked)) : Status();
+    if (first < checked) TF_TRY(audit.CheckUnchanged(first, Previous(checked)));
+    return down_to(first);
   };
-  const Status status = walk();
-  if (status.code() == Code::kPruned && checked <= newest) return checked;
-  TF_TRY(status);
-  return first;
+  Result<ProvedPage> proved = walk();
+  if (proved.status().code() == Code::kPruned && checked <= newest) return down_to(checked);
+  return proved;
 }
 
 }  // namespace tallyfold

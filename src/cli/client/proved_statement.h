@@ -6,8 +6,12 @@
 // must be the next older change's, which ties the entries together. Where the two values are equal,
 // or V - 1 is pruned, the proof is V's own transactions. So a node can hide only changes that
 // cancel out.
+//
+// After going back, two histories share their version numbers. So each page's newest header must be
+// the parent of the oldest one on the page before.
 
 #include <cstdint>
+#include <optional>
 
 #include "cli/client/proved_ledger.h"
 
@@ -16,9 +20,15 @@ namespace tallyfold {
 // Each change needs proofs of its own, and retention may overtake a page that takes long.
 inline constexpr std::uint32_t kProvedPageChanges = 16;
 
-// The version down to which the page is proved: `since`, or as far as it goes, or less far if
-// retention overtakes it meanwhile. A false one is kCorrupt.
-Result<Version> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                                   const v1::GetStatementReply& page, Version since);
+struct ProvedPage {
+  // `since`, or as far as the page goes, or less far if retention overtakes it meanwhile.
+  Version first{};
+  std::optional<Hash> parent;  // The hash of the header before that, if the statement goes on.
+};
+
+// A false page is kCorrupt. One whose newest header does not have `newest_hash` is kMismatch.
+Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
+                                      const v1::GetStatementReply& page, Version since,
+                                      const std::optional<Hash>& newest_hash);
 
 }  // namespace tallyfold

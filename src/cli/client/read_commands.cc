@@ -73,24 +73,27 @@ Status Statement(const ReadArguments& arguments) {
   TF_ASSIGN(*request.mutable_key(), KeyOf(arguments));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+  std::optional<Hash> newest_hash;  // Of the header at the request's version.
   if (arguments.version) {
     request.set_version(*arguments.version);
   } else {
     TF_ASSIGN(const ProvedLedger::Sequences newest,
               ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
     request.set_version(Number(newest.version));
+    newest_hash = newest.header_hash;
   }
 
   Client client(target.client);
   // Each node is asked for the proofs of its own pages.
   std::map<std::size_t, ProvedLedger> provers;
-  Version proved{};
+  ProvedPage proved;
   const auto check = [&](const v1::GetStatementReply& page) -> Status {
     ClientOptions node = target.client;
     node.nodes = {node.nodes[client.current()]};
     node.patience = Duration::zero();
     ProvedLedger& prover = provers.try_emplace(client.current(), genesis, node, node).first->second;
-    TF_ASSIGN(proved, CheckStatementPage(prover, request, page, Version{arguments.since}));
+    TF_ASSIGN(proved,
+              CheckStatementPage(prover, request, page, Version{arguments.since}, newest_hash));
     return {};
   };
   std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
@@ -104,15 +107,16 @@ Status Statement(const ReadArguments& arguments) {
     }
     TF_TRY(page.status());
     for (const auto& change : page->changes()) {
-      if (Version{change.version()} < proved) break;
+      if (Version{change.version()} < proved.first) break;
       PrintChange(change, {.json = arguments.json});
       --left;
     }
     TF_TRY(CheckOutput());
-    covered = Number(proved);
+    covered = Number(proved.first);
     if (*covered <= arguments.since) break;
     // Where one node's history ends, the client goes on to any that keeps more.
     request.set_version(*covered - 1);
+    newest_hash = proved.parent;
   }
   return {};
 }

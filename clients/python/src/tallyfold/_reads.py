@@ -65,6 +65,13 @@ class Reads:
     def values(
         self, node: Node, seconds: float, keys: Sequence[pb.Key], version: int | None
     ) -> tuple[int, list[bytes | None]]:
+        version, _, values = self.values_with_header(node, seconds, keys, version)
+        return version, values
+
+    def values_with_header(
+        self, node: Node, seconds: float, keys: Sequence[pb.Key], version: int | None
+    ) -> tuple[int, Header | None, list[bytes | None]]:
+        """The header is the one that proves them, if anything does."""
         request = pb.GetBatchRequest(keys=keys, version=version, prove=self.verifier is not None)
         reply = node.call("GetBatch", request, pb.GetBatchReply, seconds)
         if len(reply.entries) != len(keys):
@@ -72,11 +79,11 @@ class Reads:
         version = reply.version if version is None else version
         pairs = zip(keys, reply.entries, strict=True)
         if self.verifier is None:
-            return version, [stored_value(key, entry) for key, entry in pairs]
-        root = self.verifier.confirm(reply.confirmation, version).state_root
-        return version, [
-            verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs
-        ]
+            return version, None, [stored_value(key, entry) for key, entry in pairs]
+        header = self.verifier.confirm(reply.confirmation, version)
+        root = header.state_root
+        values = [verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs]
+        return version, header, values
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""

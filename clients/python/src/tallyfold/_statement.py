@@ -3,6 +3,9 @@
 A change at version V is proved by the key's value at V, and by another value at V - 1. That one
 must be the next older change's, which ties the entries together. Where the two values are equal, or
 V - 1 is pruned, the proof is V's own transactions. So a node can hide only changes that cancel out.
+
+After going back, two histories share their version numbers. So each page's newest header must be
+the parent of the oldest one on the page before.
 """
 
 import functools
@@ -10,12 +13,14 @@ import itertools
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from tallyfold._coding import header_hash
 from tallyfold._nodes import Node, Nodes, SilenceError
 from tallyfold._reads import Reads, state_key, stored_value
 from tallyfold._stream import Stream
-from tallyfold.errors import PrunedError, VerificationError
+from tallyfold.errors import DivergedError, PrunedError, VerificationError
+from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 
 _PAGE_CHANGES = 1000
@@ -30,10 +35,18 @@ class Page:
     first: int
     last: int
     changes: list[tuple[int, bytes | None]]
+    parent: bytes | None = None  # The hash of the header before `first`, if that is proved.
 
 
 def read_page(
-    nodes: Nodes, reads: Reads, key: pb.Key, since: int, last: int, node: Node, seconds: float
+    nodes: Nodes,
+    reads: Reads,
+    key: pb.Key,
+    since: int,
+    last: int,
+    last_hash: bytes | None,
+    node: Node,
+    seconds: float,
 ) -> Page:
     limit = _PAGE_CHANGES if reads.verifier is None else _VERIFIED_PAGE_CHANGES
     request = pb.GetStatementRequest(key=key, version=last, limit=limit)
@@ -44,7 +57,11 @@ def read_page(
     if page.first > last or any(a <= b for a, b in itertools.pairwise(versions)):
         raise VerificationError("a statement is out of order")
     page = Page(max(page.first, since), last, [change for change in changes if change[0] >= since])
-    return page if reads.verifier is None else _Audit(nodes, reads, key, node, seconds).prove(page)
+    if reads.verifier is None:
+        return page
+    return _Audit(nodes, reads, key, node, seconds).prove(
+        page, last_hash, is_last=page.first <= since
+    )
 
 
 def _require(condition: bool, version: int) -> None:
@@ -62,19 +79,24 @@ class _Audit:
         self._node = node
         self._attempt_seconds = seconds
         self._deadline = nodes.new_deadline()
-        self._value_at = functools.cache(self._read_value)
+        self._read_at = functools.cache(self._read)
 
-    def prove(self, page: Page) -> Page:
+    def prove(self, page: Page, last_hash: bytes | None, *, is_last: bool) -> Page:
         """Returns the page, or its newer part if retention or the timeout overtakes the rest."""
+        if last_hash not in (None, header_hash(self._read_at(page.last)[0])):
+            raise DivergedError(f"its version {page.last} is not of the statement's history")
         proved = []
         try:
             for change in self._check(page):
                 proved.append(change)
+            return page if is_last else self._linked(page)
         except (PrunedError, SilenceError):
             if not proved:
                 raise
-            return Page(proved[-1][0], page.last, proved)
-        return page
+            return self._linked(Page(proved[-1][0], page.last, proved))
+
+    def _linked(self, page: Page) -> Page:
+        return replace(page, parent=self._read_at(page.first)[0].parent)
 
     def _check(self, page: Page) -> Iterator[tuple[int, bytes | None]]:
         top = page.last
@@ -102,8 +124,15 @@ class _Audit:
             raise SilenceError("no answer in time")
         return min(self._attempt_seconds, left)
 
-    def _read_value(self, version: int) -> bytes | None:
-        return self._reads.values(self._node, self._seconds, [self._key], version)[1][0]
+    def _read(self, version: int) -> tuple[Header, bytes | None]:
+        _, header, (stored,) = self._reads.values_with_header(
+            self._node, self._seconds, [self._key], version
+        )
+        assert header is not None
+        return header, stored
+
+    def _value_at(self, version: int) -> bytes | None:
+        return self._read_at(version)[1]
 
     def _differs_before(self, version: int) -> bool | None:
         """Whether the key held something else before this version. None if that is pruned."""

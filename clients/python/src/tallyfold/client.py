@@ -5,6 +5,7 @@ from contextlib import closing
 from functools import partial
 from typing import Self, TypeVar
 
+from tallyfold._coding import header_hash
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import check_name, check_unsigned, check_version, from_executed, names_of
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
@@ -288,20 +289,24 @@ class Client:
     ) -> Iterator[tuple[int, bytes | None]]:
         check_version(version)
         check_unsigned(since)
-        last = newest = self.header().version if version is None else version
+        last_hash = None
+        if version is None:
+            fresh = self.header()
+            version, last_hash = fresh.version, header_hash(fresh)
+        last = version
         read = partial(read_page, self._nodes, self._reads, key, since)
         while last >= since:
             # Where one node's history ends, this goes on to any that keeps more.
             try:
-                page = self._ask_at(last, partial(read, last))
+                page = self._ask_at(last, partial(read, last, last_hash))
             except PrunedError as error:
-                if last == newest:
+                if last == version:
                     raise
                 raise PrunedError(
                     f"the statement goes back only to version {last + 1}: {error}"
                 ) from None
             yield from page.changes
-            last = page.first - 1
+            last, last_hash = page.first - 1, page.parent
 
     def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:
         with closing(Stream(self._nodes, self._reads, start, last)) as stream:
