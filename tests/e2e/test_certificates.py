@@ -32,7 +32,8 @@ def reissue(cluster, holder, *, days_left=30, key=None, host="tallyfold", issuer
     )
     directory, text = cluster.directory / holder, certificate.public_bytes(PEM).decode()
     if holder != "client":
-        edit(cluster.directory / "genesis.toml", (directory / "tls.crt").read_text(), text)
+        listing = "followers.toml" if holder.startswith("f") else "genesis.toml"
+        edit(cluster.directory / listing, (directory / "tls.crt").read_text(), text)
     (directory / "tls.crt").write_text(text)
     plain = (serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     (directory / "tls.key").write_bytes(key.private_bytes(PEM, *plain))
@@ -98,3 +99,15 @@ def test_an_expired_member_is_named_at_both_ends(stopped):
     assert "expired at" in stopped.log("stub0") and "expired at" in stopped.log("v0")
     asked = stopped.run("get", "account", "a", "--node", "v0", code=harness.UNAVAILABLE)
     assert "expired at" in asked.stderr
+
+
+def test_a_member_loses_its_links_when_its_certificate_expires(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.down()
+    reissue(cluster, "f0", days_left=30 / 86_400)
+    cluster.up()
+    cluster.submit([[open_account("before", 1)]], "--node", "f0")
+    wait_for(lambda: "expired at" in cluster.log("f0"), "the follower to lose its link")
+    cluster.submit([[open_account("after", 1)]], "--node", "v0")
+    peers = json.loads(cluster.run("status", "--node", "v0", "--json").stdout)["peers"]
+    assert [peer["linked"] for peer in peers if peer["name"] == "f0"] == [False]

@@ -25,6 +25,8 @@ constexpr std::size_t kLeastProgressBytes = 256 << 10;
 // A reply crawls if it would need more than this many further timeouts.
 constexpr std::size_t kMostTimeoutsToGo = 8;
 constexpr int kMostCrawlersGivenUp = 2;
+// The clock may be set meanwhile.
+constexpr auto kLongestBetweenDateChecks = 60s;
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
 
@@ -298,6 +300,19 @@ void Peer::OnOpen(const std::shared_ptr<Link>& link) {
   }
   waiting_bytes_ = 0;
   for (auto& [lane, record] : std::exchange(waiting_, {})) Route(lane, std::move(record));
+  if (!std::exchange(watches_dates_, true)) loop_.Post([this] { WatchDates(); });
+}
+
+// A link ends when the certificate that opened it does.
+void Peer::WatchDates() {
+  const Result<Validity> validity = ValidityOf(endpoint_.certificate);
+  const Status dates = validity.ok() ? validity->Check() : validity.status();
+  while (!dates.ok() && !links_.empty()) links_.back()->Close(dates);
+  watches_dates_ = !links_.empty();
+  if (!watches_dates_) return;
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  loop_.After(std::clamp(validity->until - now, 1s, kLongestBetweenDateChecks),
+              [this] { WatchDates(); });
 }
 
 void Peer::OnClosed(Link& link, const Status& reason) {

@@ -88,6 +88,7 @@ class Peer final : public Link::Peer {
   Status Greet(Strand& strand, const Hello& hello);
   void Route(Lane lane, OutgoingRecord record);
   void Answer(Link& link, const RecordHeader& header, std::string request);
+  void WatchDates();
   void DialSoon();
   void DialNext(const Status& last_failure);
   void GiveUpWaiting(const Status& reason);
@@ -113,6 +114,7 @@ class Peer final : public Link::Peer {
   std::vector<SocketAddress> untried_;
   std::shared_ptr<Link> attempt_;
   bool disconnected_ = false;
+  bool watches_dates_ = false;
 
   PeerTraffic traffic_;
   std::int64_t second_ = 0;  // On the loop's clock. The next counts what was sent in it.
