@@ -6,6 +6,11 @@
 
 namespace tallyfold::replica {
 
+void FenceKeeper::Stop() {
+  if (open_ && !durable()) Save();
+  writer_.Stop();
+}
+
 Status FenceKeeper::Load() {
   const Result<FenceRecord> found = ReadFence(context_.disk, context_.options.engine.directory);
   if (found.status().code() != Code::kCorrupt) {
@@ -41,14 +46,24 @@ void FenceKeeper::GiveUp(const Committed& own) {
   record_ = {{NextEra(TermOf(own)), Previous(own.header.version)}};
 }
 
+void FenceKeeper::GiveUpAgain(const HaltRecord& halt) {
+  if (halt.reason != HaltReason::kContradicted || !halt.others || !open_ || !*own_) return;
+  const Committed& own = **own_;
+  if (halt.own == own.header && EraOf(halt.others->term) > EraOf(TermOf(own))) GiveUp(own);
+}
+
 void FenceKeeper::Drive(Time now) {
-  if (!open_ || durable() || now < write_at_) return;
+  if (open_ && !durable() && now >= write_at_) Save();
+}
+
+void FenceKeeper::Save() {
   if (!std::exchange(started_, true)) writer_.Start("fence");
   write_at_ = Time::max();
   writer_.Post([this, record = record_] {
     const Status status = WriteFence(context_.disk, context_.options.engine.directory, record);
     context_.loop.Post([this, record, status] {
       write_at_ = context_.runtime.Now();
+      refused_ = !status.ok();
       if (status.ok()) {
         saved_ = record;
         return;

@@ -9,6 +9,7 @@
 
 #include "replica/context.h"
 #include "replica/fence.h"
+#include "replica/halt_record.h"
 
 namespace tallyfold::replica {
 
@@ -16,7 +17,8 @@ namespace tallyfold::replica {
 class FenceKeeper {
  public:
   explicit FenceKeeper(Context& context) : context_(context), writer_(context.runtime) {}
-  void Stop() { writer_.Stop(); }
+  // After the loop has stopped. Makes a last attempt at a fence that is not durable.
+  void Stop();
 
   // Blocks, and may run on any thread. Open then takes what it has read.
   Status Load();
@@ -31,11 +33,15 @@ class FenceKeeper {
   Fence told() const { return goes_back() && VoidsOwn(agreed()) ? Fence{} : agreed(); }
   bool goes_back() const { return record_.intended > record_.agreed; }
   bool durable() const { return saved_ == record_; }
+  // Whether it is not durable yet, and the disk has not refused it.
+  bool saving() const { return open_ && !durable() && !refused_; }
 
   // From a validator or a stub.
   void Learn(const Fence& agreed);
   // A later era has certified another history than the one that ends in this commit point.
   void GiveUp(const Committed& own);
+  // The same, if a halt of an earlier run shows that. The disk may have refused the fence then.
+  void GiveUpAgain(const HaltRecord& halt);
   // A healer's quorum holds nothing beyond the fence, and has closed the terms before it.
   void Confirm() { record_ = {fence()}; }
   // A follower has heard a quorum, and goes by their fence from now on.
@@ -45,6 +51,7 @@ class FenceKeeper {
 
  private:
   bool VoidsOwn(const Fence& fence) const;
+  void Save();
 
   Context& context_;
   const std::optional<Committed>* own_ = nullptr;
@@ -54,6 +61,7 @@ class FenceKeeper {
   std::set<NodeId> dissenters_;
   bool open_ = false;
   bool started_ = false;
+  bool refused_ = false;         // The last write was.
   Time write_at_ = Time::min();  // Never, while it writes.
   EventLoop writer_;
 };

@@ -35,7 +35,7 @@ void HaltKeeper::SaveAgain() {
   if (record_ != Record::kNeedless) record_ = Record::kDue;
 }
 
-void HaltKeeper::Drive(Time now, bool open) {
+void HaltKeeper::Drive(Time now, Standing standing) {
   if (halt_ && !durable() && now >= warn_at_) {
     context_.Log(Severity::kError, "still halting, and a restart may forget it: {}",
                  refusal_.ok() ? "the disk has not finished the record" : refusal_.message());
@@ -43,8 +43,9 @@ void HaltKeeper::Drive(Time now, bool open) {
   }
   if (busy_ || now < retry_at_) return;
   if (halt_) {
-    if (record_ == Record::kDue) Save();
-  } else if (open && !reserved_) {
+    const bool waits = halt_->reason == HaltReason::kContradicted && standing.saves_fence;
+    if (record_ == Record::kDue && !waits) Save();
+  } else if (standing.open && !reserved_) {
     const auto reserve = [this] {
       may_overwrite_ = true;
       return ReserveHaltRecord(context_.disk, directory(), context_.genesis.validators.size());

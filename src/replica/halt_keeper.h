@@ -7,6 +7,9 @@
 //   before the record is named   checks itself afresh (A5)
 //   before the evidence syncs    halted, perhaps without the evidence
 //   any time later               halted, with the evidence
+//
+// A contradiction's record waits for the fence that disowns the node's history (A11), unless the
+// disk refuses that. A node that starts as halted compares nothing, so it would never make one.
 
 #include <cstdint>
 #include <functional>
@@ -40,8 +43,12 @@ class HaltKeeper {
 
   // If saving it finds an earlier halt's record, that halt takes its place.
   void Halt(HaltRecord halt, Record record);
-  // Saves a halt that is due. With no halt, and if `open`, it sets space aside for one.
-  void Drive(Time now, bool open);
+  struct Standing {
+    bool open = false;         // The stores are.
+    bool saves_fence = false;  // A fence is on its way to the disk.
+  };
+  // Saves a halt that is due. With no halt, and open stores, it sets space aside for one.
+  void Drive(Time now, Standing standing);
 
   // Runs `change`, which ends the halt on disk, after any write that is under way. It blocks, so it
   // is not for the loop. If it succeeds nothing more is saved until the loop has called Forget.

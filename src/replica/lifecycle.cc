@@ -74,7 +74,7 @@ void Lifecycle::Drive(Time now) {
   if (!std::exchange(disk_was_full_, disk_is_full) && disk_is_full && !halt()) {
     jobs_.Post([this] { storage_.YieldSpace(); });
   }
-  keeper_.Drive(now, IsOpen(state_));
+  keeper_.Drive(now, {.open = IsOpen(state_), .saves_fence = voter_.fences().saving()});
   // One state may lead straight to another.
   for (std::size_t before = std::variant_npos; before != state_.index();) {
     before = state_.index();
@@ -270,6 +270,7 @@ void Lifecycle::OnOpenEnded(Found found) {
   if (ended.error.ok()) {
     context_.workers = &storage_.engine()->workers();
     if (!voter_.open()) voter_.Open(std::move(found.votes));
+    if (found.halt) voter_.fences().GiveUpAgain(*found.halt);
     for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
   }
   Apply(ended);

@@ -35,8 +35,8 @@ void Protocol::Stop() {
   submitter_.FailAll(stopped);
   reads_.FailAll(stopped);
   ancestors_.Stop();
+  fences_.Stop();  // A halt's record may be waiting for it.
   lifecycle_.Stop();
-  fences_.Stop();
   voter_.Stop();
   seat_probe_.Stop();
   submitter_.Stop();

@@ -148,6 +148,59 @@ TEST(Fence, AGivenUpHistoryThatIsNoLongerMisleadsNobodyAfterASecondLoss) {
   }
 }
 
+// D holds a version 5 that was given up, and the network's latest fence lies beyond that.
+void ReviveTwiceWithoutD(Scenario& s) {
+  LoseVersionsUpTo(s, Version{5});
+  Permit(s);
+  s.Bring({kA, kB, kC, kStub});
+  for (int i = 0; i < 3; ++i) Write(s, kA);
+  s.AwaitServing(kRevived, Version{6});
+  s.StopAll(Ending::kClean);
+  RemoveVoteLogs(s, kRevived);
+  GivePermits(s, kRevived, {Version{6}, NextEra(kSecondEra)});
+  s.Bring({kA, kB, kC, kStub});
+  s.AwaitServing(kRevived, Write(s, kA));
+}
+
+// Peers and `permit` go by this fence, when they judge whether D's version counts.
+bool HasDisownedItsVersion(Scenario& s) {
+  const Result<replica::FenceRecord> record = replica::ReadFence(s.disk(kD), kData);
+  return record.ok() && record->agreed.Voids(Version{5}, Term{1});
+}
+
+TEST(Fence, ANodeCallsItselfContradictedOnlyOnceItsOwnFenceIsDurable) {
+  Scenario::Run([](Scenario& s) {
+    ReviveTwiceWithoutD(s);
+    s.disk(kD).Inject({.kind = Fault::Kind::kSlow,
+                       .path = "/fence",
+                       .times = Fault::kForever,
+                       .delay = seconds(1)});
+    s.Start(kD);
+    AwaitContradiction(s, kD);
+    s.Stop(kD, Ending::kPowerCut);
+    EXPECT_TRUE(HasDisownedItsVersion(s));
+  });
+}
+
+TEST(Fence, ANodeThatHadNoSpaceForItsOwnFenceHaltsAndMakesItAtItsNextStart) {
+  Scenario::Run([](Scenario& s) {
+    ReviveTwiceWithoutD(s);
+    s.disk(kD).Inject({.path = "/fence",
+                       .times = Fault::kForever,
+                       .effect = Fault::Effect::kNone,
+                       .error = Code::kDiskFull});
+    s.Start(kD);
+    AwaitContradiction(s, kD);
+    s.StopAll(Ending::kPowerCut);
+    ASSERT_FALSE(HasDisownedItsVersion(s));
+    s.Start(kD);
+    AwaitContradiction(s, kD);
+    s.Sleep(seconds(1));
+    EXPECT_TRUE(s.StatusOf(kD).fence.Voids(Version{5}, Term{1}));
+    EXPECT_TRUE(HasDisownedItsVersion(s));
+  });
+}
+
 // Only D says whose the version is, and it has heard of no fence.
 TEST(Fence, AGivenUpRequestNeverMakesARetryRunTwice) {
   for (const bool revived_again : {false, true}) {
