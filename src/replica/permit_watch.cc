@@ -24,14 +24,19 @@ void PermitWatch::StartLooker() {
 
 Status PermitWatch::Load() {
   if (context_.is_validator()) {
-    TF_ASSIGN(permit_, Look({}));
+    TF_ASSIGN(loaded_permit_, Look({}));
   }
   // `permit` refuses to pass over a damaged note, so the node need not.
   const Result<Version> reached = ReadReached(context_.disk, context_.options.engine.directory);
   if (reached.status().code() != Code::kCorrupt) {
-    TF_ASSIGN(reached_, reached);
+    TF_ASSIGN(loaded_reached_, reached);
   }
   return {};
+}
+
+void PermitWatch::Open() {
+  permit_ = loaded_permit_;
+  reached_ = loaded_reached_;
 }
 
 void PermitWatch::Drive(Time now, const Standing& standing) {

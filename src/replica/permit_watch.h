@@ -23,8 +23,9 @@ class PermitWatch {
   explicit PermitWatch(Context& context);
   void Stop() { looker_.Stop(); }
 
-  // Blocks. It may run on any thread, before the first Drive.
+  // Blocks, and may run on any thread. Open then takes what it has read, before the first Drive.
   Status Load();
+  void Open();
   void Drive(Time now, const Standing& standing);
 
   const std::optional<Permit>& permit() const { return permit_; }
@@ -41,6 +42,8 @@ class PermitWatch {
   Result<std::optional<Permit>> Look(const Standing& standing) const;
 
   Context& context_;
+  std::optional<Permit> loaded_permit_;  // Only Load and Open use these two.
+  Version loaded_reached_{};
   std::optional<Permit> permit_;
   Version reached_{};
   Time drop_at_ = Time::min();  // Never, while it removes the note.

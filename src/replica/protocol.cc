@@ -189,9 +189,9 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   committer_.OnAnswer(from, answer);
   context_.peers[from].committed = answer.committed;
   // Such a validator cannot tell which history a report is of, so its healer chooses.
-  // Until its vote log is open, another thread may be loading the permit.
-  const bool lacks_permitted = voter_.open() && voter_.lacks_permitted_version();
-  const bool is_lost = context_.is_validator() && (voter_.blank() || lacks_permitted);
+  // Until its vote log is open, it may be one.
+  const bool is_lost = context_.is_validator() &&
+                       (!voter_.open() || voter_.blank() || voter_.lacks_permitted_version());
   if (answer.committed && !is_lost) fetcher_->NoteCommitted(from, *answer.committed);
   reads_.OnAnswer(from, answer);
 }

@@ -49,6 +49,7 @@ void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
+  permit_.Open();
   if (blank() && !permit()) {
     // An operator who has emptied the whole disk needs no warning.
     context_.Log(committer_.committed() ? Severity::kWarning : Severity::kInfo,
@@ -363,7 +364,7 @@ void Voter::RemoveOldGenerations() {
 }
 
 void Voter::LearnFenceOfPermit() {
-  if (open_ && permit()) fences_.Learn(permit()->fence);
+  if (permit()) fences_.Learn(permit()->fence);
 }
 
 void Voter::UsePermit(Term highest) {

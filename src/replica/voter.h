@@ -58,7 +58,7 @@ class Voter {
   // One that it has not used.
   const std::optional<Permit>& permit() const { return permit_.permit(); }
   const Status& permit_failure() const { return permit_.failure(); }
-  Version reached() const { return open_ ? permit_.reached() : Version{0}; }
+  Version reached() const { return permit_.reached(); }
   bool founding() const { return blank() && permit() && permit()->founds(); }
   bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
   // The genesis file stands for version 0, so every validator holds that.
