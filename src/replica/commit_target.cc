@@ -28,6 +28,7 @@ std::optional<NodeId> CommitTarget::Raise(const wire::Ask& ask,
                  context_.genesis.Describe(*liar));
     return liar;
   }
+  for (const auto& [member, answer] : answers) term_ = std::max(term_, answer.term);
   if (highest.committed > version_) certified_in_ = highest.certified_in;
   version_ = std::max({version_, highest.committed, CommitPoint(Version{0})});
   return std::nullopt;

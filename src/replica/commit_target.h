@@ -28,6 +28,8 @@ class CommitTarget {
   // Empty until Raise has succeeded. Nothing else lowers it.
   const CommitPoint& version() const { return version_; }
   bool reached() const;
+  // The highest in the answers that it has taken.
+  Term term() const { return term_; }
 
  private:
   std::optional<NodeId> CheckLower(Version own, const std::map<NodeId, wire::Answer>& answers);
@@ -36,6 +38,7 @@ class CommitTarget {
   Committer& committer_;
   CommitPoint version_;
   Term certified_in_{};
+  Term term_{};
 };
 
 }  // namespace tallyfold::replica

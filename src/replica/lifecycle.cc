@@ -67,7 +67,8 @@ void Lifecycle::Drive(Time now) {
     Halt({HaltReason::kRecurringFault, voter_.failure().message()});
   }
   // The next attempt resumes the snapshot, unless the fence voids it.
-  if (storage_.SetFence(committer_.fence()) && Is<state::Syncing>()) storage_.Cancel();
+  const Fence expected = startup_ ? startup_->ExpectedFence() : Fence{};
+  if (storage_.SetFences(committer_.fence(), expected) && Is<state::Syncing>()) storage_.Cancel();
   if (IsRunning(state_)) Watch(now);
   DriveResync(now);
   const bool disk_is_full = !DiskFull().ok();

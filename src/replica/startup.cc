@@ -1,5 +1,9 @@
 #include "replica/startup.h"
 
+#include <algorithm>
+
+#include "replica/era.h"
+
 namespace tallyfold::replica {
 
 Startup::Startup(Context& context, Committer& committer, Voter& voter)
@@ -37,6 +41,13 @@ void Startup::Drive(Time now) {
   } else {
     voter_.fences().Defer();
   }
+}
+
+Fence Startup::ExpectedFence() const {
+  const std::uint64_t era = EraOf(std::max(target_.term(), voter_.term()));
+  if (!target() || era <= EraOf(committer_.fence().term)) return {};
+  return {Term{era << kEraShift},
+          std::max({*target(), committer_.certified(), committer_.order().certified})};
 }
 
 std::string Startup::obstacle() const {

@@ -86,9 +86,10 @@ Result<std::string> Storage::Serve(NodeId from, std::string_view request) {
   return server_->OnCall(from, request);
 }
 
-bool Storage::SetFence(const Fence& fence) {
+bool Storage::SetFences(const Fence& known, const Fence& expected) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(fence_, fence) != fence;
+  const std::pair fences{known, expected};
+  return std::exchange(fences_, fences) != fences;
 }
 
 SyncProgress Storage::sync_progress() const {
@@ -274,7 +275,7 @@ Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int p
 Status Storage::CheckSnapshot(const Committed& committed) const {
   TF_TRY(CheckCommitted(context_.genesis, committed));
   const std::lock_guard lock(mutex_);
-  if (!fence_.Voids(committed)) return {};
+  if (!fences_.first.Voids(committed) && !fences_.second.Voids(committed)) return {};
   return Error(Code::kMismatch, "version {} is of a history that was given up",
                Number(committed.header.version));
 }

@@ -33,8 +33,9 @@ class Storage {
   void SetSharing(bool sharing) { sharing_ = sharing; }
   // Slows the serving of peers while this node's own commits fall behind.
   void SetLate(bool late) { late_ = late; }
-  // SyncSnapshot neither takes nor resumes a version that it voids (A11). Says whether it is new.
-  bool SetFence(const Fence& fence);
+  // SyncSnapshot neither takes nor resumes a version that either voids (A11). Says whether they are
+  // new.
+  bool SetFences(const Fence& known, const Fence& expected);
   SyncProgress sync_progress() const;
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
@@ -97,7 +98,7 @@ class Storage {
   std::atomic<bool> late_ = false;
 
   mutable std::mutex mutex_;  // Guards the next six.
-  Fence fence_;
+  std::pair<Fence, Fence> fences_;
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;

@@ -100,6 +100,32 @@ TEST(Fence, AFollowerThatReturnsBeforeTheNextCommitNeitherServesNorHoldsItUp) {
   });
 }
 
+TEST(Fence, AnEmptyNodeTakesNoSnapshotOfAFollowerThatWasLeftOut) {
+  constexpr Version kPermitted{70};  // Too long to replay.
+  for (const bool has_stub : {true, false}) {
+    Scenario::Run([&](Scenario& s) {
+      const std::vector<NodeId> validators = {kA, kB, kC, kD};
+      PutBack(s, validators, kPermitted, Version{75});
+      s.oracle().GiveUpAbove(kPermitted, {});
+      RemoveVoteLogs(s, validators);
+      GivePermits(s, validators, {kPermitted, kSecondEra});
+      s.Bring({kA, kB, kC, kD, kStub});
+      s.Sleep(seconds(1));
+      s.Start(kFollower);
+      s.Sleep(seconds(3));
+      s.Stop(kD, Ending::kKill);
+      if (!has_stub) s.Stop(kStub, Ending::kKill);
+      s.Wipe(kD);
+      s.Start(kD);
+      s.network().Inject(kFollower, kD, wire::Encode(wire::Subscribe{}));  // So that D asks it.
+      s.AwaitServing({kD});
+      EXPECT_EQ(s.CommittedAt(kD), kPermitted);
+      if (!has_stub) s.Start(kStub);
+      EXPECT_EQ(Write(s, kA), Next(kPermitted));
+    });
+  }
+}
+
 TEST(Fence, AFollowerThatWasLeftOutDoesNotServeWhenOtherBlocksReachItsVersion) {
   Scenario::Run([](Scenario& s) {
     LoseVersionsUpTo(s, Next(kKept));
