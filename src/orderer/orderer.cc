@@ -109,6 +109,8 @@ class ThreadedOrderer final : public Orderer {
       sequencer_->OnWant(from, *want);
     } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
       sequencer_->OnSupply(*supply);
+    } else if (const auto* trace = std::get_if<wire::Trace>(&message)) {
+      sequencer_->OnTrace(from, *trace);
     }
   }
 

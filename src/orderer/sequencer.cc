@@ -147,6 +147,12 @@ void Sequencer::OnSupply(const wire::Supply& supply) {
   }
 }
 
+void Sequencer::OnTrace(NodeId from, const wire::Trace& trace) {
+  if (const Slot* const slot = SlotAt(trace.version)) {
+    context_.messenger.Send(from, wire::Traced{{{slot->origin}}});
+  }
+}
+
 Time Sequencer::Drive(Time now) {
   if (std::exchange(has_ballots_, false)) {
     CertifyHighest(now);
@@ -245,9 +251,9 @@ bool Sequencer::AnswerRepeatedBlock() {
     return true;
   }
   for (const Slot& slot : slots_) {
-    if (slot.block->version > after && slot.request.value_or(offer.request) == offer.request &&
+    if (slot.block->version > after && slot.request().value_or(offer.request) == offer.request &&
         slot.block->transactions == offer.transactions) {
-      intake_.PlaceFront(slot.request ? wire::IdOf(*slot.block) : wire::BlockId{});
+      intake_.PlaceFront(slot.request() ? wire::IdOf(*slot.block) : wire::BlockId{});
       return true;
     }
   }
@@ -264,8 +270,7 @@ void Sequencer::Order(Intake::NewBlock next, Time now) {
   }
   ++context_.status.blocks_ordered;
   context_.status.transactions_ordered += block->transactions.size();
-  slots_.push_back({block, cost_bytes, now, {context_.genesis, term_, context_.workers}});
-  if (!origin.inherited_from) slots_.back().request = origin.parts.front().request;
+  slots_.push_back({block, cost_bytes, now, {context_.genesis, term_, context_.workers}, origin});
   Broadcast({.block = std::move(block), .origins = {{std::move(origin)}}}, now);
 }
 

@@ -36,6 +36,7 @@ class Sequencer {
   void OnRecall(NodeId from, const wire::Recall& recall);
   void OnWant(NodeId from, const wire::Want& want);
   void OnSupply(const wire::Supply& supply);
+  void OnTrace(NodeId from, const wire::Trace& trace);
 
   // Returns when it next needs to run.
   Time Drive(Time now);
@@ -50,9 +51,14 @@ class Sequencer {
     std::uint64_t cost_bytes = 0;
     Time ordered_at;
     Tally tally;
-    std::optional<RequestId> request;  // The first that it was cut from, unless it is inherited.
+    Origin origin;
     std::optional<Time> certified_at;
     std::map<NodeId, Time> supply_again_at;
+
+    // The first that it was cut from, unless it is inherited.
+    std::optional<RequestId> request() const {
+      return origin.inherited_from ? std::nullopt : std::optional(origin.parts.front().request);
+    }
   };
 
   Slot* SlotAt(Version version);

@@ -68,6 +68,7 @@ class Origins {
   // For when the node's history may have been replaced.
   void ForgetCommitted() { committed_by_era_.clear(); }
 
+  bool HasOrigin(Term term, Version version) const { return known_.contains({version, term}); }
   // Whether that term's order is the ledger's, as far as this version.
   bool IsCertified(Term term, Version version) const;
   // Nothing if it is not known. Index 0 also stands for an empty block.

@@ -17,6 +17,7 @@ constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
 constexpr int kLongestQueue = 2;
 // How long validators are asked whose request a version holds, in takeover times.
 constexpr int kLongestTrace = 2;
+constexpr std::size_t kMostVersionsTraced = 4096;
 // How far back a whole block's search may have to read, and how much of that is one step.
 constexpr std::uint64_t kMostVersionsRead = 100'000;
 constexpr std::uint64_t kVersionsPerStep = 256;
@@ -134,6 +135,27 @@ void Submitter::OnBulletin(const wire::Bulletin& bulletin) {
   if (const std::optional<Certificate>& certificate = bulletin.certificate) {
     context_.origins.NoteCertified(certificate->term, certificate->header.version);
   }
+  if (context_.is_validator()) AskForMissedOrigins(bulletin);
+}
+
+// A block that is fetched, or is held from an earlier term, comes without its origin. If every
+// voter came by it in that way, only the stub would know, and only until its term ended.
+void Submitter::AskForMissedOrigins(const wire::Bulletin& bulletin) {
+  if (bulletin.term != committer_.order().term) return;
+  if (const Time now = context_.runtime.Now(); now >= check_origins_at_) {
+    check_origins_at_ = now + 2 * context_.timing.retry;
+    origins_checked_ = {};
+  }
+  const Version head = bulletin.head.version;
+  for (Version version = head;
+       version > committer_.order().certified && Number(head) - Number(version) < kWindowVersions &&
+       std::pair(bulletin.term, version) > origins_checked_;
+       version = Previous(version)) {
+    if (!context_.origins.HasOrigin(bulletin.term, version)) {
+      context_.messenger.Send(bulletin.stub, wire::Trace{version});
+    }
+  }
+  origins_checked_ = std::max(origins_checked_, {bulletin.term, head});
 }
 
 void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
@@ -141,7 +163,7 @@ void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
 }
 
 void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
-  if (!context_.genesis.IsValidator(from)) return;
+  if (context_.genesis.IsFollower(from)) return;
   context_.origins.Learn(traced.facts);
   const Origins answer = context_.origins.Weigh(traced.facts);
   for (Candidate& candidate : untraced_) {
@@ -434,7 +456,7 @@ void Submitter::PostStep(Candidate candidate, Search search) {
 void Submitter::Consider(Candidate candidate, Acknowledgement acknowledgement) {
   const Time now = context_.runtime.Now();
   candidate.acknowledgement = std::move(acknowledgement);
-  candidate.give_up_at = now + kLongestTrace * context_.timing.takeover;
+  candidate.traced_since = now;
   Trace(std::move(candidate), now);
 }
 
@@ -474,7 +496,7 @@ void Submitter::Trace(Candidate candidate, Time now) {
   }
   if (lacks_place) unknown = version;
 
-  if (unknown && now < candidate.give_up_at) {
+  if (unknown && MayGoOnAsking(candidate, *unknown, now)) {
     if (now >= candidate.ask_at) {
       AskValidators(*unknown);
       candidate.ask_at = now + 2 * context_.timing.retry;
@@ -490,6 +512,17 @@ void Submitter::Trace(Candidate candidate, Time now) {
   }
   acknowledgement.credits = std::move(credits);
   Decide(entry, std::move(acknowledgement));
+}
+
+// Each call asks for the full time if its deadline allows. One that cannot wait so long counts the
+// time since an earlier call first asked, or no retry of it would ever be answered.
+bool Submitter::MayGoOnAsking(const Candidate& candidate, Version version, Time now) {
+  if (first_asked_.size() >= kMostVersionsTraced) first_asked_.clear();
+  const Time first_asked = first_asked_.try_emplace(version, now).first->second;
+  const bool is_pressed = candidate.entry->request.deadline - now <= now - candidate.traced_since;
+  const Time since =
+      is_pressed ? std::min(first_asked, candidate.traced_since) : candidate.traced_since;
+  return now < since + kLongestTrace * context_.timing.takeover;
 }
 
 // `is_original` says that the receipt stands in for a duplicate's. All anonymous whole blocks count

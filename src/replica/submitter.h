@@ -110,7 +110,7 @@ class Submitter {
     // What validators have told it, by version and index. The node's own table may have no room.
     std::map<std::pair<Version, std::uint32_t>, RequestId> told;
     Time ask_at = Time::min();
-    Time give_up_at;
+    Time traced_since;
 
     Receipt place() const { return {acknowledgement.version, first_index}; }
   };
@@ -120,6 +120,7 @@ class Submitter {
 
   bool IsLarge(std::size_t bytes) const;
   bool IsBacklogged(Time now) const;
+  void AskForMissedOrigins(const wire::Bulletin& bulletin);
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
   bool RefuseIfHeldTooLong(const EntryPointer& entry, Time now);
@@ -137,6 +138,7 @@ class Submitter {
   void PostStep(Candidate candidate, Search search);
   void Consider(Candidate candidate, Acknowledgement acknowledgement);
   void Trace(Candidate candidate, Time now);
+  bool MayGoOnAsking(const Candidate& candidate, Version version, Time now);
   Credit CreditOf(const Candidate& candidate, const Receipt& receipt, bool is_original) const;
   void AskValidators(Version version);
   void Decide(const EntryPointer& entry, Acknowledgement acknowledgement);
@@ -163,6 +165,9 @@ class Submitter {
   std::uint64_t jumps_ = 0;  // The committer's, when searches last began afresh.
   LagMeter lag_;
   Time expire_at_ = Time::min();
+  std::map<Version, Time> first_asked_;  // Of validators, whose requests it holds.
+  std::pair<Term, Version> origins_checked_;
+  Time check_origins_at_ = Time::min();  // From the certified version again.
 
   // The stream to the current term's stub.
   Term term_{};

@@ -16,6 +16,7 @@
 //   standby -> stub          Pace        how long its probes take
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //   replica -> validator     Trace       answered by Traced: whose requests a version holds
+//   validator -> stub        Trace       the same, for a block whose bulletin it missed
 //   validator, stub -> same  Seated      which process now speaks for a validator (A12)
 //
 // Every message opens with the protocol's number, and members of different protocols do not work

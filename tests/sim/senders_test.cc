@@ -224,6 +224,51 @@ TEST(Senders, WhatIsCalledOutOfOrderDoesNotRunInALaterTerm) {
   });
 }
 
+TEST(Senders, RetriesWithShortDeadlinesAreAnsweredThoughNobodySaysWhoseTheNumberWas) {
+  Scenario::Run([](Scenario& s) {
+    BringAtVersionOne(s);
+    s.Stop(kFollower, Scenario::Ending::kClean);
+    const Submission payment = RequestOf(kAlice, {Numbered(1)});
+    Acknowledge(s, kA, payment);
+    s.Pay(kA, 20);
+    s.Bring({kFollower});
+    s.network().SetFilter(
+        [](NodeId, NodeId, const wire::Message* message) { return !Is<wire::Traced>(message); });
+    const auto retry = [&] { return s.replica(kFollower)->Submit(payment, milliseconds(500)); };
+    // The validators get their full time first.
+    for (int i = 0; i < 3; ++i) EXPECT_TRUE(HasCode(retry(), Code::kUnavailable));
+    s.Sleep(milliseconds(500));
+    Result<Acknowledgement> answer = retry();
+    ASSERT_OK(answer);
+    EXPECT_THAT(answer->credits, ElementsAre(Credit::kUntraced));
+
+    s.Heal();
+    answer = retry();
+    ASSERT_OK(answer);
+    EXPECT_THAT(answer->credits, ElementsAre(Credit::kThisRequest));
+  });
+}
+
+TEST(Senders, ABlockKeepsItsSenderThoughEveryBulletinThatCarriedItWasLost) {
+  for (const bool is_inherited : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      BringAtVersionOne(s);
+      s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+        if (is_inherited && from == kStub) return true;
+        if (is_inherited && to == kStub) return Is<wire::Offer>(message);
+        return !Is<wire::Bulletin>(message) || std::get<wire::Bulletin>(*message).block == nullptr;
+      });
+      const Submission payment = RequestOf(kAlice, {Numbered(1)});
+      Acknowledge(s, kA, payment);
+      for (const NodeId stub : s.stubs()) s.Stop(stub, Scenario::Ending::kKill);
+      s.Heal();
+      s.Start(kStub);
+      EXPECT_THAT(Acknowledge(s, kB, payment).credits, ElementsAre(Credit::kThisRequest))
+          << is_inherited;
+    });
+  }
+}
+
 // Known issue: "A submission's outcome can stay unknown".
 TEST(Senders, AnUnnumberedPaymentThatRanIsAcknowledgedThoughTheStubDiesBeforeItSaysWhere) {
   std::optional<Status> answer;
