@@ -74,9 +74,13 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
   fence_ = std::max(fence_, grant.fence);
   seats.Learn(grant.seatings);
   claiming_->RejectIf([&](NodeId validator, const wire::Grant& one) {
-    return wire::IsGivenUp(one, fence_) || seats.IsSuperseded(validator, one.seat);
+    return !one.granted || wire::IsGivenUp(one, fence_) || seats.IsSuperseded(validator, one.seat);
   });
   if (grant.granted) return;
+  // A validator that has restarted refuses the term that it granted, and the others may do.
+  if (grant.term <= claimed_ && Headcount(context_.genesis, claiming_->first()).suffices()) {
+    return claiming_->RenewSoon();
+  }
   highest_ = std::max(highest_, grant.term);
   BackOff(context_.runtime.Now());
 }

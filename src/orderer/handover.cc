@@ -50,6 +50,10 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Ti
 }
 
 void Handover::DriveStandingBy(Time now) {
+  const Duration heartbeat = context_.timing.heartbeat;
+  if (phase_ == Phase::kDraining) {
+    thin_round_trip_ = std::max(kThinRoundTrip * heartbeat, now - held_up_since_);
+  }
   if (DriveProbe({}, now)) {
     if (phase_ == Phase::kDraining) {
       // The links beyond the quorum's may not have drained yet.
@@ -61,10 +65,9 @@ void Handover::DriveStandingBy(Time now) {
     }
   }
   if (!round_trip_ || now < report_at_) return;
-  const Duration heartbeat = context_.timing.heartbeat;
   report_at_ = now + heartbeat;
   const Duration expected =
-      std::max(RoundTrip(now), now < thin_until_ ? kThinRoundTrip * heartbeat : Duration{});
+      std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip_ : Duration{});
   const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
   for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
     if (i != context_.rank()) context_.messenger.Send(context_.genesis.Stub(i), pace);
@@ -75,6 +78,7 @@ void Handover::OnTermEnded(Time now) {
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
+  held_up_since_ = now - RoundTrip(now);
   // The probe under way is ahead of some blocks, so its return would not show that they have left.
   probe_.reset();
   probed_at_ = Time::min();

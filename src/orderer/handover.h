@@ -8,7 +8,8 @@
 // with its own. Slow validators, and a network that is slow everywhere, slow all stubs alike.
 //
 // A standby's link is idle, so it may prove just as thin. A stub that has given way therefore
-// reports a very long time for some minutes, unless its link is late even without the blocks.
+// reports a very long time for some minutes, unless its link is late even without the blocks. That
+// time is at least what its last blocks took to leave, so the standby has time to send the same.
 
 #include <cstdint>
 #include <map>
@@ -68,6 +69,8 @@ class Handover {
   Time report_at_ = Time::min();
   // These are of when it last gave way.
   Duration missed_bar_{};
+  Time held_up_since_;
+  Duration thin_round_trip_{};
   Time weigh_at_;
   Time thin_until_ = Time::min();
 };

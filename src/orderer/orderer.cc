@@ -101,6 +101,9 @@ class ThreadedOrderer final : public Orderer {
     if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
       if (context_.seats.Refuse(from, ballot->seat, context_.messenger)) return;
       sequencer_->OnBallot(from, *ballot);
+    } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
+      if (context_.seats.Refuse(from, answer->seat, context_.messenger)) return;
+      sequencer_->OnAnswer(from, *answer);
     } else if (auto* offer = std::get_if<wire::Offer>(&message)) {
       sequencer_->OnOffer(from, std::move(*offer));
     } else if (const auto* recall = std::get_if<wire::Recall>(&message)) {

@@ -57,11 +57,7 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
-  if (!context_.genesis.IsValidator(from)) return;
-  if (ballot.term > term_) {
-    ended_ = fmt::format("{} is at term {}", context_.genesis.Describe(from), Number(ballot.term));
-    return;
-  }
+  if (!context_.genesis.IsValidator(from) || EndIfClosed(from, ballot.term)) return;
   const Time now = context_.runtime.Now();
   roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, ballot.can_vote,
                      now);
@@ -84,6 +80,20 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
       EndIfReturned(from, *offered);
     }
   }
+}
+
+// It counts only a validator that will vote once the bulletins reach it.
+void Sequencer::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (!context_.genesis.IsValidator(from) || EndIfClosed(from, answer.term)) return;
+  if (answer.can_vote && answer.fence.term <= term_) {
+    roster_.NoteBallot(from, std::nullopt, /*can_vote=*/true, context_.runtime.Now());
+  }
+}
+
+bool Sequencer::EndIfClosed(NodeId validator, Term its_term) {
+  if (its_term <= term_) return false;
+  ended_ = fmt::format("{} is at term {}", context_.genesis.Describe(validator), Number(its_term));
+  return true;
 }
 
 // Only after permits can an earlier term have certified more than this one inherited. Validators
@@ -356,6 +366,7 @@ void Sequencer::Review(Time now) {
     ended_ = fmt::format("it hears only {} validators", context_.status.validators_heard);
     return;
   }
+  AskIfSilent(now);
 
   Roster::Due due{.patience = timing.retry + time_to_certify_ + transfer};
   const Time long_ago = now - due.patience;
@@ -389,6 +400,16 @@ void Sequencer::Review(Time now) {
   if (recipients.empty()) return;
   const wire::Bytes reminder = Sign({.head = overdue});
   for (const NodeId recipient : recipients) context_.messenger.Send(recipient, reminder);
+}
+
+void Sequencer::AskIfSilent(Time now) {
+  const Timing& timing = context_.timing;
+  if (now < ask_at_ || roster_.HeardSince(now - timing.takeover / 2) >= context_.genesis.quorum()) {
+    return;
+  }
+  ask_at_ = now + timing.heartbeat;
+  const wire::Bytes ask = wire::Encode(wire::Ask{});
+  for (const NodeId validator : roster_.route()) context_.messenger.Send(validator, ask);
 }
 
 std::span<const NodeId> Sequencer::Fed() const {

@@ -8,6 +8,8 @@
 // - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
 //   that, while too few of those that it hears can vote, or while it gives way to a faster one, it
 //   appeals to the standbys.
+// - No block takes too long to cross. Heartbeats queue behind it, so when ballots stop the stub
+//   asks the validators by a message that passes blocks, and only their silence ends the term.
 
 #include <cstddef>
 #include <cstdint>
@@ -32,6 +34,7 @@ class Sequencer {
   Sequencer(StubContext& context, Handover& handover, Inheritance inheritance);
 
   void OnBallot(NodeId from, const wire::Ballot& ballot);
+  void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
   void OnWant(NodeId from, const wire::Want& want);
@@ -65,6 +68,7 @@ class Sequencer {
   Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
   bool WindowHasRoom(Time now);
 
+  bool EndIfClosed(NodeId validator, Term its_term);
   void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
@@ -81,6 +85,7 @@ class Sequencer {
   // The newest version whose clients have probably all had their answers.
   Version Answered(Time now);
   void Review(Time now);
+  void AskIfSilent(Time now);
 
   // The validators that it sends each bulletin to.
   std::span<const NodeId> Fed() const;
@@ -122,6 +127,7 @@ class Sequencer {
   Time cut_at_ = Time::min();
   Time heartbeat_at_ = Time::min();
   Time standbys_at_ = Time::min();
+  Time ask_at_ = Time::min();
   Time review_at_;
 };
 

@@ -165,13 +165,21 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
+  if (context_.genesis.IsStub(from)) {
+    voter_.NoteStub();
+    // Only a stub that orders asks in this way, while its bulletins are held up.
+    if (!ask.of_unhealed_too) relay_.NoteOrdering(from);
+  }
   if (ask.seating && context_.genesis.IsValidator(from)) voter_.LearnSeats({&*ask.seating, 1});
   std::optional<wire::Answer> answer = voter_.OnAsk(ask);
   if (!answer) return;
   if (const auto last = voter_.seats().Of(from); last && ask.wants_evidence && !ask.raise_to) {
     answer->seatings = {*last};
   }
-  answer->live_stub = relay_.LiveStub(context_.runtime.Now());
+  // A distant stub takes longer to win a term than a standby waits before it asks.
+  const Time now = context_.runtime.Now();
+  answer->live_stub = relay_.LiveStub(now);
+  if (!answer->live_stub) answer->live_stub = voter_.Claimant(now);
   context_.messenger.Send(from, *std::move(answer));
 }
 

@@ -35,6 +35,10 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
   return true;
 }
 
+void Relay::NoteOrdering(NodeId stub) {
+  if (news_ && news_->stub == stub) news_->heard = context_.runtime.Now();
+}
+
 void Relay::OnSubscribe(NodeId from) {
   if (!context_.genesis.IsFollower(from) || from <= context_.options.self) return;
   if (subscribers_.size() < kMostSubscribers || subscribers_.contains(from)) {

@@ -23,6 +23,8 @@ class Relay {
 
   // Returns false, having passed nothing on, if the bulletin has been here before.
   bool OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  // The stub has shown in another way that its term goes on.
+  void NoteOrdering(NodeId stub);
   void OnSubscribe(NodeId from);
   void Drive(Time now);
 

@@ -101,6 +101,9 @@ class TwoRounds {
     if (second_) second_->RejectIf(is_void);
   }
 
+  // Those who were late need not wait for the second question to run out of time.
+  void RenewSoon() { renew_at_ = Time::min(); }
+
   void Drive(Messenger& messenger, Time now) {
     if (Headcount(genesis_, first()).suffices() && now >= renew_at_ && HasNewcomer()) {
       BeginSecond(now);

@@ -15,9 +15,11 @@ CommitPoint VersionOf(const std::optional<Committed>& committed) {
 // Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
 // healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
 // its time. The rest is this many times as long as the stub took from the grant to its bulletin.
+// Until that bulletin it rests for as long as it hears a stub, which may be several trips away.
 constexpr int kRestPerCampaign = 8;
 Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
 Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
+Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
 
 }  // namespace
 
@@ -78,7 +80,16 @@ std::vector<BlockPointer> Voter::LoggedBlocks() const {
 void Voter::RaiseTerm(Term term) {
   if (term <= record_.term) return;
   record_.term = term;
-  rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
+  raised_at_ = context_.runtime.Now();
+  rest_until_ = raised_at_ + LeastRest(context_.timing);
+}
+
+// A stub that keeps claiming in vain shuts no healer out, since each claim closes a term too.
+bool Voter::IsResting(Time now) const {
+  const Timing& timing = context_.timing;
+  const bool awaits_stub = heard_term_ != record_.term && now < raised_at_ + LongestRest(timing) &&
+                           now < stub_heard_at_ + StubSilence(timing);
+  return now < rest_until_ || awaits_stub;
 }
 
 void Voter::BeginHealing() {
@@ -163,23 +174,33 @@ bool Voter::SecureCommitPoint() {
 
 void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
+  NoteStub();
   // A stub would not know to leave out the grants of those that have not gone back.
   if (fences_.goes_back()) return;
   if (superseded_ || lacks_permitted_version()) return;
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
+  const Time now = context_.runtime.Now();
   if (!claim.again && claim.term > record_.term) {
     RaiseTerm(claim.term);
-    promise_ = {stub, claim, writes_started_ + 1, false, context_.runtime.Now()};
+    promise_ = {stub, claim, writes_started_ + 1, false, now, now};
     must_write_ = true;
     ++context_.counters.terms_granted;
   } else if (promised &&
              (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
     // The stub's second question, or else its first once more, because the grant went astray.
+    promise_->claimed_at = now;
     if (promise_->durable) SendGrant(claim.nonce);
   } else {
     context_.messenger.Send(stub,
                             wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
   }
+}
+
+std::optional<NodeId> Voter::Claimant(Time now) const {
+  const bool is_under_way = promise_ && promise_->claim.term == record_.term &&
+                            heard_term_ != record_.term &&
+                            now < promise_->claimed_at + StubSilence(context_.timing);
+  return is_under_way ? std::optional(promise_->stub) : std::nullopt;
 }
 
 std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
@@ -192,7 +213,7 @@ std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
   if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
     return std::nullopt;
   if (ask.raise_to > record_.term) {
-    if (context_.runtime.Now() < rest_until_) return std::nullopt;
+    if (IsResting(context_.runtime.Now())) return std::nullopt;
     // This need not be synced. A restart changes the boot id, and then heals past the term.
     RaiseTerm(*ask.raise_to);
   }
@@ -226,6 +247,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   if (!open_ || !context_.is_validator()) return;
+  NoteStub();
   if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
   if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
       promise_ && promise_->claim.term == bulletin.term) {

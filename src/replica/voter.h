@@ -79,7 +79,11 @@ class Voter {
   // Returns true once the log holds the commit point, after which the marker may be discarded.
   bool SecureCommitPoint();
 
+  // A stub has shown that it runs, so it will soon take a term if it has none.
+  void NoteStub() { stub_heard_at_ = context_.runtime.Now(); }
   void OnClaim(NodeId stub, const wire::Claim& claim);
+  // The stub that is still taking the term that this node granted it, if any.
+  std::optional<NodeId> Claimant(Time now) const;
   // Nothing if the question is not one that this node may answer yet. The asker will repeat it.
   std::optional<wire::Answer> OnAsk(const wire::Ask& ask);
   wire::Answer AnswerOf(const wire::Ask& ask);
@@ -100,12 +104,15 @@ class Voter {
     std::uint64_t write = 0;  // The first write that holds it.
     bool durable = false;
     Time made_at;
+    Time claimed_at;  // When the stub last asked about it.
   };
   enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
   void BecomeBlank();
   void OnLogLost();
+  // Whether healers must wait to raise its term.
+  bool IsResting(Time now) const;
   void ForgetGivenUp();
   void TrackCommitPoint();
   void QueueBlocks();
@@ -147,6 +154,8 @@ class Voter {
   bool blank_on_disk_ = true;        // As far as this process has made sure.
   PermitWatch permit_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
+  Time raised_at_ = Time::min();
+  Time stub_heard_at_ = Time::min();
 
   // How far this term's blocks have got: signed <= logged <= queued.
   Term voting_term_{};

@@ -117,5 +117,82 @@ TEST_P(Handover, TwoThinStubsDoNotTradeTheTermBackAndForth) {
   });
 }
 
+// Returns the time that a numbered block of 500 KB takes to be acknowledged.
+Duration TimeLargeBlock(Scenario& s) {
+  Submission block;
+  block.transactions.Add(EncodeTransaction(
+      {WriteRecords{{{"large", std::string(500'000, 'x')}}, {}}, Sender{"archivist", 1}}));
+  const Time began = s.runtime().Now();
+  EXPECT_OK(s.replica(kA)->Submit(block, seconds(300)));
+  return s.runtime().Now() - began;
+}
+
+// The parameter is how many seconds that block takes to leave a stub.
+class NarrowUplinks : public testing::TestWithParam<int> {
+ protected:
+  static Duration Crossing() { return seconds(GetParam()); }
+  static Network::Uplink Narrow() { return {.time_per_byte = Crossing() / 500'000}; }
+  // The heartbeats that queue behind the block take a share of so narrow a link.
+  static Duration Draining() { return Crossing() * 4 / 3; }
+};
+INSTANTIATE_TEST_SUITE_P(Seconds, NarrowUplinks, testing::Values(4, 12, 60));
+
+TEST_P(NarrowUplinks, ALoneStubKeepsItsTermWhileABlockCrosses) {
+  Scenario::Run({.validators = 7}, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const NodeId stub = s.stubs().front();
+    const Term term = s.StubStatusOf(stub).term;
+    s.network().SetWeather({.uplinks = {{stub, Narrow()}}});
+    EXPECT_LT(TimeLargeBlock(s), Draining() + seconds(1));
+    EXPECT_EQ(s.StubStatusOf(stub).term, term);
+  });
+}
+
+TEST_P(NarrowUplinks, TheStandbyGetsOneTryAndFinishesIt) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const std::uint64_t terms = TermsTaken(s);
+    s.network().SetWeather({.uplinks = {{kStub, Narrow()}, {kStandby, Narrow()}}});
+    EXPECT_LT(TimeLargeBlock(s), Draining() + seconds(3));
+    EXPECT_LE(TermsTaken(s), terms + 1);
+  });
+}
+
+TEST_P(NarrowUplinks, AStandbyThatIsCutOffFromTheStubLeavesItItsTerm) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const std::uint64_t terms = TermsTaken(s);
+    s.network().SetWeather({.uplinks = {{kStub, Narrow()}, {kStandby, Narrow()}}});
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message*) {
+      return !s.genesis().IsStub(from) || !s.genesis().IsStub(to);
+    });
+    EXPECT_LT(TimeLargeBlock(s), Draining() + seconds(1));
+    EXPECT_EQ(TermsTaken(s), terms);
+  });
+}
+
+TEST_P(NarrowUplinks, ANewStubGetsABlockThatItInheritsFromTheValidators) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      return to != kStub || !Is<wire::Ballot>(message);
+    });
+    Submission block;
+    block.transactions.Add(
+        EncodeTransaction({WriteRecords{{{"large", std::string(500'000, 'x')}}, {}}}));
+    s.replica(kFollower)->Submit(block, kPatience, [](const auto&) {});
+    s.Sleep(milliseconds(200));
+    s.Stop(kStub, Scenario::Ending::kKill);
+    s.network().SetWeather(
+        {.uplinks = {{kA, Narrow()}, {kB, Narrow()}, {kC, Narrow()}, {kD, Narrow()}}});
+    EXPECT_TRUE(
+        s.WaitFor(Crossing() + seconds(5), [&] { return s.CommittedAt(kA) == Version{2}; }));
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

@@ -211,12 +211,15 @@ TEST(Healing, AStubNeedsSecondGrantsFromValidatorsThatAreStillAtItsTerm) {
     s.Start(kStub);
     s.Await([&] { return claimed.has_value(); });
     s.on_message = nullptr;
-    s.Sleep(milliseconds(400));
+    // By then A has stopped waiting for the stub, whose claim has yet to lapse.
+    s.Sleep(milliseconds(2200));
     EXPECT_FALSE(s.StubStatusOf(kStub).ordering);
+    EXPECT_EQ(s.StatusOf(kA).term, *claimed);
 
     s.network().Inject(
         kD, kA, wire::Encode(wire::Ask{.of_unhealed_too = true, .raise_to = Next(*claimed)}));
     s.Sleep(milliseconds(10));
+    EXPECT_EQ(s.StatusOf(kA).term, Next(*claimed));
     s.Heal();
     s.Await([&] { return s.StubStatusOf(kStub).ordering; });
     EXPECT_GT(s.StubStatusOf(kStub).term, *claimed);

@@ -1,7 +1,7 @@
 // Every validator's start ends the stub's term (A8). These bound what that costs the ledger.
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "sim/scenario.h"
 
@@ -102,7 +102,6 @@ TEST_P(Restarts, ACrashLoopDoesNotStopTheLedger) {
   });
 }
 
-// Known issue: "A crash loop stops commits where the stubs are far away".
 TEST(DistantStub, ACrashLoopDoesNotStopTheLedger) {
   Duration pause{};
   Scenario::Run({.stubs = 1}, [&](Scenario& s) {
@@ -122,7 +121,59 @@ TEST(DistantStub, ACrashLoopDoesNotStopTheLedger) {
     meter.RunFor(seconds(10));
     EXPECT_GT(s.oracle().acknowledged(), stalled);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pause / milliseconds(1), 6000), "6000");
+  EXPECT_LT(pause / milliseconds(1), 6000);
+}
+
+TEST(DistantStub, NoPaceOfRestartsStopsTheLedger) {
+  for (const int distance_ms : {300, 700}) {
+    for (const int life_ms : {100, 1000, 2500}) {
+      Scenario::Run({.stubs = 2}, [&](Scenario& s) {
+        s.BringAll();
+        const Network::Uplink far{.delay = milliseconds(distance_ms)};
+        s.network().SetWeather({.uplinks = {{kStub, far}, {kStandby, far}}});
+        Meter meter(s);
+        for (int lived_ms = 0; lived_ms < 20'000; lived_ms += life_ms) {
+          s.Stop(kA, Ending::kKill);
+          s.Start(kA);
+          meter.RunFor(milliseconds(life_ms));
+        }
+        EXPECT_LT(meter.longest_pause() / milliseconds(1), 12 * distance_ms)
+            << distance_ms << " ms away, restarted every " << life_ms;
+      });
+    }
+  }
+}
+
+TEST(DistantStub, AStandbyDoesNotEndATermThatIsBeingTaken) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kD);
+    const Network::Uplink far{.delay = milliseconds(700)};
+    s.network().SetWeather({.uplinks = {{kStub, far}, {kStandby, far}}});
+    s.Stop(kA, Ending::kKill);
+    s.Bring({kA});
+    const Term closed = s.StatusOf(kA).term;
+    s.Sleep(seconds(10));
+    s.Pay(kD);
+    EXPECT_LE(Number(s.StatusOf(kD).term), Number(closed) + s.stubs().size());
+  });
+}
+
+TEST(DistantStub, OneThatNeverWinsItsTermDoesNotShutHealersOut) {
+  for (const bool claims : {false, true}) {
+    Scenario::Run({.stubs = 1}, [&](Scenario& s) {
+      s.BringAll();
+      s.Pay(kD);
+      s.network().SetFilter([claims](NodeId, NodeId to, const wire::Message* message) {
+        return to != kStub || (claims && !Is<wire::Grant>(message));
+      });
+      for (const NodeId validator : {kA, kB, kC}) {
+        s.Stop(validator, Ending::kKill);
+        s.Start(validator);
+        EXPECT_TRUE(s.WaitFor(seconds(5), [&] { return s.Serve({validator}); })) << claims;
+      }
+    });
+  }
 }
 
 }  // namespace
