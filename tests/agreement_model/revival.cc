@@ -18,6 +18,15 @@ bool Voids(Point fence, Point point) {
   return point.era < fence.era && point.version > fence.version;
 }
 
+// The later term prevails, and within a term the fence that voids more.
+Point Latest(Point one, Point other) {
+  if (one.era != other.era) return one.era > other.era ? one : other;
+  return one.version < other.version ? one : other;
+}
+
+// When the holder of era 0 was last among the others, if era 2 followed era 1.
+enum class Visit : std::uint8_t { kNever, kFromEraOne, kInEraTwo, kInEraTwoAndCrashed };
+
 // Era 0 reached `given_up`, and era 1 went on from `shared` to `kept`.
 class Case {
  public:
@@ -30,6 +39,13 @@ class Case {
         if (MayCopyGivenUp(is_remote, has_fence)) return RevivalHarm::kGivenUpIsCopied;
       }
     }
+    if (MayTakeGivenUpSnapshot()) return RevivalHarm::kGivenUpIsCopied;
+    for (const Visit visit :
+         {Visit::kNever, Visit::kFromEraOne, Visit::kInEraTwo, Visit::kInEraTwoAndCrashed}) {
+      if (MayPermitGivenUp(visit)) return RevivalHarm::kGivenUpIsPermitted;
+    }
+    if (MayRunRetryTwice()) return RevivalHarm::kRetryRunsTwice;
+    if (MayDenyKept()) return RevivalHarm::kKeptGetsNoPermit;
     if (MayServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
     return MayNameGivenUpSender() ? RevivalHarm::kGivenUpNamesASender : RevivalHarm::kNone;
   }
@@ -50,6 +66,69 @@ class Case {
     }
     return !Voids(fence, given_up_) &&
            (given_up_.version >= permitted || !Has(kNothingBelowPermit));
+  }
+
+  // The holder of era 0 may be the only source that an empty node reaches.
+  bool MayTakeGivenUpSnapshot() const {
+    const auto takes = [this](Point fence, int permitted) {
+      return !(Has(kSnapshotsAreFenced) && Voids(fence, given_up_)) &&
+             !(Has(kNoSnapshotBelowPermit) && given_up_.version < permitted);
+    };
+    // Before era 1's first commit, and after a second loss with either fence in the permit.
+    return takes(Has(kExpectedFence) ? Point{1, shared_} : Point{}, 0) ||
+           takes({1, shared_}, kept_.version) || takes({1, kept_.version - 1}, kept_.version);
+  }
+
+  // Era 2 went on from all of era 1.
+  Point LastFence() const { return {2, kept_.version}; }
+
+  // What the holder of era 0 has on its disk afterwards.
+  Point FenceAfter(Visit visit) const {
+    if (visit == Visit::kNever) return {};
+    Point fence = visit == Visit::kFromEraOne ? Point{1, shared_} : Point{};
+    const bool has_halted = Voids(fence, given_up_);
+    if (!has_halted || !Has(kOwnFenceKept)) fence = Latest(fence, LastFence());
+    if (has_halted || Voids(fence, given_up_) || !Has(kOwnFenceMade)) return fence;
+    // A crash before the halt is saved only makes it meet the contradiction again.
+    const bool is_lost = visit == Visit::kInEraTwoAndCrashed && !Has(kFenceBeforeHalt);
+    return is_lost ? fence : Point{1, given_up_.version - 1};
+  }
+
+  // Then all is lost but that holder, a backup of era 1, and perhaps a file with the last fence.
+  bool MayPermitGivenUp(Visit visit) const {
+    const Point own = FenceAfter(visit);
+    for (int backup = shared_ + 1; backup <= kept_.version; ++backup) {
+      for (const bool has_file : {false, true}) {
+        // The rules cannot tell a holder that was never seen again from one that era 2 went on
+        // from, if it holds just that version.
+        if (visit == Visit::kNever && has_file && given_up_.version == kept_.version) continue;
+        const Point in_files = Latest(own, has_file ? LastFence() : Point{});
+        const Point fence = Latest(in_files, {1, backup - 1});
+        const bool counts =
+            !Voids(fence, given_up_) && !(Has(kHoldersFenceCounts) && Voids(own, given_up_));
+        const int least = std::max(backup, Has(kNoPermitBelowFence) ? in_files.version : 0);
+        if (counts && given_up_.version >= least) return true;
+      }
+    }
+    return false;
+  }
+
+  // The holder of era 0 searched it for a request, which era 1 then ran. It resyncs, and gets a
+  // retry, for which it searches the versions above its mark.
+  bool MayRunRetryTwice() const {
+    for (int after = 0; after <= shared_; ++after) {
+      const int mark = Has(kSearchesForgotten) ? after : given_up_.version;
+      for (int ran = shared_ + 1; ran <= kept_.version; ++ran) {
+        if (ran <= mark) return true;
+      }
+    }
+    return false;
+  }
+
+  // The holder of era 1 was once restored from backups that reached the end of era 0.
+  bool MayDenyKept() const {
+    const int noted = Has(kNoteDropped) ? 0 : given_up_.version;
+    return noted > kept_.version;
   }
 
   // The holder of era 0 returns at any moment of era 1, whose first certificate brings the fence.

@@ -18,6 +18,16 @@ enum class RevivalClause : std::uint8_t {
   kNothingBelowPermit,   // Among blank disks, no report below the permit is followed.
   kAwaitCertified,       // A left-out node waits until the stub has certified as much as it holds.
   kOriginsOfOwnCommits,  // An earlier era says whose a version is only as far as it is the node's.
+  kOwnFenceKept,         // A fence that voids a node's commit point gives way to no later one.
+  kOwnFenceMade,         // A node that a later era contradicts makes itself such a fence.
+  kFenceBeforeHalt,      // It saves that fence before its halt.
+  kHoldersFenceCounts,   // No commit point counts that its holder's fence voids.
+  kNoPermitBelowFence,   // No permit is given below the latest fence in a node's files.
+  kSnapshotsAreFenced,   // No snapshot is taken that the fence voids.
+  kNoSnapshotBelowPermit,
+  kExpectedFence,      // Until an era has a fence, no earlier era's snapshot beyond it is taken.
+  kSearchesForgotten,  // A node whose history is replaced forgets how far it has searched.
+  kNoteDropped,        // A restore's note goes once the node holds all that a quorum does.
 };
 
 enum class RevivalHarm : std::uint8_t {
@@ -25,6 +35,9 @@ enum class RevivalHarm : std::uint8_t {
   kGivenUpIsCopied,
   kGivenUpIsServed,
   kGivenUpNamesASender,
+  kGivenUpIsPermitted,
+  kRetryRunsTwice,
+  kKeptGetsNoPermit,
 };
 
 RevivalHarm SearchRevivals(std::optional<RevivalClause> without = {});

@@ -16,6 +16,15 @@ TEST(RevivalModel, EachClauseIsNeeded) {
   EXPECT_EQ(SearchRevivals(kNothingBelowPermit), kGivenUpIsCopied);
   EXPECT_EQ(SearchRevivals(kAwaitCertified), kGivenUpIsServed);
   EXPECT_EQ(SearchRevivals(kOriginsOfOwnCommits), kGivenUpNamesASender);
+  for (const RevivalClause clause :
+       {kOwnFenceKept, kOwnFenceMade, kFenceBeforeHalt, kHoldersFenceCounts, kNoPermitBelowFence}) {
+    EXPECT_EQ(SearchRevivals(clause), kGivenUpIsPermitted) << static_cast<int>(clause);
+  }
+  for (const RevivalClause clause : {kSnapshotsAreFenced, kNoSnapshotBelowPermit, kExpectedFence}) {
+    EXPECT_EQ(SearchRevivals(clause), kGivenUpIsCopied) << static_cast<int>(clause);
+  }
+  EXPECT_EQ(SearchRevivals(kSearchesForgotten), kRetryRunsTwice);
+  EXPECT_EQ(SearchRevivals(kNoteDropped), kKeptGetsNoPermit);
 }
 
 }  // namespace
