@@ -15,7 +15,6 @@ from harness import (
     transfer,
     wait_for,
 )
-from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import (
     Client,
@@ -263,7 +262,6 @@ def test_a_replay_after_a_gap_is_in_doubt_and_lets_the_gap_be_filled(bank, go_ba
     assert (bank.balance("bob"), bank.balance("carol")) == (10, 20)
 
 
-@known_issue("A client with a short timeout may never settle a payment of unknown origin")
 def test_a_retry_whose_origin_nobody_knows_is_answered_within_a_short_deadline(bank, tmp_path):
     payment = transfer("alice", "bob", 10) | {"client": "payroll", "sequence": 1}
     Connection(bank).call("Submit", transactions=[payment], request_id=7)
@@ -284,5 +282,4 @@ def test_a_retry_whose_origin_nobody_knows_is_answered_within_a_short_deadline(b
         with contextlib.suppress(grpc.RpcError):
             return bool(send(retry, timeout=1))
 
-    with promised():
-        assert any(is_answered() for _ in range(3))
+    assert any(is_answered() for _ in range(3))
