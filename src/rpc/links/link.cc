@@ -355,7 +355,8 @@ std::optional<PartialReply> Link::ArrivingReply() const {
   const LaneState& state = lanes_[Index(Lane::kCalls)];
   const std::optional<RecordHeader>& header = state.reader.partial();
   if (!header || header->kind != RecordHeader::Kind::kReply) return std::nullopt;
-  return PartialReply{header->call_id, state.reader.missing_bytes(), state.heard};
+  return PartialReply{header->call_id, state.reader.missing_bytes(), state.reader.held_bytes(),
+                      state.heard};
 }
 
 LinkFacts Link::Measure() const {

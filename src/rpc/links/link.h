@@ -47,7 +47,8 @@ struct LinkFacts {
 struct PartialReply {
   std::uint64_t call_id = 0;
   std::size_t missing_bytes = 0;
-  Time heard;  // When its last piece came.
+  std::size_t early_bytes = 0;  // They have come, but wait for a piece on a slower strand.
+  Time heard;                   // When its last piece came.
 };
 
 // Only the loop's thread may call it.

@@ -43,6 +43,12 @@ Status DecodeFailure(std::string_view bytes) {
   return {means_absence ? Code::kUnavailable : code, std::string(reader.rest())};
 }
 
+// Strands that share a narrow path drift apart, so most of what comes may come early.
+std::size_t BytesBetween(const PartialReply& before, const PartialReply& now) {
+  const std::size_t gained = before.missing_bytes + now.early_bytes;
+  return gained - std::min(gained, now.missing_bytes + before.early_bytes);
+}
+
 }  // namespace
 
 void PeerContext::NoteDeparture(const std::shared_ptr<const std::string>& message) const {
@@ -135,8 +141,7 @@ void Peer::OnTimeout(std::uint64_t id, Duration timeout) {
     const bool is_new = !before || (now->call_id == id && before->call_id != id);
     if (is_new) return;
     if (now->call_id == before->call_id) {
-      const std::size_t progress =
-          before->missing_bytes - std::min(before->missing_bytes, now->missing_bytes);
+      const std::size_t progress = BytesBetween(*before, *now);
       if (progress >= kLeastProgressBytes) {
         if (now->call_id == id && now->missing_bytes > kMostTimeoutsToGo * progress) {
           OnCrawl(*call.link, now->missing_bytes);
