@@ -266,7 +266,7 @@ Result<std::string> SetAside(Disk& disk, const Folder& folder) {
   TF_CHECK(!folder.finished);
   const std::string directory = ParentOf(folder.path);
   for (std::uint64_t number = 1;; ++number) {
-    const std::string path = JoinPath(directory, "given-up-" + FolderName(folder.version, number));
+    std::string path = JoinPath(directory, "given-up-" + FolderName(folder.version, number));
     const Status taken = disk.Stat(path).status();
     if (taken.ok()) continue;
     if (taken.code() != Code::kNotFound) return taken;
