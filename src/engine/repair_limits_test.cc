@@ -458,6 +458,39 @@ TEST_F(HardRepair, DamageAcrossTheFloorDoesNotKeepTheStateFromBeingMended) {
   EXPECT_TRUE(Names("transactions"));
 }
 
+// The first version can be made with no peer, which shows nothing about the rest.
+TEST(StraySegment, IsKeptWhileThePeersLackTheFirstVersionWithTransactions) {
+  TestLedger ledger;
+  ledger.options.await_repair = true;
+  ledger.Start();
+  ledger.model.Apply(TestBlock{});
+  ledger.CommitBlocks(Number(kTip));
+  const EngineOptions other = ledger.OptionsFor("restored");
+  {
+    const auto node = *Engine::Open(other, *ledger.disk, *ledger.runtime);
+    ledger.RestoreInto(*node, Version{30});
+    ledger.CatchUp(*node, ledger.model.tip());
+  }
+  ledger.Close();
+  const std::string path = ListFiles(*ledger.disk, ledger.PathOf("transactions"))->front();
+  const std::string stray = *ReadRawFile(
+      *ledger.disk, ListFiles(*ledger.disk, JoinPath(other.directory, "transactions"))->front());
+  ASSERT_OK(WriteRawFile(*ledger.disk, path, stray));
+  ledger.options.scrub_bytes_per_second = std::uint64_t{16} << 30;
+  ledger.Reopen();
+  ASSERT_TRUE(ledger.Eventually([&] { return !ledger.engine->statistics().damage.empty(); }));
+
+  TestPeer peer(ledger);
+  peer.floor = Version{100};
+  EXPECT_OK(ledger.engine->Repair(&peer));
+  EXPECT_FALSE(ledger.engine->statistics().damage.empty());
+  EXPECT_TRUE(*ReadRawFile(*ledger.disk, path) == stray);
+  peer.floor = Version{0};
+  ASSERT_OK(ledger.engine->Repair(&peer));
+  ledger.Close();
+  EXPECT_OK(VerifyDirectory(ledger.options, *ledger.disk, *ledger.runtime));
+}
+
 TEST(LostSegment, OneThatIsRemovedBeforeTheFirstWriteIsNotMadeAgainWithAHole) {
   const TestLedger ledger;
   Log log(*ledger.disk, {.directory = "/log", .ledger = ledger.options.ledger, .store = "log"});
