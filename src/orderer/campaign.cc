@@ -45,10 +45,11 @@ void Campaign::StandBy(Time now) {
   Postpone(now);
 }
 
+// A higher term than the appeal's may be only this stub's own claim, which came to nothing.
 void Campaign::OnAppeal(Term term, Time now) {
-  if (claiming_ || term < highest_) return;
+  if (claiming_) return;
   Postpone(now);
-  highest_ = term;
+  highest_ = std::max(highest_, term);
   if (!hearing_ || now >= hearing_->lapses_at) {
     hearing_ = {NewQuestion(), now + kHearingHeartbeats * context_.timing.heartbeat};
   }

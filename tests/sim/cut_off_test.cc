@@ -56,6 +56,24 @@ TEST(CutOff, AStubWhoseQuorumNeedsAValidatorThatCannotVoteIsReplacedWithinTwoSec
   });
 }
 
+TEST(CutOff, AStandbyWhoseClaimWasLostStillHeedsAppeals) {
+  for (const bool reaches_d : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      s.BringAll();
+      s.Pay(kB);
+      FillDisk(s, kA);
+      const auto lost_until = s.runtime().Now() + seconds(8);
+      s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+        if (Is<wire::Claim>(message) && s.runtime().Now() < lost_until) {
+          return reaches_d && to == kD;
+        }
+        return !(from == kStub && to == kD) && !(from == kD && to == kStub);
+      });
+      EXPECT_LT(TimeToPay(s, kB), seconds(10)) << reaches_d;
+    });
+  }
+}
+
 TEST(CutOff, AStubKeepsItsTermWhileNoQuorumCanVoteAnywhere) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
