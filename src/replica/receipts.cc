@@ -53,14 +53,19 @@ bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome) {
 }
 
 OriginalsSearch::OriginalsSearch(const Engine& engine, const ByteList& transactions,
-                                 Acknowledgement acknowledgement)
-    : engine_(engine), transactions_(transactions), acknowledgement_(std::move(acknowledgement)) {
+                                 FoundOriginals& found, Acknowledgement acknowledgement)
+    : engine_(engine),
+      transactions_(transactions),
+      found_(found),
+      acknowledgement_(std::make_shared<Acknowledgement>(std::move(acknowledgement))) {
   for (std::size_t i = 0; i < transactions.size(); ++i) {
-    if (acknowledgement_.receipts[i].outcome != Outcome::kDuplicate) continue;
+    if (acknowledgement_->receipts[i].outcome != Outcome::kDuplicate) continue;
     const Sender sender = *SenderOf(transactions[i]);
     duplicates_.push_back({{sender.client, sender.sequence}, i});
   }
   std::ranges::sort(duplicates_, {}, &Duplicate::number);
+  if (done()) return;
+  if (const FoundOriginals::Findings earlier = found.Recall(engine, transactions)) TakeUp(*earlier);
 }
 
 Status OriginalsSearch::Step() {
@@ -70,12 +75,12 @@ Status OriginalsSearch::Step() {
              duplicates_, std::pair(sender.client, sender.sequence), {}, &Duplicate::number)) {
       const std::size_t i = duplicate.index;
       const bool is_retry = original == transactions_[i];
-      if (is_retry) acknowledgement_.receipts[i] = receipt;
-      acknowledgement_.credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
+      if (is_retry) acknowledgement_->receipts[i] = receipt;
+      acknowledgement_->credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
     }
   };
   const auto [number, index] = duplicates_[next_++];
-  Status status = ReceiptFinder(engine_, acknowledgement_.version)
+  Status status = ReceiptFinder(engine_, acknowledgement_->version)
                       .Find({number.first, number.second}, settle)
                       .status();
   if (status.code() == Code::kPruned) {
@@ -84,10 +89,28 @@ Status OriginalsSearch::Step() {
                  "with older history can say for what",
                  index, Number(engine_.floor().value_or(Version{0})));
   }
-  while (!done() && acknowledgement_.credits[duplicates_[next_].index] != Credit::kThisCall) {
+  SkipSettled();
+  return status;
+}
+
+void OriginalsSearch::KeepFindings() {
+  if (!std::exchange(kept_, true)) found_.Keep(engine_, transactions_, acknowledgement_);
+}
+
+void OriginalsSearch::SkipSettled() {
+  while (!done() && acknowledgement_->credits[duplicates_[next_].index] != Credit::kThisCall) {
     ++next_;
   }
-  return status;
+}
+
+void OriginalsSearch::TakeUp(const Acknowledgement& earlier) {
+  for (const Duplicate& duplicate : duplicates_) {
+    const std::size_t i = duplicate.index;
+    const Credit credit = earlier.credits[i];
+    if (credit == Credit::kUntraced) acknowledgement_->receipts[i] = earlier.receipts[i];
+    if (credit != Credit::kThisCall) acknowledgement_->credits[i] = credit;
+  }
+  SkipSettled();
 }
 
 Result<std::optional<Acknowledgement>> FindWholeBlock(const Engine& engine,

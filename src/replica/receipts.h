@@ -5,12 +5,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "replica/replica.h"
+#include "replica/search_marks.h"
 #include "replica/wire.h"
 
 namespace tallyfold::replica {
@@ -31,14 +33,17 @@ bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome);
 // them, and reads no version twice. One thread at a time may use it.
 class OriginalsSearch {
  public:
-  // The engine and the transactions must outlive it.
-  OriginalsSearch(const Engine& engine, const ByteList& transactions,
+  // It goes on from what `found` has kept. The first three must outlive it, and all searches that
+  // share `found` must run on one thread.
+  OriginalsSearch(const Engine& engine, const ByteList& transactions, FoundOriginals& found,
                   Acknowledgement acknowledgement);
 
   bool done() const { return next_ == duplicates_.size(); }
   // Reads one version. It fails with kPruned if this node no longer holds an original.
   Status Step();
-  Acknowledgement Take() { return std::move(acknowledgement_); }
+  // Leaves what it has found, and all that it will find, to a retry.
+  void KeepFindings();
+  const Acknowledgement& acknowledgement() const { return *acknowledgement_; }
 
  private:
   struct Duplicate {
@@ -46,9 +51,14 @@ class OriginalsSearch {
     std::size_t index = 0;
   };
 
+  void SkipSettled();
+  void TakeUp(const Acknowledgement& earlier);
+
   const Engine& engine_;
   const ByteList& transactions_;
-  Acknowledgement acknowledgement_;
+  FoundOriginals& found_;
+  bool kept_ = false;
+  const std::shared_ptr<Acknowledgement> acknowledgement_;
   std::vector<Duplicate> duplicates_;  // By client and sequence.
   std::size_t next_ = 0;               // All before it are settled.
 };

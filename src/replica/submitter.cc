@@ -38,6 +38,17 @@ Result<std::optional<Acknowledgement>> ReadPlace(const Engine& engine,
                Number(placement.block.version));
 }
 
+Status Overdue(bool in_lookup, bool safe_to_repeat) {
+  if (!in_lookup) {
+    return Error(Code::kUnavailable,
+                 "no quorum confirmed the transactions in time, though they may yet commit");
+  }
+  return Error(Code::kUnavailable,
+               "the transactions may have run, and this node did not finish looking that up in "
+               "time{}",
+               safe_to_repeat ? ": a retry here goes on with the search" : "");
+}
+
 }  // namespace
 
 Submitter::Submitter(Context& context, const Committer& committer, const Relay& relay)
@@ -414,17 +425,20 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
   }
   const auto originals = std::make_shared<std::optional<OriginalsSearch>>();
   AskClerk(std::move(candidate),
-           [&engine, placed, count, as_written, originals,
+           [this, &engine, placed, count, as_written, originals,
             known = std::move(known)]() mutable -> std::optional<Found> {
              std::optional<OriginalsSearch>& search = *originals;
              if (!search) {
                Found found = known ? Found(std::exchange(known, {}))
                                    : ReadPlace(engine, placed.placement, count);
                if (!found.ok() || !*found || as_written) return found;
-               search.emplace(engine, placed.entry->transactions(), **std::move(found));
+               search.emplace(engine, placed.entry->transactions(), found_originals_,
+                              **std::move(found));
              }
-             if (search->done()) return Found(search->Take());
+             if (search->done()) return Found(search->acknowledgement());
              if (Status status = search->Step(); !status.ok()) return Found(std::move(status));
+             // Most searches end with one step, and must not push the long ones out.
+             if (!search->done() || placed.entry->answered) search->KeepFindings();
              return std::nullopt;
            });
 }
@@ -588,9 +602,7 @@ void Submitter::Expire(Time now) {
     if (now >= entry->request.deadline) expired.push_back(entry);
   }
   for (const EntryPointer& entry : expired) {
-    Finish(entry,
-           Error(Code::kUnavailable,
-                 "no quorum confirmed the transactions in time, though they may yet commit"));
+    Finish(entry, Overdue(entry->inquiries > 0, entry->request.safe_to_repeat));
   }
   if (expired.empty()) return;
   std::erase_if(placed_, [](const auto& item) { return !item.second.entry->open(); });

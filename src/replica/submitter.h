@@ -178,6 +178,7 @@ class Submitter {
   Time recall_at_ = Time::min();
   std::uint64_t recalled_below_ = 0;  // The offers that went before the last recall.
 
+  FoundOriginals found_originals_;  // Only the clerk uses it.
   bool clerk_started_ = false;
   EventLoop clerk_;
 };

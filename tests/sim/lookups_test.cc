@@ -106,6 +106,64 @@ TEST(Lookups, ARetryWithManyNamesReadsItsVersionOnce) {
   });
 }
 
+std::string FirstPaymentOf(int name, std::uint64_t amount = 1) {
+  return EncodeTransaction(
+      {Transfer{AccountName(0), AccountName(1), amount}, Sender{std::to_string(name), 1}});
+}
+
+// Each is a version of its own. The follower is then slow to read them.
+std::vector<Receipt> PayUnderManyNames(Scenario& s, int names) {
+  s.BringAll();
+  std::vector<Receipt> receipts;
+  for (int name = 0; name < names; ++name) {
+    Submission one;
+    one.transactions.Add(FirstPaymentOf(name));
+    receipts.push_back(s.replica(kA)->Submit(one, kPatience)->receipts[0]);
+  }
+  RestartFollower(s, receipts.back().version);
+  Slow(s, kFollower, Operations::kRead, milliseconds(10));
+  return receipts;
+}
+
+// The first attempt must run out of time in the search.
+Result<Acknowledgement> RetryAtFollower(Scenario& s, const Submission& retry, Duration timeout) {
+  Result<Acknowledgement> answer = s.replica(kFollower)->Submit(retry, timeout);
+  EXPECT_TRUE(HasCode(answer, Code::kUnavailable));
+  EXPECT_THAT(answer.status().message(), testing::HasSubstr("goes on with the search"));
+  for (int retries = 0; retries < 60 && !answer.ok(); ++retries) {
+    answer = s.replica(kFollower)->Submit(retry, timeout);
+  }
+  return answer;
+}
+
+TEST(Lookups, RetriesFinishASearchForOriginalsThatIsTooLongForOne) {
+  Scenario::Run([](Scenario& s) {
+    constexpr int kNames = 40;
+    constexpr int kConflicting = 15;
+    std::vector<Receipt> originals = PayUnderManyNames(s, kNames);
+    Submission all{.request = RequestId{1}};
+    for (int name = 0; name < kNames; ++name) {
+      all.transactions.Add(FirstPaymentOf(name, name == kConflicting ? 2 : 1));
+    }
+    const Result<Acknowledgement> again = RetryAtFollower(s, all, seconds(1));
+    ASSERT_OK(again);
+    EXPECT_EQ(again->credits[kConflicting], Credit::kConflict);
+    originals[kConflicting] = {again->version, kConflicting, Outcome::kDuplicate};
+    EXPECT_EQ(again->receipts, originals);
+  });
+}
+
+TEST(Lookups, ARetryGetsAnOriginalThatWasFoundAfterTheDeadline) {
+  Scenario::Run([](Scenario& s) {
+    const Receipt original = PayUnderManyNames(s, 40).front();
+    Submission one{.request = RequestId{1}};
+    one.transactions.Add(FirstPaymentOf(0));
+    const Result<Acknowledgement> again = RetryAtFollower(s, one, milliseconds(100));
+    ASSERT_OK(again);
+    EXPECT_THAT(again->receipts, testing::ElementsAre(original));
+  });
+}
+
 TEST(Lookups, AReceiptInsideTheWindowIsFoundWhileTheFloorRises) {
   const auto pruning = [](ReplicaOptions& options) {
     options.engine.retained_versions = 100;
