@@ -24,8 +24,10 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
   }
   // Blocks in flight need much the same room under any bound, so their share falls as it grows:
   // a half, then a quarter, then an eighth.
-  const std::uint64_t least_blocks_bytes = blocks == Blocks::kOfAnySize ? 80 << 20 : 0;
   constexpr std::uint64_t kAmpleBlocksBytes = 128 << 20;
+  std::uint64_t least_blocks_bytes = 0;
+  if (blocks == Blocks::kOfAnySize) least_blocks_bytes = 80 << 20;
+  if (blocks == Blocks::kManyAtOnce) least_blocks_bytes = kAmpleBlocksBytes;
   const std::uint64_t rest = process_bytes - kProgramBytes;
   const std::uint64_t blocks_bytes =
       std::max(std::clamp(rest / 4, least_blocks_bytes, kAmpleBlocksBytes), rest / 8);

@@ -9,8 +9,9 @@
 
 namespace tallyfold {
 
-// A node's blocks are cut to suit its memory, and those in a file or a benchmark are not.
-enum class Blocks : std::uint8_t { kOfAnySize, kCutToFit };
+// A node's blocks are cut to suit its memory, and those in a file are not. A benchmark also keeps
+// many in flight.
+enum class Blocks : std::uint8_t { kOfAnySize, kCutToFit, kManyAtOnce };
 
 // The engine's share of a bound on the whole process. The rest is for code, stacks, blocks in
 // flight and the allocator's slack. A bound that leaves too little is kInvalid.

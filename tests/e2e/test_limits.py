@@ -130,6 +130,12 @@ class TestMemory:
         cut = ("--memory", "96MiB", "--block", 10, "--seconds", 0.1)
         assert bench(tmp_path, 1_000_000, *cut)["peak_rss_bytes"] <= 96 * MIB
 
+    def test_the_benchmark_stays_within_it_flat_out_on_long_names(self, tmp_path):
+        figures = bench(
+            tmp_path, 6_000_000, "--memory", "320MiB", "--name-digits", 64, "--seconds", 4
+        )
+        assert figures["peak_rss_bytes"] <= 320 * MIB
+
     def test_the_benchmark_reports_its_own_peak_and_not_its_parents(self, tmp_path):
         ballast = b"x" * (256 * MIB)
         figures = bench(tmp_path, 2_000_000, "--memory", "128MiB", "--seconds", 2)

@@ -157,7 +157,8 @@ class Benchmark {
     if (options_.name_digits != 0)
       member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
-    TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options_.memory_bytes));
+    TF_ASSIGN(const std::uint64_t engine_bytes,
+              EngineMemory(options_.memory_bytes, Blocks::kManyAtOnce));
     TF_TRY(CheckTreeFits(options_.memory_bytes, options_.accounts));
     member.engine = {.directory = options_.directory,
                      .memory_bytes = engine_bytes,
@@ -184,14 +185,14 @@ class Benchmark {
     // Until it is committed, a transaction holds the buckets that it replaced and a few copies of
     // its value.
     const std::uint64_t held_bytes =
-        options_.block_transactions * (3072 + 8 * traffic_options_.record_bytes);
+        options_.block_transactions * (5120 + 8 * traffic_options_.record_bytes);
     const std::uint64_t affordable =
         std::max<std::uint64_t>(2, options_.memory_bytes / 8 / held_bytes);
     const std::uint64_t usual =
         std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
     // With memory to spare, twice as many let one run of blocks overlap the next.
     const std::uint64_t flat_out =
-        std::clamp(affordable / 2, usual, std::min<std::uint64_t>(2 * usual, 64));
+        std::clamp(affordable * 5 / 6, usual, std::min<std::uint64_t>(2 * usual, 64));
     const std::uint64_t wanted = rate > 0 ? 64 : flat_out;
     return bench::RunLoad({.duration = FromSeconds(seconds),
                            .block_transactions = options_.block_transactions,
