@@ -31,7 +31,7 @@ void RaiseOpenFileLimit() {
 
 // Otherwise the next file or socket to be opened would take a closed one's number, and be printed
 // into. Each stand-in is open the wrong way, so using it still fails.
-void HoldStandardDescriptors() {
+void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment*/) {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;
     if (open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY) < 0) {
@@ -40,10 +40,12 @@ void HoldStandardDescriptors() {
   }
 }
 
+// `main` is too late, since a shared library opens a descriptor as it is initialised.
+[[gnu::used, gnu::section(".preinit_array")]] const auto kRunsFirst = &HoldStandardDescriptors;
+
 }  // namespace
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
-  HoldStandardDescriptors();
   RaiseOpenFileLimit();
   // A write past the limit on file sizes then fails like one on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
