@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import re
 
 import harness
 import pytest
@@ -9,7 +10,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from harness import block_lines, open_account, tallyfold, wait_for
-from tallyfold import Client
+from tallyfold import Client, UnavailableError
 from test_access import edit
 
 PEM = serialization.Encoding.PEM
@@ -98,7 +99,11 @@ def test_an_expired_member_is_named_at_both_ends(stopped):
     assert "down: the certificate expired at" in stopped.run("status", "--node", "stub0").stdout
     assert "expired at" in stopped.log("stub0") and "expired at" in stopped.log("v0")
     asked = stopped.run("get", "account", "a", "--node", "v0", code=harness.UNAVAILABLE)
-    assert "expired at" in asked.stderr
+    date = re.search(r"expired at \S+Z", asked.stderr)[0]
+    with Client(stopped.directory, timeout_seconds=2) as client:
+        wait_for(lambda: date in client.status()[0].reason, "the client to say why")
+        with pytest.raises(UnavailableError, match=date):
+            client.balance("a")
 
 
 def test_a_member_loses_its_links_when_its_certificate_expires(make_cluster):

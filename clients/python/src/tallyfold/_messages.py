@@ -1,6 +1,7 @@
 """Converts between the client's values and protobuf messages."""
 
 from collections.abc import Iterable, Mapping
+from typing import SupportsFloat
 
 from tallyfold.errors import InvalidError, VerificationError
 from tallyfold.ledger import (
@@ -20,6 +21,8 @@ from tallyfold.v1 import ledger_pb2 as pb
 
 _MAX_NAME_BYTES = 4 << 10
 _MAX_VALUE_BYTES = 4 << 20
+# Three years. gRPC takes a deadline that overflows its clock for one that has passed.
+_MAX_SECONDS = 1e8
 
 
 def check_unsigned(number: int, *, bits: int = 64) -> None:
@@ -30,6 +33,18 @@ def check_unsigned(number: int, *, bits: int = 64) -> None:
 def check_version(version: int | None) -> None:
     if version is not None:
         check_unsigned(version)
+
+
+def check_seconds(name: str, seconds: float) -> float:
+    if not isinstance(seconds, SupportsFloat) or not seconds > 0:
+        raise InvalidError(f"{name} is a number above zero, not {seconds!r}")
+    return float(min(seconds, _MAX_SECONDS))
+
+
+def check_header(header: Header) -> None:
+    if not isinstance(header, Header):
+        raise InvalidError(f"expected a Header, not a {type(header).__name__}")
+    header.to_bytes()
 
 
 def check_name(name: str) -> str:

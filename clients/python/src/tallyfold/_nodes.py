@@ -14,9 +14,11 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Generic, TypeVar
 
 import grpc
+from cryptography import x509
 from google.protobuf.message import Message
 
 from tallyfold import errors
@@ -102,12 +104,22 @@ class Existence(enum.Enum):
     KNOWN = enum.auto()  # That node is behind.
 
 
-def _translate(error: grpc.RpcError) -> errors.TallyfoldError:
+def _lapse_of(pem: bytes) -> str | None:
+    """TLS refuses a certificate that is out of date without giving the date."""
+    certificate, now = x509.load_pem_x509_certificate(pem), datetime.now(UTC)
+    if now > (until := certificate.not_valid_after_utc):
+        return f"the certificate expired at {until:%Y-%m-%dT%H:%M:%SZ}"
+    if now < (since := certificate.not_valid_before_utc):
+        return f"the certificate is not valid until {since:%Y-%m-%dT%H:%M:%SZ}"
+    return None
+
+
+def _translate(error: grpc.RpcError, certificate: bytes) -> errors.TallyfoldError:
     details = error.details() or ""
     if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
         return SilenceError("no answer in time")
     if details.startswith("failed to connect"):
-        return TurnedAwayError(details)
+        return TurnedAwayError(_lapse_of(certificate) or details)
     cause, _, message = details.partition(": ")
     return _CAUSES[cause](message) if cause in _CAUSES else errors.UnavailableError(details)
 
@@ -141,6 +153,7 @@ class Node:
 
     def __init__(self, endpoint: Endpoint, identity: Identity | None) -> None:
         self.name = endpoint.name or endpoint.address
+        self._certificate = endpoint.certificate
         self._credentials = grpc.ssl_channel_credentials(
             root_certificates=endpoint.certificate,
             private_key=identity.private_key if identity else None,
@@ -168,7 +181,7 @@ class Node:
         try:
             yield channel
         except grpc.RpcError as error:
-            raise _translate(error) from None
+            raise _translate(error, self._certificate) from None
         except ValueError:
             if self._closed:
                 raise errors.UnavailableError("the client is closed") from None

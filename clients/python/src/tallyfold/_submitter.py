@@ -102,6 +102,9 @@ class Submitter:
         """Returns what `present` makes of the ending."""
         self._caller.unsent = True
         self._caller.move_on()
+        if not isinstance(operations, Iterable):
+            message = f"expected a list of operations, not a {type(operations).__name__}"
+            return self._tell(None, DidNotRun(errors.InvalidError(message)), present)
         try:
             batch = list(operations)
         except Exception:

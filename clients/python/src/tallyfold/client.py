@@ -7,7 +7,15 @@ from typing import Self, TypeVar
 
 from tallyfold._coding import header_hash
 from tallyfold._freshness import Freshness, Mark
-from tallyfold._messages import check_name, check_unsigned, check_version, from_executed, names_of
+from tallyfold._messages import (
+    check_header,
+    check_name,
+    check_seconds,
+    check_unsigned,
+    check_version,
+    from_executed,
+    names_of,
+)
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
 from tallyfold._reads import Reads, as_number, as_record
 from tallyfold._statement import read_page
@@ -60,9 +68,11 @@ class Client:
         name: what its transactions are numbered under, by default a new random name. Only one
             client at a time should submit under a name.
         verify: whether to check every answer against the genesis.
-        timeout_seconds: how long a call goes on trying nodes.
+        timeout_seconds: how long a call goes on trying nodes. It may be `math.inf`.
         attempt_seconds: how long it first waits for one node.
         """
+        timeout_seconds = check_seconds("timeout_seconds", timeout_seconds)
+        attempt_seconds = check_seconds("attempt_seconds", attempt_seconds)
         if not isinstance(network, Network):
             network = Network.load(network)
         if not network.endpoints:
@@ -190,6 +200,7 @@ class Client:
 
     def extend(self, older: Header, version: int | None = None) -> Header:
         """Returns a later header, having checked that its history begins with that of `older`."""
+        check_header(older)
         newer = self.header().version if version is None else version
         if version is None and newer < older.version:
             # One node may have committed it before a quorum has.
@@ -230,13 +241,16 @@ class Client:
         """Every version from `first` to `last`, once and in order, waiting for each to commit.
 
         By default it starts after the version that is newest when it is called, and never ends.
+        A `first` beyond the next version to commit raises NotYetCommittedError.
         To resume, give the header of the last block handled as `after`. If the ledger does not
         continue that header, as after a restore, it raises DivergedError or NotYetCommittedError.
         """
         check_version(first)
         check_version(last)
-        if first is not None and after is not None:
-            raise InvalidError("give either the first version or the header before it")
+        if after is not None:
+            check_header(after)
+            if first is not None:
+                raise InvalidError("give either the first version or the header before it")
         return self._blocks((after or self.header()) if first is None else first, last)
 
     def status(self) -> list[NodeStatus]:

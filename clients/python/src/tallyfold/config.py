@@ -2,7 +2,7 @@
 
 import os
 import tomllib
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -25,6 +25,7 @@ class Endpoint:
     name: str = ""
 
     def __post_init__(self) -> None:
+        _require("an address", self.address, str)
         with _naming(f"the certificate of {self.name or self.address}"):
             x509.load_pem_x509_certificate(self.certificate)
 
@@ -55,7 +56,8 @@ class Validator:
     endpoint: Endpoint
 
     def __post_init__(self) -> None:
-        if len(self.public_key) != _PUBLIC_KEY_BYTES:
+        _require("a validator's endpoint", self.endpoint, Endpoint)
+        if not isinstance(self.public_key, bytes) or len(self.public_key) != _PUBLIC_KEY_BYTES:
             raise InvalidError(f"the public key of {self.endpoint.name} is not 32 bytes")
 
 
@@ -63,6 +65,10 @@ class Validator:
 class Genesis:
     ledger_id: str
     validators: Sequence[Validator]
+
+    def __post_init__(self) -> None:
+        _require("the ledger's id", self.ledger_id, str)
+        _require_each("validator", self.validators, Validator)
 
     @classmethod
     def load(cls, path: StrPath) -> Self:
@@ -81,17 +87,36 @@ class Network:
     endpoints: Sequence[Endpoint]  # The validators and followers to ask.
     identity: Identity | None = None  # Needed unless the nodes let anyone read.
 
+    def __post_init__(self) -> None:
+        _require("the genesis", self.genesis, Genesis)
+        _require_each("endpoint", self.endpoints, Endpoint)
+        if self.identity is not None:
+            _require("the identity", self.identity, Identity)
+
     @classmethod
     def load(cls, directory: StrPath) -> Self:
         """Reads genesis.toml and, where they exist, followers.toml and the identity in client/."""
+        with _naming("the cluster's directory"):
+            followers, key = Path(directory, "followers.toml"), Path(directory, "client", "tls.key")
+            has_followers, has_key = followers.exists(), key.exists()
         genesis = Genesis.load(Path(directory, "genesis.toml"))
         endpoints = [validator.endpoint for validator in genesis.validators]
-        if (followers := Path(directory, "followers.toml")).exists():
+        if has_followers:
             with _naming(followers):
                 endpoints += map(_endpoint_of, _read_toml(followers).get("follower", []))
-        key = Path(directory, "client", "tls.key")
-        identity = Identity.load(key.with_name("tls.crt"), key) if key.exists() else None
+        identity = Identity.load(key.with_name("tls.crt"), key) if has_key else None
         return cls(genesis, endpoints, identity)
+
+
+def _require(what: str, value: object, kind: type) -> None:
+    if not isinstance(value, kind):
+        raise InvalidError(f"{what} is of type {type(value).__name__}, not {kind.__name__}")
+
+
+def _require_each(what: str, values: Sequence[object], kind: type) -> None:
+    _require(f"the list of {what}s", values, Collection)
+    for value in values:
+        _require(f"one {what}", value, kind)
 
 
 @contextmanager
@@ -101,7 +126,7 @@ def _naming(source: StrPath) -> Iterator[None]:
         yield
     except KeyError as error:
         raise InvalidError(f"{source}: {error} is missing") from None
-    except (OSError, ValueError, TypeError, AttributeError) as error:
+    except Exception as error:  # The libraries that parse them have many kinds of their own.
         raise InvalidError(f"{source}: {error}") from None
 
 

@@ -121,15 +121,21 @@ class Header:
         before = (self.ledger, self.validators)
         after = (self.parent, self.block, self.state_root, self.accumulator_root)
         # `struct` would pad or cut a hash of the wrong length, so two headers had one encoding.
-        if any(len(digest) != 32 for digest in before + after):
-            raise InvalidError("a header's hashes are 32 bytes each")
-        return _HEADER.pack(*before, self.version, *after, self.accumulator_size)
+        try:
+            if any(len(digest) != 32 for digest in before + after):
+                raise InvalidError("a header's hashes are 32 bytes each")
+            return _HEADER.pack(*before, self.version, *after, self.accumulator_size)
+        except (TypeError, struct.error) as error:
+            raise InvalidError(f"a header is malformed: {error}") from None
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
-        if len(data) != _HEADER.size:
-            raise InvalidError(f"a header is {_HEADER.size} bytes, not {len(data)}")
-        return cls(*_HEADER.unpack(data))
+        try:
+            if len(data) != _HEADER.size:
+                raise InvalidError(f"a header is {_HEADER.size} bytes, not {len(data)}")
+            return cls(*_HEADER.unpack(data))
+        except TypeError:
+            raise InvalidError(f"a saved header is bytes, not a {type(data).__name__}") from None
 
 
 @dataclass(frozen=True, slots=True)
