@@ -5,6 +5,8 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <cmath>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -26,7 +28,45 @@ CLI::Option* AddParsed(CLI::App& app, const std::string& name, Target& target, P
   return app.add_option_function<std::string>(name, store, help);
 }
 
+// An unset shell variable leaves an empty value, or lets the option take the next one as its value.
+// Either would drop a safeguard, since commands take an empty string for "not given".
+CLI::Option* RequireValue(const CLI::App& app, CLI::Option* option) {
+  return option->check([&app, option](const std::string& text) -> std::string {
+    if (text.empty()) return "the value is empty";
+    const bool is_option = text.starts_with("--") &&
+                           app.get_option_no_throw(text.substr(0, text.find('='))) != nullptr;
+    return is_option && option->nonpositional() ? "a value is missing before " + text : "";
+  });
+}
+
+// After `--name=`, the library would take the next argument as the value.
+void RefuseBareEquals(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument.substr(0, argument.size() - 1)),
+                                 "the value is empty");
+    }
+  }
+}
+
+// NaN is outside no range.
+std::string RefuseNan(const std::string& text) {
+  return std::isnan(std::strtod(text.c_str(), nullptr)) ? Quote(text) + " is not a number" : "";
+}
+
 }  // namespace
+
+Exit::Exit(const Status& status)
+    : code(static_cast<int>(status.code())), error(status.ToString()) {}
+
+Exit Exit::Unsettled(std::string_view message) {
+  constexpr int kUnsettled = 19;
+  Exit exit = Status();
+  exit.code = kUnsettled;
+  exit.error = fmt::format("unsettled: {}", message);
+  return exit;
+}
 
 Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
   std::uint64_t number = 0;
@@ -67,12 +107,12 @@ void Command::Run(Action action) {
 void Command::Footer(const std::string& text) { app_->footer(text); }
 
 Option Command::Add(const std::string& name, std::string& value, const std::string& help) {
-  return Option(app_->add_option(name, value, help)->default_str(value));
+  return Option(RequireValue(*app_, app_->add_option(name, value, help))->default_str(value));
 }
 
 Option Command::Add(const std::string& name, std::vector<std::string>& values,
                     const std::string& help) {
-  return Option(app_->add_option(name, values, help));
+  return Option(RequireValue(*app_, app_->add_option(name, values, help)));
 }
 
 Option Command::Add(const std::string& name, std::uint64_t& value, const std::string& help) {
@@ -86,7 +126,8 @@ Option Command::Add(const std::string& name, std::optional<std::uint64_t>& value
 }
 
 Option Command::Add(const std::string& name, double& value, const std::string& help) {
-  return Option(app_->add_option(name, value, help)->type_name("X")->capture_default_str());
+  CLI::Option* option = app_->add_option(name, value, help)->check(RefuseNan);
+  return Option(option->type_name("X")->capture_default_str());
 }
 
 Option Command::Add(const std::string& name, Duration& value, const std::string& help) {
@@ -115,6 +156,7 @@ int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& decla
     return static_cast<int>(Code::kInvalid);
   }
   try {
+    RefuseBareEquals({argv + 1, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     // A misspelt word also leaves something missing, and the library would mention only that.
@@ -124,10 +166,10 @@ int ParseAndRun(int argc, char** argv, const std::function<void(Command)>& decla
     }
     return app.exit(error) == 0 ? 0 : static_cast<int>(Code::kInvalid);
   }
-  Status status = chosen();
-  if (status.ok()) status = CheckOutput();
-  if (!status.ok()) PrintNote(fmt::format("tallyfold: {}", status.ToString()));
-  return static_cast<int>(status.code());
+  Exit exit = chosen();
+  if (exit.code == 0) exit = CheckOutput();
+  if (exit.code != 0) PrintNote(fmt::format("tallyfold: {}", exit.error));
+  return exit.code;
 }
 
 }  // namespace tallyfold

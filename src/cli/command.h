@@ -24,6 +24,17 @@ namespace tallyfold {
 // Decimal digits only, where the parsing library would take "-1" and read "010" as octal.
 Result<std::uint64_t> ParseWholeNumber(std::string_view text);
 
+// How a command ends. An error goes to standard error, and its code becomes the exit code.
+struct Exit {
+  Exit(const Status& status);
+  // Something may yet run, and the same command will not find out. No Code says that: only a
+  // command that is run more than once can end so.
+  static Exit Unsettled(std::string_view message);
+
+  int code;
+  std::string error;
+};
+
 class Option {
  public:
   explicit Option(CLI::Option* option) : option_(option) {}
@@ -40,8 +51,7 @@ class Option {
 
 class Command {
  public:
-  // The action's error goes to standard error, and its code becomes the exit code.
-  using Action = std::function<Status()>;
+  using Action = std::function<Exit()>;
 
   Command(CLI::App& app, Action& chosen) : app_(&app), chosen_(&chosen) {}
 

@@ -30,6 +30,7 @@ UNAVAILABLE = 14
 CANCELLED = 16
 DENIED = 17
 EXISTS = 18
+UNSETTLED = 19
 
 
 def tallyfold(*arguments, code=0, input=""):

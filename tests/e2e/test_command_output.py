@@ -49,6 +49,11 @@ def test_submit_sends_no_more_once_it_cannot_print(bank, tmp_path, redirection):
     assert bank.get("client", "many")["sequence"] <= 5000
 
 
+@pytest.mark.parametrize("redirection", ["<&-", "<&- >&- 2>&-"])
+def test_a_closed_standard_input_is_an_error(bank, redirection):
+    assert shell(bank, redirection, "submit", "-").returncode == IO
+
+
 def test_a_file_goes_on_under_the_name_that_an_earlier_release_gave_it(bank):
     text = PAYMENT * 2
     submit(bank, PAYMENT, "--client", hashlib.sha256(text.encode()).hexdigest())
@@ -79,6 +84,14 @@ def test_the_largest_saved_proof_is_read_back(bank, tmp_path):
         assert "balance 1000" in verify_proof(bank, file)
     finally:
         file.unlink()
+
+
+def test_a_state_root_is_read_as_hex(bank):
+    root = bank.converge()["state_root"]
+    assert bank.run("export", "--state-root", root.upper()).stdout == bank.run("export").stdout
+    for wrong in (root[:-2], root + "."):
+        refused = bank.run("export", "--state-root", wrong, code=harness.INVALID)
+        assert "64 hex digits" in refused.stderr
 
 
 def test_an_export_keeps_to_one_history(make_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -55,7 +56,7 @@ def test_a_name_that_was_used_for_other_transactions_sends_nothing(bank):
     bank.submit([[bob, bob]], "--client", "payroll")
     for other in ([carol, bob, bob], [bob, carol, bob], [carol, bob], [bob, carol], [bob]):
         # An earlier run could still pay a third line.
-        code = harness.UNAVAILABLE if len(other) > 2 else harness.MISMATCH
+        code = harness.UNSETTLED if len(other) > 2 else harness.MISMATCH
         refused = submit(bank, block_lines([other]), "--client", "payroll", code=code)
         assert refused.stdout == "" and "2 transactions have already run" in refused.stderr
     assert bank.get("account", "carol") == {"version": 2, "found": True, "balance": 0}
@@ -76,6 +77,20 @@ def test_a_line_whose_own_number_is_in_conflict_stops_the_file(bank):
     recorded = bank.run("transaction", "--json", line["version"], line["index"]).stdout
     assert json.loads(recorded)["outcome"] == "duplicate"
     assert (bank.balance("bob"), bank.balance("carol")) == (5, 0)
+
+
+@pytest.mark.parametrize("options", [(), ("--client", "payroll")])
+def test_a_conflict_of_an_own_number_is_final_and_the_file_can_be_corrected(bank, options):
+    def lines(sequence):
+        own = transfer("alice", "carol", 5) | {"client": "own", "sequence": sequence}
+        return block_lines([[transfer("alice", "bob", 1), own, transfer("alice", "bob", 10)]])
+
+    bank.submit([[open_account("other", 0) | {"client": "own", "sequence": 1}]])
+    for _ in range(2):
+        refused = submit(bank, lines(1), *options, code=harness.MISMATCH)
+        assert [line["outcome"] for line in json_lines(refused.stdout)] == ["ok", "conflict"]
+    submit(bank, lines(2), *(options or re.search(r"--client \w{64}", refused.stderr)[0].split()))
+    assert (bank.balance("bob"), bank.balance("carol")) == (11, 5)
 
 
 def test_senders_of_one_block_each_pay(bank):

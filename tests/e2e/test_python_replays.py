@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MISMATCH, UNAVAILABLE, block_lines, transfer
+from harness import MISMATCH, UNAVAILABLE, UNSETTLED, block_lines, transfer
 from relay import Refusal, failing, honest, in_place_of_follower
 from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
 from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
@@ -112,7 +112,7 @@ def test_a_file_in_conflict_is_in_doubt_while_an_earlier_run_can_pay_it(bank):
         while not held:
             submit_payroll(bank, ["bob", "carol"], "f0", UNAVAILABLE, timeout="2s")
     submit_payroll(bank, ["alice"], "v0", 0)
-    doubt = submit_payroll(bank, ["bob", "carol"], "v0", UNAVAILABLE)
+    doubt = submit_payroll(bank, ["bob", "carol"], "v0", UNSETTLED)
     assert "may yet pay its numbers 2 to 2" in doubt.stderr
     assert bank.balance("carol", "--node", "v0") == 0
     pass_on(follower, held[0])
@@ -127,5 +127,5 @@ def test_a_conflict_during_a_run_leaves_its_unsent_lines_in_doubt(bank):
 
     with in_place_of_follower(bank) as follower:
         follower.rewrite = take_the_name
-        doubt = submit_payroll(bank, ["bob"] * 5001, "f0", UNAVAILABLE)
+        doubt = submit_payroll(bank, ["bob"] * 5001, "f0", UNSETTLED)
     assert "may yet pay its numbers 5001 to 5001" in doubt.stderr

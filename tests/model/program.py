@@ -106,8 +106,6 @@ class Program:
         def attempt() -> Result | None:
             nonlocal arguments
             result = self.run(*arguments)
-            if "will not settle that" in result.errors:
-                return result
             if result.code == Exit.UNAVAILABLE and "--node" not in arguments:
                 if node := self._way_round(result.errors):
                     at = arguments.index("--cluster")

@@ -42,8 +42,9 @@ Result<Json> LineOf(std::string_view key, std::string_view stored) {
 
 class Exporter {
  public:
-  Exporter(const ExportArguments& arguments, const ClientOptions& nodes, Genesis genesis)
-      : client_(nodes), verifier_(std::move(genesis)), state_root_(arguments.state_root) {
+  Exporter(const ExportArguments& arguments, const std::optional<Hash>& state_root,
+           const ClientOptions& nodes, Genesis genesis)
+      : client_(nodes), verifier_(std::move(genesis)), state_root_(state_root) {
     if (arguments.version) request_.set_version(*arguments.version);
     if (!arguments.after.empty()) printed_through_ = Sha256(arguments.after);
   }
@@ -71,9 +72,10 @@ class Exporter {
                      request_.version());
       }
       // After a restore that went back, two histories each have a certified version of one number.
-      if (!state_root_.empty() && ToHex(header.state_root.view()) != state_root_) {
+      if (state_root_ && header.state_root != *state_root_) {
         return Error(Code::kMismatch, "its version {} has the state root {}, not the export's {}",
-                     Number(header.version), ToHex(header.state_root.view()), state_root_);
+                     Number(header.version), ToHex(header.state_root.view()),
+                     ToHex(state_root_->view()));
       }
       TF_ASSIGN(page, CheckStatePage(header.state_root, from, reply));
       return {};
@@ -82,7 +84,7 @@ class Exporter {
               client_.Call(&v1::Ledger::Stub::GetStatePage, request_, check));
     if (!std::exchange(begun_, true)) TF_TRY(Begin(header, page));
     request_.set_version(Number(header.version));
-    state_root_ = ToHex(header.state_root.view());
+    state_root_ = header.state_root;
     request_.set_prefix_bits(std::min<std::uint32_t>(reply.next().prefix_bits(), kMaxTreeDepth));
     return page;
   }
@@ -117,12 +119,23 @@ class Exporter {
 
   Client client_;
   Verifier verifier_;
-  std::string state_root_;  // In hex. Empty until it is known.
+  std::optional<Hash> state_root_;  // Empty until it is known.
   v1::GetStatePageRequest request_;
   std::optional<Hash> printed_through_;
   bool begun_ = false;
   std::uint64_t lines_ = 0;
 };
+
+Result<std::optional<Hash>> ParseStateRoot(std::string_view hex) {
+  if (hex.empty()) return std::optional<Hash>();
+  Hash root;
+  const Result<std::string> bytes = FromHex(hex);
+  if (!bytes.ok() || bytes->size() != root.bytes.size()) {
+    return Error(Code::kInvalid, "--state-root takes 64 hex digits, not {}", Quote(hex));
+  }
+  std::ranges::copy(*bytes, root.bytes.begin());
+  return std::optional(root);
+}
 
 Status Export(const ExportArguments& arguments) {
   if (const std::string& key = arguments.after; !key.empty()) {
@@ -134,9 +147,10 @@ Status Export(const ExportArguments& arguments) {
       return Error(Code::kInvalid, "--after takes a/ACCOUNT, r/RECORD or c/CLIENT");
     }
   }
+  TF_ASSIGN(const std::optional<Hash> state_root, ParseStateRoot(arguments.state_root));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
-  return Exporter(arguments, target.client, std::move(genesis)).Run();
+  return Exporter(arguments, state_root, target.client, std::move(genesis)).Run();
 }
 
 }  // namespace

@@ -142,8 +142,10 @@ Status PaymentRun::SendNumbered(const ByteList& transactions) {
     const Receipt place{Version{receipt.version()}, receipt.index()};
     if (receipt.outcome() == v1::OUTCOME_CONFLICT) {
       Report(place, "conflict", /*replayed=*/false);
-      if (!conflict.ok()) continue;
       const Sender sender = NumberOf(transactions[index]);
+      (sender.client == start_.client ? tally_.conflict_under_name
+                                      : tally_.conflict_of_own_number) = true;
+      if (!conflict.ok()) continue;
       conflict = Error(Code::kMismatch,
                        "conflict: transaction {} did not run, because sequence {} of {} was used "
                        "for another. This run sent none of those that have no line above. If an "

@@ -40,6 +40,9 @@ class PaymentRun {
     std::uint64_t replayed = 0;
     std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
     std::uint64_t unknown = 0;  // Their own numbers are used, and no node holds what used them.
+    // Which numbers were found to be used for other transactions.
+    bool conflict_under_name = false;     // One that the run gave.
+    bool conflict_of_own_number = false;  // One that a line came with.
   };
   const Tally& tally() const { return tally_; }
   // The last number that is known to be used under the run's own name.

@@ -83,32 +83,39 @@ Status NameRefusal(Code code, const PaymentRun::Start& start, std::string_view r
 
 // An earlier run's request may be on its way, and would run under any number that is still free.
 // Using those up would wreck the rerun of the name's own file, so the doubt stays.
-Status WithFreeNumbers(const Status& refusal, std::uint64_t used, std::uint64_t count) {
+Exit WithFreeNumbers(const Status& refusal, std::uint64_t used, std::uint64_t count) {
   if (used >= count) return refusal;
-  return Error(refusal.code() == Code::kMismatch ? Code::kUnavailable : refusal.code(),
-               "{}. An earlier run of this file may yet pay its numbers {} to {}, until they are "
-               "used. The same command will not settle that",
-               refusal.message(), used + 1, count);
+  const std::string message = fmt::format(
+      "{}. An earlier run of this file may yet pay its numbers {} to {}, until they are used. The "
+      "same command will not settle that",
+      refusal.message(), used + 1, count);
+  if (refusal.code() == Code::kMismatch) return Exit::Unsettled(message);
+  return Status(refusal.code(), message);
 }
 
-Status CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start,
-                       std::uint64_t count) {
-  const auto refusal = [&](Code code, std::string_view reason) {
-    return WithFreeNumbers(NameRefusal(code, start, reason), start.used, count);
+// Gives the refusal, unless the name was used for the start of this file.
+Result<std::optional<Status>> CheckEarlierUse(BlockSpool& spool, ProvedLedger& ledger,
+                                              const PaymentRun::Start& start) {
+  std::optional<Status> refusal;
+  const auto refuse = [&](Code code, std::string_view reason) {
+    return refusal.emplace(NameRefusal(code, start, reason));
   };
-  return ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
+  const auto compare = [&](std::string_view transaction) -> Status {
     const Sender sender = SenderOf(transaction).value_or(Sender{});
     if (sender.client != start.client || sender.sequence > start.used) return {};
     const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender);
     if (use.status().code() == Code::kPruned) {
-      return refusal(Code::kPruned,
-                     "no node still holds them all, to check that they were this file's");
+      return refuse(Code::kPruned,
+                    "no node still holds them all, to check that they were this file's");
     }
     TF_TRY(use.status());
     if (use->transaction == transaction) return {};
-    return refusal(Code::kMismatch,
-                   fmt::format("number {} is in conflict with this file's", sender.sequence));
-  });
+    return refuse(Code::kMismatch,
+                  fmt::format("number {} is in conflict with this file's", sender.sequence));
+  };
+  const Status status = ForEachNumbered(spool, start.client, compare);
+  if (!refusal) TF_TRY(status);
+  return refusal;
 }
 
 Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
@@ -123,8 +130,8 @@ Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger&
   });
 }
 
-Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
-                      const ClientOptions& nodes, ProvedLedger& ledger, const BlockLimit& limit) {
+Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const ClientOptions& nodes,
+                    ProvedLedger& ledger, const BlockLimit& limit) {
   const bool is_default_name = arguments.client.empty();
   std::vector<std::string> names{is_default_name ? ToHex(spool.hash()) : arguments.client};
   TF_TRY(CheckName("client", names.front()));
@@ -145,7 +152,10 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                        fmt::format("that is in conflict with this file of {}", *count));
   }
   // The default name fixes the content.
-  if (start.used > 0 && !is_default_name) TF_TRY(CheckEarlierUse(spool, ledger, start, *count));
+  if (start.used > 0 && !is_default_name) {
+    TF_ASSIGN(const std::optional<Status> refusal, CheckEarlierUse(spool, ledger, start));
+    if (refusal) return WithFreeNumbers(*refusal, start.used, *count);
+  }
 
   PaymentRun run(nodes, ledger, limit, start);
   Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
@@ -159,8 +169,8 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
   }
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (status.code() == Code::kUnavailable) {
-    return {status.code(),
-            status.message() + ". The same command finishes the file, and pays nobody twice"};
+    return Error(status.code(), "{}. The same command finishes the file, and pays nobody twice",
+                 status.message());
   }
   if (status.ok() && tally.unknown > 0) {
     return Error(
@@ -174,7 +184,16 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                  "{}. {} have run under the file's name, and would run again if it were edited",
                  status.message(), run.used());
   }
-  if (status.code() == Code::kMismatch) return WithFreeNumbers(status, run.used(), *count);
+  if (tally.conflict_under_name && status.code() == Code::kMismatch) {
+    return WithFreeNumbers(status, run.used(), *count);
+  }
+  // Correcting the line changes the default name, and with it every other line's number.
+  if (tally.conflict_of_own_number && is_default_name && *count > 0) {
+    return Error(status.code(),
+                 "{}. Send the corrected file with --client {}, so that the lines with no number "
+                 "of their own keep theirs. {} of those have run",
+                 status.message(), name, run.used());
+  }
   if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
     return status;
   return Error(Code::kExists,
@@ -182,7 +201,7 @@ Status SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool,
                tally.printed, *count > 0 ? "a new --client NAME" : "them new sequence numbers");
 }
 
-Status Submit(const SubmitArguments& arguments) {
+Exit Submit(const SubmitArguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
   const BlockLimit limit = target.network.block_limit();
   // Without --as-blocks a line may be sent in parts, so a small network does not shorten it.
