@@ -11,6 +11,10 @@ that had only ever risen.
 A node with another is passed over. The proofs of the values already carry these headers. Comparing only the values lost: two histories
 can agree on a balance.
 
-**Tests.** `test_a_statement_keeps_to_one_history` and `test_the_statement_command_keeps_to_one_history`.
+That was not enough for the command, as an independent model tester of the fix showed. A false node replayed the proofs of given-up versions
+below a true newest header, and the page passed. Each header that the command reads must now be the parent of the next above it, or be shown
+by a consistency proof to lead to it. The Python client already refuses certificates of an earlier era.
 
-**Cost.** One more request for a page in which an account does not yet exist. Within a page, the proofs come from one node, and are not chained.
+**Tests.** `test_a_statement_keeps_to_one_history`, `test_the_statement_command_keeps_to_one_history` and `test_one_page_of_the_command_keeps_to_one_history`.
+
+**Cost.** One more request for a page in which an account does not yet exist. The command makes one more for each change, unless the next version has one too.

@@ -10,8 +10,6 @@
 namespace tallyfold {
 namespace {
 
-TreeHead HeadOf(const Header& header) { return {header.accumulator_size, header.accumulator_root}; }
-
 Status CheckVersion(const Header& header, std::uint64_t version) {
   if (Number(header.version) == version) return {};
   return Error(Code::kCorrupt, "the proof is for version {}, not {}", Number(header.version),
@@ -37,6 +35,8 @@ Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
 }
 
 }  // namespace
+
+TreeHead HeadOf(const Header& header) { return {header.accumulator_size, header.accumulator_root}; }
 
 bool SameContent(const v1::Entry& a, const v1::Entry& b) {
   return a.found() == b.found() && a.content_case() == b.content_case() &&

@@ -3,11 +3,14 @@
 #include <optional>
 #include <vector>
 
+#include "merkle/accumulator.h"
 #include "merkle/ledger_leaves.h"
 #include "replica/genesis.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 namespace tallyfold {
+
+TreeHead HeadOf(const Header& header);
 
 // Whether two entries say the same of a key, whatever their proofs.
 bool SameContent(const v1::Entry& a, const v1::Entry& b);

@@ -97,6 +97,14 @@ def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(
     assert versions and versions == list(range(VERSIONS, page.next_version, -1))
     assert page.first_version == page.next_version + 1
 
+    # Under 2 s nothing but the deadline can end a page.
+    node.cluster.fault("v0", "clear")
+    node.cluster.fault("v0", "slow delay=3ms op=read")
+    page = pb.GetStatementReply.FromString(send(request, timeout=1.9))
+    versions = [change.version for change in page.changes]
+    assert page.HasField("next_version")
+    assert versions and versions == list(range(VERSIONS, page.next_version, -1))
+
     node.cluster.fault("v0", "clear")
     rest = node.call("GetStatement", key={"client": "busy"}, version=page.next_version, limit=128)
     assert [change.version for change in rest.changes] == [

@@ -4,8 +4,8 @@ from contextlib import closing
 from dataclasses import replace
 
 import pytest
-from harness import NOT_FOUND, PRUNED, json_lines, open_account, transfer, wait_for
-from relay import Relay, in_place_of_follower
+from harness import MISMATCH, NOT_FOUND, PRUNED, json_lines, open_account, transfer, wait_for
+from relay import Refusal, Relay, in_place_of_follower
 from tallyfold import (
     Client,
     Network,
@@ -18,6 +18,7 @@ from tallyfold import (
     Write,
 )
 from tallyfold.v1 import ledger_pb2 as pb
+from test_python_going_back import go_back  # noqa: F401
 from test_readers import Connection
 
 CORRUPT = 10
@@ -208,6 +209,47 @@ def test_the_commands_print_no_false_statement_or_receipt(make_cluster):
             lie_about_receipts(lie)
             assert printed("receipt", "teller", 1, code=CORRUPT) == []
         printed("receipt", "teller", 3, code=NOT_FOUND)
+
+
+@pytest.mark.parametrize("is_there", [True, False])
+def test_a_statement_that_retention_overtakes_at_a_delete_is_pruned(make_cluster, is_there):
+    cluster = make_cluster(validators=1, followers=1)
+    put, delete = {"puts": [{"key": "hold", "value": ""}]}, {"deletes": ["hold"]}
+    writes = [put if is_there else {}, delete, put]
+    cluster.submit([[{"write": write}] for write in writes], "--as-blocks")
+
+    def prune_version_1(method, request):
+        if method == "GetBatch" and request.version == 1:
+            raise Refusal("pruned")
+
+    with in_place_of_follower(cluster) as relay, only(cluster, "f0") as client:
+        relay.rewrite = prune_version_1
+        asked = ("--json", "--node", "f0", "--since", 2, "record", "hold")
+        printed = json_lines(cluster.run("statement", *asked, code=PRUNED).stdout)
+        assert [line["version"] for line in printed] == [3]
+        assert versions_until_pruned(client.record_history("hold", since=2)) == [3]
+
+
+def test_one_page_of_the_command_keeps_to_one_history(bank, go_back):  # noqa: F811
+    there_and_back = [[transfer("alice", "bob", 70)], [transfer("bob", "alice", 60)]]
+    bank.submit(there_and_back, "--as-blocks", "--node", "v0")
+    node, key = Connection(bank), {"account": "bob"}
+    page = node.call("GetStatement", key=key)
+    lost = [change.version for change in page.changes[:2]]
+    proofs = {each: node.call("GetBatch", keys=[key], version=each, prove=True) for each in lost}
+    go_back()
+    bank.submit([*[[]] * lost[0], [transfer("alice", "bob", 10)]], "--as-blocks", "--node", "v0")
+
+    def replay(method, reply):
+        if method == "GetStatement":
+            del reply.changes[:]
+            reply.changes.extend(page.changes)
+        if method == "GetBatch" and reply.version in proofs:
+            reply.CopyFrom(proofs[reply.version])
+
+    with in_place_of_follower(bank) as relay:
+        relay.tamper = replay
+        assert not bank.run("statement", "--node", "f0", "account", "bob", code=MISMATCH).stdout
 
 
 def test_a_fresh_read_never_goes_back(relayed):

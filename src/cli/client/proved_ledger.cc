@@ -21,6 +21,11 @@ Status FalseReceipt(const v1::Receipt& receipt) {
                receipt.version());
 }
 
+Status OtherHistory(Version version) {
+  return Error(Code::kMismatch, "its answers about version {} are of another history",
+               Number(version));
+}
+
 bool Uses(const ProvedLedger::Recorded& recorded, const Sender& sender) {
   const std::optional<Sender> found = SenderOf(recorded.transaction);
   return found && found->sequence == sender.sequence && found->client == sender.client &&
@@ -142,18 +147,36 @@ Result<ProvedLedger::ProvedEntry> ProvedLedger::EntryAt(Version version, const v
   return ProvedEntry{header, reply.entries(0)};
 }
 
-Result<bool> ProvedLedger::Writes(Version version, const v1::Key& key) {
+Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key) {
   TF_ASSIGN(const std::string state_key, StateKeyOf(key));
-  TF_TRY(Fetch(version, 0, 0));
+  const auto fetch = [&](std::uint32_t first_index, std::uint32_t count) -> Status {
+    TF_TRY(Fetch(header.version, first_index, count));
+    TF_ASSIGN(const Header proved, FromMessage(page_reply_.confirmation().header()));
+    return proved == header ? Status() : OtherHistory(header.version);
+  };
+  TF_TRY(fetch(0, 0));
   const auto count = static_cast<std::uint32_t>(page_.transaction_count);
   for (std::uint32_t index = 0; index < count; index += page_.records.size()) {
-    TF_TRY(Fetch(version, index, count - index));
+    TF_TRY(fetch(index, count - index));
     for (const TransactionRecords& records : page_.records) {
       TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(records.write_set));
       if (std::ranges::count(writes, state_key, &Write::key) > 0) return true;
     }
   }
   return false;
+}
+
+Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
+  if (Next(older.version) == newer.version) {
+    return HeaderHash(older) == newer.parent ? Status() : OtherHistory(older.version);
+  }
+  v1::GetConsistencyRequest request;
+  request.set_older_version(Number(older.version));
+  request.set_version(Number(newer.version));
+  TF_ASSIGN(const v1::GetConsistencyReply reply, entries_.Call(&Ledger::GetConsistency, request));
+  TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+  const Status extended = VerifyConsistency(HeadOf(older), HeadOf(newer), path);
+  return extended.ok() ? Status() : OtherHistory(older.version);
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,

@@ -45,10 +45,12 @@ class ProvedLedger {
     Header header;
     v1::Entry entry;
   };
-  // These two ask only about versions that are known to be committed.
+  // These three ask only about versions that are known to be committed.
   Result<ProvedEntry> EntryAt(Version version, const v1::Key& key);
   // Whether any of the version's transactions writes or deletes the key.
-  Result<bool> Writes(Version version, const v1::Key& key);
+  Result<bool> Writes(const Header& header, const v1::Key& key);
+  // kMismatch unless the two are of one history.
+  Status CheckLeadsTo(const Header& older, const Header& newer);
 
   // For each client, a number that is known to be used, or zero.
   using UsedNumbers = std::map<std::string, std::uint64_t, std::less<>>;

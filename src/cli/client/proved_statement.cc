@@ -29,9 +29,9 @@ class Audit {
     TF_ASSIGN(const std::optional<bool> differs, DiffersBefore(version));
     if (differs.value_or(false)) return {};
     // Putting the same value again is a change, and deleting an absent record is not.
-    TF_TRY(Require(entry.found(), version));
-    TF_ASSIGN(const bool written, ledger_.Writes(version, key_));
-    return Require(written, version);
+    if (differs) TF_TRY(Require(entry.found(), version));
+    TF_ASSIGN(const bool put, IsPutBy(version));
+    return Require(put, version);
   }
 
   Status CheckUnchanged(Version first, Version top) {
@@ -41,7 +41,7 @@ class Audit {
     TF_TRY(CheckHolds(first, entry));
     TF_ASSIGN(std::optional<bool> changed, DiffersBefore(first));
     if (!changed) {
-      TF_ASSIGN(changed, ledger_.Writes(first, key_));
+      TF_ASSIGN(changed, IsPutBy(first));
     }
     return Require(changed == false, first);
   }
@@ -55,6 +55,9 @@ class Audit {
   Status Fetch(Version version) {
     if (entries_.contains(version)) return {};
     TF_ASSIGN(ProvedLedger::ProvedEntry proved, ledger_.EntryAt(version, key_));
+    if (const auto later = entries_.upper_bound(version); later != entries_.end()) {
+      TF_TRY(ledger_.CheckLeadsTo(proved.header, later->second.header));
+    }
     entries_[version] = std::move(proved);
     return {};
   }
@@ -77,6 +80,15 @@ class Audit {
     if (before.status().code() == Code::kPruned) return std::optional<bool>();
     TF_TRY(before.status());
     return std::optional(!SameContent(*before, entry));
+  }
+
+  // Whether a delete changed anything shows only in the version before, so that is kPruned here.
+  Result<bool> IsPutBy(Version version) {
+    TF_TRY(Fetch(version));
+    const auto& [header, entry] = entries_[version];
+    TF_ASSIGN(const bool written, ledger_.Writes(header, key_));
+    if (!written || entry.found()) return written;
+    return Error(Code::kPruned, "the version before the delete at {} is pruned", Number(version));
   }
 
   ProvedLedger& ledger_;

@@ -8,7 +8,7 @@
 // cancel out.
 //
 // After going back, two histories share their version numbers. So each page's newest header must be
-// the parent of the oldest one on the page before.
+// the parent of the oldest one on the page before, and each of its others must lead to the newest.
 
 #include <cstdint>
 #include <optional>
@@ -26,7 +26,7 @@ struct ProvedPage {
   std::optional<Hash> parent;  // The hash of the header before that, if the statement goes on.
 };
 
-// A false page is kCorrupt. One whose newest header does not have `newest_hash` is kMismatch.
+// A false page is kCorrupt. One of another history than `newest_hash`, or of two, is kMismatch.
 Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
                                       const v1::GetStatementReply& page, Version since,
                                       const std::optional<Hash>& newest_hash);

@@ -103,10 +103,9 @@ class _Audit:
         for version, stored in page.changes:
             _require(self._value_at(top) == stored == self._value_at(version), version)
             # Putting the same value again is a change, and deleting an absent record is not.
-            is_change = self._differs_before(version) or (
-                stored is not None and self._is_written_by(version)
-            )
-            _require(is_change, version)
+            if not (differs := self._differs_before(version)):
+                _require(differs is None or stored is not None, version)
+                _require(self._is_put_by(version), version)
             yield version, stored
             top = version - 1
         # Only records are deleted, so any other key that is absent has no earlier changes.
@@ -114,7 +113,7 @@ class _Audit:
             return
         _require(self._value_at(top) == self._value_at(page.first), top)
         differs = self._differs_before(page.first)
-        changed = self._is_written_by(page.first) if differs is None else differs
+        changed = self._is_put_by(page.first) if differs is None else differs
         _require(not changed, page.first)
 
     @property
@@ -142,8 +141,12 @@ class _Audit:
         except PrunedError:
             return None
 
-    def _is_written_by(self, version: int) -> bool:
+    def _is_put_by(self, version: int) -> bool:
+        """Whether a delete changed anything shows only in the version before, which is pruned."""
         with closing(Stream(self._nodes, self._reads, version, version)) as stream:
             _, transactions = stream.read_from(self._node, self._seconds)
         key = state_key(self._key)
-        return any(write.key == key for executed in transactions for write in executed.write_set)
+        written = any(write.key == key for each in transactions for write in each.write_set)
+        if written and self._value_at(version) is None:
+            raise PrunedError(f"the version before the delete at {version} is pruned")
+        return written
