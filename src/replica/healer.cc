@@ -26,9 +26,8 @@ void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (step_ != Step::kRounds) return;
   if (context_.genesis.IsValidator(from)) {
     rounds_->Add(from, answer);
-  } else if (answer.nonce == first_ask_.nonce && answer.committed > target_.version() &&
-             !FallsShortOfPermit(answer.committed)) {
-    target_.Raise(first_ask_, {{from, answer}});
+  } else if (answer.nonce == first_ask_.nonce) {
+    followers_.insert_or_assign(from, answer);
   }
 }
 
@@ -92,6 +91,7 @@ void Healer::Begin() {
   step_ = Step::kRounds;
   boot_ = voter_.boot();
   adoption_.reset();
+  followers_.clear();
   first_ask_ = target_.NewAsk();
   first_ask_.of_unhealed_too = true;
   const Timing& timing = context_.timing;
@@ -138,6 +138,7 @@ void Healer::DriveRounds(Time now) {
   };
   rounds_->RejectIf(is_void);
   FollowFirstRound();
+  FollowFollowers();
   AskFollowers(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
   if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
@@ -167,12 +168,25 @@ void Healer::FollowFirstRound() {
   const CommitPoint highest = Highest(first, &wire::Answer::committed);
   if (!count.suffices() && FallsShortOfPermit(highest)) return;
   const bool hears_more = highest > std::max(target_.version(), CommitPoint(Version{0}));
-  const bool waits =
-      voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
-  if (!(count.suffices() && !target_.version()) && !(waits && hears_more)) return;
+  if (!(count.suffices() && !target_.version()) && !(NeedsPermit() && hears_more)) return;
   if (const std::optional<NodeId> liar = target_.Raise(first_ask_, first)) {
     rounds_->RejectFirst(*liar);
   }
+}
+
+// If the validators suffice, they have gone on, and a follower that is ahead was left out.
+void Healer::FollowFollowers() {
+  if (!NeedsPermit()) return;
+  for (const auto& [follower, answer] : std::exchange(followers_, {})) {
+    if (answer.committed > target_.version() && !FallsShortOfPermit(answer.committed)) {
+      target_.Raise(first_ask_, {{follower, answer}});
+    }
+  }
+}
+
+bool Healer::NeedsPermit() const {
+  const Headcount count(context_.genesis, rounds_->first());
+  return voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
 }
 
 bool Healer::FallsShortOfPermit(CommitPoint version) const {

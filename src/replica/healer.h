@@ -42,6 +42,9 @@ class Healer {
   void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
   void FollowFirstRound();
+  void FollowFollowers();
+  // Whether a quorum has answered, and that alone does not let it heal.
+  bool NeedsPermit() const;
   // Whether its permit names a version that it has heard of from nobody.
   bool SeeksPermittedVersion() const { return FallsShortOfPermit(target_.version()); }
   bool FallsShortOfPermit(CommitPoint version) const;
@@ -63,6 +66,7 @@ class Healer {
   bool answered_itself_ = false;  // In the second round.
   bool said_too_blank_ = false;
   std::optional<TwoRounds<wire::Answer>> rounds_;
+  std::map<NodeId, wire::Answer> followers_;  // Their answers that have not been weighed yet.
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
   Time ask_behind_at_ = Time::min();

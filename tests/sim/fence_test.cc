@@ -126,6 +126,39 @@ TEST(Fence, AnEmptyNodeTakesNoSnapshotOfAFollowerThatWasLeftOut) {
   }
 }
 
+TEST(Fence, ALateHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
+  constexpr Version kPermitted{70};  // Too long to replay.
+  for (const bool commits_first : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      const std::vector<NodeId> validators = {kA, kB, kC, kD};
+      PutBack(s, validators, kPermitted, Version{75});
+      s.oracle().GiveUpAbove(kPermitted, {});
+      RemoveVoteLogs(s, validators);
+      s.Wipe(kD);
+      s.Start(kD);  // It makes its directory.
+      s.Sleep(seconds(1));
+      s.Stop(kD, Ending::kKill);
+      GivePermits(s, validators, {kPermitted, kSecondEra});
+      s.Bring({kA, kB, kC, kStub});
+      s.Sleep(seconds(1));
+
+      s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* /*message*/) {
+        return to != kD || (from != kB && from != kC);
+      });
+      s.Start(kFollower);
+      s.Start(kD);
+      s.network().Inject(kFollower, kD, wire::Encode(wire::Subscribe{}));  // So that D asks it.
+      if (commits_first) Write(s, kA);
+      s.Sleep(seconds(3));
+      s.network().SetFilter({});
+      s.AwaitServing({kD});
+      const Version newest = commits_first ? Next(kPermitted) : kPermitted;
+      EXPECT_EQ(s.CommittedAt(kD), newest);
+      EXPECT_EQ(Write(s, kA), Next(newest));
+    });
+  }
+}
+
 TEST(Fence, AFollowerThatWasLeftOutDoesNotServeWhenOtherBlocksReachItsVersion) {
   Scenario::Run([](Scenario& s) {
     LoseVersionsUpTo(s, Next(kKept));
