@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 
 import grpc
 import pytest
@@ -22,6 +23,7 @@ from tallyfold import (
     DivergedError,
     InDoubt,
     InvalidError,
+    NotYetCommittedError,
     Ran,
     SequenceError,
     Transfer,
@@ -146,6 +148,26 @@ def test_a_reader_follows_an_idle_ledger_back_and_refuses_what_was_given_up(
     assert not old
 
 
+def test_a_payer_that_follows_an_idle_ledger_back_refuses_what_was_given_up(bank, go_back, relay):
+    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    client.transfer("alice", "bob", 10)
+    relay.tamper = lambda method, reply: old.append(reply)
+    paid = client.balance("bob")
+    relay.tamper = honest
+    go_back()
+    assert client.balance("bob").value == 0
+
+    def ask_for_what_exists(method, request):
+        if old and method == "GetBatch":
+            request.ClearField("version")
+
+    relay.rewrite = ask_for_what_exists
+    relay.tamper = lambda method, reply: old and reply.CopyFrom(old.pop())
+    with pytest.raises(NotYetCommittedError):
+        client.balance("bob", version=paid.version)
+    assert not old
+
+
 def test_a_payer_goes_on_after_a_second_going_back(bank, go_back):
     go_back()
     with Client(bank.directory, name="payroll", timeout_seconds=PATIENCE_SECONDS) as client:
@@ -226,6 +248,27 @@ def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, r
     pass_on(relay, held[0])
     assert (bank.balance("bob"), bank.balance("carol")) == (0, 0)
     assert isinstance(replay, DidNotRun)
+
+
+def test_a_call_stops_filling_a_long_gap_at_its_timeout(bank, go_back, relay):
+    client, lost = relay.client(timeout_seconds=3), 3000
+    first = client.send([pay("bob", 0)] * lost)
+    if isinstance(first, InDoubt):
+        settled(first.settle)
+    name, (doubt, _) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+
+    def use_the_time(method, request):
+        if method == "Submit" and request.transactions[0].HasField("write"):
+            time.sleep(1.6)
+
+    relay.rewrite = use_the_time
+    with pytest.raises(UnsettledError):
+        doubt.settle()
+    assert bank.get("client", name).get("sequence", 0) < lost
+    relay.rewrite = honest
+    with pytest.raises(SequenceError, match="went back"):
+        settled(doubt.settle)
+    assert bank.get("client", name)["sequence"] == lost + 2
 
 
 def test_an_attempt_that_runs_as_the_gap_is_filled_is_reported(bank, go_back, relay):

@@ -1,9 +1,11 @@
 """What a replay is told holds for the attempts of earlier processes too."""
 
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MISMATCH, UNAVAILABLE, UNSETTLED, block_lines, transfer
+from harness import MISMATCH, PATIENCE_SECONDS, UNAVAILABLE, UNSETTLED, block_lines, transfer
 from relay import Refusal, failing, honest, in_place_of_follower
 from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
 from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
@@ -98,6 +100,26 @@ def test_replays_that_were_put_off_in_the_wrong_order_are_all_settled(relay):
     relay.rewrite = honest
     assert first.settle()[0].version < second.settle()[0].version
     assert relay.cluster.balance("bob") == 20
+
+
+def test_a_forked_worker_does_not_settle_its_parents_early_replay(bank):
+    program = """
+import os, sys, tallyfold
+ledger, payment = tallyfold.Client(sys.argv[1]), [tallyfold.Transfer("alice", "bob", 10)]
+early = ledger.send(payment, first_sequence=2)
+ledger.submit(payment, first_sequence=1)
+if os.fork() == 0:
+    try:
+        early.settle()
+    except tallyfold.UnsettledError:
+        print(ledger.submit(payment)[0].ok, flush=True)
+    os._exit(0)
+os.wait()
+print(early.settle()[0].replayed)
+"""
+    command = [sys.executable, "-c", program, bank.directory]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_SECONDS) == "True\nFalse\n"
+    assert bank.balance("bob") == 30
 
 
 def submit_payroll(bank, payees, node, code, timeout="60s"):

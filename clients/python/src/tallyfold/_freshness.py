@@ -75,10 +75,11 @@ class Freshness:
         acknowledged = known[Mark.ACKNOWLEDGED]
 
         def check(version: int) -> None:
-            # Unless its reads are verified, the client does not know which era they were of.
-            if self._verify and mark is Mark.READ and acknowledged <= version < known[mark]:
-                self._learn_era()
             is_stale = version < acknowledged and not self._is_newest_at_a_quorum(version, seconds)
+            is_older = version < acknowledged or (mark is Mark.READ and version < known[mark])
+            # Unless its reads are verified, the client does not know which era they were of.
+            if self._verify and is_older and not is_stale:
+                self._learn_era()
             if any(self._newest[each] < known[each] for each in Mark):
                 raise NotYetCommittedError("the ledger has gone back")
             got = f"a fresh read got version {version}"

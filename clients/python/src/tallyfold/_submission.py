@@ -9,6 +9,8 @@ give it up, the client uses up its numbers with writes of nothing. Nor does a ga
 show it, since anyone may fill that. A replay counts an earlier process's attempt as in doubt.
 """
 
+import os
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -44,6 +46,7 @@ class Submission:
     request: pb.SubmitRequest
     # The caller chose its numbers, so an earlier process may have sent some of it.
     may_repeat: bool
+    process: int = field(default_factory=os.getpid)
     doubt: Doubt = field(default_factory=Doubt)
     # What used each number that has been compared, as far as the era `compared_in` knows.
     compared: dict[int, Receipt | None] = field(default_factory=dict)
@@ -103,7 +106,12 @@ class Courier:
         transactions = submission.request.transactions
         name, first = transactions[0].client, transactions[0].sequence
         last = transactions[-1].sequence
-        self._use_up(name, range(self.last_sequence(name, deadline) + 1, first), deadline)
+        lost = range(self.last_sequence(name, deadline) + 1, first)
+        # Nothing bounds the gap, so each call fills what it has time for.
+        while lost:
+            self._use_up(name, lost[:_BLANKS_PER_REQUEST], deadline)
+            if (lost := lost[_BLANKS_PER_REQUEST:]) and time.monotonic() >= deadline:
+                raise errors.UnavailableError(f"{gap}: {len(lost)} numbers are yet to be used up")
         if not self._use_up(name, range(first, last + 1), deadline):
             receipts = self._compare(submission, transactions, deadline)
             if any(receipts):

@@ -8,6 +8,7 @@
   call after it, because Python raises KeyboardInterrupt only at calls and in loops.
 """
 
+import os
 import secrets
 import threading
 import uuid
@@ -270,7 +271,7 @@ class Submitter:
     def _finish(self, submission: Submission, deadline: float) -> Ending:
         if submission.ending is not None:
             return submission.ending
-        if submission.is_set_aside:
+        if submission.is_set_aside and submission.process == os.getpid():
             submission.is_set_aside = False
             self._put_off.append(submission)
         while submission in self._put_off:
