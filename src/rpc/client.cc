@@ -218,9 +218,11 @@ class Client::Tour {
   void NoteFailure(const Attempts::Ended& ended, Answer answer) {
     const Clock::time_point now = Clock::now();
     const Code code = answer.status.code();
-    if (!IsAboutTheLedger(code)) options_.ranking->NoteSlow(options_.nodes[ended.node], now);
-    // A new connection is tried at once, where an old one would wait before it reconnects.
-    channels_.erase(ended.node);
+    if (!IsAboutTheLedger(code)) {
+      options_.ranking->NoteSlow(options_.nodes[ended.node], now);
+      // A new connection is tried at once, where an old one would wait before it reconnects.
+      channels_.erase(ended.node);
+    }
     const bool ran_out = now - ended.began > timeout_ * 3 / 4;
     if (ran_out) timeout_ = std::min(2 * timeout_, std::max<Duration>(options_.patience, 30s));
     silences_ = ended.status.error_code() == grpc::DEADLINE_EXCEEDED ? silences_ + 1 : 0;

@@ -86,6 +86,26 @@ TEST(Client, ALateRequestGoesToASecondNodeAndOtherClientsLearnOfTheFirst) {
   EXPECT_NE(order.front(), 0U);
 }
 
+TEST(Client, KeepsItsChannelToANodeThatAnswersAboutTheLedger) {
+  struct ChannelStub {
+    using Channel = std::shared_ptr<grpc::ChannelInterface>;
+    grpc::Status Call(grpc::ClientContext* /*context*/, const Script& script, Channel* reply) {
+      *reply = channel;
+      return script.answer(0);
+    }
+    Channel channel;
+  };
+  Client client({.nodes = Nodes(1), .patience = 0s});
+  const auto call = [&](const grpc::Status& answer) {
+    return client.Call(&ChannelStub::Call, Script{[&](int) { return answer; }});
+  };
+  const auto first = call(grpc::Status::OK);
+  EXPECT_FALSE(call(ToGrpc({Code::kPruned, "gone"})).ok());
+  EXPECT_EQ(*call(grpc::Status::OK), *first);
+  EXPECT_FALSE(call(ToGrpc({Code::kUnavailable, "no quorum"})).ok());
+  EXPECT_NE(*call(grpc::Status::OK), *first);
+}
+
 TEST(NodeRanking, TheNextIsDrawnAtRandomAndASlowNodeComesLastForAWhile) {
   const std::vector<Endpoint> nodes = Nodes(4);
   const NodeRanking::Clock::time_point now;

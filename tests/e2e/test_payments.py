@@ -111,11 +111,7 @@ def test_an_interrupted_file_is_finished_after_its_first_receipts_are_pruned(mak
     cluster.submit([opens[:2]], "--client", name)
     cluster.submit([opens[:2]], "--client", "chosen")
 
-    def is_pruned():
-        cluster.submit([[open_account("x" * 4000, 1)] * 20], "--as-blocks")
-        return cluster.run("receipt", "chosen", 1, code=None).returncode == harness.PRUNED
-
-    wait_for(is_pruned, "pruning")
+    prune_past(cluster, "chosen", 1)
     cluster.submit([opens[2:3]], "--as-blocks")
     refused = submit(cluster, block_lines([opens]), "--client", "chosen", code=harness.PRUNED)
     assert refused.stdout == "" and "2 transactions have already run" in refused.stderr
@@ -127,6 +123,42 @@ def test_an_interrupted_file_is_finished_after_its_first_receipts_are_pruned(mak
     assert "2 transactions had run before" in finished.stderr
 
 
+def prune_past(cluster, client, sequence):
+    def is_pruned():
+        cluster.submit([[open_account("x" * 4000, 1)] * 20], "--as-blocks", "--node", "v0")
+        asked = cluster.run("receipt", "--node", "v0", client, sequence, code=None)
+        return asked.returncode == harness.PRUNED
+
+    wait_for(is_pruned, "pruning")
+
+
+def tellers(account, sequence):
+    return open_account(account, 1) | {"client": "teller", "sequence": sequence}
+
+
+def test_no_rerun_passes_a_pruned_number_that_stopped_the_first_run(make_cluster):
+    cluster = make_cluster("--retain", 5, validators=1)
+    cluster.submit([[tellers("other", 1)]])
+    prune_past(cluster, "teller", 1)
+    lines = block_lines([[open_account("first", 1), tellers("reused", 1), tellers("last", 2)]])
+    for _ in range(2):
+        refused = submit(cluster, lines, code=harness.PRUNED)
+    assert (cluster.balance("last"), cluster.balance("first")) == (None, None)
+    assert 'sequence 1 of client "teller"' in refused.stderr
+
+
+def test_a_rerun_does_not_ask_about_each_pruned_line(make_cluster):
+    cluster, asked = make_cluster("--retain", 5, validators=1, followers=1), []
+    block = [open_account("first", 1), *(tellers(f"w{n}", n) for n in range(1, 301))]
+    cluster.submit([block], "--node", "v0")
+    prune_past(cluster, "teller", 300)
+    with in_place_of_follower(cluster) as relay:
+        relay.rewrite = lambda method, _: asked.append(method)
+        rerun = submit(cluster, block_lines([block]), "--node", "f0", code=harness.PRUNED)
+    assert [line["outcome"] for line in json_lines(rerun.stdout)] == [None] * 301
+    assert asked.count("GetReceipt") < 30
+
+
 def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(make_cluster):
     cluster, other = make_cluster("--retain", 5, validators=1), make_cluster(validators=1)
     opens = [open_account(f"w{number}", 1) for number in range(4)]
@@ -135,11 +167,7 @@ def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(m
     name = json.loads(other.run("transaction", "--json", 1, 0).stdout)["transaction"]["client"]
     cluster.submit([opens[:2]], "--client", name)
 
-    def is_pruned():
-        cluster.submit([[open_account("x" * 4000, 1)] * 20], "--as-blocks")
-        return cluster.run("receipt", "teller", 1, code=None).returncode == harness.PRUNED
-
-    wait_for(is_pruned, "pruning")
+    prune_past(cluster, "teller", 1)
     finished = submit(cluster, block_lines([opens]), code=harness.PRUNED)
     lines = [(line["outcome"], line.get("replayed")) for line in json_lines(finished.stdout)]
     assert lines == [(None, True), (None, None), ("ok", None), ("ok", None)]

@@ -79,6 +79,7 @@ Status PaymentRun::Finish() {
 
 Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
   used_ = {{start_.client, used_[start_.client]}};
+  first_held_ = {{start_.client, first_held_[start_.client]}};
   std::vector<std::string_view> others;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     const std::string_view client = NumberOf(transactions[index]).client;
@@ -100,7 +101,10 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
 Status PaymentRun::Recall(std::string_view transaction) {
   const Sender sender = NumberOf(transaction);
   const bool is_own = sender.client == start_.client;
-  if (!is_own || sender.sequence >= first_held_) {
+  // An earlier run got about this far. A pruned line cannot run now, and must not hold up the rest.
+  const bool may_be_pruned = is_own || (start_.used > 0 && used() == start_.used);
+  std::uint64_t& first_held = first_held_[std::string(sender.client)];
+  if (!may_be_pruned || sender.sequence >= first_held) {
     const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
     if (use.ok() && use->transaction == transaction) {
       Report(use->receipt, OutcomeName(use->receipt.outcome), /*replayed=*/true);
@@ -112,24 +116,18 @@ Status PaymentRun::Recall(std::string_view transaction) {
       conflicting.Add(transaction);
       return SendNumbered(conflicting);
     }
-    const bool is_pruned = use.status().code() == Code::kPruned;
-    // An earlier run got about this far. The line cannot run now, and must not hold up the rest.
-    if (is_pruned && !is_own && start_.used > 0 && used() == start_.used) {
-      lines_.append(R"({"version":null,"index":null,"outcome":null})").push_back('\n');
-      ++tally_.printed;
-      ++tally_.unknown;
-      return {};
-    }
-    if (!is_own || !is_pruned) {
+    if (!may_be_pruned || use.status().code() != Code::kPruned) {
       return use.status().During(
           fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
     }
-    TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, start_.used));
+    TF_ASSIGN(first_held, ledger_.FirstHeld(sender, used_.find(sender.client)->second));
   }
-  lines_.append(R"({"version":null,"index":null,"outcome":null,"replayed":true})").push_back('\n');
+  fmt::format_to(std::back_inserter(lines_),
+                 R"({{"version":null,"index":null,"outcome":null{}}}{})",
+                 is_own ? R"(,"replayed":true)" : "", '\n');
   ++tally_.printed;
-  ++tally_.replayed;
-  ++tally_.pruned;
+  ++(is_own ? tally_.pruned : tally_.unknown);
+  if (is_own) ++tally_.replayed;
   return {};
 }
 

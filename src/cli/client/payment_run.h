@@ -63,7 +63,7 @@ class PaymentRun {
   Version newest_block_;
   std::chrono::steady_clock::time_point newest_block_at_ = std::chrono::steady_clock::now();
   ProvedLedger::UsedNumbers used_;  // Of the run's own name, and the others in the batch in hand.
-  std::uint64_t first_held_ = 1;    // Of the run's own numbers.
+  ProvedLedger::UsedNumbers first_held_;  // For the same names. Lower numbers are pruned.
   std::uint64_t waiting_cost_bytes_ = 0;
   ByteList waiting_;
   std::string lines_;  // Reported, and not yet printed.

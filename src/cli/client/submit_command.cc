@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/check.h"
@@ -118,6 +119,42 @@ Result<std::optional<Status>> CheckEarlierUse(BlockSpool& spool, ProvedLedger& l
   return refusal;
 }
 
+// A rerun passes the pruned lines that follow one that has run under the name, as an earlier run's
+// work. So no run may send such a line while a later one's own number is already pruned.
+Status CheckOwnNumbers(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start) {
+  constexpr std::size_t kClientsAtOnce = 5'000;
+  // A client's pruned numbers are its lowest.
+  std::map<std::string, std::uint64_t> lowest;
+  const auto look_up = [&]() -> Status {
+    if (lowest.empty()) return {};
+    std::vector<std::string_view> clients;
+    clients.reserve(lowest.size());
+    for (const auto& each : lowest) clients.push_back(each.first);
+    TF_ASSIGN(const ProvedLedger::Sequences sequences, ledger.LastSequences(clients));
+    auto last = sequences.last.begin();
+    for (const auto& [client, sequence] : lowest) {
+      if (sequence > *last++) continue;
+      TF_TRY(ledger.UseOf({client, sequence})
+                 .status()
+                 .During("nothing was sent: a line's own number was already used"));
+    }
+    lowest.clear();
+    return {};
+  };
+  bool is_new = false;
+  TF_TRY(ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
+    const Sender sender = SenderOf(transaction).value_or(Sender{});
+    if (sender.client == start.client) {
+      is_new = sender.sequence > start.used;
+    } else if (is_new && sender.sequence > 0) {
+      const auto known = lowest.try_emplace(std::string(sender.client), sender.sequence).first;
+      known->second = std::min(known->second, sender.sequence);
+    }
+    return lowest.size() < kClientsAtOnce ? Status() : look_up();
+  }));
+  return look_up();
+}
+
 Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
                     const BlockLimit& limit) {
   TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
@@ -158,7 +195,8 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
   }
 
   PaymentRun run(nodes, ledger, limit, start);
-  Status status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
+  Status status = start.used < *count ? CheckOwnNumbers(spool, ledger, start) : Status();
+  if (status.ok()) status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
   if (status.ok()) status = run.Finish();
   const PaymentRun::Tally& tally = run.tally();
   if (tally.pruned > 0) {
