@@ -14,4 +14,5 @@ and stopped as `pruned`. The second passed those lines, and paid the last.
 **Test.** `test_no_rerun_passes_a_pruned_number_that_stopped_the_first_run`.
 
 **Cost.** One more pass over the file, and a read of those clients' sequences. A conflict that a run reported, and that is pruned before a rerun, is still passed,
-since nothing is left that shows it. That rerun pays nobody twice, and exits as `pruned`.
+since nothing is left that shows it. That rerun pays nobody twice, and exits as `pruned`. It is a known issue, shown by
+`test_no_rerun_passes_a_conflict_that_stopped_the_first_run`. Refusing a file in conflict before any of it is sent would end it, but then no line says `conflict`.

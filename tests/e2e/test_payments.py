@@ -11,6 +11,7 @@ from dataclasses import replace
 import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
+from known_issues import known_issue, promised
 from relay import Refusal, failing, in_place_of_follower
 from tallyfold import (
     Client,
@@ -145,6 +146,19 @@ def test_no_rerun_passes_a_pruned_number_that_stopped_the_first_run(make_cluster
         refused = submit(cluster, lines, code=harness.PRUNED)
     assert (cluster.balance("last"), cluster.balance("first")) == (None, None)
     assert 'sequence 1 of client "teller"' in refused.stderr
+
+
+@known_issue("A rerun passes a conflict that has been pruned")
+def test_no_rerun_passes_a_conflict_that_stopped_the_first_run(make_cluster):
+    cluster = make_cluster("--retain", 20, validators=1)
+    cluster.submit([[tellers("other", 1)]])
+    lines = block_lines([[open_account("first", 1), tellers("reused", 1), tellers("last", 2)]])
+    submit(cluster, lines, code=harness.MISMATCH)
+    prune_past(cluster, "teller", 1)
+    submit(cluster, lines, code=harness.PRUNED)
+    balance = cluster.balance("last")
+    with promised():
+        assert balance is None
 
 
 def test_a_rerun_does_not_ask_about_each_pruned_line(make_cluster):

@@ -16,6 +16,7 @@ from harness import (
     transfer,
     wait_for,
 )
+from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import (
     Client,
@@ -248,6 +249,21 @@ def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, r
     pass_on(relay, held[0])
     assert (bank.balance("bob"), bank.balance("carol")) == (0, 0)
     assert isinstance(replay, DidNotRun)
+
+
+@known_issue("Going back twice can revive a payment that did not run")
+def test_what_did_not_run_never_runs_after_a_second_going_back(bank, go_back, relay):
+    client = relay.client(timeout_seconds=3)
+    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+    with pytest.raises(SequenceError, match="went back"):
+        settled(doubt.settle)
+    go_back()
+    replayer = relay.client(name=left_name, timeout_seconds=PATIENCE_SECONDS)
+    assert replayer.submit([pay("bob")], first_sequence=1)[0].ok
+    pass_on(relay, held[0])
+    balance = bank.balance("carol", "--node", "v0")
+    with promised():
+        assert balance == 0
 
 
 def test_a_call_stops_filling_a_long_gap_at_its_timeout(bank, go_back, relay):
