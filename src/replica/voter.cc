@@ -181,14 +181,18 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
   const Time now = context_.runtime.Now();
   if (!claim.again && claim.term > record_.term) {
+    if (promise_ && promise_->stub == stub && heard_term_ < promise_->claim.term) {
+      repeat_claimant_ = stub;
+    }
     RaiseTerm(claim.term);
-    promise_ = {stub, claim, writes_started_ + 1, false, now, now};
+    promise_ = {stub, claim, writes_started_ + 1, false, now};
+    NoteClaimant(stub, now);
     must_write_ = true;
     ++context_.counters.terms_granted;
   } else if (promised &&
              (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
     // The stub's second question, or else its first once more, because the grant went astray.
-    promise_->claimed_at = now;
+    NoteClaimant(stub, now);
     if (promise_->durable) SendGrant(claim.nonce);
   } else {
     context_.messenger.Send(stub,
@@ -196,11 +200,20 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   }
 }
 
+void Voter::NoteClaimant(NodeId stub, Time now) {
+  if (stub != repeat_claimant_) {
+    claimant_ = stub;
+    claimed_at_ = now;
+  } else if (stub == claimant_) {
+    claimant_.reset();
+  }
+}
+
 std::optional<NodeId> Voter::Claimant(Time now) const {
   const bool is_under_way = promise_ && promise_->claim.term == record_.term &&
                             heard_term_ != record_.term &&
-                            now < promise_->claimed_at + StubSilence(context_.timing);
-  return is_under_way ? std::optional(promise_->stub) : std::nullopt;
+                            now < claimed_at_ + StubSilence(context_.timing);
+  return is_under_way ? claimant_ : std::nullopt;
 }
 
 std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
@@ -249,6 +262,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   if (!open_ || !context_.is_validator()) return;
   NoteStub();
   if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
+  if (bulletin.term == record_.term) repeat_claimant_.reset();
   if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
       promise_ && promise_->claim.term == bulletin.term) {
     const Time now = context_.runtime.Now();

@@ -82,7 +82,9 @@ class Voter {
   // A stub has shown that it runs, so it will soon take a term if it has none.
   void NoteStub() { stub_heard_at_ = context_.runtime.Now(); }
   void OnClaim(NodeId stub, const wire::Claim& claim);
-  // The stub that is still taking the term that this node granted it, if any.
+  // The stub that is still taking the term that this node granted it, if any. One that claims
+  // twice in a row in vain may be dying each time. Until some term has begun it is not named, and a
+  // rival whose claim it ends still is.
   std::optional<NodeId> Claimant(Time now) const;
   // Nothing if the question is not one that this node may answer yet. The asker will repeat it.
   std::optional<wire::Answer> OnAsk(const wire::Ask& ask);
@@ -104,13 +106,13 @@ class Voter {
     std::uint64_t write = 0;  // The first write that holds it.
     bool durable = false;
     Time made_at;
-    Time claimed_at;  // When the stub last asked about it.
   };
   enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
   void BecomeBlank();
   void OnLogLost();
+  void NoteClaimant(NodeId stub, Time now);
   // Whether healers must wait to raise its term.
   bool IsResting(Time now) const;
   void ForgetGivenUp();
@@ -144,6 +146,9 @@ class Voter {
   Time write_at_ = Time::min();
 
   std::optional<Promise> promise_;
+  std::optional<NodeId> claimant_;
+  Time claimed_at_;                        // When that stub last asked about its claim.
+  std::optional<NodeId> repeat_claimant_;  // Only the latest, so two stubs never contend unnamed.
 
   wire::BootId boot_;
   Seats seats_;

@@ -159,6 +159,30 @@ TEST(DistantStub, AStandbyDoesNotEndATermThatIsBeingTaken) {
   });
 }
 
+TEST(DistantStub, OneThatDiesDuringEachClaimDoesNotKeepTheStandbyOut) {
+  for (const int distance_ms : {100, 300, 700}) {
+    Scenario::Run([&](Scenario& s) {
+      s.BringAll();
+      s.Pay(kD);
+      const Network::Uplink far{.delay = milliseconds(distance_ms)};
+      s.network().SetWeather({.uplinks = {{kStub, far}, {kStandby, far}}});
+      const auto has_taken_over = [&] { return s.StubStatusOf(kStandby).ordering; };
+      const Time began = s.runtime().Now();
+      while (!has_taken_over() && s.runtime().Now() < began + seconds(20)) {
+        s.Stop(kStub, Ending::kKill);
+        const Term before = s.StatusOf(kD).term;
+        s.Start(kStub);
+        s.Await([&] {
+          const Term term = s.StatusOf(kD).term;
+          return has_taken_over() || (term > before && Number(term) % 2 == 1);  // The first stub's.
+        });
+      }
+      EXPECT_LT((s.runtime().Now() - began) / milliseconds(1), 2000 + 8 * distance_ms);
+      s.Pay(kD);
+    });
+  }
+}
+
 TEST(DistantStub, OneThatNeverWinsItsTermDoesNotShutHealersOut) {
   for (const bool claims : {false, true}) {
     Scenario::Run({.stubs = 1}, [&](Scenario& s) {
