@@ -21,6 +21,10 @@ void Handover::OnEcho(NodeId from, const wire::Echo& echo) {
   if (probe_) probe_->Add(from, echo);
 }
 
+void Handover::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (question_) question_->Add(from, answer);
+}
+
 void Handover::OnPace(NodeId from, const wire::Pace& pace, Time now) {
   if (context_.genesis.IsStub(from)) standbys_[from] = {milliseconds(pace.round_trip_ms), now};
 }
@@ -51,9 +55,7 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Ti
 
 void Handover::DriveStandingBy(Time now) {
   const Duration heartbeat = context_.timing.heartbeat;
-  if (phase_ == Phase::kDraining) {
-    thin_round_trip_ = std::max(kThinRoundTrip * heartbeat, now - held_up_since_);
-  }
+  if (phase_ == Phase::kDraining) TimeDraining(now);
   if (DriveProbe({}, now)) {
     if (phase_ == Phase::kDraining) {
       // The links beyond the quorum's may not have drained yet.
@@ -66,8 +68,9 @@ void Handover::DriveStandingBy(Time now) {
   }
   if (!round_trip_ || now < report_at_) return;
   report_at_ = now + heartbeat;
+  const Duration thin_round_trip = std::max(kThinRoundTrip * heartbeat, held_up_for_);
   const Duration expected =
-      std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip_ : Duration{});
+      std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip : Duration{});
   const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
   for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
     if (i != context_.rank()) context_.messenger.Send(context_.genesis.Stub(i), pace);
@@ -78,11 +81,32 @@ void Handover::OnTermEnded(Time now) {
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
-  held_up_since_ = now - RoundTrip(now);
+  held_up_for_ = RoundTrip(now);
+  timed_at_ = answered_at_ = now;
+  question_.reset();
   // The probe under way is ahead of some blocks, so its return would not show that they have left.
   probe_.reset();
   probed_at_ = Time::min();
   thin_until_ = now + kMemory * context_.timing.heartbeat;
+}
+
+void Handover::TimeDraining(Time now) {
+  const Timing& timing = context_.timing;
+  const Time since = std::exchange(timed_at_, now);
+  if (now < answered_at_ + 2 * timing.takeover) held_up_for_ += now - since;
+
+  const Duration gap = timing.takeover / 2;
+  if (!question_) {
+    if (now < answered_at_ + gap) return;
+    question_.emplace(context_.genesis, context_.options.self,
+                      wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true}, gap,
+                      gap);
+  }
+  if (question_->replies().size() < context_.genesis.quorum()) {
+    return question_->Drive(context_.messenger, now);
+  }
+  answered_at_ = now;
+  question_.reset();
 }
 
 bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {

@@ -10,6 +10,8 @@
 // A standby's link is idle, so it may prove just as thin. A stub that has given way therefore
 // reports a very long time for some minutes, unless its link is late even without the blocks. That
 // time is at least what its last blocks took to leave, so the standby has time to send the same.
+// An outage holds a probe up too, so the wait counts only while a quorum answers a question that
+// passes blocks.
 
 #include <cstdint>
 #include <map>
@@ -27,6 +29,7 @@ class Handover {
   explicit Handover(StubContext& context) : context_(context) {}
 
   void OnEcho(NodeId from, const wire::Echo& echo);
+  void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnPace(NodeId from, const wire::Pace& pace, Time now);
 
   // `fed` are the validators that the stub sends blocks to, and `allowance` is the time that one
@@ -50,6 +53,7 @@ class Handover {
     Time heard;
   };
 
+  void TimeDraining(Time now);
   // Returns whether a probe has just come back.
   bool DriveProbe(std::span<const NodeId> fed, Time now);
   // Of the last probe, or of the one under way if that has taken longer.
@@ -69,8 +73,10 @@ class Handover {
   Time report_at_ = Time::min();
   // These are of when it last gave way.
   Duration missed_bar_{};
-  Time held_up_since_;
-  Duration thin_round_trip_{};
+  Duration held_up_for_{};
+  Time timed_at_;
+  std::optional<Canvass<wire::Answer>> question_;
+  Time answered_at_;  // By a quorum.
   Time weigh_at_;
   Time thin_until_ = Time::min();
 };

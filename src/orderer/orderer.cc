@@ -120,6 +120,7 @@ class ThreadedOrderer final : public Orderer {
   void PassToCampaign(NodeId from, const wire::Message& message) {
     if (const auto* answer = std::get_if<wire::Answer>(&message)) {
       campaign_->OnAnswer(from, *answer);
+      handover_.OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
       campaign_->OnGrant(from, *grant);
     } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);

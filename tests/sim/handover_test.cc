@@ -127,6 +127,23 @@ Duration TimeLargeBlock(Scenario& s) {
   return s.runtime().Now() - began;
 }
 
+TEST_P(Handover, AnOutageDoesNotCountAsTheTimeThatAStubsBlocksTook) {
+  Run([](Scenario& s, Duration /*usual*/) {
+    SetUplinks(s, {{kStub, kThin}});
+    while (s.Log().find("asks a standby") == std::string::npos) RunLoad(s, milliseconds(100));
+    s.network().SetFilter(
+        [](NodeId from, NodeId to, const wire::Message*) { return from != kStub && to != kStub; });
+    SetUplinks(s, {});
+    s.Sleep(seconds(40));
+    s.network().SetFilter(nullptr);
+    s.Sleep(seconds(5));
+    ASSERT_TRUE(s.StubStatusOf(kStandby).ordering);
+
+    SetUplinks(s, {{kStandby, {.time_per_byte = microseconds(120)}}});
+    EXPECT_LT(TimeLargeBlock(s) / milliseconds(1), 15'000);
+  });
+}
+
 // The parameter is how many seconds that block takes to leave a stub.
 class NarrowUplinks : public testing::TestWithParam<int> {
  protected:
