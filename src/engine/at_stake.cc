@@ -46,6 +46,9 @@ OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
     if (!attached && (marker->commit_point() <= Version{0} || marker->identity.ledger != ledger)) {
       break;
     }
+    if (!older.apart && (!attached || marker->commit_point() > older.floor)) {
+      older.apart = {level.directory, marker->committed};
+    }
     if (attached) older.floor = marker->floor;
     older.floor_at_stake = std::min(*older.floor_at_stake, marker->floor);
   }

@@ -3,6 +3,7 @@
 // What a discard of a data directory puts at stake below its floor (H1). Every guard asks here, for
 // a stopped node or a running one.
 
+#include <optional>
 #include <string>
 
 #include "tallyfold/engine.h"
@@ -20,9 +21,19 @@ struct OlderHistory {
   // agrees to: its files would come back with their volume, and hide the next archive. An
   // empty volume that is mounted in its place is no obstacle, though every version is at stake.
   Status present;
+  // An archive that the directory's newest header does not vouch for, since it is not attached or
+  // does not end at the floor. If it is from before a discard, or another copy of the directory
+  // built it, it may hold later versions, or another history under the same numbers.
+  struct Apart {
+    std::string directory;
+    Committed last;
+  };
+  std::optional<Apart> apart;
 
   // Whether any version is at stake that the directory does not serve.
   bool HasUnattached() const { return floor_at_stake < floor; }
+  // Whether an archive reaches above the floor, as none that this directory has fetched does.
+  bool HasLeftOver() const { return apart && apart->last.header.version > floor; }
   // Whether a member with these versions has all of those.
   bool IsWithin(Version first, Version last) const {
     return first <= floor_at_stake && last >= floor;

@@ -1,6 +1,7 @@
 #include "replica/discard_check.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace tallyfold::replica {
@@ -15,16 +16,28 @@ constexpr int kReadBackWait = 10;
 
 }  // namespace
 
-DiscardCheck::DiscardCheck(Context& context, Census& census, const Stake& stake, Patience patience)
+DiscardCheck::DiscardCheck(Context& context, Census& census, std::vector<Stake> stakes,
+                           Patience patience)
     : context_(context),
       census_(census),
-      stake_(stake),
+      stakes_(std::move(stakes)),
       patience_(patience),
       began_(context.runtime.Now()),
       waits_from_(began_),
       ask_at_(began_) {}
 
 std::optional<Status> DiscardCheck::Drive(Time now) {
+  std::optional<Status> verdict = DriveStake(now);
+  if (!verdict || !verdict->ok() || stakes_.size() == 1) return verdict;
+  stakes_.erase(stakes_.begin());
+  // A late answer is of the last stake's version. What has been read back still counts.
+  headers_ = std::make_shared<std::map<NodeId, Header>>();
+  waits_from_ = now;
+  return std::nullopt;
+}
+
+std::optional<Status> DiscardCheck::DriveStake(Time now) {
+  const Stake& stake = stakes_.front();
   const Genesis& genesis = context_.genesis;
   const bool asks = now > ask_at_;
   if (asks) ask_at_ = now + context_.timing.takeover / 4;
@@ -42,7 +55,7 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
     if (headers_->contains(member)) peer.header = headers_->at(member);
     if (readings_->contains(member)) peer.read_back = readings_->at(member).progress.stage;
     ids.push_back(member);
-    if (IsWorthAsking(stake_, peer)) candidates.push_back(member);
+    if (IsWorthAsking(stake, peer)) candidates.push_back(member);
     if (peer.is_validator) ++validators;
   }
   // What unreadable stores may hold is judged by the newest version that a quorum knows of.
@@ -51,14 +64,14 @@ std::optional<Status> DiscardCheck::Drive(Time now) {
   if (at_start && !heard_quorum) waits_from_ = now;
   const bool waited =
       now >= waits_from_ + (at_start ? kStartWait : kCommandWait) * context_.timing.takeover;
-  Status verdict = CheckHeldElsewhere(stake_, peers);
+  Status verdict = CheckHeldElsewhere(stake, peers);
   std::vector<NodeId> readers;
   for (std::size_t i = 0; !verdict.ok() && i < peers.size(); ++i) {
-    if (AwaitsReadBack(stake_, peers, peers[i])) readers.push_back(ids[i]);
+    if (AwaitsReadBack(stake, peers, peers[i])) readers.push_back(ids[i]);
   }
   if (DriveReadBacks(readers, now)) return std::nullopt;
-  if (verdict.ok()) verdict = CheckEnoughAnswered(stake_, peers, genesis);
-  const bool settled = verdict.ok() && (stake_.kind != Stake::Kind::kUnknown || heard_quorum);
+  if (verdict.ok()) verdict = CheckEnoughAnswered(stake, peers, genesis);
+  const bool settled = verdict.ok() && (stake.kind != Stake::Kind::kUnknown || heard_quorum);
   if (settled || waited) return verdict;
   AskForAHeader(candidates, now);
   return std::nullopt;
@@ -103,7 +116,7 @@ void DiscardCheck::AskForAHeader(const std::vector<NodeId>& candidates, Time now
   if (asked_at(member) > now - context_.timing.takeover / 4) return;
   header_asked_at_[member] = now;
   census_.header_asker().Ask(
-      member, stake_.header.version,
+      member, stakes_.front().header.version,
       [headers = headers_, member](const Header& header) { (*headers)[member] = header; });
 }
 

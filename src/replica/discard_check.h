@@ -23,7 +23,7 @@ class DiscardCheck {
     kOfACommand,  // An operator waits for the answer.
     kOfAStart,    // The peers may be starting too, so it refuses only once a quorum has answered.
   };
-  DiscardCheck(Context& context, Census& census, const Stake& stake, Patience patience);
+  DiscardCheck(Context& context, Census& census, std::vector<Stake> stakes, Patience patience);
 
   // Empty until there is a verdict.
   std::optional<Status> Drive(Time now);
@@ -35,20 +35,20 @@ class DiscardCheck {
     Time moved_at;  // When it was first asked, or was last seen to have got further.
   };
 
+  std::optional<Status> DriveStake(Time now);
   void AskForAHeader(const std::vector<NodeId>& candidates, Time now);
   // Says whether any of them is worth waiting for.
   bool DriveReadBacks(const std::vector<NodeId>& candidates, Time now);
 
   Context& context_;
   Census& census_;
-  const Stake stake_;
+  std::vector<Stake> stakes_;  // Those still to be checked, one at a time. Never empty.
   const Patience patience_;
   const Time began_;
   Time waits_from_;
   Time ask_at_;
   std::map<NodeId, Time> header_asked_at_;
-  const std::shared_ptr<std::map<NodeId, Header>> headers_ =
-      std::make_shared<std::map<NodeId, Header>>();
+  std::shared_ptr<std::map<NodeId, Header>> headers_ = std::make_shared<std::map<NodeId, Header>>();
   const std::shared_ptr<std::map<NodeId, Reading>> readings_ =
       std::make_shared<std::map<NodeId, Reading>>();
 };

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/at_stake.h"
 #include "replica/genesis.h"
 #include "tallyfold/engine.h"
 
@@ -64,6 +65,9 @@ struct Stake {
   Header header;
 };
 Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed);
+// That, and then the stake in an archive which needs a header of its own. Peers must keep each.
+std::vector<Stake> StakesOf(CommitPoint floor, const std::optional<Committed>& committed,
+                            const OlderHistory& older);
 
 struct NamedHolding {
   std::string name;

@@ -45,6 +45,7 @@ Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, V
       setbacks_(context.timing, context.options.rollback_limit),
       keeper_(context),
       genesis_check_(context, census),
+      space_watch_(context, census),
       jobs_(context.runtime) {
   jobs_.Start("lifecycle");
 }
@@ -71,10 +72,7 @@ void Lifecycle::Drive(Time now) {
   if (storage_.SetFences(committer_.fence(), expected) && Is<state::Syncing>()) storage_.Cancel();
   if (IsRunning(state_)) Watch(now);
   DriveResync(now);
-  const bool disk_is_full = !DiskFull().ok();
-  if (!std::exchange(disk_was_full_, disk_is_full) && disk_is_full && !halt()) {
-    jobs_.Post([this] { storage_.YieldSpace(); });
-  }
+  WatchSpace(now);
   keeper_.Drive(now, {.open = IsOpen(state_), .saves_fence = voter_.fences().saving()});
   // One state may lead straight to another.
   for (std::size_t before = std::variant_npos; before != state_.index();) {
@@ -99,7 +97,8 @@ void Lifecycle::Resync(ResyncRequest request, Done done) {
   if (resync_) return done(Error(Code::kOverloaded, "another resync is being checked"));
   if (Status allowed = CheckResyncOfHalt(halt(), request); !allowed.ok()) return done(allowed);
   resync_.emplace(request, std::move(done));
-  resync_->check.emplace(context_, census_, StakeFor(request), DiscardCheck::Patience::kOfACommand);
+  resync_->check.emplace(context_, census_, StakesFor(request),
+                         DiscardCheck::Patience::kOfACommand);
 }
 
 // Events.
@@ -190,6 +189,15 @@ void Lifecycle::DriveResync(Time now) {
         return RequestResync(context_.disk, context_.options.engine.directory, request);
       },
       resync_->done);
+}
+
+void Lifecycle::WatchSpace(Time now) {
+  auto held = space_watch_.Drive(now, !DiskFull().ok() && !halt());
+  if (!held) return;
+  jobs_.Post([this, held = *std::move(held)] {
+    const bool kept = !storage_.YieldSpace(held);
+    context_.loop.Post([this, kept] { space_watch_.NoteTried(kept); });
+  });
 }
 
 void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
@@ -335,7 +343,7 @@ void Lifecycle::Do(const action::Recover& action) {
 }
 
 void Lifecycle::Do(const action::BeginVetting& /*action*/) {
-  vetting_.emplace(context_, census_, StakeFor(std::get<state::Vetting>(state_).request),
+  vetting_.emplace(context_, census_, StakesFor(std::get<state::Vetting>(state_).request),
                    DiscardCheck::Patience::kOfAStart);
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "replica/census.h"
 #include "replica/committer.h"
@@ -16,6 +17,7 @@
 #include "replica/halt_keeper.h"
 #include "replica/node_state.h"
 #include "replica/setbacks.h"
+#include "replica/space_watch.h"
 #include "replica/startup.h"
 #include "replica/storage.h"
 #include "replica/voter.h"
@@ -69,6 +71,7 @@ class Lifecycle {
   Facts Gather() const;
   void Watch(Time now);
   void DriveResync(Time now);
+  void WatchSpace(Time now);
   void Halt(HaltRecord halt, HaltKeeper::Record record = HaltKeeper::Record::kDue);
   // Runs `record` as a job, and if it succeeds starts over from opening.
   void Restart(std::function<Status()> record, Done done);
@@ -104,7 +107,7 @@ class Lifecycle {
   Status DiskFull() const;  // Success unless the stores or the vote log wait for space.
   std::optional<Hash> opening_root() const;  // While its commit point is version 0.
   std::optional<VersionRange> HeldVersions() const;
-  Stake StakeFor(const ResyncRequest& request) const;
+  std::vector<Stake> StakesFor(const ResyncRequest& request) const;
   Standing Activity() const;
 
   Context& context_;
@@ -118,13 +121,13 @@ class Lifecycle {
   Setbacks setbacks_;
   HaltKeeper keeper_;
   GenesisCheck genesis_check_;
+  SpaceWatch space_watch_;
   std::optional<Startup> startup_;
   std::optional<DiscardCheck> vetting_;  // In that state.
   std::optional<ResyncCommand> resync_;  // Until it is answered.
   std::optional<Status> opening_;
 
   std::size_t jobs_under_way_ = 0;
-  bool disk_was_full_ = false;
   Time inspect_at_ = Time::min();
   Time make_room_at_ = Time::min();
   Time settle_at_ = Time::min();

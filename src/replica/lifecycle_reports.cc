@@ -108,16 +108,15 @@ std::optional<VersionRange> Lifecycle::HeldVersions() const {
   return VersionRange{std::min(last, storage_.engine()->floor().value_or(last)), last};
 }
 
-Stake Lifecycle::StakeFor(const ResyncRequest& request) const {
-  if (request.last_copy) return {Stake::Kind::kNothing};
+std::vector<Stake> Lifecycle::StakesFor(const ResyncRequest& request) const {
+  if (request.last_copy) return {Stake{Stake::Kind::kNothing}};
   const Engine* const engine = storage_.engine();
-  if (engine == nullptr) return {Stake::Kind::kUnknown};
+  if (engine == nullptr) return {Stake{Stake::Kind::kUnknown}};
   const EngineStatistics held = engine->statistics();
+  const OlderHistory older = FindOlderHistory(context_.disk, context_.options.engine.directory);
   // An empty floor is the lowest, and stands for version 0.
-  const CommitPoint on_disk =
-      FindOlderHistory(context_.disk, context_.options.engine.directory).floor_at_stake;
-  return StakeOf(held.archive_unopened ? Version{0} : std::min(held.floor, on_disk),
-                 engine->committed());
+  return StakesOf(held.archive_unopened ? Version{0} : std::min(held.floor, older.floor_at_stake),
+                  engine->committed(), older);
 }
 
 }  // namespace tallyfold::replica

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "engine/at_stake.h"
 #include "engine/folders.h"
 #include "engine/opening_proof.h"
 #include "replica/given_up.h"
@@ -239,16 +240,23 @@ void Storage::Settle(std::vector<NodeId> peers) {
   backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
 }
 
-void Storage::YieldSpace() {
+bool Storage::YieldSpace(std::span<const VersionRange> held_elsewhere) {
   StopBackfill();
   // An engine that is open holds the lock already.
   const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
-  if (!lock.ok()) return;
+  if (!lock.ok()) return true;
+  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
+  const bool has_holder = std::ranges::any_of(held_elsewhere, [&](const VersionRange& held) {
+    return older.IsWithin(held.first, held.last);
+  });
+  const bool may_be_only_copy = older.HasLeftOver() || (older.HasUnattached() && !has_holder);
+  if (may_be_only_copy && !options_.retained_versions) return false;
   const Result<std::uint64_t> deleted_bytes = AbandonBackfill(context_.disk, options_);
-  if (!deleted_bytes.ok() || *deleted_bytes == 0) return;
+  if (!deleted_bytes.ok() || *deleted_bytes == 0) return true;
   context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
   outgrown_bytes_ = *deleted_bytes;
   NoteDeletedBackfill();
+  return true;
 }
 
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,

@@ -6,12 +6,14 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "replica/context.h"
 #include "replica/fence.h"
+#include "replica/holdings.h"
 #include "sync/server.h"
 #include "sync/session.h"
 
@@ -68,7 +70,8 @@ class Storage {
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   void Settle(std::vector<NodeId> peers);
   // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
-  void YieldSpace();
+  // False if it keeps that, because no other member is known to hold it (H1).
+  bool YieldSpace(std::span<const VersionRange> held_elsewhere);
 
  private:
   using Session = std::shared_ptr<SyncSession>;

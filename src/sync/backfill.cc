@@ -192,8 +192,10 @@ Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
 }
 
 // Rule H1. It asks afresh, since the source may have gone while the archive was being built.
-bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options) {
+bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options,
+                   const Header& anchor) {
   const OlderHistory older = FindOlderHistory(disk, options.directory);
+  if (older.HasLeftOver()) return true;
   if (!older.HasUnattached()) return false;
   const auto any_holds = [&](const std::vector<Offer>& offers) {
     return std::ranges::any_of(offers, [&](const Offer& offer) {
@@ -201,8 +203,14 @@ bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& option
     });
   };
   session.pool().Reconsider();
-  return !any_holds(
-      session.pool().AskForOffers([](const Offer&) { return Status(); }, any_holds).offers);
+  const auto survey = session.pool().AskForOffers([](const Offer&) { return Status(); }, any_holds);
+  if (!any_holds(survey.offers)) return true;
+  if (!older.apart) return false;
+  // One that is left from before the ledger went back has another history under the same numbers.
+  const Header& last = older.apart->last.header;
+  const Result<SnapshotHead> head = LeaseSnapshot(session, last.version, anchor);
+  session.ReleaseLease();
+  return !head.ok() || head->header != last;
 }
 
 Status Attach(SyncSession& session, Engine& engine) {
@@ -273,7 +281,7 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
       session, archive_options, disk, offered,
       {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
   const bool must_go = built.code() == Code::kDiskFull || built.code() == Code::kCorrupt;
-  if (must_go && MayBeOnlyCopy(session, disk, options)) {
+  if (must_go && MayBeOnlyCopy(session, disk, options, anchor)) {
     return Error(built.code(), "it keeps {}, since no member offers those versions now: {}",
                  archive_options.directory, built.message());
   }

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import subprocess
 
+import pytest
 from harness import DENIED, NOT_FOUND, open_account, tallyfold, wait_for
 from machine import mount_until
 
@@ -125,6 +126,81 @@ def test_an_unfinished_archive_is_at_stake(make_cluster, tmp_path):
     cluster.run(*resync, code=DENIED)
     cluster.run(*restore, "--node", "f0", code=DENIED)
     assert "versions 0 to 5" in tallyfold("verify", "--data", archive).stdout
+
+
+@pytest.mark.parametrize("floor", [3, 12], ids=["above-the-floor", "below-the-floor"])
+def test_an_archive_of_another_history_is_at_stake(make_cluster, tmp_path, floor):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.down()
+    names = ("v0", "f0")
+    for name in names:
+        shutil.copytree(cluster.directory / name / "data", tmp_path / name)
+    cluster.up()
+    pay(cluster, "given up", 10)
+    cluster.run("backup", "create", "--to", tmp_path / "given-up", "--since", 0)
+    cluster.down()
+    for name in names:
+        shutil.rmtree(cluster.directory / name / "data")
+        shutil.copytree(tmp_path / name, cluster.directory / name / "data")
+    cluster.up()
+    pay(cluster, "kept", floor)
+    cluster.run("backup", "create", "--to", tmp_path / "kept")
+    cluster.stop("f0")
+    restore = ("restore", "--from", tmp_path / "kept", "--node", "f0", "--yes")
+    cluster.run(*restore)
+    # As if its volume had been away meanwhile.
+    archive = cluster.directory / "f0/data/archive"
+    tallyfold("restore", "--from", tmp_path / "given-up", "--data", archive)
+
+    resync = ("resync", "--node", "f0", "--yes")
+    assert "to 10" in cluster.run(*resync, code=DENIED).stderr
+    cluster.run(*restore, code=DENIED)
+    cluster.start("f0")
+    cluster.converge()
+    assert "to 10" in cluster.run(*resync, code=DENIED).stderr
+    cluster.stop("f0")
+    assert "versions 0 to 10" in tallyfold("verify", "--data", archive).stdout
+
+
+def test_an_older_copy_counts_what_a_newer_one_put_in_its_archive(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    data, volume = cluster.directory / "f0/data", tmp_path / "volume"
+    pay(cluster, "early", 20)
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    cluster.stop("f0")
+    volume.mkdir()
+    (data / "archive").symlink_to(volume)
+    shutil.copytree(data, tmp_path / "older", symlinks=True)
+    cluster.start("f0")
+    pay(cluster, "late", 80)
+    cluster.run("resync", "--node", "f0", "--yes")
+    wait_for_archives(cluster, 1)
+    cluster.down()
+    data.rename(tmp_path / "aside")
+    (tmp_path / "older").rename(data)
+
+    restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
+    assert "versions 21 to 100" in cluster.run(*restore, code=DENIED).stderr
+    shutil.rmtree(data)
+    (tmp_path / "aside").rename(data)
+    assert "versions 0 to 100" in tallyfold("verify", "--data", data).stdout
+
+
+def test_an_unfinished_archive_that_a_peer_holds_allows_a_resync(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    pay(cluster, "early", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "old", "--since", 0)
+    pay(cluster, "late", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "new")
+    cluster.stop("f0")
+    restore = ("restore", "--from", tmp_path / "new", "--node", "f0", "--yes")
+    cluster.run(*restore)
+    for command in (restore, ("resync", "--node", "f0", "--yes")):
+        archive = cluster.directory / "f0/data/archive"
+        tallyfold("restore", "--from", tmp_path / "old", "--data", archive)
+        cluster.run(*command)
+    cluster.start("f0")
+    wait_for(lambda: "discarding the stores" in cluster.log("f0"), "the node's own check")
 
 
 def test_going_back_over_damaged_stores_still_compares_histories(make_cluster, tmp_path):

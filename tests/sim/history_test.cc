@@ -342,6 +342,33 @@ TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
   }
 }
 
+TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    s.AwaitServing({kD}, s.Pay(kA, 300));
+    for (const NodeId peer : {kA, kB, kC}) s.Await([&] { return FloorOf(s, peer) > Version{200}; });
+    s.Stop(kFollower, Ending::kKill);
+    s.Wipe(kFollower);
+    s.Bring({kFollower});
+    s.Await([&] {
+      const SyncProgress progress = s.StatusOf(kFollower).backfill;
+      return progress.unit() == "versions" && progress.done > 0;
+    });
+    s.Stop(kD, Ending::kKill);
+    s.Stop(kFollower, Ending::kKill);
+    ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = s.disk(kFollower).Usage()->bytes}));
+    s.Start(kFollower);
+    const Version last = s.Pay(kA, 5);
+    s.Sleep(seconds(20));
+    const auto archive = [&] { return *ListFiles(s.disk(kFollower), kDirectory + "/archive"); };
+    ASSERT_FALSE(archive().empty());
+    EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kDiskFull);
+
+    s.Start(kD);
+    s.AwaitServing({kFollower}, last);
+    EXPECT_TRUE(archive().empty());
+  });
+}
+
 TEST(History, AnArchiveThatWillNotOpenIsKeptAndOneThatIsGoneIsFetchedAgain) {
   Scenario::Run([](Scenario& s) {
     SyncOntoADiskOf(s, 10);

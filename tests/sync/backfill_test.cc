@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/at_stake.h"
 #include "engine/marker.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
@@ -244,6 +245,22 @@ TEST(Backfill, DamageDeletesNoArchiveThatIsTheOnlyCopy) {
   });
 }
 
+TEST(Backfill, DamageDeletesNoArchiveOfAnotherHistoryThanItsPeersHold) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger before(runtime, {.accounts = 20, .versions = 10});
+    ServingLedger after(runtime, {.seed = 7, .accounts = 20, .versions = 12});
+    TestNode old(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(old, before, Version{8}));
+    TestNode node(runtime, 2);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, after, Version{8}));
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
+    ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, "events")));
+    EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kCorrupt));
+    EXPECT_EQ(ArchivedUpTo(node), Version{8});
+  });
+}
+
 TEST(Backfill, ALackOfRoomDeletesNoArchiveThatIsTheOnlyCopy) {
   Simulate(1, [&](Runtime& runtime) {
     const LedgerShape shape{.accounts = 20, .versions = 60};
@@ -278,6 +295,7 @@ TEST(Backfill, AnArchiveFromBeforeARestoreKeepsVersionsThatTheLedgerLacks) {
       ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
       EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kUnavailable));
       EXPECT_EQ(ArchivedUpTo(node), Version{8});
+      EXPECT_TRUE(FindOlderHistory(node.disk(), node.options().directory).HasLeftOver());
     });
   }
 }

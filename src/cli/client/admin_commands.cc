@@ -91,7 +91,7 @@ class AdministeredNode {
     return ChangeFiles([&](Disk& disk, const std::string& directory) {
       TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
       TF_TRY(CheckResyncOfHalt(halt, request));
-      if (!request.last_copy) TF_TRY(CheckPeersHold(target_, StakeOnDisk()));
+      if (!request.last_copy) TF_TRY(CheckPeersHoldAll());
       return RequestResync(disk, directory, request);
     });
   }
@@ -115,10 +115,14 @@ class AdministeredNode {
                  name(), data_dir_, process.data_dir());
   }
 
-  Stake StakeOnDisk() const {
+  Status CheckPeersHoldAll() const {
     const Result<Inspection> found = InspectDirectory({data_dir_}, *disk_, *NewRealRuntime());
-    if (!found.ok()) return {Stake::Kind::kUnknown};
-    return StakeOf(found->floor_on_disk, found->committed);
+    if (!found.ok()) return CheckPeersHold(target_, {Stake::Kind::kUnknown});
+    const OlderHistory older = FindOlderHistory(*disk_, data_dir_);
+    for (const Stake& stake : StakesOf(found->floor_on_disk, found->committed, older)) {
+      TF_TRY(CheckPeersHold(target_, stake));
+    }
+    return {};
   }
 
   // The lock refuses a node that runs but does not answer. The volumes are checked again, since

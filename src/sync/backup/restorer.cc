@@ -218,18 +218,32 @@ class Restorer {
     if (!options_.check_unsaved || data.is_restore) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
     if (!data.committed) return {};
-    const auto held = Engine::OpenReadOnly(engine_options_, disk_, runtime_);
+    const Header& newest = data.committed->header;
+    TF_TRY(CheckUnsavedIn(engine_options_, data.floor, newest, options_.go_back));
+    const auto apart = FindOlderHistory(disk_, directory_).apart;
+    if (!apart) return {};
+    EngineOptions archive = ArchiveOptions(engine_options_);
+    archive.directory = apart->directory;
+    // The operator was told of no version above the directory's own, so has given none of them up.
+    const Header& last = apart->last.header;
+    return CheckUnsavedIn(archive, data.floor, last,
+                          options_.go_back && last.version <= newest.version);
+  }
+
+  Status CheckUnsavedIn(const EngineOptions& engine, Version floor, const Header& newest,
+                        bool gives_up_later) {
+    const auto held = Engine::OpenReadOnly(engine, disk_, runtime_);
     const auto header_at = [&](Version version) -> Result<Header> {
       TF_TRY(held.status());
       return (*held)->HeaderAt(version);
     };
     TF_ASSIGN(const std::vector<Unsaved> ranges, FindUnsaved(context_, folders_,
-                                                             {.floor = data.floor,
-                                                              .newest = data.committed->header,
+                                                             {.floor = floor,
+                                                              .newest = newest,
                                                               .header_at = header_at,
                                                               .snapshot = first_header().version,
                                                               .version = version_,
-                                                              .gives_up_later = options_.go_back}));
+                                                              .gives_up_later = gives_up_later}));
     for (const Unsaved& range : ranges) TF_TRY(options_.check_unsaved(range));
     return {};
   }
