@@ -323,11 +323,12 @@ class BackupCommand {
   }
 
   Sources RunningNodes() const {
+    const ExportOptions options{.room = ReplyRoom(arguments_.memory_bytes),
+                                .lease_holder = LeaseHolderFor(arguments_.backups)};
     Sources sources;
     for (const Endpoint& node : target_->client.nodes) {
-      sources.push_back(NewRemoteSource(
-          node.name,
-          NewExportCall(node, target_->client.identity, ReplyRoom(arguments_.memory_bytes))));
+      sources.push_back(
+          NewRemoteSource(node.name, NewExportCall(node, target_->client.identity, options)));
     }
     std::ranges::shuffle(sources, std::mt19937_64(runtime_->Random()));
     return sources;
