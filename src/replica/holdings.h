@@ -39,6 +39,11 @@ struct Holding {
   std::optional<VersionRange> versions;  // Empty until its stores are open and have a version.
   Custody custody = Custody::kKeeps;
   bool serving = false;  // So it also holds whatever has been committed since it said this.
+
+  // Whether what it holds could be fetched from it, as far as it knows.
+  bool IsSound() const {
+    return versions && (custody == Custody::kKeeps || custody == Custody::kPrunes);
+  }
 };
 
 struct HeldRange {

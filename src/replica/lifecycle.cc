@@ -391,8 +391,15 @@ void Lifecycle::Settle(Time now) {
   const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {
     return member.versions && member.versions->first < floor;
   };
-  if (!first && std::ranges::none_of(census_.Holdings(), reaches_lower)) return;
-  jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
+  const std::vector<Holding> holdings = census_.Holdings();
+  if (!first && std::ranges::none_of(holdings, reaches_lower)) return;
+  Version sound_floor{UINT64_MAX};
+  for (const Holding& member : holdings) {
+    if (member.IsSound()) sound_floor = std::min(sound_floor, member.versions->first);
+  }
+  jobs_.Post([this, sound_floor, peers = context_.LikelySources()] {
+    storage_.Settle(peers, sound_floor);
+  });
 }
 
 void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {

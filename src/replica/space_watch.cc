@@ -36,10 +36,7 @@ std::vector<VersionRange> SpaceWatch::HeldSince(Time time) const {
   std::vector<VersionRange> held;
   for (const NodeId member : census_.Members()) {
     const std::optional<Holding> answer = census_.AnswerSince(member, time);
-    if (!answer || !answer->versions) continue;
-    if (answer->custody == Custody::kKeeps || answer->custody == Custody::kPrunes) {
-      held.push_back(*answer->versions);
-    }
+    if (answer && answer->IsSound()) held.push_back(*answer->versions);
   }
   return held;
 }

@@ -218,7 +218,8 @@ Status Storage::EmptyStores() {
   return EmptyStoreFiles(options_, context_.disk);
 }
 
-void Storage::Settle(std::vector<NodeId> peers) {
+void Storage::Settle(std::vector<NodeId> peers, Version sound_floor) {
+  sound_floor_ = sound_floor;
   std::unique_lock lock(mutex_);
   const Session finished = std::exchange(sync_, nullptr);
   const bool backfilling = backfill_thread_ != nullptr && !backfill_cancelled_;
@@ -334,7 +335,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   };
   const std::uint64_t outgrown_before = outgrown_bytes_;
   Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
-                           {&outgrown_bytes_, make_room});
+                           {&outgrown_bytes_, make_room, [this] { return sound_floor_.load(); }});
   if (status.code() != Code::kDiskFull) return status;
   session->ReleaseLease();
   session->meter().Begin(SyncPhase::kIdle, std::nullopt);

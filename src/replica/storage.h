@@ -68,7 +68,8 @@ class Storage {
   // leaves that commit point in the marker. Only Discard may follow.
   Status EmptyStores();
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
-  void Settle(std::vector<NodeId> peers);
+  // `sound_floor` is as in BackfillLimits.
+  void Settle(std::vector<NodeId> peers, Version sound_floor);
   // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
   // False if it keeps that, because no other member is known to hold it (H1).
   bool YieldSpace(std::span<const VersionRange> held_elsewhere);
@@ -97,6 +98,7 @@ class Storage {
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
   std::atomic<Version> given_up_ = Version{0};
+  std::atomic<Version> sound_floor_ = Version{0};
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 

@@ -193,10 +193,11 @@ Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
 
 // Rule H1. It asks afresh, since the source may have gone while the archive was being built.
 bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options,
-                   const Header& anchor) {
+                   const Header& anchor, const BackfillLimits& limits) {
   const OlderHistory older = FindOlderHistory(disk, options.directory);
   if (older.HasLeftOver()) return true;
   if (!older.HasUnattached()) return false;
+  if (limits.sound_floor && limits.sound_floor() > older.floor_at_stake) return true;
   const auto any_holds = [&](const std::vector<Offer>& offers) {
     return std::ranges::any_of(offers, [&](const Offer& offer) {
       return older.IsWithin(offer.floor, offer.newest.header.version);
@@ -281,7 +282,7 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
       session, archive_options, disk, offered,
       {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
   const bool must_go = built.code() == Code::kDiskFull || built.code() == Code::kCorrupt;
-  if (must_go && MayBeOnlyCopy(session, disk, options, anchor)) {
+  if (must_go && MayBeOnlyCopy(session, disk, options, anchor, limits)) {
     return Error(built.code(), "it keeps {}, since no member offers those versions now: {}",
                  archive_options.directory, built.message());
   }

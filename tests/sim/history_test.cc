@@ -342,19 +342,42 @@ TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
   }
 }
 
+// Stops d, and the follower once it has fetched some of the history that only d holds.
+void StopWhileFillingIn(Scenario& s) {
+  s.AwaitServing({kD}, s.Pay(kA, 300));
+  for (const NodeId peer : {kA, kB, kC}) s.Await([&] { return FloorOf(s, peer) > Version{200}; });
+  s.Stop(kFollower, Ending::kKill);
+  s.Wipe(kFollower);
+  s.Bring({kFollower});
+  s.Await([&] {
+    const SyncProgress progress = s.StatusOf(kFollower).backfill;
+    return progress.unit() == "versions" && progress.done > 0;
+  });
+  s.Stop(kD, Ending::kKill);
+  s.Stop(kFollower, Ending::kKill);
+}
+
+TEST(History, ALackOfRoomKeepsWhatWasFetchedWhileItsOnlyHolderIsDamaged) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    StopWhileFillingIn(s);
+    FlipBitInFile(s, kD, ListFiles(s.disk(kD), JoinPath(kDirectory, "transactions"))->front());
+    s.Bring({kD});
+    ASSERT_LT(ReadAll(s, kD, Version{300}), 300);
+    s.Sleep(seconds(5));
+    ASSERT_EQ(s.StatusOf(kD).history.own.custody, Custody::kDamaged);
+
+    ASSERT_OK(
+        s.disk(kFollower).SetQuota({.bytes = *s.disk(kFollower).Usage()->bytes + (64 << 10)}));
+    s.Start(kFollower);
+    s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("space that commits need"));
+    EXPECT_FALSE(ListFiles(s.disk(kFollower), kDirectory + "/archive")->empty());
+  });
+}
+
 TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
-    s.AwaitServing({kD}, s.Pay(kA, 300));
-    for (const NodeId peer : {kA, kB, kC}) s.Await([&] { return FloorOf(s, peer) > Version{200}; });
-    s.Stop(kFollower, Ending::kKill);
-    s.Wipe(kFollower);
-    s.Bring({kFollower});
-    s.Await([&] {
-      const SyncProgress progress = s.StatusOf(kFollower).backfill;
-      return progress.unit() == "versions" && progress.done > 0;
-    });
-    s.Stop(kD, Ending::kKill);
-    s.Stop(kFollower, Ending::kKill);
+    StopWhileFillingIn(s);
     ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = s.disk(kFollower).Usage()->bytes}));
     s.Start(kFollower);
     const Version last = s.Pay(kA, 5);
