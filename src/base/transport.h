@@ -30,6 +30,9 @@ class Transport {
   // reply keeps arriving.
   virtual Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) = 0;
 
+  // Whether a block or a submission from this member has arrived in part, and more keeps coming.
+  virtual bool IsArriving(NodeId /*from*/) { return false; }
+
   // Never blocks. Ends this process's links for good, if there are such things, so that nothing
   // goes to it that another process with its key should get.
   virtual void Withdraw() {}

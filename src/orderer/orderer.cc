@@ -5,6 +5,7 @@
 
 #include "orderer/campaign.h"
 #include "orderer/handover.h"
+#include "orderer/retriever.h"
 #include "orderer/sequencer.h"
 #include "replica/event_loop.h"
 #include "settlement/transaction.h"
@@ -61,6 +62,8 @@ class ThreadedOrderer final : public Orderer {
         handover_.OnPace(from, *pace, context_.runtime.Now());
       } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
         if (!context_.genesis.IsFollower(from)) context_.seats.Learn({&seated->seating, 1});
+      } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
+        retriever_.OnSupply(*supply, context_.runtime.Now());
       } else if (sequencer_) {
         PassToSequencer(from, message);
       } else {
@@ -91,6 +94,7 @@ class ThreadedOrderer final : public Orderer {
     heard_ = id;
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
+    retriever_.ForgetThrough(bulletin.certified);
     status.term = bulletin.term;
     status.ordered = bulletin.head.version;
     status.certified = bulletin.certified;
@@ -110,8 +114,6 @@ class ThreadedOrderer final : public Orderer {
       sequencer_->OnRecall(from, *recall);
     } else if (const auto* want = std::get_if<wire::Want>(&message)) {
       sequencer_->OnWant(from, *want);
-    } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
-      sequencer_->OnSupply(*supply);
     } else if (const auto* trace = std::get_if<wire::Trace>(&message)) {
       sequencer_->OnTrace(from, *trace);
     }
@@ -158,7 +160,7 @@ class ThreadedOrderer final : public Orderer {
     context_.status.term = inheritance.term;
     ++context_.status.terms_taken;
     campaign_.reset();
-    sequencer_.emplace(context_, handover_, std::move(inheritance));
+    sequencer_.emplace(context_, handover_, retriever_, std::move(inheritance));
   }
 
   void EndTerm(const std::string& reason) {
@@ -175,6 +177,7 @@ class ThreadedOrderer final : public Orderer {
   // Only the loop uses these.
   orderer::StubContext context_;
   orderer::Handover handover_{context_};
+  orderer::Retriever retriever_{context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.

@@ -37,9 +37,11 @@ void Smooth(Duration& average, Duration sample, Duration longest) {
 
 }  // namespace
 
-Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inheritance)
+Sequencer::Sequencer(StubContext& context, Handover& handover, Retriever& retriever,
+                     Inheritance inheritance)
     : context_(context),
       handover_(handover),
+      retriever_(retriever),
       term_(inheritance.term),
       began_(context.runtime.Now()),
       inherited_version_(inheritance.base().version),
@@ -48,11 +50,11 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Inheritance inher
       roster_(context, inheritance.granters, began_),
       intake_(context, term_),
       inherited_(inheritance.blocks.begin(), inheritance.blocks.end()),
-      supplied_at_(began_),
       progressed_at_(began_),
       head_(inheritance.base()),
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
+  retriever_.Seek(inheritance.blocks, began_);
   Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
 }
 
@@ -143,20 +145,6 @@ void Sequencer::OnWant(NodeId from, const wire::Want& want) {
   }
 }
 
-void Sequencer::OnSupply(const wire::Supply& supply) {
-  const Time now = context_.runtime.Now();
-  for (auto block = supply.blocks.rbegin(); block != supply.blocks.rend(); ++block) {
-    if (inherited_.empty() || wire::IdOf(**block) != inherited_.front().block) continue;
-    if ((*block)->parent != head_.hash) return;
-    Order({*block,
-           {term_, (*block)->version, inherited_.front().term},
-           CostOf((*block)->transactions).memory_bytes},
-          now);
-    inherited_.pop_front();
-    want_at_ = supplied_at_ = now;
-  }
-}
-
 void Sequencer::OnTrace(NodeId from, const wire::Trace& trace) {
   if (const Slot* const slot = SlotAt(trace.version)) {
     context_.messenger.Send(from, wire::Traced{{{slot->origin}}});
@@ -168,11 +156,8 @@ Time Sequencer::Drive(Time now) {
     CertifyHighest(now);
     Acknowledge(now);
   }
-  if (inherited_.empty()) {
-    CutBlocks(now);
-  } else {
-    FetchInherited(now);
-  }
+  if (!inherited_.empty()) OrderInherited(now);
+  if (inherited_.empty()) CutBlocks(now);
   intake_.Report(acknowledged_);
   intake_.ForgetThrough(Answered(now));
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
@@ -225,21 +210,24 @@ BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Tim
   return slot->block;
 }
 
-void Sequencer::FetchInherited(Time now) {
+void Sequencer::OrderInherited(Time now) {
+  for (; !inherited_.empty(); inherited_.pop_front()) {
+    const BlockPointer block = retriever_.Find(inherited_.front().block.version);
+    if (block == nullptr || block->parent != head_.hash) break;
+    Order({block,
+           {term_, block->version, inherited_.front().term},
+           CostOf(block->transactions).memory_bytes},
+          now);
+  }
+  if (inherited_.empty()) return;
+
+  retriever_.Drive(now);
   const Duration takeover = context_.timing.takeover;
-  if (now > std::max(supplied_at_, offered_at_) + 2 * takeover ||
-      now > supplied_at_ + kLongestCrawl * takeover) {
+  const Time supplied_at = retriever_.progressed_at();
+  if (now > std::max(supplied_at, offered_at_) + 2 * takeover ||
+      now > supplied_at + kLongestCrawl * takeover) {
     ended_ = "no validator supplied a block that must be ordered again";
   }
-  if (now < want_at_) return;
-  // A supply starts from the newest block and may be cut short, so the oldest is asked for as well.
-  for (const Inheritance::Voted* const voted : {&inherited_.front(), &inherited_.back()}) {
-    const NodeId holder = voted->holders[context_.runtime.Random() % voted->holders.size()];
-    context_.messenger.Send(holder, wire::Want{voted->block, head_.version});
-    if (inherited_.size() == 1) break;
-  }
-  // Each answer may be large, and on a thin link more of them only hold each other up.
-  want_at_ = now + std::max(context_.timing.heartbeat, 2 * (now - supplied_at_));
 }
 
 void Sequencer::CutBlocks(Time now) {
@@ -315,6 +303,7 @@ void Sequencer::Publish(Certificate certificate, Time now) {
     fence_ = {term_, inherited_head_};
   }
   certificate_ = std::move(certificate);
+  retriever_.ForgetThrough(certified());
   Broadcast({.certificate = certificate_}, now);
 }
 

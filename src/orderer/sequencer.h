@@ -22,6 +22,7 @@
 #include "orderer/campaign.h"
 #include "orderer/handover.h"
 #include "orderer/intake.h"
+#include "orderer/retriever.h"
 #include "orderer/roster.h"
 #include "orderer/stub_context.h"
 #include "orderer/tally.h"
@@ -31,14 +32,14 @@ namespace tallyfold::orderer {
 // Runs on the stub's loop.
 class Sequencer {
  public:
-  Sequencer(StubContext& context, Handover& handover, Inheritance inheritance);
+  Sequencer(StubContext& context, Handover& handover, Retriever& retriever,
+            Inheritance inheritance);
 
   void OnBallot(NodeId from, const wire::Ballot& ballot);
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
   void OnWant(NodeId from, const wire::Want& want);
-  void OnSupply(const wire::Supply& supply);
   void OnTrace(NodeId from, const wire::Trace& trace);
 
   // Returns when it next needs to run.
@@ -72,7 +73,7 @@ class Sequencer {
   void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
-  void FetchInherited(Time now);
+  void OrderInherited(Time now);
   void CutBlocks(Time now);
   bool AnswerRepeatedBlock();
   void Order(Intake::NewBlock next, Time now);
@@ -95,6 +96,7 @@ class Sequencer {
 
   StubContext& context_;
   Handover& handover_;
+  Retriever& retriever_;
   const Term term_;
   const Time began_;
   const Version inherited_version_;
@@ -105,8 +107,6 @@ class Sequencer {
   std::optional<std::string> ended_;
 
   std::deque<Inheritance::Voted> inherited_;  // Not yet ordered again.
-  Time want_at_ = Time::min();
-  Time supplied_at_;
   Time offered_at_ = Time::min();
   Time progressed_at_;  // When it began, or last acknowledged a version.
 

@@ -78,6 +78,13 @@ Result<std::string> PeerTransport::Call(NodeId to, std::string_view request, Dur
   return reply.status().During("calling " + options_.members[Number(to)].name);
 }
 
+bool PeerTransport::IsArriving(NodeId from) {
+  if (Number(from) >= peers_.size()) return false;
+  bool is_arriving = false;
+  loop_.Run([&] { is_arriving = peers_[Number(from)]->IsArriving(); });
+  return is_arriving;
+}
+
 std::vector<PeerTraffic> PeerTransport::Traffic() {
   std::vector<PeerTraffic> traffic;
   loop_.Run([&] {

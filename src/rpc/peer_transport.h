@@ -52,6 +52,7 @@ class PeerTransport final : public Transport {
 
   void Send(NodeId to, std::shared_ptr<const std::string> message) override;
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override;
+  bool IsArriving(NodeId from) override;
   void Withdraw() override;
 
   // Indexed by NodeId.

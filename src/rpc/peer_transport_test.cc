@@ -270,6 +270,33 @@ TEST_F(PeerTransportTest, ALinkOutlastsAWindowThatIsShutForAWhileButNotForGood) 
   EXPECT_FALSE(second.transport().Traffic()[0].link);
 }
 
+TEST_F(PeerTransportTest, ABlockCountsAsArrivingUntilItPausesForLongOrHasCome) {
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  first.Send(kSecond, "open the lane");
+  second.Await(1);
+  EXPECT_FALSE(first.transport().IsArriving(kSecond));
+  const auto becomes = [&](bool wanted) {
+    const Time give_up = runtime_->Now() + kPatience;
+    for (; runtime_->Now() < give_up; runtime_->Sleep(5ms)) {
+      if (first.transport().IsArriving(kSecond) == wanted) return true;
+    }
+    return false;
+  };
+
+  path.set_pause(100ms);
+  second.Send(kFirst, Noise().substr(0, links::kLargeMessageBytes));
+  EXPECT_TRUE(becomes(true));
+  path.set_frozen(true);
+  EXPECT_TRUE(becomes(false));
+  path.set_pause({});
+  path.set_frozen(false);
+  EXPECT_EQ(first.Await(1).size(), 1);
+  EXPECT_FALSE(first.transport().IsArriving(kSecond));
+}
+
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
   TestMember first(OptionsOf(kFirst), *runtime_);
   TestMember second(OptionsOf(kSecond), *runtime_);

@@ -191,23 +191,78 @@ TEST_P(NarrowUplinks, AStandbyThatIsCutOffFromTheStubLeavesItItsTerm) {
   });
 }
 
+// Kills the stub once the validators have voted for a block of 500 KB, which is version 2.
+void BequeathLargeBlock(Scenario& s) {
+  s.BringAll();
+  s.Pay(kA);
+  s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+    return to != kStub || !Is<wire::Ballot>(message);
+  });
+  Submission block;
+  block.transactions.Add(
+      EncodeTransaction({WriteRecords{{{"large", std::string(500'000, 'x')}}, {}}}));
+  s.replica(kFollower)->Submit(block, kPatience, [](const auto&) {});
+  s.Sleep(milliseconds(200));
+  s.Stop(kStub, Scenario::Ending::kKill);
+}
+
+void SetValidatorUplinks(Scenario& s, Network::Uplink uplink) {
+  s.network().SetWeather({.uplinks = {{kA, uplink}, {kB, uplink}, {kC, uplink}, {kD, uplink}}});
+}
+
 TEST_P(NarrowUplinks, ANewStubGetsABlockThatItInheritsFromTheValidators) {
   Scenario::Run([](Scenario& s) {
-    s.BringAll();
-    s.Pay(kA);
-    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
-      return to != kStub || !Is<wire::Ballot>(message);
-    });
-    Submission block;
-    block.transactions.Add(
-        EncodeTransaction({WriteRecords{{{"large", std::string(500'000, 'x')}}, {}}}));
-    s.replica(kFollower)->Submit(block, kPatience, [](const auto&) {});
-    s.Sleep(milliseconds(200));
-    s.Stop(kStub, Scenario::Ending::kKill);
-    s.network().SetWeather(
-        {.uplinks = {{kA, Narrow()}, {kB, Narrow()}, {kC, Narrow()}, {kD, Narrow()}}});
+    BequeathLargeBlock(s);
+    SetValidatorUplinks(s, Narrow());
     EXPECT_TRUE(
         s.WaitFor(Crossing() + seconds(5), [&] { return s.CommittedAt(kA) == Version{2}; }));
+  });
+}
+
+TEST_P(NarrowUplinks, ANewStubKeepsItsTermAndAsksForFewCopiesWhileABlockArrives) {
+  int copies = 0;
+  Scenario::Run([&](Scenario& s) {
+    BequeathLargeBlock(s);
+    SetValidatorUplinks(s, Narrow());
+    s.on_message = [&](NodeId from, NodeId, const wire::Message& message) {
+      if (from == kStandby && Is<wire::Want>(&message)) ++copies;
+    };
+    EXPECT_TRUE(
+        s.WaitFor(Crossing() + seconds(5), [&] { return s.CommittedAt(kA) == Version{2}; }));
+    EXPECT_EQ(s.StubStatusOf(kStandby).terms_taken, 1);
+  });
+  EXPECT_LE(copies, 1 + (GetParam() > 5) + (GetParam() > 25));
+}
+
+TEST(InheritedBlock, OneThatArrivesBetweenTermsIsKept) {
+  Scenario::Run([](Scenario& s) {
+    BequeathLargeBlock(s);
+    SetValidatorUplinks(s, {.time_per_byte = microseconds(8)});
+    s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+    s.Sleep(milliseconds(50));
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      return from != kStandby || !(Is<wire::Claim>(message) || Is<wire::Want>(message));
+    });
+    s.Stop(kD, Scenario::Ending::kKill);
+    s.Start(kD);
+    s.Sleep(seconds(5));
+    ASSERT_FALSE(s.StubStatusOf(kStandby).ordering);
+
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      return from != kStandby || !Is<wire::Want>(message);
+    });
+    EXPECT_TRUE(s.WaitFor(seconds(10), [&] { return s.CommittedAt(kA) == Version{2}; }));
+  });
+}
+
+TEST(InheritedBlock, AHolderWhoseOwnLinkCrawlsIsNotWaitedFor) {
+  Scenario::Run([](Scenario& s) {
+    BequeathLargeBlock(s);
+    SetValidatorUplinks(s, {.time_per_byte = microseconds(200)});
+    s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+    s.Sleep(milliseconds(50));
+    SetValidatorUplinks(s, {});
+    EXPECT_TRUE(s.WaitFor(seconds(6), [&] { return s.CommittedAt(kA) == Version{2}; }));
   });
 }
 

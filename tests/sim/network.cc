@@ -22,6 +22,7 @@ class Network::Port final : public Transport {
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override {
     return network_.Call(self_, to, request, timeout);
   }
+  bool IsArriving(NodeId from) override { return network_.IsSending(from, self_); }
 
  private:
   Network& network_;
@@ -173,6 +174,13 @@ Duration Network::DelayOf(NodeId from, NodeId to) {
   Duration delay = weather_.delay + Duration(random_() % (weather_.jitter.count() + 1));
   if (Number(from) % weather_.sites != Number(to) % weather_.sites) delay += weather_.site_delay;
   return delay;
+}
+
+bool Network::IsSending(NodeId from, NodeId to) const {
+  const std::lock_guard lock(mutex_);
+  const Member& sender = members_.at(Number(from));
+  const auto until = sender.sending_until.find(to);
+  return sender.plugged_in && until != sender.sending_until.end() && runtime_.Now() < until->second;
 }
 
 void Network::Enqueue(const Parcel& parcel) {

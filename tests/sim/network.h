@@ -81,6 +81,7 @@ class Network {
 
   void Send(NodeId from, NodeId to, wire::Bytes bytes);
   Result<std::string> Call(NodeId from, NodeId to, std::string_view request, Duration timeout);
+  bool IsSending(NodeId from, NodeId to) const;
   void Deliver();
 
   // These need mutex_.

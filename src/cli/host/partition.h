@@ -32,6 +32,9 @@ class Partition final : public Transport, public Receiver {
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override {
     return IsLost(to, kBoth) ? CutOff() : transport_.Call(to, request, timeout);
   }
+  bool IsArriving(NodeId from) override {
+    return !IsLost(from, kIn) && transport_.IsArriving(from);
+  }
   void Withdraw() override { transport_.Withdraw(); }
   void OnMessage(NodeId from, std::shared_ptr<const std::string> message) override {
     if (!IsLost(from, kIn)) receiver_->OnMessage(from, std::move(message));

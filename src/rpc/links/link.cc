@@ -351,6 +351,12 @@ void Link::Close(const Status& reason) {
   peer_.OnClosed(*this, reason);
 }
 
+bool Link::IsArriving() const {
+  const LaneState& state = lanes_[Index(Lane::kBlocks)];
+  return (state.reader.partial() || state.reader.held_bytes() > 0) &&
+         shared_.loop.Now() < state.heard + kLongestPause;
+}
+
 std::optional<PartialReply> Link::ArrivingReply() const {
   const LaneState& state = lanes_[Index(Lane::kCalls)];
   const std::optional<RecordHeader>& header = state.reader.partial();

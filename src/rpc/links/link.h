@@ -95,6 +95,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::size_t queued_bytes(Lane lane) const { return lanes_[Index(lane)].writer.queued_bytes(); }
   LinkFacts Measure() const;
   std::optional<PartialReply> ArrivingReply() const;
+  // Whether the blocks' lane is in the middle of a message, and has not paused for long.
+  bool IsArriving() const;
 
  private:
   struct LaneState {

@@ -153,6 +153,10 @@ void Peer::OnTimeout(std::uint64_t id, Duration timeout) {
   EndCall(id, Error(Code::kUnavailable, "no answer in time"));
 }
 
+bool Peer::IsArriving() const {
+  return std::ranges::any_of(links_, [](const auto& link) { return link->IsArriving(); });
+}
+
 void Peer::OnCrawl(const Link& link, std::size_t missing_bytes) {
   auto& crawlers = context_.crawlers;
   if (crawlers.count >= kMostCrawlersGivenUp) return;

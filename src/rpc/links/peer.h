@@ -65,6 +65,7 @@ class Peer final : public Link::Peer {
   // For good.
   void Disconnect();
 
+  bool IsArriving() const;
   PeerTraffic Traffic();
 
  private:
