@@ -108,7 +108,18 @@ void Intake::Report(Version acknowledged) {
   }
 }
 
-void Intake::ForgetThrough(Version version) {
+void Intake::RememberUntil(Version version, Time until) {
+  const auto held = std::ranges::equal_range(
+      remembered_, version, {}, [](const auto& original) { return original->block->version; });
+  for (const std::shared_ptr<Original>& original : held) lingering_.emplace(until, original);
+  remembered_.erase(held.begin(), held.end());
+}
+
+void Intake::ForgetThrough(Version version, Time now) {
+  while (!lingering_.empty() && lingering_.begin()->first <= now) {
+    originals_.Remove(*lingering_.begin()->second);
+    lingering_.erase(lingering_.begin());
+  }
   while (!remembered_.empty() && remembered_.front()->block->version <= version) {
     originals_.Remove(*remembered_.front());
     remembered_.pop_front();

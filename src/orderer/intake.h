@@ -44,8 +44,10 @@ class Intake {
 
   // Tells replicas of their new placements, and of acknowledgements that they are waiting for.
   void Report(Version acknowledged);
+  // Retries of what this version holds share its place until then, whatever else is forgotten.
+  void RememberUntil(Version version, Time until);
   // Retries of what these versions hold will be ordered again.
-  void ForgetThrough(Version version);
+  void ForgetThrough(Version version, Time now);
 
  private:
   using Placement = wire::Placements::Placement;
@@ -72,7 +74,8 @@ class Intake {
   std::uint64_t streams_opened_ = 0;
   Originals originals_;
   std::deque<std::shared_ptr<Original>> queue_;
-  std::deque<std::shared_ptr<Original>> remembered_;  // Those that are in blocks, in order.
+  std::deque<std::shared_ptr<Original>> remembered_;          // Those that are in blocks, in order.
+  std::multimap<Time, std::shared_ptr<Original>> lingering_;  // By when each is forgotten.
   std::size_t transactions_ = 0;
   std::size_t bytes_ = 0;
   Version acknowledged_{};

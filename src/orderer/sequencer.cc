@@ -22,6 +22,11 @@ constexpr int kBlocksUnderWay = 6;
 constexpr int kLongestMemory = 15;
 // On a fast one, only for this many versions, since a node that prunes must still hold the place.
 constexpr std::uint64_t kLateCopyVersions = 16;
+// The retry of a large block that was slow to cross may be just as slow to come. So the block is
+// remembered for as long again, if it took this many takeover times, and for the last at most.
+constexpr std::size_t kLargeBlockBytes = std::size_t{256} << 10;
+constexpr int kSlowCrossing = 2;
+constexpr int kLongestLingering = 60;
 // How long a term lasts with no progress while offers show a busy link, in takeover times.
 constexpr int kLongestCrawl = 10;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
@@ -159,7 +164,7 @@ Time Sequencer::Drive(Time now) {
   if (!inherited_.empty()) OrderInherited(now);
   if (inherited_.empty()) CutBlocks(now);
   intake_.Report(acknowledged_);
-  intake_.ForgetThrough(Answered(now));
+  intake_.ForgetThrough(Answered(now), now);
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
   const Slot* const oldest = SlotAt(Next(acknowledged_));
   handover_.DriveOrdering(Fed(),
@@ -319,6 +324,10 @@ void Sequencer::Acknowledge(Time now) {
     window_cost_bytes_ -= slot->cost_bytes;
     context_.status.ordered_to_acknowledged.Add(now - slot->ordered_at);
     slowest = now - slot->ordered_at;
+    if (const Duration takeover = context_.timing.takeover;
+        BlockBytes(*slot->block) >= kLargeBlockBytes && *slowest >= kSlowCrossing * takeover) {
+      intake_.RememberUntil(version, now + std::min(*slowest, kLongestLingering * takeover));
+    }
   }
   if (slowest) Smooth(time_to_acknowledge_, *slowest, 3 * context_.timing.takeover);
   acknowledged_ = reached;

@@ -166,6 +166,23 @@ TEST_P(NarrowUplinks, ALoneStubKeepsItsTermWhileABlockCrosses) {
   });
 }
 
+TEST_P(NarrowUplinks, ARetryThatComesAfterTheAcknowledgementIsNotOrderedAgain) {
+  Scenario::Run({.stubs = 1}, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const NodeId stub = s.stubs().front();
+    s.network().SetWeather({.uplinks = {{stub, Narrow()}}});
+    const Duration took = TimeLargeBlock(s);
+    s.Sleep(took / 2);
+    EXPECT_LT(TimeLargeBlock(s) / milliseconds(1), 1000);
+    EXPECT_EQ(s.StubStatusOf(stub).ordered, Version{2});
+
+    s.Sleep(took);
+    TimeLargeBlock(s);
+    EXPECT_EQ(s.StubStatusOf(stub).ordered, Version{3});
+  });
+}
+
 TEST_P(NarrowUplinks, TheStandbyGetsOneTryAndFinishesIt) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
