@@ -187,6 +187,36 @@ def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cl
     cluster.converge()
 
 
+def test_the_saved_bytes_of_an_owner_and_a_claim_are_read(make_cluster, tmp_path):
+    """A sign that cannot be read counts as absent, so a change of format would go unnoticed."""
+    saved_owner = bytes.fromhex(
+        "1c251082c3b06fce 00000001 0b2f73617665642f64617461 0000000000000007 00"
+    )
+    at_version_1000 = bytes.fromhex(
+        "00000001 0123456789abcdef 01"
+        "00000000000003e8 0000000000020000 1122334455667788 9b98295a467baafa"
+    )
+    with_no_commit = bytes.fromhex(
+        "00000001 0123456789abcdef 00"
+        "0000000000000000 0000000000000000 0000000000000000 7ffae1fb2d669a20"
+    )
+    cluster = with_outside_store(make_cluster, tmp_path)
+    folder = tmp_path / "volume/events"
+    check = ("config", "check", "--config", cluster.directory / "f0/node.toml")
+    (folder / "owner").write_bytes(saved_owner)
+    (folder / "claim").write_bytes(at_version_1000.ljust(4096, b"\0"))
+    refused = tallyfold(*check, code=LOCKED)
+    assert "at version 1000, by a data directory at /saved/data," in refused.stderr
+
+    (folder / "claim").write_bytes(with_no_commit.ljust(4096, b"\0"))
+    tallyfold(*check, code=LOCKED)
+    (cluster.directory / "f0/data/claim.0123456789abcdef").touch()
+    cluster.start("f0")
+    cluster.converge()
+    cluster.stop("f0")
+    assert (folder / "claim").read_bytes()[:13] == at_version_1000[:13]
+
+
 def test_a_relative_path_does_not_make_a_copy_the_owner(tmp_path):
     for folder in ("original/data", "volume"):
         (tmp_path / folder).mkdir(parents=True)
