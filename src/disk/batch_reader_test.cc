@@ -65,6 +65,18 @@ class Sandboxed : public testing::Test {
   void ExpectRead(std::size_t page) const {
     EXPECT_EQ(std::string_view(Page(page).data(), kPageBytes), Contents(page));
   }
+  void ExpectDiskReadsAll() const {
+    std::ranges::fill(buffer.span(), 0);
+    const std::unique_ptr<Disk> disk = NewRealDisk();
+    const std::unique_ptr<File> file = *disk->Open(path, OpenMode::kRead);
+    std::vector<ReadRequest> requests;
+    requests.reserve(kPages);
+    for (std::size_t page = 0; page < kPages; ++page) {
+      requests.push_back({file.get(), page * kPageBytes, Page(page)});
+    }
+    EXPECT_OK(disk->ReadMany(requests));
+    for (std::size_t page = 0; page < kPages; ++page) ExpectRead(page);
+  }
 
   void Without(std::initializer_list<std::uint32_t> system_calls, std::function<void()> body) {
     std::thread([&] {
@@ -105,18 +117,14 @@ TEST_F(Sandboxed, WithoutIoUringABatchIsStillQueuedAndOneBadReadCostsOnlyItself)
 }
 
 TEST_F(Sandboxed, WithNeitherInterfaceTheDiskStillReadsAndTheLogSaysThatItIsSlow) {
-  Without({SYS_io_uring_setup, SYS_io_setup}, [&] {
-    const std::unique_ptr<Disk> disk = NewRealDisk();
-    const std::unique_ptr<File> file = *disk->Open(path, OpenMode::kRead);
-    std::vector<ReadRequest> requests;
-    requests.reserve(kPages);
-    for (std::size_t page = 0; page < kPages; ++page) {
-      requests.push_back({file.get(), page * kPageBytes, Page(page)});
-    }
-    EXPECT_OK(disk->ReadMany(requests));
-  });
-  for (std::size_t page = 0; page < kPages; ++page) ExpectRead(page);
+  Without({SYS_io_uring_setup, SYS_io_setup}, [&] { ExpectDiskReadsAll(); });
   EXPECT_THAT(log, ElementsAre(HasSubstr("one at a time")));
+}
+
+TEST_F(Sandboxed, AnInterfaceThatCanBeSetUpButNotUsedIsPassedOver) {
+  Without({SYS_io_uring_enter}, [&] { ExpectDiskReadsAll(); });
+  Without({SYS_io_uring_enter, SYS_io_getevents}, [&] { ExpectDiskReadsAll(); });
+  EXPECT_THAT(log, ElementsAre(HasSubstr("reads use Linux AIO"), HasSubstr("one at a time")));
 }
 
 }  // namespace

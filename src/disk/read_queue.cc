@@ -35,6 +35,9 @@ class UringQueue final : public ReadQueue {
   }
 
   int error() const { return error_; }
+  int TryWaiting() const {
+    return syscall(SYS_io_uring_enter, ring_.ring_fd, 0, 0, 0, nullptr, 0) < 0 ? errno : 0;
+  }
 
   void Queue(QueuedRead& transfer) override {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
@@ -73,6 +76,10 @@ class AioQueue final : public ReadQueue {
   }
 
   int error() const { return error_; }
+  int TryWaiting() {
+    timespec no_time{};
+    return syscall(SYS_io_getevents, context_, 0, 1, events_.data(), &no_time) < 0 ? errno : 0;
+  }
 
   void Queue(QueuedRead& transfer) override {
     TF_CHECK(queued_ < kReadsInFlight);
@@ -122,6 +129,8 @@ template <typename Queue>
 OpenedQueue Open() {
   auto queue = std::make_unique<Queue>();
   if (queue->error() != 0) return {.error = queue->error()};
+  // A sandbox may refuse only that call, and once reads are in flight it is too late to learn so.
+  if (const int error = queue->TryWaiting(); error != 0 && error != EINTR) return {.error = error};
   return {std::move(queue)};
 }
 

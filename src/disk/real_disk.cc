@@ -229,6 +229,13 @@ void GiveToOwnerOfParent(const Place& made) {
                          AT_SYMLINK_NOFOLLOW);
 }
 
+// A file that took the number of a closed standard stream would get what the program prints.
+int AboveStandardStreams(int number) {
+  if (number < 0 || number > STDERR_FILENO) return number;
+  const Descriptor low(number);
+  return fcntl(number, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+}
+
 // Returns -1, with errno set, on failure.
 int OpenFile(const Place& place, OpenMode mode) {
   const auto open_with = [&](int flags) {
@@ -245,7 +252,7 @@ class RealDisk final : public Disk {
  public:
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     const Place place = mode == OpenMode::kRead ? Place{.path = path} : PlaceOfChange(path);
-    Descriptor descriptor(OpenFile(place, mode));
+    Descriptor descriptor(AboveStandardStreams(OpenFile(place, mode)));
     struct statx facts{};
     if (descriptor.number() < 0 || !Examine(descriptor.number(), "", AT_EMPTY_PATH, facts)) {
       return SystemError("open", path);

@@ -1,6 +1,8 @@
 // What only a real file system has: links, holes and limits.
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -52,6 +54,21 @@ TEST_F(RealFiles, HolesAreNotOwned) {
   ASSERT_OK(whole->Allocate(kBytes));
   EXPECT_EQ(*whole->Size(), kBytes);
   EXPECT_GE(*whole->OwnedBytes(), kBytes);
+}
+
+// What an embedder prints there would land in the file.
+TEST_F(RealFiles, NoFileTakesTheNumberOfAClosedStandardStream) {
+  const int saved = dup(STDOUT_FILENO);
+  ASSERT_GE(saved, 0);
+  close(STDOUT_FILENO);
+  Result<std::unique_ptr<File>> file = disk->Open(PathOf("file"), OpenMode::kCreate);
+  const bool taken = fcntl(STDOUT_FILENO, F_GETFD) >= 0;
+  const Status sized = file.ok() ? (*file)->Truncate(kPageBytes) : file.status();
+  if (file.ok()) file->reset();
+  dup2(saved, STDOUT_FILENO);
+  close(saved);
+  EXPECT_OK(sized);
+  EXPECT_FALSE(taken);
 }
 
 TEST_F(RealFiles, ALackOfDescriptorsIsAShortage) {
