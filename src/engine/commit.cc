@@ -262,6 +262,19 @@ Status Committer::Amend(const std::function<void(OverallMarker&)>& change) {
   return {};
 }
 
+Status Committer::MendMarker() {
+  const std::lock_guard marker_lock(marker_mutex_);
+  TF_TRY(error());
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site_.watched_disk, site_.options.directory));
+  if (files.FoundInBoth(marker_)) return {};
+  // Files that have been removed or replaced are for a recovery to judge (C7).
+  TF_TRY(stores_.CheckFiles());
+  site_.runtime.Log(Severity::kWarning, "the overall marker is damaged, and is written again");
+  // These know which copy must be written first.
+  marker_files_ = std::move(files);
+  return WriteMarker(marker_);
+}
+
 Status Committer::WriteMarker(const OverallMarker& marker) {
   ++counters_.marker_writes;
   TF_TRY(Latch(marker_files_.Write(marker)));

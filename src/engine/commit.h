@@ -63,6 +63,9 @@ class Committer {
   // Durably changes the overall marker in anything but its commit point.
   Status Amend(const std::function<void(OverallMarker&)>& change);
 
+  // Reads both copies of the overall marker back, and writes them again unless they hold it.
+  Status MendMarker();
+
   // Passes `status` on, and latches it if it is the first error.
   Status Latch(Status status);
   Status error() const;

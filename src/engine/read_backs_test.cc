@@ -40,6 +40,24 @@ TEST_F(ReadBack, EachRequestReadsEveryStoreAgain) {
   }
 }
 
+TEST_F(ReadBack, AWholeOneLeavesBothCopiesOfTheMarkerWhole) {
+  for (const auto& copies : {std::vector{"marker.0"}, {"marker.1"}, {"marker.0", "marker.1"}}) {
+    for (const char* const copy : copies) ledger.FlipByte(ledger.PathOf(copy), 40);
+    ASSERT_EQ(OutcomeOf(Ask()), Stage::kWhole);
+    ASSERT_OK(ledger.Open());
+    EXPECT_FALSE(ledger.engine->recovery_report().marker_copy_lost);
+    EXPECT_EQ(ledger.engine->committed()->header.version, ledger.model.tip());
+  }
+}
+
+TEST_F(ReadBack, AMarkerThatCannotBeReadFailsIt) {
+  ledger.disk->Inject(
+      {.operations = Operations::kRead, .path = "/marker.", .times = Fault::kForever});
+  EXPECT_EQ(OutcomeOf(Ask()), Stage::kFailed);
+  ledger.disk->ClearFaults();
+  ledger.CommitBlocks(1);
+}
+
 TEST_F(ReadBack, AnEarlierProcessesTicketProvesNothing) {
   const std::uint64_t ticket = Ask();
   ASSERT_EQ(OutcomeOf(ticket), Stage::kWhole);

@@ -299,7 +299,9 @@ Time Upkeep::Scrub() {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
     scrub_stage_ = 0;
     pass_bytes_ = 0;
-    markers_whole = MendArchiveMarkers();
+    const Status marker = committer_.MendMarker();
+    Report("reading the overall marker back", marker);
+    markers_whole = MendArchiveMarkers() && marker.ok();
     if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
   const Time ended = site_.runtime.Now();
