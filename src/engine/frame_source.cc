@@ -20,7 +20,10 @@ Result<std::string> FrameSource::Frame(LedgerPart part, Version version) {
   const Result<VersionSummary> summary = LocalSummary(part, version);
   if (summary.ok() && part == LedgerPart::kAccumulator) {
     const Result<LedgerVersion> rebuilt = FromRecords(summary->header);
-    if (rebuilt.ok()) return rebuilt->accumulator_frame;
+    if (rebuilt.ok()) {
+      last_made_ = version;
+      return last_made_frame_ = rebuilt->accumulator_frame;
+    }
   } else if (summary.ok() && (part == LedgerPart::kMetadata || summary->transaction_count == 0)) {
     return LedgerVersion{.summary = *summary}.EncodeFrame(part, ledger_.codec());
   }
@@ -56,7 +59,10 @@ Result<VersionSummary> FrameSource::LocalSummary(LedgerPart part, Version versio
 Result<LedgerVersion> FrameSource::FromRecords(const Header& header) {
   VersionRecords version{.header = header};
   if (header.version > marker_.floor) {
-    TF_ASSIGN(const AccumulatorFrame previous, ledger_.Accumulator(Previous(header.version)));
+    const Version parent = Previous(header.version);
+    TF_ASSIGN(const AccumulatorFrame previous,
+              last_made_ == parent ? AccumulatorFrame::Open(ReaderOf(last_made_frame_))
+                                   : ledger_.Accumulator(parent));
     TF_ASSIGN(const Frontier start, previous.End());
     version.parent = previous.lead().header;
     version.parent_frontier = start.peaks();

@@ -38,6 +38,10 @@ class FrameSource {
   std::size_t pruned_answers_ = 0;
   bool last_failed_ = false;
   Status silence_;
+  // The accumulator's frame that was last made from records. The next one follows from it, and a
+  // repair that is only checking its source has not stored it.
+  std::optional<Version> last_made_;
+  std::string last_made_frame_;
 };
 
 }  // namespace tallyfold

@@ -71,6 +71,16 @@ TEST_F(Repair, ASectorThatCannotBeReadInALastFrameIsRewritten) {
   ExpectWhole();
 }
 
+TEST_F(Repair, AnAccumulatorWithNoWholeFrameNeedsNoPeers) {
+  const std::string first = Segments("accumulator").front();
+  Remove("accumulator");
+  ASSERT_OK(ledger.disk->CreateDirectory(ledger.PathOf("accumulator")));
+  ASSERT_OK(WriteRawFile(*ledger.disk, first, ""));
+  ASSERT_OK(ledger.Open());
+  EXPECT_TRUE(ledger.engine->statistics().damage.empty());
+  ledger.ExpectMatchesModel();
+}
+
 enum class Harm : std::uint8_t { kOlderCopy, kMissing, kFirstSegment, kMiddleSegment, kLastFrame };
 
 class RepairAtOpen : public Repair,
