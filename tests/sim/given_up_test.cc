@@ -194,14 +194,24 @@ TEST(GivenUp, ItKeepsItsLedgerUntilTheNoteHasSynced) {
     s.Start(kFollower);
     s.Await([&] { return disk.tally().held > 0; });
     disk.Inject({.operations = Operations::kSyncDirectory,
+                 .times = Fault::kForever,
                  .effect = Fault::Effect::kNone,
                  .error = Code::kDiskFull});
-    disk.Inject(
-        {.kind = Fault::Kind::kPowerCut, .path = "/marker.", .effect = Fault::Effect::kFull});
+    const Fault cut_at_the_marker{
+        .kind = Fault::Kind::kPowerCut, .path = "/marker.", .effect = Fault::Effect::kFull};
+    disk.Inject(cut_at_the_marker);
     disk.Release();
+    s.Sleep(std::chrono::seconds(10));
+    ASSERT_FALSE(disk.down()) << "it wrote a marker though no sync of the note has succeeded";
+    EXPECT_EQ(Noted(s, kFollower), kHeld);
+    EXPECT_TRUE(HoldsItsLedger(s, kFollower));
+
+    // Whether or not the marker's write outlasts the cut, the note must.
+    disk.ClearFaults();
+    disk.Inject(cut_at_the_marker);
     s.Await([&] { return disk.down(); });
     s.Stop(kFollower, Ending::kPowerCut);
-    EXPECT_TRUE(HoldsItsLedger(s, kFollower));
+    EXPECT_EQ(Noted(s, kFollower), kHeld);
     s.Start(kFollower);
     s.AwaitServing({kFollower}, last);
     EXPECT_EQ(Noted(s, kFollower), kHeld);
