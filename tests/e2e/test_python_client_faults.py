@@ -184,7 +184,12 @@ LIES = {
     "frontier": ("Subscribe", lambda r: r.parent_frontier.reverse(), block),
     "short frontier": ("Subscribe", lambda r: r.parent_frontier.pop(), block),
     "stream's parent": ("Subscribe", lambda r: flip(r.parent, "block"), block),
-    "consistency": ("GetConsistency", lambda r: r.path.reverse(), lambda c: c.extend(c.header(1))),
+    "consistency": ("GetConsistency", lambda r: r.path.reverse(), lambda c: c.extend(c.header(0))),
+    "child": (
+        "GetConsistency",
+        lambda r: flip(r.older.header, "block"),
+        lambda c: c.extend(c.header(0)),
+    ),
     "entry": ("GetStatement", lambda r: add_one(r.changes[0].entry, "balance"), statement),
     "entry order": ("GetStatement", lambda r: r.changes.reverse(), statement),
     "receipt": ("GetReceipt", lambda r: add_one(r.receipt, "index"), lambda c: c.receipt(3)),
@@ -220,7 +225,7 @@ def test_true_answers_to_other_questions_are_caught(network, relay):
             (set_in("GetBatch", "version", 1), balance),
             (set_in("GetBatch", "version", 2), old_balance),
             (set_in("GetTransaction", "index", 1), transaction),
-            (set_in("GetConsistency", "version", 1), lambda c: c.extend(c.header(1))),
+            (set_in("GetConsistency", "version", 1), lambda c: c.extend(c.header(0))),
             (lambda _, request: setattr(request.keys[0], "account", "a"), balance),
         ):
             with pytest.raises(VerificationError):

@@ -17,8 +17,11 @@ from tallyfold import (
     Versioned,
     Write,
 )
+from tallyfold._coding import header_hash, header_leaf
+from tallyfold._messages import from_header
 from tallyfold.v1 import ledger_pb2 as pb
 from test_python_going_back import go_back  # noqa: F401
+from test_python_proofs import log_path, log_root
 from test_readers import Connection
 
 CORRUPT = 10
@@ -250,6 +253,75 @@ def test_one_page_of_the_command_keeps_to_one_history(bank, go_back):  # noqa: F
     with in_place_of_follower(bank) as relay:
         relay.tamper = replay
         assert not bank.run("statement", "--node", "f0", "account", "bob", code=MISMATCH).stdout
+
+
+@pytest.fixture
+def given_up_prefix(bank, go_back):  # noqa: F811
+    """A false follower, and a given-up header whose transactions begin the true version's."""
+    pay, key = transfer("alice", "bob", 70), {"account": "bob"}
+    go_back()
+    bank.submit([[pay]], "--as-blocks", "--node", "v0")
+    node = Connection(bank)
+    page = node.call("GetStatement", key=key, version=2)
+    proof = node.call("GetBatch", keys=[key], version=2, prove=True)
+    lost = from_header(proof.confirmation.header)
+    go_back()
+    blocks = [[pay, transfer("bob", "alice", 60)], [], [], [transfer("alice", "bob", 60)], []]
+    bank.submit(blocks, "--as-blocks", "--node", "v0")
+    node, leaves = Connection(bank), []
+    for version in range(1, 7):
+        reply = node.call("GetLeaves", version=version, count=0)
+        parent = from_header(reply.parent)
+        leaves.append(header_leaf(parent))
+        if count := reply.confirmation.header.accumulator_size - len(leaves):
+            leaves += node.call("GetLeaves", version=version, count=count).leaves
+    assert log_root(leaves[: lost.accumulator_size]) == lost.accumulator_root
+
+    def replay(method, reply):
+        if method == "GetStatement":
+            del reply.changes[:]
+            reply.changes.extend(page.changes)
+        if method == "GetBatch" and reply.version == 2:
+            reply.CopyFrom(proof)
+        if method == "GetConsistency" and reply.older.header.version == 2:
+            newer = leaves[: reply.newer.header.accumulator_size]
+            reply.path[:] = log_path(lost.accumulator_size, newer, "edge")
+
+    with in_place_of_follower(bank) as relay:
+        relay.tamper = replay
+        yield relay, lost
+
+
+def test_the_command_refuses_a_given_up_version_that_begins_the_true_one(bank, given_up_prefix):
+    relay, lost = given_up_prefix
+    asked = ("statement", "--node", "f0", "account", "bob")
+    assert not bank.run(*asked, code=MISMATCH).stdout
+    replay = relay.tamper
+
+    def forge_the_link(method, reply):
+        replay(method, reply)
+        if method == "GetConsistency":
+            reply.older.header.parent = header_hash(lost)
+
+    relay.tamper = forge_the_link
+    assert not bank.run(*asked, code=CORRUPT).stdout
+
+
+def test_extend_refuses_a_given_up_version_that_begins_the_true_one(bank, given_up_prefix):
+    _, lost = given_up_prefix
+    with only(bank, "f0") as client:
+        for version in (None, 2, 3, 4):
+            with pytest.raises(VerificationError):
+                client.extend(lost, version)
+
+
+def test_extend_binds_every_field_of_the_older_header(bank):
+    bank.submit([[], []], "--as-blocks", "--node", "v0")
+    with only(bank, "v0") as client:
+        for older in map(client.header, range(4)):
+            assert client.extend(older, 3) == client.header(3)
+            with pytest.raises(VerificationError):
+                client.extend(replace(older, state_root=bytes(32)), 3)
 
 
 def test_a_fresh_read_never_goes_back(relayed):

@@ -170,13 +170,21 @@ Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
   if (Next(older.version) == newer.version) {
     return HeaderHash(older) == newer.parent ? Status() : OtherHistory(older.version);
   }
+  // A header's leaf is the next version's first, so the proof must start from that one.
   v1::GetConsistencyRequest request;
-  request.set_older_version(Number(older.version));
+  request.set_older_version(Number(Next(older.version)));
   request.set_version(Number(newer.version));
-  TF_ASSIGN(const v1::GetConsistencyReply reply, entries_.Call(&Ledger::GetConsistency, request));
+  Header child;
+  const auto check = [&](const v1::GetConsistencyReply& reply) -> Status {
+    TF_ASSIGN(child, verifier_.Check(reply.older()));
+    return {};
+  };
+  TF_ASSIGN(const v1::GetConsistencyReply reply,
+            entries_.Call(&Ledger::GetConsistency, request, check));
   TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
-  const Status extended = VerifyConsistency(HeadOf(older), HeadOf(newer), path);
-  return extended.ok() ? Status() : OtherHistory(older.version);
+  const bool leads = child.parent == HeaderHash(older) &&
+                     VerifyConsistency(HeadOf(child), HeadOf(newer), path).ok();
+  return leads ? Status() : OtherHistory(older.version);
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,

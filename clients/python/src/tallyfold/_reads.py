@@ -5,6 +5,7 @@ With no verifier they ask for no proof, and take the node's word.
 
 from collections.abc import Sequence
 
+from tallyfold._coding import header_hash
 from tallyfold._messages import from_header, from_outcome, from_receipt
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
@@ -118,8 +119,17 @@ class Reads:
         return reply.executed
 
     def extension(self, node: Node, seconds: float, older: Header, version: int) -> Header:
-        request = pb.GetConsistencyRequest(older_version=older.version, version=version)
+        """A header's leaf is the next version's first, so the proof must start from that one."""
+        start = older.version + 1 if older.version < version else older.version
+        request = pb.GetConsistencyRequest(older_version=start, version=version)
         reply = node.call("GetConsistency", request, pb.GetConsistencyReply, seconds)
         newer = self.confirm(reply.newer, version)
-        verify_consistency(tree_of(older), tree_of(newer), reply.path)
+        if start == older.version:
+            continues = newer == older
+        else:
+            child = self.confirm(reply.older, start)
+            verify_consistency(tree_of(child), tree_of(newer), reply.path)
+            continues = child.parent == header_hash(older)
+        if not continues:
+            raise VerificationError(f"its version {older.version} is not the one that was seen")
         return newer
