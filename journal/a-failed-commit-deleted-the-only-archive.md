@@ -14,4 +14,4 @@ on an answer to such a question, from a member that is not damaged, halted or be
 **Test.** `History.AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway`.
 
 **Cost.** Where an unfinished archive fills the disk, commits resume one takeover time later. With no holder, the node stays at
-`disk_full` until it is given space. These answers carry ranges and no headers, so an archive of a given-up history that ends at or below the floor counts as held.
+`disk_full` until it is given space. These answers carry ranges and no headers, which took [another fix](a-full-disk-took-an-archive-by-its-numbers.md).

@@ -195,8 +195,8 @@ void Lifecycle::WatchSpace(Time now) {
   auto held = space_watch_.Drive(now, !DiskFull().ok() && !halt());
   if (!held) return;
   jobs_.Post([this, held = *std::move(held)] {
-    const bool kept = !storage_.YieldSpace(held);
-    context_.loop.Post([this, kept] { space_watch_.NoteTried(kept); });
+    context_.loop.Post(
+        [this, tried = storage_.YieldSpace(held)] { space_watch_.NoteTried(tried); });
   });
 }
 

@@ -2,11 +2,15 @@
 
 // Decides when a full disk takes back older history that is not attached yet (H4). That may be the
 // only copy (H1), so it goes only on the word of a member that was asked since the disk filled.
+// After permits a number does not say whose history it is, and a member must also show its last
+// header.
 
+#include <cstddef>
 #include <optional>
 #include <vector>
 
 #include "replica/census.h"
+#include "replica/storage.h"
 
 namespace tallyfold::replica {
 
@@ -16,17 +20,19 @@ class SpaceWatch {
   SpaceWatch(Context& context, Census& census) : context_(context), census_(census) {}
 
   // What other members hold, whenever it is time to try. Each try must end with NoteTried.
-  std::optional<std::vector<VersionRange>> Drive(Time now, bool disk_is_full);
-  void NoteTried(bool kept);
+  std::optional<Storage::HeldElsewhere> Drive(Time now, bool disk_is_full);
+  void NoteTried(const Storage::Yielded& tried);
 
  private:
-  std::vector<VersionRange> HeldSince(Time time) const;
+  void AskForTheHeader(const std::vector<NodeId>& holders);
 
   Context& context_;
   Census& census_;
   bool disk_was_full_ = false;
   bool trying_ = false;
-  bool kept_ = false;  // By the last try.
+  Storage::Yielded tried_;
+  std::optional<Header> shown_;  // The latest that a member gave.
+  std::size_t headers_asked_ = 0;
   std::optional<Time> asked_at_;
 };
 

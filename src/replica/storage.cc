@@ -93,6 +93,11 @@ bool Storage::SetFences(const Fence& known, const Fence& expected) {
   return std::exchange(fences_, fences) != fences;
 }
 
+bool Storage::HasFence() const {
+  const std::lock_guard lock(mutex_);
+  return fences_.first != Fence{} || fences_.second != Fence{};
+}
+
 SyncProgress Storage::sync_progress() const {
   const std::lock_guard lock(mutex_);
   return sync_ ? sync_->progress() : SyncProgress{};
@@ -241,23 +246,28 @@ void Storage::Settle(std::vector<NodeId> peers, Version sound_floor) {
   backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
 }
 
-bool Storage::YieldSpace(std::span<const VersionRange> held_elsewhere) {
+Storage::Yielded Storage::YieldSpace(const HeldElsewhere& elsewhere) {
   StopBackfill();
   // An engine that is open holds the lock already.
   const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
-  if (!lock.ok()) return true;
+  if (!lock.ok()) return {};
   const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
-  const bool has_holder = std::ranges::any_of(held_elsewhere, [&](const VersionRange& held) {
+  const bool has_holder = std::ranges::any_of(elsewhere.ranges, [&](const VersionRange& held) {
     return older.IsWithin(held.first, held.last);
   });
-  const bool may_be_only_copy = older.HasLeftOver() || (older.HasUnattached() && !has_holder);
-  if (may_be_only_copy && !options_.retained_versions) return false;
+  if (!options_.retained_versions) {
+    if (older.HasLeftOver()) return {.kept = true};
+    std::optional<Header> last;
+    if (older.apart && HasFence()) last = older.apart->last.header;
+    const bool is_held = has_holder && (!last || last == elsewhere.header);
+    if (older.HasUnattached() && !is_held) return {.kept = true, .last = last};
+  }
   const Result<std::uint64_t> deleted_bytes = AbandonBackfill(context_.disk, options_);
-  if (!deleted_bytes.ok() || *deleted_bytes == 0) return true;
+  if (!deleted_bytes.ok() || *deleted_bytes == 0) return {};
   context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
   outgrown_bytes_ = *deleted_bytes;
   NoteDeletedBackfill();
-  return true;
+  return {};
 }
 
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,

@@ -70,12 +70,21 @@ class Storage {
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   // `sound_floor` is as in BackfillLimits.
   void Settle(std::vector<NodeId> peers, Version sound_floor);
+  struct HeldElsewhere {
+    std::vector<VersionRange> ranges;
+    std::optional<Header> header;  // One that such a member has shown.
+  };
+  struct Yielded {
+    bool kept = false;           // Because no other member is known to hold it (H1).
+    std::optional<Header> last;  // Of what was kept, if a member must show that.
+  };
   // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
-  // False if it keeps that, because no other member is known to hold it (H1).
-  bool YieldSpace(std::span<const VersionRange> held_elsewhere);
+  Yielded YieldSpace(const HeldElsewhere& elsewhere);
 
  private:
   using Session = std::shared_ptr<SyncSession>;
+  // Whether the ledger has had permits, so that one number may have named two versions.
+  bool HasFence() const;
 
   // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
   // silent peers counts takeover times.

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "engine/marker.h"
+#include "sim/revival.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {
@@ -390,6 +392,38 @@ TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
     s.AwaitServing({kFollower}, last);
     EXPECT_TRUE(archive().empty());
   });
+}
+
+// The other history's is as one that returns with its volume, after the ledger has gone back.
+TEST(History, AfterPermitsAFullDiskTakesBackOnlyAnArchiveOfTheLedgersOwnHistory) {
+  for (const bool is_own : {false, true}) {
+    RunWithKeepers({kD, kFollower}, [&](Scenario& s) {
+      const Version permitted = s.Pay(kA);
+      s.AwaitServing(s.replicas(), permitted);
+      s.StopAll(Ending::kClean);
+      RemoveVoteLogs(s, {kA, kB, kC, kD});
+      GivePermits(s, {kA, kB, kC, kD}, {permitted, kSecondEra});
+      s.BringAll();
+      StopWhileFillingIn(s);
+      FaultDisk& disk = s.disk(kFollower);
+      const std::string archive = JoinPath(kDirectory, "archive");
+      if (!is_own) {
+        Result<MarkerFiles> files = MarkerFiles::Read(disk, archive);
+        OverallMarker marker = *files->found();
+        marker.committed.header.state_root = Hash{};
+        ASSERT_OK(files->Write(marker));
+      }
+      ASSERT_OK(disk.SetQuota({.bytes = disk.Usage()->bytes}));
+      s.Start(kFollower);
+      s.Pay(kA, 5);
+      s.AwaitState(kFollower, ReplicaState::kDiskFull);
+      s.Bring({kD});
+      s.Sleep(seconds(8));
+      EXPECT_EQ(ListFiles(disk, archive)->empty(), is_own);
+      EXPECT_EQ(s.StatusOf(kFollower).state,
+                is_own ? ReplicaState::kServing : ReplicaState::kDiskFull);
+    });
+  }
 }
 
 TEST(History, AnArchiveThatWillNotOpenIsKeptAndOneThatIsGoneIsFetchedAgain) {
