@@ -1,7 +1,9 @@
 #include "engine/claims.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
+#include <limits>
 #include <utility>
 
 #include "base/aligned_buffer.h"
@@ -13,16 +15,45 @@ namespace tallyfold {
 namespace {
 
 constexpr std::uint32_t kClaimFormat = 1;
-constexpr std::size_t kBodyBytes = 4 + 8 + 1 + 3 * 8;
+constexpr std::size_t kBodyBytes = 4 + 8 + 1 + 4 * 8;
 constexpr std::string_view kTokenPrefix = "claim.";
+constexpr std::size_t kMaxRetiredTokens = 64;
 
 std::string PathIn(const std::string& folder) { return JoinPath(folder, "claim"); }
 
 std::string NameOf(std::uint64_t token) { return fmt::format("{}{:016x}", kTokenPrefix, token); }
 
-bool IsTokenName(std::string_view name) {
-  return name.size() == NameOf(0).size() && name.starts_with(kTokenPrefix) &&
-         name.find_first_not_of("0123456789abcdef", kTokenPrefix.size()) == std::string_view::npos;
+struct TokenFile {
+  std::uint64_t token = 0;
+  std::optional<std::uint64_t> retired_at;  // A sequence number of the marker.
+
+  std::string name() const {
+    return retired_at ? fmt::format("{}.{:016x}", NameOf(token), *retired_at) : NameOf(token);
+  }
+};
+
+std::optional<TokenFile> ParseTokenName(std::string_view name) {
+  const auto number_from = [name](std::size_t offset) {
+    std::uint64_t number = 0;
+    const std::string_view rest = name.substr(offset);
+    std::from_chars(rest.data(), rest.data() + rest.size(), number, 16);
+    return number;
+  };
+  if (!name.starts_with(kTokenPrefix)) return std::nullopt;
+  TokenFile file{.token = number_from(kTokenPrefix.size())};
+  if (name.size() > NameOf(0).size()) file.retired_at = number_from(NameOf(0).size() + 1);
+  return file.name() == name ? std::optional(file) : std::nullopt;
+}
+
+Result<std::vector<TokenFile>> ListTokens(Disk& disk, const std::string& directory) {
+  std::vector<TokenFile> files;
+  const Result<std::vector<std::string>> names = disk.List(directory);
+  if (names.status().code() == Code::kNotFound) return files;
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    if (const std::optional<TokenFile> file = ParseTokenName(name)) files.push_back(*file);
+  }
+  return files;
 }
 
 // In place and within one sector, so that it needs no free space and is seldom torn.
@@ -35,6 +66,7 @@ Status WriteClaim(File& file, const Claim& claim) {
   PutFixed64(bytes, Number(progress.version));
   PutFixed64(bytes, progress.end_position);
   PutFixed64(bytes, progress.checksum);
+  PutFixed64(bytes, claim.sequence);
   PutFixed64(bytes, Checksum(bytes));
   bytes.resize(kPageBytes);
   const AlignedBuffer page(kPageBytes);
@@ -44,16 +76,47 @@ Status WriteClaim(File& file, const Claim& claim) {
 }
 
 // The token that every folder bears, if the directory may go on under it with this marker.
-Result<std::optional<std::uint64_t>> TokenToKeep(const Site& site,
-                                                 std::span<const Claims::Place> places,
-                                                 const OverallMarker& next) {
-  const std::optional<Claim>& first = places.front().standing;
-  for (const Claims::Place& place : places) {
-    const std::optional<Claim>& claim = place.standing;
-    if (!claim || claim->token != first->token || claim->IsAheadOf(next)) return std::nullopt;
+std::optional<std::uint64_t> TokenToKeep(std::span<const TokenFile> tokens,
+                                         std::span<const Claims::Place> places,
+                                         const OverallMarker& next, std::uint64_t sequence) {
+  for (const TokenFile& file : tokens) {
+    const auto bears_it = [&](const Claims::Place& place) {
+      const std::optional<Claim>& claim = place.standing;
+      return claim && claim->token == file.token && !claim->IsAheadOf(next) &&
+             claim->sequence <= sequence;
+    };
+    if (!file.retired_at && std::ranges::all_of(places, bears_it)) return file.token;
   }
-  TF_ASSIGN(const bool held, HoldsToken(site.disk, site.options.directory, *first));
-  return held ? std::optional(first->token) : std::nullopt;
+  return std::nullopt;
+}
+
+Status WriteToken(const Site& site, std::uint64_t token) {
+  const std::string path = JoinPath(site.options.directory, NameOf(token));
+  if (!site.disk.Stat(path).ok()) TF_TRY(site.disk.Open(path, OpenMode::kCreate).status());
+  return site.disk.SyncDirectory(site.options.directory);
+}
+
+Status RetireTokens(const Site& site, std::vector<TokenFile> tokens, std::uint64_t sequence) {
+  const auto path_of = [&](const TokenFile& file) {
+    return JoinPath(site.options.directory, file.name());
+  };
+  bool changed = false;
+  for (TokenFile& file : tokens) {
+    if (file.retired_at) continue;
+    const std::string current = path_of(file);
+    // A marker that has lost its count cannot say which claims came after it.
+    file.retired_at = sequence > 0 ? sequence : std::numeric_limits<std::uint64_t>::max();
+    const Status renamed = site.disk.Rename(current, path_of(file));
+    // A full disk must not stop recovery (C6), and the next one retires the rest.
+    if (renamed.code() == Code::kDiskFull) return {};
+    TF_TRY(renamed);
+    changed = true;
+  }
+  std::ranges::sort(tokens, std::greater(), &TokenFile::retired_at);
+  for (; tokens.size() > kMaxRetiredTokens; tokens.pop_back()) {
+    TF_TRY(RemoveFile(site.disk, path_of(tokens.back())));
+  }
+  return changed ? site.disk.SyncDirectory(site.options.directory) : Status();
 }
 
 }  // namespace
@@ -72,17 +135,19 @@ Result<std::optional<Claim>> ReadClaim(Disk& disk, const std::string& folder) {
                  format, kClaimFormat);
   }
   Claim claim{.token = reader.ReadFixed64()};
-  if (reader.ReadBool()) {
-    claim.progress = {Version{reader.ReadFixed64()}, reader.ReadFixed64(), reader.ReadFixed64()};
-  }
+  const bool has_progress = reader.ReadBool();
+  const Progress progress{Version{reader.ReadFixed64()}, reader.ReadFixed64(),
+                          reader.ReadFixed64()};
+  if (has_progress) claim.progress = progress;
+  claim.sequence = reader.ReadFixed64();
   return claim;
 }
 
 Result<bool> HoldsToken(Disk& disk, const std::string& directory, const Claim& claim) {
-  const Status there = disk.Stat(JoinPath(directory, NameOf(claim.token))).status();
-  if (there.code() == Code::kNotFound) return false;
-  TF_TRY(there);
-  return true;
+  TF_ASSIGN(const std::vector<TokenFile> tokens, ListTokens(disk, directory));
+  return std::ranges::any_of(tokens, [&](const TokenFile& file) {
+    return file.token == claim.token && (!file.retired_at || claim.sequence <= *file.retired_at);
+  });
 }
 
 Status RemoveClaim(Disk& disk, const std::string& folder) {
@@ -94,49 +159,63 @@ std::optional<Progress> ProgressOf(const OverallMarker& marker, const std::strin
   return marker.progress[std::ranges::find(StoreNames(), store) - StoreNames().begin()];
 }
 
-// The directory holds both tokens until every folder has given up the old one.
+// The old token is retired only when every folder that is here has given it up.
 Result<Claims> Claims::Stake(const Site& site, std::span<const Place> places,
-                             const OverallMarker& next) {
+                             const OverallMarker& next, std::uint64_t sequence) {
   Claims claims;
-  if (places.empty()) return claims;
-  Disk& disk = site.disk;
-  const std::string& directory = site.options.directory;
-  TF_ASSIGN(const std::optional<std::uint64_t> kept, TokenToKeep(site, places, next));
+  TF_ASSIGN(std::vector<TokenFile> tokens, ListTokens(site.disk, site.options.directory));
+  if (places.empty()) {
+    TF_TRY(RetireTokens(site, std::move(tokens), sequence));
+    return claims;
+  }
+  const std::optional<std::uint64_t> kept = TokenToKeep(tokens, places, next, sequence);
   const std::uint64_t token = kept ? *kept : site.runtime.Random();
-  Status named;
-  if (!kept) named = disk.Open(JoinPath(directory, NameOf(token)), OpenMode::kCreate).status();
-  if (named.ok()) named = disk.SyncDirectory(directory);
+  const Status named = WriteToken(site, token);
 
   for (const Place& place : places) {
-    Held held{.store = place.store, .claim = kept ? *place.standing : Claim{.token = token}};
+    Held held{.store = place.store, .folder = place.folder, .claim = {.token = token}};
     // A new token takes nothing from what the folder says of the versions that are kept.
     if (place.standing && !place.standing->IsAheadOf(next)) {
       held.claim.progress = place.standing->progress;
+      held.claim.sequence = std::min(place.standing->sequence, sequence);
     }
-    const auto stake = [&]() -> Status {
-      TF_TRY(named);
-      TF_ASSIGN(held.file, disk.Open(PathIn(place.folder), OpenMode::kCreate));
-      // Even one that is kept may have been read from a cache.
-      TF_TRY(WriteClaim(*held.file, held.claim));
-      return disk.SyncDirectory(place.folder);
-    };
-    const Status staked = stake();
+    // Even one that is kept may have been read from a cache.
+    const Status staked = named.ok() ? held.Create(site.disk) : named;
     // A full disk must not stop recovery (C6), nor leave a claim that would lock its owner out.
-    TF_TRY(staked.code() == Code::kDiskFull ? RemoveClaim(disk, place.folder) : staked);
-    if (staked.ok()) claims.held_.push_back(std::move(held));
+    TF_TRY(staked.code() == Code::kDiskFull ? RemoveClaim(site.disk, place.folder) : staked);
+    claims.held_.push_back(std::move(held));
   }
-  TF_TRY(RemoveOwnFiles(disk, directory, [&](std::string_view name) {
-    return IsTokenName(name) && name != NameOf(token);
-  }));
+  std::erase_if(tokens, [&](const TokenFile& file) { return file.name() == NameOf(token); });
+  TF_TRY(RetireTokens(site, std::move(tokens), sequence));
   return claims;
 }
 
-Status Claims::Raise(const Site& site, const OverallMarker& marker) {
+Status Claims::Held::Create(Disk& disk) {
+  TF_ASSIGN(std::unique_ptr<File> created, disk.Open(PathIn(folder), OpenMode::kCreate));
+  TF_TRY(WriteClaim(*created, claim));
+  TF_TRY(disk.SyncDirectory(folder));
+  file = std::move(created);
+  return {};
+}
+
+// A failure leaves a folder as it was, and the next marker tries again.
+void Claims::RetryWhatFoundNoRoom(const Site& site) {
+  for (Held& held : held_) {
+    if (!held.file && WriteToken(site, held.claim.token).ok()) std::ignore = held.Create(site.disk);
+  }
+  std::erase_if(unsigned_, [&](const Signing& sign) { return sign(site).ok(); });
+}
+
+Status Claims::Raise(const Site& site, const OverallMarker& marker, std::uint64_t sequence) {
+  RetryWhatFoundNoRoom(site);
   if (held_.empty()) return {};
   return site.writers->TryEach(held_.size(), [&](std::size_t index) -> Status {
     Held& held = held_[index];
-    const Claim raised{.token = held.claim.token, .progress = ProgressOf(marker, held.store)};
-    if (raised.progress == held.claim.progress) return {};
+    // The number is that of the copy that was written first, since the other may be lost.
+    const Claim raised{.token = held.claim.token,
+                       .progress = ProgressOf(marker, held.store),
+                       .sequence = sequence - 1};
+    if (!held.file || raised.progress == held.claim.progress) return {};
     const Status written = WriteClaim(*held.file, raised);
     if (written.ok()) held.claim = raised;
     // A claim that lags locks nobody out, and the stores' own writes report a full disk.

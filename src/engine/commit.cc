@@ -278,7 +278,7 @@ Status Committer::MendMarker() {
 Status Committer::WriteMarker(const OverallMarker& marker) {
   ++counters_.marker_writes;
   TF_TRY(Latch(marker_files_.Write(marker)));
-  return Latch(claims_.Raise(site_, marker));
+  return Latch(claims_.Raise(site_, marker, marker_files_.sequence()));
 }
 
 void Committer::Publish(OverallMarker marker) {

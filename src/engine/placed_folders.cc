@@ -8,6 +8,7 @@
 #include "disk/files.h"
 #include "engine/folders.h"
 #include "engine/reserve.h"
+#include "log/log.h"
 
 namespace tallyfold {
 namespace {
@@ -188,9 +189,10 @@ class OwnerCheck {
                    folder_.path, owner_->directory, folder_.store, options_.directory,
                    folder_.owner_path());
     }
-    if (claim_) return HoldsToken(disk_, owner_->directory, *claim_);
+    // A copy in the owner's place has its token too, and a new volume may have its inode.
     const Result<PathFacts> there = disk_.Stat(owner_->directory);
-    return there.ok() && there->id.inode == owner_->inode;
+    if (!there.ok() || there->id.inode != owner_->inode) return false;
+    return claim_ ? HoldsToken(disk_, owner_->directory, *claim_) : true;
   }
 
   // The owner may have been set aside, and a new directory made in its place.
@@ -213,10 +215,12 @@ class OwnerCheck {
     TF_ASSIGN(const bool has_token, HoldsToken(disk_, options_.directory, *claim_));
     if (has_token && !claim_->IsAheadOf(*found_)) return {};
     if (has_token) {
-      // A caller that holds no lock may have read the marker before the node's latest commit.
+      // This also serves a caller that holds no lock, and read the marker before the last commit.
       TF_ASSIGN(const MarkerFiles now, MarkerFiles::Read(disk_, options_.directory));
-      if (now.found() && !claim_->IsAheadOf(*now.found())) return {};
+      if (now.found() && now.sequence() >= claim_->sequence) return {};
     }
+    TF_ASSIGN(const bool harmless, CutsNothingCommitted());
+    if (harmless) return {};
     return Error(
         Code::kLocked,
         "{} was last used{} by a data directory at {}, and {} is an older copy of that, or "
@@ -225,6 +229,17 @@ class OwnerCheck {
         folder_.path,
         claim_->progress ? fmt::format(", at version {},", Number(claim_->progress->version)) : "",
         owner_->directory, options_.directory, folder_.store, folder_.owner_path());
+  }
+
+  // An earlier release leaves a claim standing when it gives the store to another directory.
+  Result<bool> CutsNothingCommitted() const {
+    const std::optional<Progress> marked = ProgressOf(*found_, folder_.store);
+    if (!marked) return false;
+    Log log(disk_,
+            {.directory = folder_.path, .ledger = found_->identity.ledger, .store = folder_.store});
+    TF_ASSIGN(const Log::Found store, log.Examine(marked));
+    return store.standing == Log::Standing::kAtMarker ||
+           (store.standing == Log::Standing::kAhead && !claim_->IsAheadOf(*found_));
   }
 
   Status NotTheOwner() const {
@@ -340,7 +355,8 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
   return locks;
 }
 
-Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next, FolderLocks& locks) {
+Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
+                                 std::uint64_t sequence, FolderLocks& locks) {
   const EngineOptions& options = site.options;
   GuardedDisk& disk = site.disk;
   for (const auto& [store, directory] : options.store_directories) {
@@ -359,11 +375,13 @@ Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next, Fo
     places.push_back({.store = folder.store, .folder = folder.path, .standing = claim});
   }
   // The claims go first, or a new owner's file would bring an old claim back into force.
-  TF_ASSIGN(Claims claims, Claims::Stake(site, places, next));
+  TF_ASSIGN(Claims claims, Claims::Stake(site, places, next, sequence));
   for (const Folder& folder : folders) {
-    // A full disk must not stop recovery (C6), and the next one signs again.
-    const Status status = Sign(options, disk, folder);
+    // A full disk must not stop recovery (C6).
+    const auto sign = [folder](const Site& at) { return Sign(at.options, at.disk, folder); };
+    const Status status = sign(site);
     if (status.code() != Code::kDiskFull) TF_TRY(status);
+    if (!status.ok()) claims.SignLater(sign);
   }
   // An archive that is built while its engine runs is signed by its own recovery, as it is
   // attached.

@@ -19,7 +19,7 @@
 //
 // A directory that holds no ledger is the owner only if it has the claim's token, or, where there
 // is no claim, if it has the owner's inode and is not new. Unless the owner has given the folder
-// up, a writer that is not the claim's fails as kLocked too.
+// up, a writer that is not the claim's fails as kLocked too, if it could cut a committed version.
 
 #include <cstdint>
 #include <memory>
@@ -55,7 +55,8 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
                                       FolderUse use = FolderUse::kBeginning);
 
 // Makes and holds the configured folders that are missing, and brings the signs up to date. `next`
-// is the marker that is about to be written.
-Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next, FolderLocks& locks);
+// is the marker that is about to be written, after the one that has `sequence`.
+Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
+                                 std::uint64_t sequence, FolderLocks& locks);
 
 }  // namespace tallyfold

@@ -170,11 +170,12 @@ class Recovery {
   Status WriteMarker() {
     // Once a marker names a store's directory, a missing folder there means a missing volume.
     if (!std::exchange(folders_made_, true)) {
-      TF_ASSIGN(result_.claims, SignPlacedFolders(site_, marker(), result_.folder_locks));
+      TF_ASSIGN(result_.claims, SignPlacedFolders(site_, marker(), result_.marker_files.sequence(),
+                                                  result_.folder_locks));
     }
     marker().store_directories = site_.options.store_directories;
     TF_TRY(result_.marker_files.Write(marker()));
-    return result_.claims.Raise(site_, marker());
+    return result_.claims.Raise(site_, marker(), result_.marker_files.sequence());
   }
 
   Status CutStores() {

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 
 import pytest
 from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
 from machine import mount_until
 
 
@@ -187,6 +189,176 @@ def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cl
     cluster.converge()
 
 
+def commit_and_stop(cluster, account):
+    cluster.start("f0")
+    cluster.submit([[open_account(account, 100)]])
+    cluster.converge()
+    cluster.stop("f0")
+
+
+@contextlib.contextmanager
+def stand_in(tmp_path):
+    folder = tmp_path / "volume/events"
+    folder.rename(tmp_path / "first")
+    folder.mkdir()
+    yield
+    shutil.rmtree(folder)
+    (tmp_path / "first").rename(folder)
+
+
+@contextlib.contextmanager
+def earlier_release(cluster, tmp_path):
+    """Leaves the claim and the tokens as they were, like a release that does not know them."""
+    data, claim = cluster.directory / "f0/data", tmp_path / "volume/events/claim"
+    tokens, claimed = list(data.glob("claim.*")), claim.read_bytes()
+    yield
+    claim.write_bytes(claimed)
+    for path in list(data.glob("claim.*")):
+        path.unlink()
+    for path in tokens:
+        path.touch()
+
+
+def restore_backup(cluster, tmp_path):
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes", "--last-copy")
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_stores_volume_comes_back_after_a_stand_in(make_cluster, tmp_path, restored):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    commit_and_stop(cluster, "bob")
+    with stand_in(tmp_path):
+        commit_and_stop(cluster, "carol")
+        if restored:
+            restore_backup(cluster, tmp_path)
+    commit_and_stop(cluster, "dave")
+    tallyfold("verify", "--data", cluster.directory / "f0/data")
+
+
+def test_an_older_copy_gains_no_right_to_a_store_by_running_on_a_stand_in(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    shutil.copytree(data, tmp_path / "copy")
+    commit_and_stop(cluster, "bob")
+    data.rename(tmp_path / "aside")
+    (tmp_path / "copy").rename(data)
+    with stand_in(tmp_path):
+        commit_and_stop(cluster, "carol")
+        restore_backup(cluster, tmp_path)
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+    shutil.rmtree(data)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+
+def leave_unfinished_write(tmp_path):
+    with max((tmp_path / "volume/events").glob("*.log")).open("ab") as segment:
+        segment.write(b"x" * 4096)
+
+
+@pytest.mark.parametrize("crashed", [False, True])
+def test_a_restore_by_an_earlier_release_locks_nobody_out(make_cluster, tmp_path, crashed):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    commit_and_stop(cluster, "bob")
+    with earlier_release(cluster, tmp_path):
+        restore_backup(cluster, tmp_path)
+    if crashed:
+        leave_unfinished_write(tmp_path)
+    commit_and_stop(cluster, "carol")
+    tallyfold("verify", "--data", cluster.directory / "f0/data")
+
+
+@pytest.mark.parametrize("crashed", [False, True])
+def test_an_upgrade_that_was_undone_with_a_copy_can_be_done_again(make_cluster, tmp_path, crashed):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    # A copy from before the upgrade has no token.
+    for path in data.glob("claim.*"):
+        path.unlink()
+    with earlier_release(cluster, tmp_path):
+        commit_and_stop(cluster, "bob")
+    if crashed:
+        leave_unfinished_write(tmp_path)
+    commit_and_stop(cluster, "carol")
+    tallyfold("verify", "--data", data)
+
+
+@known_issue("An older copy cuts what an earlier release committed to an outside store")
+def test_an_older_copy_leaves_the_commits_of_an_earlier_release(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    shutil.copytree(data, tmp_path / "copy")
+    with earlier_release(cluster, tmp_path):
+        commit_and_stop(cluster, "bob")
+    data.rename(tmp_path / "aside")
+    (tmp_path / "copy").rename(data)
+    with promised():
+        cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+
+
+def test_a_directory_keeps_only_its_latest_retired_tokens(tmp_path):
+    data = tmp_path / "data"
+    replay = ("replay", "--data", data, one_block(tmp_path))
+    tallyfold(*replay)
+    names = [f"claim.{number:016x}.{number:016x}" for number in range(70)] + ["claim.notes"]
+    for name in names:
+        (data / name).touch()
+    tallyfold(*replay)
+    assert sorted(path.name for path in data.glob("claim.*")) == names[6:]
+
+
+def test_a_store_moves_in_and_out_again_while_another_moves_out(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data, config = cluster.directory / "f0/data", cluster.directory / "f0/node.toml"
+    for inward, outward in (("events", "metadata"), ("metadata", "events")):
+        (tmp_path / "volume" / inward).rename(data / inward)
+        (data / outward).rename(tmp_path / "volume" / outward)
+        config.write_text(config.read_text().replace(f"\n{inward} = ", f"\n{outward} = "))
+        commit_and_stop(cluster, outward)
+    tallyfold("verify", "--data", data)
+
+
+@pytest.mark.parametrize("unwritten", [["claim"], ["claim", "owner"]])
+def test_a_volume_that_was_full_at_the_start_is_claimed_later(make_cluster, tmp_path, unwritten):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data, volume = cluster.directory / "f0/data", tmp_path / "volume"
+    for name in unwritten:
+        (volume / "events" / name).unlink()
+    (volume / "events").rename(tmp_path / "events")
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, "-t", "tmpfs", "-o", "size=64m", "none", volume)
+        shutil.copytree(tmp_path / "events", volume / "events")
+        with pytest.raises(OSError, match="No space"):
+            (volume / "other").write_bytes(bytes(64 << 20))
+        cluster.start("f0")
+        cluster.converge()
+        cluster.pause("f0")
+        shutil.copytree(data, tmp_path / "image")
+        cluster.resume("f0")
+        (volume / "other").unlink()
+        cluster.submit([[open_account("bob", 100)]])
+        cluster.converge()
+        cluster.stop("f0")
+        shutil.copytree(tmp_path / "image", data, dirs_exist_ok=True)
+        cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+
+
+def test_a_self_contained_copy_does_not_give_its_originals_store_away(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data, config = cluster.directory / "f0/data", cluster.directory / "f0/node.toml"
+    placed = config.read_text()
+    data.rename(tmp_path / "aside")
+    shutil.copytree(tmp_path / "aside", data)
+    shutil.copytree(tmp_path / "volume/events", data / "events")
+    config.write_text(placed.replace(f'events = "{tmp_path / "volume"}"', ""))
+    commit_and_stop(cluster, "bob")
+
+    (tmp_path / "third").mkdir()
+    config.write_text(re.sub(r"(?m)^data_dir *=.*", f'data_dir = "{tmp_path / "third"}"', placed))
+    restore = ("restore", "--from", tmp_path / "backups", "--config", config)
+    tallyfold(*restore, "--yes", "--last-copy", code=LOCKED)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+
 def test_the_saved_bytes_of_an_owner_and_a_claim_are_read(make_cluster, tmp_path):
     """A sign that cannot be read counts as absent, so a change of format would go unnoticed."""
     saved_owner = bytes.fromhex(
@@ -194,15 +366,18 @@ def test_the_saved_bytes_of_an_owner_and_a_claim_are_read(make_cluster, tmp_path
     )
     at_version_1000 = bytes.fromhex(
         "00000001 0123456789abcdef 01"
-        "00000000000003e8 0000000000020000 1122334455667788 9b98295a467baafa"
+        "00000000000003e8 0000000000020000 1122334455667788 00000000000007d1 90bbe65d8af71388"
     )
     with_no_commit = bytes.fromhex(
         "00000001 0123456789abcdef 00"
-        "0000000000000000 0000000000000000 0000000000000000 7ffae1fb2d669a20"
+        "0000000000000000 0000000000000000 0000000000000000 0000000000000001 ca0bc183c37559fb"
     )
     cluster = with_outside_store(make_cluster, tmp_path)
     folder = tmp_path / "volume/events"
     check = ("config", "check", "--config", cluster.directory / "f0/node.toml")
+    # No claim holds back a directory whose marker the store matches.
+    segment = max(folder.glob("*.log"))
+    os.truncate(segment, segment.stat().st_size - 1)
     (folder / "owner").write_bytes(saved_owner)
     (folder / "claim").write_bytes(at_version_1000.ljust(4096, b"\0"))
     refused = tallyfold(*check, code=LOCKED)
@@ -210,6 +385,9 @@ def test_the_saved_bytes_of_an_owner_and_a_claim_are_read(make_cluster, tmp_path
 
     (folder / "claim").write_bytes(with_no_commit.ljust(4096, b"\0"))
     tallyfold(*check, code=LOCKED)
+    for retired_at, code in (("0000000000000000", LOCKED), ("0000000000000001", 0)):
+        (cluster.directory / f"f0/data/claim.0123456789abcdef.{retired_at}").touch()
+        tallyfold(*check, code=code)
     (cluster.directory / "f0/data/claim.0123456789abcdef").touch()
     cluster.start("f0")
     cluster.converge()
