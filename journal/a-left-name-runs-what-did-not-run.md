@@ -17,5 +17,5 @@ anything of an earlier process's attempt. The first holds up nothing, so that th
 **Tests.** `test_what_did_not_run_under_a_name_that_was_left_never_runs` and the two after it, `test_a_replay_that_is_denied_is_in_doubt`
 and `test_replays_that_were_put_off_in_the_wrong_order_are_all_settled`.
 
-**Cost.** One empty write for each lost number, after which the lost payments cannot be replayed under the old name, and its last
+**Cost.** One [void write](lost-payments-looked-paid.md) for each lost number, after which the lost payments cannot be replayed under the old name, and its last
 sequence no longer shows what was lost. A `first_sequence` that is too high by mistake raises `UnsettledError`.

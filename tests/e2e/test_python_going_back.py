@@ -29,6 +29,7 @@ from tallyfold import (
     SequenceError,
     Transfer,
     UnsettledError,
+    Write,
 )
 from tallyfold.v1 import ledger_pb2 as pb
 from test_python_doubts import hold_back, pass_on, pay, relay, settled  # noqa: F401
@@ -249,6 +250,22 @@ def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, r
     pass_on(relay, held[0])
     assert (bank.balance("bob"), bank.balance("carol")) == (0, 0)
     assert isinstance(replay, DidNotRun)
+
+
+@pytest.mark.parametrize("verify", [True, False])
+def test_a_number_that_was_used_up_does_not_look_paid(bank, go_back, relay, verify):
+    client = relay.client(timeout_seconds=3)
+    left_name, (doubt, _) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+    with pytest.raises(SequenceError, match="went back"):
+        settled(doubt.settle)
+    reader = relay.client(verify=verify, timeout_seconds=PATIENCE_SECONDS)
+    assert reader.last_sequence(left_name) == 2
+    for sequence in (1, 2):
+        assert reader.receipt(sequence, client=left_name) is None
+        reply = Connection(bank).call("GetReceipt", client=left_name, sequence=sequence)
+        assert reply.receipt.outcome == pb.OUTCOME_INVALID
+    own = reader.submit([Write(), Write(deletes=["twice"] * 2), pay("bob", 0)])
+    assert [reader.receipt(sequence) for sequence in (1, 2, 3)] == own
 
 
 @known_issue("Going back twice can revive a payment that did not run")

@@ -6,7 +6,9 @@ with an identical payment. So each request has a random id, and the node says wh
 
 An attempt that is in doubt cannot be called back, and no refusal shows that it will not run. To
 give it up, the client uses up its numbers with writes of nothing. Nor does a gap before its numbers
-show it, since anyone may fill that. A replay counts an earlier process's attempt as in doubt.
+show it, since anyone may fill that, so the client fills it first. The caller may then look up what
+was lost, so those writes fail and have no receipts. A replay counts an earlier process's attempt as
+in doubt.
 """
 
 import os
@@ -20,7 +22,7 @@ from tallyfold._coding import encode_transaction
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
-from tallyfold._reads import Reads, as_number
+from tallyfold._reads import VOID, Reads, as_number
 from tallyfold._receipts import ReplyCheck
 from tallyfold.endings import DidNotRun, Ran
 from tallyfold.ledger import Receipt
@@ -31,6 +33,7 @@ MAX_BYTES = 64 << 20
 _FULL_SUBMISSION_SECONDS = 20
 # Within every network's limit on a block.
 _BLANKS_PER_REQUEST = 1000
+_EMPTY = pb.Write()
 
 
 class GapError(errors.SequenceError):
@@ -109,14 +112,14 @@ class Courier:
         lost = range(self.last_sequence(name, deadline) + 1, first)
         # Nothing bounds the gap, so each call fills what it has time for.
         while lost:
-            self._use_up(name, lost[:_BLANKS_PER_REQUEST], deadline)
+            self._use_up(name, lost[:_BLANKS_PER_REQUEST], deadline, VOID)
             if (lost := lost[_BLANKS_PER_REQUEST:]) and time.monotonic() >= deadline:
                 raise errors.UnavailableError(f"{gap}: {len(lost)} numbers are yet to be used up")
-        if not self._use_up(name, range(first, last + 1), deadline):
+        if not self._use_up(name, range(first, last + 1), deadline, VOID):
             receipts = self._compare(submission, transactions, deadline)
             if any(receipts):
                 return Ran(receipts)
-        message = f"{gap}, whose free numbers up to {last} were then used up by empty writes"
+        message = f"{gap}, whose free numbers up to {last} were then used up by void writes"
         return DidNotRun(GapError(message, gap.receipts))
 
     def _deliver_new(
@@ -204,12 +207,12 @@ class Courier:
         self._freshness.note(Mark.ACKNOWLEDGED, receipt.version)
         return replace(receipt, replayed=True)
 
-    def _use_up(self, name: str, numbers: range, deadline: float) -> bool:
+    def _use_up(self, name: str, numbers: range, deadline: float, write: pb.Write = _EMPTY) -> bool:
         """Leaves none of the numbers free. Returns whether writes of nothing took them all."""
         took_all = True
         for start in range(0, len(numbers), _BLANKS_PER_REQUEST):
             blanks = [
-                pb.Transaction(write=pb.Write(), client=name, sequence=sequence)
+                pb.Transaction(write=write, client=name, sequence=sequence)
                 for sequence in numbers[start : start + _BLANKS_PER_REQUEST]
             ]
             receipts = self._send(pb.SubmitRequest(transactions=blanks), Doubt(), deadline)

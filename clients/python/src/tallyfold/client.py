@@ -219,13 +219,16 @@ class Client:
         return from_executed(version, index, executed)
 
     def receipt(self, sequence: int, *, client: str | None = None) -> Receipt | None:
-        """Where a client, by default this one, used a sequence number. None if it has not."""
+        """Where a client, by default this one, used a sequence number.
+
+        None if it has not, or if the ledger lost that transaction and the number was made void.
+        """
         check_unsigned(sequence)
         client = self.name if client is None else client
         if not 0 < sequence <= self.last_sequence(client):
             return None
         return self._nodes.ask(
-            lambda node, seconds: self._reads.receipt(node, seconds, client, sequence),
+            lambda node, seconds: self._reads.receipt_unless_void(node, seconds, client, sequence),
             version=Existence.KNOWN,
         )
 
