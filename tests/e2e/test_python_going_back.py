@@ -20,8 +20,10 @@ from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import (
     Client,
+    DeniedError,
     DidNotRun,
     DivergedError,
+    EarlyError,
     InDoubt,
     InvalidError,
     NotYetCommittedError,
@@ -336,6 +338,31 @@ def test_a_replay_after_a_gap_is_in_doubt_and_lets_the_gap_be_filled(bank, go_ba
     assert [(receipt.ok, receipt.replayed) for receipt in early.settle()] == [(True, True)]
     assert client.submit([pay("carol")])[0].ok
     assert (bank.balance("bob"), bank.balance("carol")) == (10, 20)
+
+
+def test_a_doubt_that_only_filling_a_gap_can_end_has_its_own_error(bank, go_back, relay):
+    client = relay.client(name="payroll", timeout_seconds=PATIENCE_SECONDS)
+    for sequence in (1, 2):
+        client.submit([pay("bob")], first_sequence=sequence)
+    go_back()
+    with pytest.raises(EarlyError) as early:
+        client.submit([pay("bob")], first_sequence=3)
+    # A handler of SequenceError may pay again under other numbers.
+    assert isinstance(early.value, UnsettledError) and not isinstance(early.value, SequenceError)
+    cause = client.send([pay("bob")], first_sequence=3).cause
+    for settle in (client.settle, early.value.settle, cause.settle):
+        with pytest.raises(EarlyError):
+            settle()
+    for sequence in range(client.last_sequence() + 1, 4):
+        client.submit([pay("bob")], first_sequence=sequence)
+    assert [receipt.ok for receipt in early.value.settle()] == [True]
+    assert bank.balance("bob") == 30
+
+    relay.rewrite = refuse
+    with pytest.raises(UnsettledError) as denied:
+        client.submit([pay("bob")], first_sequence=4)
+    assert not isinstance(denied.value, EarlyError)
+    assert isinstance(denied.value.__cause__, DeniedError)
 
 
 def test_a_retry_whose_origin_nobody_knows_is_answered_within_a_short_deadline(bank, tmp_path):

@@ -40,10 +40,6 @@ class GapError(errors.SequenceError):
     """The ledger has gone back to before the number that a request follows."""
 
 
-class EarlyError(errors.SequenceError):
-    """A replay that this process has not sent follows a number that is not used."""
-
-
 @dataclass(eq=False)
 class Submission:
     request: pb.SubmitRequest
@@ -149,7 +145,7 @@ class Courier:
             if first == 0:
                 return DidNotRun(refusal)
             # An earlier process may have sent it before the ledger went back.
-            raise EarlyError(f"{refusal}. An earlier attempt may run once the gap is filled", [])
+            raise errors.EarlyError(f"{refusal}. An earlier attempt may run once the gap is filled")
 
         used, rest = transactions[: following - first], transactions[following - first :]
         receipts = self._compare(submission, used, deadline)

@@ -26,7 +26,6 @@ from tallyfold._submission import (
     MAX_BYTES,
     MAX_TRANSACTIONS,
     Courier,
-    EarlyError,
     GapError,
     Submission,
     not_next,
@@ -201,6 +200,8 @@ class Submitter:
             submission.adopted = True  # Its task may have moved to another thread.
             return self._settle(submission)
 
+        if isinstance(cause, errors.EarlyError):
+            cause = errors.EarlyError(str(cause), settle)
         return InDoubt(cause, settle)
 
     def _blocked(self, by: Submission) -> errors.BlockedError:
@@ -287,7 +288,7 @@ class Submitter:
             # Under a name that is kept, the caller may want the lost numbers for its replays.
             ending = self._courier.deliver(submission, deadline, may_fill_gap=not self._keeps_name)
         except errors.TallyfoldError as error:
-            if isinstance(error, EarlyError):
+            if isinstance(error, errors.EarlyError):
                 submission.is_set_aside, self._open = True, None
             return self._in_doubt(submission, error)
         self._number_after(submission, ending)

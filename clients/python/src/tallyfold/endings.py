@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
-from tallyfold.errors import SequenceError, TallyfoldError, UnsettledError
+from tallyfold.errors import EarlyError, SequenceError, TallyfoldError, UnsettledError
 from tallyfold.ledger import Receipt
 
 
@@ -39,7 +39,8 @@ class InDoubt:
         return self._as_error().settle()
 
     def _as_error(self) -> UnsettledError:
-        return UnsettledError(f"the outcome is not known: {self.cause}", self._settle)
+        kind = EarlyError if isinstance(self.cause, EarlyError) else UnsettledError
+        return kind(f"the outcome is not known: {self.cause}", self._settle)
 
 
 Ending = Ran | DidNotRun | InDoubt

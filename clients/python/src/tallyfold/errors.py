@@ -68,6 +68,11 @@ class UnsettledError(_AboutADoubt):
     """The caller's submission may or may not have taken effect. `settle` finds out."""
 
 
+class EarlyError(UnsettledError):
+    """A replay's numbers leave a gap. Nothing was sent, but an earlier attempt may run once the gap
+    is filled. Until then `settle` cannot succeed."""
+
+
 class BlockedError(_AboutADoubt):
     """Nothing was sent, because an earlier submission is in doubt. `settle` finishes that one."""
 
