@@ -92,6 +92,7 @@ void Healer::Begin() {
   boot_ = voter_.boot();
   adoption_.reset();
   followers_.clear();
+  earlier_followers_.clear();
   first_ask_ = target_.NewAsk();
   first_ask_.of_unhealed_too = true;
   const Timing& timing = context_.timing;
@@ -174,19 +175,36 @@ void Healer::FollowFirstRound() {
   }
 }
 
-// If the validators suffice, they have gone on, and a follower that is ahead was left out.
+// If the validators suffice, they have gone on, and a follower that is ahead was left out. They may
+// have done so since they answered, so they are asked afresh once such a follower has been heard.
 void Healer::FollowFollowers() {
   if (!NeedsPermit()) return;
-  for (const auto& [follower, answer] : std::exchange(followers_, {})) {
-    if (answer.committed > target_.version() && !FallsShortOfPermit(answer.committed)) {
-      target_.Raise(first_ask_, {{follower, answer}});
+  const auto is_ahead = [this](const Answers::value_type& report) {
+    const CommitPoint committed = report.second.committed;
+    return committed > target_.version() && !FallsShortOfPermit(committed);
+  };
+  const auto follow_earlier = [&] {
+    for (const auto& report : std::exchange(earlier_followers_, {})) {
+      if (is_ahead(report)) target_.Raise(earlier_ask_, {report});
     }
-  }
+  };
+  follow_earlier();
+  Answers reports = std::exchange(followers_, {});
+  if (std::ranges::none_of(reports, is_ahead)) return;
+  earlier_ask_ = first_ask_;
+  Begin();
+  earlier_followers_ = std::move(reports);
+  if (NeedsPermit()) follow_earlier();  // It is a quorum by itself.
 }
 
 bool Healer::NeedsPermit() const {
   const Headcount count(context_.genesis, rounds_->first());
   return voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
+}
+
+bool Healer::MayNeedPermit() const {
+  return step_ == Step::kRounds && voter_.permit() && !voter_.permit()->founds() &&
+         !Headcount(context_.genesis, rounds_->first()).suffices();
 }
 
 bool Healer::FallsShortOfPermit(CommitPoint version) const {

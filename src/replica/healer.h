@@ -33,6 +33,9 @@ class Healer {
 
   // Why the validator has not healed.
   std::string obstacle() const;
+  // Whether it has a permit to go on from an earlier era, and has heard no quorum that spares it
+  // that.
+  bool MayNeedPermit() const;
 
  private:
   enum class Step : std::uint8_t { kRounds, kCatchingUp, kAdopting, kSyncing };
@@ -67,6 +70,9 @@ class Healer {
   bool said_too_blank_ = false;
   std::optional<TwoRounds<wire::Answer>> rounds_;
   std::map<NodeId, wire::Answer> followers_;  // Their answers that have not been weighed yet.
+  // Those that came before the present rounds began, and their question.
+  std::map<NodeId, wire::Answer> earlier_followers_;
+  wire::Ask earlier_ask_;
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
   Time ask_behind_at_ = Time::min();

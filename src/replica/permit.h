@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "replica/era.h"
 #include "replica/fence.h"
 #include "tallyfold/disk.h"
 #include "tallyfold/status.h"
@@ -22,6 +23,10 @@ struct Permit {
   // Whether this is how a disk is told that its ledger is new. Copies of such a disk are easily
   // made, so it counts only among validators of which none has committed anything.
   bool founds() const { return version == Version{0} && term == Term{0}; }
+
+  Term FirstTerm(Term highest_heard) const {
+    return term != Term{0} ? term : NextEra(highest_heard);
+  }
 
   friend bool operator==(const Permit&, const Permit&) = default;
 };

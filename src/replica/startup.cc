@@ -44,7 +44,10 @@ void Startup::Drive(Time now) {
 }
 
 Fence Startup::ExpectedFence() const {
-  const std::uint64_t era = EraOf(std::max(target_.term(), voter_.term()));
+  Term term = std::max(target_.term(), voter_.term());
+  // The others may have begun the permit's era since they were heard.
+  if (healer_ && healer_->MayNeedPermit()) term = std::max(term, voter_.permit()->FirstTerm(term));
+  const std::uint64_t era = EraOf(term);
   if (!target() || era <= EraOf(committer_.fence().term)) return {};
   return {Term{era << kEraShift},
           std::max({*target(), committer_.certified(), committer_.order().certified})};

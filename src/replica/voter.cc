@@ -405,7 +405,7 @@ void Voter::LearnFenceOfPermit() {
 
 void Voter::UsePermit(Term highest) {
   context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(held()));
-  RaiseTerm(permit()->term != Term{0} ? permit()->term : NextEra(highest));
+  RaiseTerm(permit()->FirstTerm(highest));
   record_.blank = false;
   must_write_ = true;
 }

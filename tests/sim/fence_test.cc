@@ -159,6 +159,37 @@ TEST(Fence, ALateHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
   }
 }
 
+// All that D has heard of the others is from before their permits.
+TEST(Fence, ACutOffHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
+  constexpr Version kPermitted{70};  // Too long to replay.
+  for (const bool commits_first : {false, true}) {
+    Scenario::Run([&](Scenario& s) {
+      const std::vector<NodeId> validators = {kA, kB, kC, kD};
+      PutBack(s, validators, kPermitted, Version{75});
+      s.oracle().GiveUpAbove(kPermitted, {});
+      RemoveVoteLogs(s, validators);
+      s.Wipe(kD);
+      for (const NodeId member : {kA, kB, kC, kD, kStub}) s.Start(member);
+      s.Sleep(seconds(2));
+      s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* /*message*/) {
+        return (from == kD || from == kFollower) == (to == kD || to == kFollower);
+      });
+      GivePermits(s, validators, {kPermitted, kSecondEra});
+      s.AwaitServing({kA, kB, kC}, kPermitted);
+      if (commits_first) Write(s, kA);
+
+      s.Start(kFollower);
+      s.network().Inject(kFollower, kD, wire::Encode(wire::Subscribe{}));  // So that D asks it.
+      s.Sleep(seconds(5));
+      s.network().SetFilter({});
+      s.AwaitServing({kD});
+      const Version newest = commits_first ? Next(kPermitted) : kPermitted;
+      EXPECT_EQ(s.CommittedAt(kD), newest);
+      EXPECT_EQ(Write(s, kA), Next(newest));
+    });
+  }
+}
+
 TEST(Fence, AFollowerThatWasLeftOutDoesNotServeWhenOtherBlocksReachItsVersion) {
   Scenario::Run([](Scenario& s) {
     LoseVersionsUpTo(s, Next(kKept));
