@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <span>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -9,6 +10,7 @@
 #include "engine/folders.h"
 #include "engine/reserve.h"
 #include "log/log.h"
+#include "stores/ledger/ledger_version.h"
 
 namespace tallyfold {
 namespace {
@@ -141,6 +143,29 @@ Result<bool> HasLostItsMarker(const EngineOptions& options, Disk& disk) {
   return !held.empty();
 }
 
+// Whether the ledger stores inside a directory with no marker reach the version. Every store is
+// synced before a claim is raised, so one that does is enough. Nothing if none has a whole frame.
+Result<std::optional<bool>> InnerStoresReach(const EngineOptions& options, Disk& disk,
+                                             Version version) {
+  constexpr Progress kPastAnyEnd{.end_position = std::uint64_t{1} << 62};
+  TF_ASSIGN(const std::vector<Folder> folders, ListFolders(options, disk));
+  std::optional<bool> reach;
+  for (const std::string& store : std::span(StoreNames()).first(kLedgerParts.size())) {
+    if (std::ranges::count(folders, store, &Folder::store) > 0) continue;
+    Log log(disk,
+            {.directory = StoreFolderOf(options, store), .ledger = options.ledger, .store = store});
+    const Result<Log::Found> found = log.Examine(kPastAnyEnd);
+    if (found.status().code() == Code::kOverloaded) return found.status();
+    if (!found.ok()) continue;
+    // A caller that does not know the ledger cannot tell, and leaves that to the engine.
+    if (found->standing == Log::Standing::kForeign && options.ledger == Hash{}) return true;
+    if (!found->whole) continue;
+    if (found->whole->version >= version) return true;
+    reach = false;
+  }
+  return reach;
+}
+
 // Deleting the owner's file is how an operator gives a folder away, so the claim goes with it.
 Result<std::optional<Claim>> ClaimOn(Disk& disk, const Folder& folder,
                                      const std::optional<Owner>& owner) {
@@ -168,7 +193,9 @@ class OwnerCheck {
     }
     TF_ASSIGN(const bool own_folder, IsOwnFolder(at_owners_path, has_owners_inode));
     Status checked = own_folder ? Status() : NotTheOwner();
-    if (own_folder && claim_ && found_ && use != FolderUse::kReading) checked = CheckClaim();
+    if (own_folder && claim_ && use != FolderUse::kReading) {
+      checked = found_ ? CheckClaim() : CheckClaimWithoutMarker(has_owners_inode);
+    }
     if (checked.code() != Code::kLocked) return checked;
     TF_ASSIGN(const std::vector<std::string> held, ListStoresWithData(options_, disk_));
     const bool is_store = std::ranges::count(StoreNames(), folder_.store) > 0;
@@ -220,7 +247,18 @@ class OwnerCheck {
       if (now.found() && now.sequence() >= claim_->sequence) return {};
     }
     TF_ASSIGN(const bool harmless, CutsNothingCommitted());
-    if (harmless) return {};
+    return harmless ? Status() : AnOlderCopy();
+  }
+
+  // An older copy has the token too, so the directory's other stores must show how far it got.
+  Status CheckClaimWithoutMarker(bool has_owners_inode) const {
+    if (!claim_->progress) return {};
+    TF_ASSIGN(const std::optional<bool> reach,
+              InnerStoresReach(options_, disk_, claim_->progress->version));
+    return reach.value_or(has_owners_inode) ? Status() : AnOlderCopy();
+  }
+
+  Status AnOlderCopy() const {
     return Error(
         Code::kLocked,
         "{} was last used{} by a data directory at {}, and {} is an older copy of that, or "

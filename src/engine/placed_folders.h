@@ -20,6 +20,8 @@
 // A directory that holds no ledger is the owner only if it has the claim's token, or, where there
 // is no claim, if it has the owner's inode and is not new. Unless the owner has given the folder
 // up, a writer that is not the claim's fails as kLocked too, if it could cut a committed version.
+// One that has lost its markers is the claim's if a ledger store inside it reaches the claim's
+// version, or, where none can be read, if it has the owner's inode.
 
 #include <cstdint>
 #include <memory>

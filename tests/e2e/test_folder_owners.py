@@ -196,6 +196,49 @@ def commit_and_stop(cluster, account):
     cluster.stop("f0")
 
 
+def lose_markers(data, and_stores=False):
+    for path in (*data.glob("marker.*"), *(data.glob("*/*.log") if and_stores else ())):
+        path.unlink()
+
+
+@pytest.mark.parametrize("and_stores", [False, True])
+def test_an_older_copy_without_markers_leaves_the_newer_store(make_cluster, tmp_path, and_stores):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    shutil.copytree(data, tmp_path / "copy")
+    lose_markers(tmp_path / "copy", and_stores)
+    commit_and_stop(cluster, "bob")
+    data.rename(tmp_path / "aside")
+    (tmp_path / "copy").rename(data)
+    for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
+        cluster.run(*command, "--node", "f0", "--yes", "--last-copy", code=LOCKED)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+    (tmp_path / "volume/events/owner").unlink()
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    commit_and_stop(cluster, "carol")
+
+
+@pytest.mark.parametrize("command", ["resync", "restore"])
+@pytest.mark.parametrize("harm", ["copied", "one store cut", "all stores lost"])
+def test_the_newest_directory_keeps_its_store_without_markers(
+    make_cluster, tmp_path, harm, command
+):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    commit_and_stop(cluster, "bob")
+    lose_markers(data, and_stores=harm == "all stores lost")
+    if harm != "all stores lost":
+        data.rename(tmp_path / "failing")
+        shutil.copytree(tmp_path / "failing", data)
+    if harm == "one store cut":
+        segment = max(data.glob("transactions/*.log"))
+        os.truncate(segment, segment.stat().st_size - 1)
+    source = ("--from", tmp_path / "backups") if command == "restore" else ()
+    cluster.run(command, *source, "--node", "f0", "--yes", "--last-copy")
+    commit_and_stop(cluster, "carol")
+
+
 @contextlib.contextmanager
 def stand_in(tmp_path):
     folder = tmp_path / "volume/events"
