@@ -1,6 +1,7 @@
 """Where a node's data is: links, mounts, lost volumes, and files that are not its own."""
 
 import contextlib
+import ctypes
 import functools
 import json
 import os
@@ -268,6 +269,46 @@ def test_no_command_writes_into_another_ledgers_directory(make_cluster):
         ("permit", "--config", config, "--version", 1),
     ):
         tallyfold(*command, code=harness.MISMATCH)
+    assert files_in(data) == before
+
+
+def test_another_ledgers_directory_is_not_blamed_on_an_outside_store(make_cluster, tmp_path):
+    owner = make_cluster("--ledger", "owner", validators=1)
+    other = make_cluster("--ledger", "other", validators=1)
+    owner.down()
+    other.stop("v0")
+    place_events(other, "v0", tmp_path / "volume")
+    other.down()
+    config = other.directory / "v0/node.toml"
+    set_data_dir(config, owner.directory / "v0/data")
+    for command in (("node",), ("config", "check")):
+        tallyfold(*command, "--config", config, code=harness.MISMATCH)
+
+
+def raise_format(marker):
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
+    saved = marker.read_bytes()
+    length = int.from_bytes(saved[12:16], "big")
+    newer = saved[:8] + (1000).to_bytes(4, "big") + saved[12 : length - 8]
+    marker.write_bytes(newer + xxh3(newer, len(newer)).to_bytes(8, "big") + saved[length:])
+
+
+def test_no_command_writes_into_a_directory_of_a_newer_format(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.down()
+    data, config = cluster.directory / "v0/data", cluster.directory / "v0/node.toml"
+    for marker in data.glob("marker.*"):
+        raise_format(marker)
+    before = files_in(data)
+    for command in (
+        ("resync", "--yes", "--last-copy"),
+        ("halt", "clear", "--yes"),
+        ("config", "check"),
+        ("permit", "--version", 1),
+        ("node",),
+    ):
+        tallyfold(*command, "--config", config, code=harness.NEWER_FORMAT)
     assert files_in(data) == before
 
 

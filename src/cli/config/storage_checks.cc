@@ -37,15 +37,8 @@ Result<std::vector<std::string>> ListReplicaPaths(const Path& data_dir, Disk& di
   return paths;
 }
 
-}  // namespace
-
-EngineOptions StorePlacesOf(const NodeConfig& config) {
-  EngineOptions options{.directory = config.data_dir.string(), .create_directory = false};
-  for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
-  return options;
-}
-
-Status CheckStorage(const NodeConfig& config) {
+// `network` is null if the caller does not know the ledger.
+Status CheckStorageOf(const NodeConfig& config, const Network* network) {
   if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
   TF_TRY(CheckVolume(config));
   if (std::error_code ignored; !std::filesystem::is_directory(config.data_dir, ignored)) {
@@ -60,21 +53,35 @@ Status CheckStorage(const NodeConfig& config) {
     }
   }
   const std::unique_ptr<Disk> disk = NewRealDisk();
-  // A marker that cannot be read is the engine's to report, and perhaps to wait out.
   const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
+  if (marker.status().code() == Code::kNewerFormat) return marker.status();
+  // A marker that cannot be read is the engine's to report, and perhaps to wait out.
   const std::optional<OverallMarker> found = marker.ok() ? marker->found() : std::nullopt;
-  TF_TRY(CheckStoreFolders(StorePlacesOf(config), *disk, found));
-  return CheckFoldersAreOwn(StorePlacesOf(config), *disk, found);
+  EngineOptions places = StorePlacesOf(config);
+  // The ledger comes first, since the advice about folders would be harmful to another's.
+  if (network != nullptr) {
+    TF_ASSIGN(const Genesis genesis, network->ToGenesis());
+    places.ledger = genesis.LedgerHash();
+    if (found) {
+      TF_TRY(CheckIdentity(config.data_dir, *found, {places.ledger, genesis.ValidatorsHash()}));
+    }
+  }
+  TF_TRY(CheckStoreFolders(places, *disk, found));
+  return CheckFoldersAreOwn(places, *disk, found);
 }
 
+}  // namespace
+
+EngineOptions StorePlacesOf(const NodeConfig& config) {
+  EngineOptions options{.directory = config.data_dir.string(), .create_directory = false};
+  for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
+  return options;
+}
+
+Status CheckStorage(const NodeConfig& config) { return CheckStorageOf(config, nullptr); }
+
 Status CheckStorage(const NodeConfig& config, const Network& network) {
-  TF_TRY(CheckStorage(config));
-  const std::unique_ptr<Disk> disk = NewRealDisk();
-  const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
-  if (!marker.ok() || !marker->found()) return {};
-  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
-  return CheckIdentity(config.data_dir, *marker->found(),
-                       {genesis.LedgerHash(), genesis.ValidatorsHash()});
+  return CheckStorageOf(config, &network);
 }
 
 Status CheckStorageIsWritable(const NodeConfig& config) {

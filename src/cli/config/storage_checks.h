@@ -9,7 +9,7 @@ namespace tallyfold {
 
 // Every command that works on a node's files starts with this, so that all give one answer. It is
 // kNotFound, with the way back, if a volume is not mounted or a store's folder is gone.
-// It is kLocked if a store's folder is another node's.
+// It is kLocked if a store's folder is another node's, and kNewerFormat for a later release's data.
 Status CheckStorage(const NodeConfig& config);
 // The same, and kMismatch if the data is not of this network's ledger.
 Status CheckStorage(const NodeConfig& config, const Network& network);
