@@ -1,5 +1,7 @@
 """What the gRPC port allows and refuses, seen by a plain gRPC client."""
 
+import shutil
+
 import grpc
 import harness
 import pytest
@@ -100,6 +102,20 @@ def test_readers_are_listed_or_anyone_by_choice(make_cluster, tmp_path):
 
     edit(config, '= "anyone"', '= "everyone"')
     assert "access.read" in tallyfold("config", "check", config, code=harness.INVALID).stderr
+
+
+def test_a_member_that_denies_the_caller_is_not_called_down(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    # Another operator has the network's files, and none of its members' keys.
+    theirs = tmp_path / "theirs"
+    tallyfold("keygen", "--dir", theirs / "client", "--name", "reader", "--role", "client")
+    for name in ("genesis.toml", "followers.toml"):
+        shutil.copy(cluster.directory / name, theirs)
+    shown = harness.json_lines(tallyfold("status", "--cluster", theirs, "--json").stdout)
+    members = {member["name"]: member for member in shown}
+    assert (members["v0"]["state"], members["f0"]["state"]) == ("denied", "down")
+    assert "access.read" in members["v0"]["reason"]
 
 
 def test_only_the_networks_files_let_a_follower_pass_on_submissions(make_cluster):

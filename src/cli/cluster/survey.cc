@@ -42,6 +42,12 @@ Sighting Look(const Path& directory, const Member& member, const TlsIdentity* as
   } else {
     sighting.pid = RunningProcess(own);
     if (sighting.pid) sighting.state = "unreachable";
+    // A refusal is an answer, and the member may well be serving others.
+    const Code code = status.status().code();
+    if (code == Code::kDenied || code == Code::kOverloaded) {
+      sighting.state = CodeName(code);
+      sighting.status.set_reason(status.status().message());
+    }
   }
   return sighting;
 }

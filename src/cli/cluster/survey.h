@@ -18,7 +18,8 @@ struct Sighting {
   const Member* member = nullptr;
   bool local = false;  // It has a directory here.
   std::optional<pid_t> pid;
-  // The member's own state, or else "unreachable" if its process runs and "down" if not.
+  // The member's own state, or "denied" or "overloaded" if it refuses to tell. With no answer it is
+  // "unreachable" if its process runs, and "down" if not.
   std::string state;
   v1::NodeStatus status;
   v1::Lineage lineage;  // Apart from the status, which commands print whole.

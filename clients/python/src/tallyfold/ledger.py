@@ -173,6 +173,8 @@ class NodeStatus:
     """What a node says of itself. Nothing proves it."""
 
     name: str
-    state: str  # "serving" if it answers reads, and "down" if it did not answer at all.
+    # "serving" if it answers reads, "denied" if it refuses this identity, and "down" if it did not
+    # answer at all.
+    state: str
     reason: str
     version: int | None
