@@ -156,13 +156,11 @@ class BackupCommand {
       return fence_->Voids(earlier) && !fence_->Voids(later);
     };
     // Every going back, and every round of permits, begins an era (A10).
-    context_.went_straight_on = [](const Committed& later, const Committed& earlier) {
-      return EraOf(TermOf(later)) == EraOf(TermOf(earlier));
-    };
+    context_.era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); };
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
-      TF_ASSIGN(context_.current, ReadFresh(target_->client));
+      context_.read_current = [this] { return ReadFresh(target_->client); };
       return CreateFrom(RunningNodes(), options);
     }
 

@@ -5,8 +5,11 @@ import shutil
 
 import pytest
 from harness import MISMATCH, UNAVAILABLE, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+from saved_data import unpack
 from test_sync import wipe
 
+PRUNED = 5
 CORRUPT = 10
 NAMES = map(str, itertools.count())
 
@@ -149,6 +152,17 @@ def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster,
     tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", 50)
 
 
+def interrupt_last(backups):
+    """Leaves the newest backup as a kill before its last step does."""
+    last = max(backups.glob("backup-*"))
+    (last / "manifest").rename(last / "plan")
+    return last
+
+
+def contents(backups):
+    return {path: path.read_bytes() for path in backups.glob("*/*")}
+
+
 @pytest.mark.parametrize("versions_since", [0, 10])
 def test_an_interrupted_backup_does_not_block_a_revived_ledgers(
     make_cluster, tmp_path, versions_since
@@ -158,9 +172,7 @@ def test_an_interrupted_backup_does_not_block_a_revived_ledgers(
     cluster.run("backup", "create", "--to", backups)
     cluster.submit([[open_account(next(NAMES), 1)] for _ in range(8)], "--as-blocks")
     cluster.run("backup", "create", "--to", backups)
-    # As a kill before its last step leaves it.
-    lost = max(backups.glob("backup-*"))
-    (lost / "manifest").rename(lost / "plan")
+    lost = interrupt_last(backups)
     go_back(cluster, backups, kept)
     for _ in range(versions_since):
         commit(cluster)
@@ -168,3 +180,87 @@ def test_an_interrupted_backup_does_not_block_a_revived_ledgers(
     assert "was moved to" in cluster.run("backup", "create", "--to", backups).stderr
     assert list((backups / f"given-up-{lost.name}").glob("history-*"))
     tallyfold("backup", "verify", backups)
+
+
+@pytest.mark.parametrize("pruned", [False, True])
+def test_a_given_up_node_leaves_the_live_ledgers_interrupted_backup(make_cluster, tmp_path, pruned):
+    cluster = make_cluster("--retain", 4 if pruned else 100, validators=1)
+    backups, given_up = tmp_path / "backups", tmp_path / "given-up"
+    kept = commit(cluster)
+    cluster.run("backup", "create", "--to", backups)
+    cluster.submit([[open_account(next(NAMES), 1)] for _ in range(8)], "--as-blocks")
+    if pruned:
+        prune_past(cluster, kept + 4, "v0")
+    cluster.down()
+    shutil.copytree(cluster.directory / "v0/data", given_up)
+    go_back(cluster, backups, kept)
+    cluster.run("backup", "create", "--to", backups)
+    interrupt_last(backups)
+
+    before = contents(backups)
+    tallyfold("backup", "create", "--data", given_up, "--to", backups, code=MISMATCH)
+    assert contents(backups) == before
+    cluster.run("backup", "create", "--to", backups)
+    tallyfold("backup", "verify", backups)
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+@pytest.mark.parametrize("alone", [False, True])
+def test_a_given_up_backup_is_never_finished(gone_back, tmp_path, rounds, alone):
+    cluster, backups, given_up = gone_back
+    if alone:
+        # With a snapshot of its own, it restores without the one before.
+        old = tmp_path / "old"
+        tallyfold("restore", "--from", backups, "--data", old)
+        shutil.rmtree(backups)
+        tallyfold("backup", "create", "--data", old, "--to", backups)
+    lost = interrupt_last(backups)
+    prune_past(cluster, given_up + 1, "v0")
+    if rounds == 2:
+        newest = commit(cluster)
+        cluster.run("backup", "create", "--to", tmp_path / "new")
+        go_back(cluster, tmp_path / "new", newest)
+
+    before = contents(backups)
+    if alone:
+        cluster.run("backup", "create", "--to", backups)
+        assert (backups / f"given-up-{lost.name}/plan").exists()
+        tallyfold("backup", "verify", backups)
+    else:
+        cluster.run("backup", "create", "--to", backups, code=MISMATCH)
+        assert contents(backups) == before
+
+
+def test_an_interrupted_backup_that_permits_kept_is_finished(make_cluster, tmp_path):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    kept = commit(cluster)
+    for directory in (backups, tmp_path / "other"):
+        cluster.run("backup", "create", "--to", directory)
+    interrupt_last(backups)
+    go_back(cluster, tmp_path / "other", kept)
+    cluster.run("backup", "create", "--to", backups)
+    tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", kept)
+
+
+def create_across_a_gap_of_0_3_0(name, tmp_path):
+    """Release 0.3.0 took `data` back from version 3 to 1, and later pruned it past version 8.
+
+    It made both directories of backups, which end at version 3: `given-up` before that, and `kept`
+    after.
+    """
+    saved = unpack("gone-back-by-0.3.0", tmp_path / "saved")
+    return tallyfold("backup", "create", "--data", saved / "data", "--to", saved / name, code=None)
+
+
+def test_a_backup_by_0_3_0_is_joined_across_a_gap(tmp_path):
+    created = create_across_a_gap_of_0_3_0("kept", tmp_path)
+    assert created.returncode == PRUNED
+    assert "were saved" in created.stderr
+
+
+@known_issue("A history that 0.3.0 or earlier gave up is joined across a gap")
+def test_a_history_that_0_3_0_gave_up_is_not_joined_across_a_gap(tmp_path):
+    created = create_across_a_gap_of_0_3_0("given-up", tmp_path)
+    assert created.returncode in (PRUNED, MISMATCH)
+    with promised():
+        assert created.returncode == MISMATCH

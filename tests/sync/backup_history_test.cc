@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
+
 #include "base/check.h"
 #include "disk/files.h"
 #include "sync/backup/catalog.h"
@@ -10,16 +12,18 @@
 namespace tallyfold {
 namespace {
 
+Result<std::string> OfferingFrom(Version floor, const wire::Request& request,
+                                 const Forward& forward) {
+  TF_ASSIGN(std::string reply, forward(request));
+  if (!std::holds_alternative<wire::DescribeRequest>(request)) return reply;
+  TF_ASSIGN(Offer offer, wire::DecodeOffer(reply));
+  offer.floor = floor;
+  return wire::Encode(offer);
+}
+
 // A source of the ledger that offers nothing below `floor`, as if it had pruned that.
 Sources PrunedTo(ServingLedger& ledger, Version floor) {
-  return ledger.Peers(
-      1, [floor](const wire::Request& request, const Forward& forward) -> Result<std::string> {
-        TF_ASSIGN(std::string reply, forward(request));
-        if (!std::holds_alternative<wire::DescribeRequest>(request)) return reply;
-        TF_ASSIGN(Offer offer, wire::DecodeOffer(reply));
-        offer.floor = floor;
-        return wire::Encode(offer);
-      });
+  return ledger.Peers(1, std::bind_front(OfferingFrom, floor));
 }
 
 TEST(BackupHistory, AnotherOneIsRefusedWhereItBeginsJustAfterTheLastBackup) {
@@ -156,12 +160,68 @@ TEST(BackupHistory, NorDoesALongerHistoryThatWasGivenUp) {
     ASSERT_OK(Create(node, ledger));
     ledger.Grow(6);
     BackupContext context = ContextOf(node);
-    context.current = ledger.node().engine().committed();
+    context.read_current = [&] { return *ledger.node().engine().committed(); };
     context.gave_up = [&](const Committed&, const Committed& earlier) {
       return earlier.header == fork.newest();
     };
     EXPECT_FALSE(CreateBackup(context, PrunedBeside(ledger, Version{6}, fork.Connect()), {}).ok());
     EXPECT_TRUE(Restores(node, ledger.model(), Version{8}));
+  });
+}
+
+TEST(BackupHistory, ALaterVersionIsSavedIfTheChosenOneIsPrunedDuringAWait) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 40, .versions = 2};
+    shape.engine.retained_versions = 4;
+    ServingLedger ledger(runtime, shape);
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    const auto grow_and_prune = [&] {
+      ledger.Grow(10);
+      runtime.Sleep(std::chrono::minutes(1));
+    };
+    grow_and_prune();
+
+    BackupContext context = ContextOf(node);
+    context.read_current = [&] { return *ledger.node().engine().committed(); };
+    // The ledger goes on by more than its window whenever this one is asked.
+    Sources sources = ledger.Peers(1);
+    int asked = 0;
+    sources.push_back(
+        ledger.Connect([&](const wire::Request& request, const Forward&) -> Result<std::string> {
+          if (std::holds_alternative<wire::DescribeRequest>(request) && ++asked < 8)
+            grow_and_prune();
+          return Error(Code::kUnavailable, "away");
+        }));
+    const Status created = CreateBackup(context, std::move(sources), {}).status();
+    EXPECT_THAT(created.message(), testing::HasSubstr("--since 3"));
+    const Version saved = ListBackups(context)->back().version;
+    EXPECT_GT(saved, Version{12});
+    EXPECT_TRUE(Restores(node, ledger.model(), saved));
+  });
+}
+
+TEST(BackupHistory, TheNewestVersionIsSavedIfEachFloorIsPrunedBeforeItsLease) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(10);
+    BackupContext context = ContextOf(node);
+    context.read_current = [&] { return *ledger.node().engine().committed(); };
+    Version floor{5};
+    const Interceptor prunes = [&](const wire::Request& request,
+                                   const Forward& forward) -> Result<std::string> {
+      const auto* const lease = std::get_if<wire::LeaseRequest>(&request);
+      if (lease != nullptr && lease->version <= floor) {
+        floor = Next(floor);
+        return Error(Code::kPruned, "pruned");
+      }
+      return OfferingFrom(floor, request, forward);
+    };
+    const Status created = CreateBackup(context, ledger.Peers(1, prunes), {}).status();
+    EXPECT_THAT(created.message(), testing::HasSubstr("versions 3 to 11 are not backed up"));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{12}));
   });
 }
 

@@ -39,11 +39,12 @@ struct BackupContext {
   std::function<bool(const Committed&)> has_own_certificate;
   // If set, whether the ledger of the first is known to have gone back on the second.
   std::function<bool(const Committed& later, const Committed& earlier)> gave_up;
-  // If set, this is what a new backup ends with. A source that offers a later version may have been
-  // left with a history that was given up.
-  std::optional<Committed> current;
-  // Set if that is. Whether the ledger cannot have gone back on anything between these two.
-  std::function<bool(const Committed& later, const Committed& earlier)> went_straight_on;
+  // Set if that is. The era of a version's certificate, which rises whenever the ledger may have
+  // gone back.
+  std::function<std::uint64_t(const Committed&)> era_of;
+  // If set, this gives what a new backup ends with. A source that offers a later version may have
+  // been left with a history that was given up.
+  std::function<Result<Committed>()> read_current;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
 };

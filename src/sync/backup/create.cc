@@ -60,14 +60,30 @@ class Writer {
 
  private:
   Result<Committed> ChooseNewest() {
-    const std::optional<Committed>& current = context_.current;
-    const Version least = current ? current->header.version : options_.minimum_version;
-    TF_ASSIGN(Committed offered,
-              FindNewest(*session_, {.check_certificate = context_.check_certificate,
-                                     .minimum_version = least}));
-    if (!current) return offered;
-    TF_TRY(context_.check_certificate(*current));
-    return *current;
+    if (!context_.read_current) return NewestOffer(options_.minimum_version);
+    TF_ASSIGN(Committed current, ReadCurrent());
+    TF_TRY(NewestOffer(current.header.version).status());
+    return current;
+  }
+
+  Result<Committed> NewestOffer(Version least) {
+    return FindNewest(*session_,
+                      {.check_certificate = context_.check_certificate, .minimum_version = least});
+  }
+
+  Result<Committed> ReadCurrent() const {
+    TF_ASSIGN(Committed current, context_.read_current());
+    TF_TRY(context_.check_certificate(current));
+    return current;
+  }
+
+  // Reading back, or waiting for a source, can outlast the retention window. The later version is
+  // leased at once. The first is not, since that could cost an interrupted backup its own lease.
+  Status ChooseLater() {
+    TF_ASSIGN(Committed current, ReadCurrent());
+    if (current.header.version <= version()) return {};
+    newest_ = std::move(current);
+    return Lease(version()).status();
   }
 
   Result<BackupSummary> Save() {
@@ -110,10 +126,7 @@ class Writer {
     if (folders_.empty()) return {};
     const Folder& last = folders_.back();
     if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
-    if (last.version > version()) {
-      return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
-                   Number(version()), last.path);
-    }
+    if (last.version > version()) return SourceBehind(last);
     if (const std::optional<Manifest>& first = folders_.front().manifest;
         options_.since && first && *options_.since < first->after) {
       return Error(Code::kExists, "{} already starts at version {}: use another directory",
@@ -129,20 +142,26 @@ class Writer {
   }
 
   // A restore passes over an unfinished backup, so a ledger that was revived has another history.
-  // That backup can never be finished, and its blocks may be the only trace of the lost payments.
+  // That backup must never be finished, and its blocks may be the only trace of the lost payments.
   Status SetAsideIfGivenUp() {
     const Folder& last = folders_.back();
-    if (last.finished || !last.manifest || !context_.gave_up) return {};
+    if (last.finished || !last.manifest || !MayHaveParted(last)) return {};
     const Committed& planned = last.manifest->newest;
-    if (context_.went_straight_on(newest_, planned)) return {};
-    const bool given_up =
-        context_.gave_up(newest_, planned) ||
-        (last.version <= version() && Continues(planned.header).code() == Code::kMismatch);
-    if (!given_up) return {};
+    // It is the source that may hold what was given up.
+    if (context_.era_of(newest_) < context_.era_of(planned)) return CheckKept(last);
+    if (!context_.gave_up(newest_, planned)) {
+      if (Status kept = CheckKept(last); kept.code() != Code::kMismatch) return kept;
+    }
+    // A run that is going to refuse the directory leaves it as it is.
+    for (const Folder& folder : folders_ | std::views::reverse | std::views::drop(1)) {
+      if (!folder.manifest) continue;
+      if (MayHaveParted(folder)) TF_TRY(CheckKept(folder));
+      break;
+    }
     TF_ASSIGN(const std::string path, SetAside(disk_, last));
     context_.runtime->Log(Severity::kWarning,
-                          fmt::format("backup: an unfinished one has a history that the ledger "
-                                      "gave up, and was moved to {}",
+                          fmt::format("backup: an unfinished one is not known to have the history "
+                                      "that the ledger kept, and was moved to {}",
                                       path));
     folders_.pop_back();
     return {};
@@ -242,7 +261,9 @@ class Writer {
                  ? Error(Code::kIo, "{} does not keep what is written to it", context_.directory)
                  : failure;
     }
-    failure = AddBackup(base);
+    const bool outrun = attempts + 1 == kMostAttempts && failure.code() == Code::kPruned;
+    const Result<Version> floor = FloorFor(base, outrun);
+    failure = floor.ok() ? AddBackup(base, *floor) : floor.status();
     // Each wait for a source that fails takes the whole patience, so only one leads to a new plan.
     const Status cause =
         attempts == 0 || IsWorthAnotherPlan(failure) ? AsTheRestSeeIt(failure) : failure;
@@ -305,6 +326,20 @@ class Writer {
         context_.directory, Number(missing), Number(missing));
   }
 
+  Status SourceBehind(const Folder& folder) const {
+    return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
+                 Number(version()), folder.path);
+  }
+
+  static Status UnknownHistory(const Folder& folder) {
+    return Error(
+        Code::kMismatch,
+        "nothing was backed up, since {} may hold a history that was given up, or the "
+        "source may: permits lie between them, and the versions that would show it are pruned. Use "
+        "another directory",
+        folder.path);
+  }
+
   Status OtherHistory(Version at) const {
     return Error(Code::kMismatch, "{} has another history than the source, at version {}",
                  context_.directory, Number(at));
@@ -318,6 +353,27 @@ class Writer {
     }
     TF_ASSIGN(const SnapshotHead head, Lease(header.version));
     return head.header == header ? Status() : OtherHistory(header.version);
+  }
+
+  // The source knows only of its latest going back, so its silence shows nothing.
+  bool MayHaveParted(const Folder& folder) const {
+    return context_.era_of && folder.version > Version{0} &&
+           context_.era_of(folder.manifest->newest) != context_.era_of(newest_);
+  }
+
+  // Succeeds only if a header of the source's shows that it has the folder's history. The one after
+  // the folder's last does, and is pruned later.
+  Status CheckKept(const Folder& folder) {
+    const Header& header = folder.manifest->newest.header;
+    if (header.version > version()) return SourceBehind(folder);
+    if (header.version == version()) {
+      return header == newest_.header ? Status() : OtherHistory(header.version);
+    }
+    const Version next = Next(header.version);
+    TF_ASSIGN(const Version floor, LowestFloor(next, next));
+    if (floor > next) return UnknownHistory(folder);
+    TF_ASSIGN(const SnapshotHead head, Lease(next));
+    return head.header.parent == HeaderHash(header) ? Status() : OtherHistory(header.version);
   }
 
   Result<SnapshotHead> Lease(Version leased) {
@@ -370,13 +426,23 @@ class Writer {
     }
   }
 
-  Result<Manifest> Plan(const std::optional<Base>& base) {
+  // The floor to plan from. It raises the version that is being saved, if that has been pruned. A
+  // run that pruning has `outrun` at each floor gives up the rest of the window to save anything.
+  Result<Version> FloorFor(const std::optional<Base>& base, bool outrun) {
+    // A snapshot of the version after the base leaves no gap.
+    const Version needed = base ? Next(base->version) : Version{UINT64_MAX};
+    TF_ASSIGN(const Version floor, LowestFloor(Version{0}, needed));
+    const bool newest_only = outrun && floor > needed;
+    if (!context_.read_current || (floor <= version() && !newest_only)) return floor;
+    TF_TRY(ChooseLater());
+    if (newest_only) return version();
+    return LowestFloor(Version{0}, needed);
+  }
+
+  Result<Manifest> Plan(const std::optional<Base>& base, Version floor) {
     Manifest plan{.newest = newest_,
                   .piece_bytes = session_->piece_bytes(),
                   .with_records = !context_.execute};
-    // A snapshot of the version after the base leaves no gap.
-    TF_ASSIGN(const Version floor,
-              LowestFloor(Version{0}, base ? Next(base->version) : Version{UINT64_MAX}));
     std::optional<Version> snapshot;
     if (!base) {
       snapshot = plan.after = options_.since.value_or(version());
@@ -424,37 +490,17 @@ class Writer {
       TF_TRY(CheckMayPrecede(context_, folder, plan, "the source"));
       last = &folder;
     }
-    return last == nullptr ? Status() : CheckLeadsTo(*last, plan);
+    // The backups before the last were compared with it when it was made.
+    return last != nullptr && MayHaveParted(*last) ? CheckKept(*last) : Status();
   }
 
-  // The source knows only of its latest going back, so its silence shows nothing. The backups
-  // before this one were compared with it when it was made.
-  Status CheckLeadsTo(const Folder& folder, const Manifest& plan) {
-    const Committed& earlier = folder.manifest->newest;
-    const Version saved = earlier.header.version;
-    if (saved == Version{0} || !context_.went_straight_on ||
-        context_.went_straight_on(plan.newest, earlier)) {
-      return {};
-    }
-    if (saved >= plan.after) return Continues(earlier.header);
-    if (Next(saved) == plan.after) {
-      const bool linked = plan.snapshot->header.parent == HeaderHash(earlier.header);
-      return linked ? Status() : OtherHistory(saved);
-    }
-    return Error(Code::kMismatch,
-                 "nothing was backed up, since {} may hold a history that was given up: the ledger "
-                 "has had permits since, and has pruned the versions that would show it. Use "
-                 "another directory",
-                 folder.path);
-  }
-
-  Status AddBackup(const std::optional<Base>& base) {
+  Status AddBackup(const std::optional<Base>& base, Version floor) {
     Folder folder{.version = version()};
     if (!folders_.empty() && folders_.back().version == version()) {
       folder.number = folders_.back().number + 1;
     }
     folder.path = JoinPath(context_.directory, folder.name());
-    TF_ASSIGN(folder.manifest, Plan(base));
+    TF_ASSIGN(folder.manifest, Plan(base, floor));
     TF_TRY(CreateDirectories(disk_, folder.path));
     TF_TRY(Write(folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
     folders_.push_back(std::move(folder));
