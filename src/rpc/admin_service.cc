@@ -1,4 +1,3 @@
-#include <cstdint>
 #include <variant>
 
 #include "base/check.h"
@@ -10,16 +9,12 @@
 namespace tallyfold {
 namespace {
 
-// Stands for an operator's command where the replica expects a member. No member has the top bit.
-NodeId HolderOf(const v1::Payload& request) {
-  return NodeId{request.lease_holder() | std::uint32_t{1} << 31};
-}
-
 Status Export(Replica& replica, const v1::Payload& request, v1::Payload& reply) {
   if (!IsSyncRequest(request.data())) {
     return Error(Code::kInvalid, "this is not a request for a snapshot or for history");
   }
-  TF_ASSIGN(std::string data, replica.OnCall(HolderOf(request), request.data()));
+  TF_ASSIGN(std::string data,
+            replica.OnCall(CommandHolder(request.lease_holder()), request.data()));
   if (request.most_reply_bytes() > 0 && data.size() > request.most_reply_bytes()) {
     reply.set_withheld_bytes(data.size());
   } else {

@@ -1,6 +1,7 @@
 #include "sync/lease_table.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -44,7 +45,7 @@ bool LeaseTable::RenewIfLeased(NodeId holder, Version version) {
 
 Status LeaseTable::Grant(NodeId holder, Version version) {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
-  if (size() >= options_.versions) {
+  if (!HasRoomOrMakesIt(holder)) {
     return Error(Code::kOverloaded, "{} other versions are leased", options_.versions);
   }
   TF_ASSIGN(std::unique_ptr<Pin> pin, snapshot->Lease());
@@ -56,6 +57,25 @@ Status LeaseTable::Grant(NodeId holder, Version version) {
   }
   expirer_ = runtime_.Spawn("leases", [this] { ExpireUntilEmpty(); });
   return {};
+}
+
+// Commands come under any number of names, and one that fails leaves its lease behind. Together
+// they can count on no more versions than one holder has, so they lock nobody out.
+bool LeaseTable::HasRoomOrMakesIt(NodeId holder) {
+  Pins dropped;
+  const std::lock_guard lock(mutex_);
+  if (leases_.size() < options_.versions) return true;
+  std::vector<std::pair<Time, Version>> of_commands;
+  for (const auto& [leased, lease] : leases_) {
+    if (std::ranges::all_of(lease.renewed | std::views::keys, IsCommand)) {
+      of_commands.emplace_back(std::ranges::max(lease.renewed | std::views::values), leased);
+    }
+  }
+  const std::size_t wanted = of_commands.size() + (IsCommand(holder) ? 1 : 0);
+  if (of_commands.empty() || wanted <= options_.versions_per_holder) return false;
+  leases_.at(std::ranges::min(of_commands).second).renewed.clear();
+  Sweep(dropped);
+  return true;
 }
 
 void LeaseTable::Release(NodeId holder, Version version) {

@@ -34,6 +34,7 @@ class LeaseTable {
 
   bool RenewIfLeased(NodeId holder, Version version);
   Status Grant(NodeId holder, Version version);
+  bool HasRoomOrMakesIt(NodeId holder);
   void ExpireUntilEmpty();
 
   // These need mutex_.

@@ -21,13 +21,20 @@ inline bool IsSyncRequest(std::string_view request) {
   return !request.empty() && static_cast<std::uint8_t>(request.front()) >= kFirstSyncRequest;
 }
 
+// Stands for an operator's command where the server expects a member. No member has the top bit.
+constexpr NodeId CommandHolder(std::uint32_t name) { return NodeId{name | std::uint32_t{1} << 31}; }
+constexpr bool IsCommand(NodeId holder) {
+  return holder == CommandHolder(static_cast<std::uint32_t>(holder));
+}
+
 struct LeaseOptions {
   // Long enough for the holder to restart.
   Duration term = std::chrono::minutes(5);
   // No renewal keeps a version for longer.
   Duration longest = std::chrono::hours(24);
   std::size_t versions = 16;
-  // A holder that takes one more loses its least recently used.
+  // A holder that takes one more loses its least recently used. Once all are taken, so do all
+  // commands together.
   std::size_t versions_per_holder = 2;
 };
 

@@ -52,7 +52,7 @@ void SyncSession::HoldLease(Version version) {
 void SyncSession::ReleaseLease() {
   StopRenewing();
   for (const Version version : std::exchange(unreleased_, {})) {
-    for (Source* source : pool_.InUse()) std::ignore = source->Release(version, kLeaseTimeout);
+    for (Source* source : pool_.Used()) std::ignore = source->Release(version, kLeaseTimeout);
   }
 }
 

@@ -126,6 +126,7 @@ Duration SourcePool::TimeoutOf(const Member& member) const {
 void SourcePool::NoteSuccess(Member& member, std::size_t bytes, Time started) {
   const Time now = runtime_.Now();
   last_success_ = now;
+  member.has_served = true;
   if (member.dropped()) return;
   member.standing = Standing::kGood;
   member.failures = 0;
@@ -222,6 +223,16 @@ std::vector<Source*> SourcePool::InUse() const {
   std::vector<Source*> sources;
   for (const Member& member : members_) {
     if (member.standing == Standing::kGood) sources.push_back(member.source.get());
+  }
+  return sources;
+}
+
+std::vector<Source*> SourcePool::Used() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Source*> sources;
+  for (const Member& member : members_) {
+    const bool failed = member.standing == Standing::kFailing || member.standing == Standing::kLiar;
+    if (member.has_served && !failed) sources.push_back(member.source.get());
   }
   return sources;
 }

@@ -60,6 +60,8 @@ class SourcePool {
 
   // The sources whose last answer was good.
   std::vector<Source*> InUse() const;
+  // Those too that gave a good answer, and have since only lacked some version.
+  std::vector<Source*> Used() const;
 
   // Whether an Ask has failed since the last Reconsider, after some source said that it had pruned.
   bool gave_up_on_pruned() const;
@@ -76,6 +78,7 @@ class SourcePool {
   struct Member {
     std::unique_ptr<Source> source;
     Standing standing = Standing::kUntried;
+    bool has_served = false;
     std::size_t in_flight = 0;
     std::size_t window = 1;
     std::size_t failures = 0;  // In a row.

@@ -34,6 +34,7 @@ TEST(BackupHistory, AnotherOneIsRefusedWhereItBeginsJustAfterTheLastBackup) {
     ASSERT_OK(Create(node, ledger));
     EXPECT_TRUE(
         HasCode(CreateBackup(ContextOf(node), PrunedTo(fork, Version{3}), {}), Code::kMismatch));
+    EXPECT_EQ(fork.server().counters().leases, 0);
     ASSERT_OK(VerifyBackups(ContextOf(node)));
 
     // Earlier releases made such directories.

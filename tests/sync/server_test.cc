@@ -14,9 +14,13 @@ using std::chrono::milliseconds;
 using std::chrono::minutes;
 using std::chrono::seconds;
 
-Status Lease(ServingLedger& ledger, std::uint32_t holder, std::uint64_t version) {
+Status Lease(ServingLedger& ledger, NodeId holder, std::uint64_t version) {
   const wire::LeaseRequest request{{.version = Version{version}, .anchor = Version{version}}};
-  return ledger.server().OnCall(NodeId{holder}, wire::Encode(request)).status();
+  return ledger.server().OnCall(holder, wire::Encode(request)).status();
+}
+
+Status Lease(ServingLedger& ledger, std::uint32_t member, std::uint64_t version) {
+  return Lease(ledger, NodeId{member}, version);
 }
 
 LedgerShape Pruning() {
@@ -66,6 +70,41 @@ TEST(Leases, TheirNumberIsBoundedForEachHolderAndInAll) {
     ASSERT_OK(Lease(ledger, 2, 0));
     EXPECT_TRUE(HasCode(Lease(ledger, 3, 1), Code::kOverloaded));
     EXPECT_OK(Lease(ledger, 3, 0));
+  });
+}
+
+TEST(Leases, ThoseThatCommandsLeaveBehindLockNobodyOut) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.versions = 12, .server = {.leases = {.versions = 4}}});
+    const NodeId running = CommandHolder(100);
+    for (std::uint32_t run = 1; run < 9; ++run) {
+      ASSERT_OK(Lease(ledger, running, 0));
+      runtime.Sleep(seconds(1));
+      ASSERT_OK(Lease(ledger, CommandHolder(run), run));
+      runtime.Sleep(seconds(1));
+    }
+    ASSERT_OK(Lease(ledger, running, 0));
+    EXPECT_OK(Lease(ledger, 1, 9));
+    EXPECT_OK(Lease(ledger, 2, 10));
+    // Commands keep the two that they used last, and take none from a member.
+    EXPECT_TRUE(HasCode(Lease(ledger, 3, 7), Code::kOverloaded));
+    EXPECT_OK(Lease(ledger, CommandHolder(9), 11));
+    EXPECT_TRUE(HasCode(Lease(ledger, 3, 8), Code::kOverloaded));
+    EXPECT_OK(Lease(ledger, 3, 0));
+    EXPECT_OK(Lease(ledger, 1, 9));
+    EXPECT_EQ(ledger.server().counters().leases, 4);
+  });
+}
+
+TEST(Leases, OneIsReleasedAtASourceThatHasSinceLackedAnotherVersion) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, Pruning());
+    ASSERT_TRUE(PrunesPast(ledger, Version{1}));
+    SyncSession session(runtime, ledger.Peers(1), {});
+    ASSERT_OK(LeaseSnapshot(session, ledger.model().tip(), ledger.newest()));
+    ASSERT_TRUE(HasCode(LeaseSnapshot(session, Version{1}, ledger.newest()), Code::kPruned));
+    session.ReleaseLease();
+    EXPECT_EQ(ledger.server().counters().leases, 0);
   });
 }
 

@@ -54,6 +54,8 @@ class Writer {
     TF_TRY(CreateDirectories(disk_, context_.directory));
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(context_.directory));
     Result<BackupSummary> summary = Save();
+    // Only an unfinished backup has a use for the leases.
+    if (folders_.empty() || folders_.back().finished) session_->ReleaseLease();
     TF_TRY(disk_.Check());
     return summary;
   }
@@ -97,7 +99,6 @@ class Writer {
       if (!gap_) TF_TRY(FillGapsSince(*options_.since));
     }
     TF_ASSIGN(const Route route, BringUpToDate());
-    session_->ReleaseLease();
     if (gap_ && holder_away_) return HolderAway(gap_->first);
     if (gap_) {
       return Error(Code::kPruned,
