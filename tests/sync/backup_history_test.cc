@@ -51,6 +51,7 @@ TEST(BackupHistory, SinceFillsAGapOrFails) {
     TestNode node(runtime, 1);
     const CreateOptions everything{.since = Version{0}};
     ASSERT_OK(Create(node, ledger, everything));
+    EXPECT_TRUE(HasCode(Create(node, ledger, {.since = Version{3}}), Code::kNotYetCommitted));
     ledger.Grow(6);
     for (int run = 0; run < 2; ++run) {
       EXPECT_TRUE(HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{6}), everything),

@@ -51,6 +51,10 @@ class Writer {
 
   Result<BackupSummary> Run() {
     TF_ASSIGN(newest_, ChooseNewest());
+    if (options_.since > version()) {
+      return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
+                   Number(*options_.since), Number(version()));
+    }
     TF_TRY(CreateDirectories(disk_, context_.directory));
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(context_.directory));
     Result<BackupSummary> summary = Save();
@@ -447,10 +451,6 @@ class Writer {
     std::optional<Version> snapshot;
     if (!base) {
       snapshot = plan.after = options_.since.value_or(version());
-      if (plan.after > version()) {
-        return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
-                     Number(plan.after), Number(version()));
-      }
     } else if (floor > base->version) {
       snapshot = plan.after = std::min(floor, version());
     } else {
