@@ -100,14 +100,29 @@ TEST(Fence, AFollowerThatReturnsBeforeTheNextCommitNeitherServesNorHoldsItUp) {
   });
 }
 
+constexpr Version kPermitted{70};  // Too long to replay.
+
+// Returns the validators, which are blank and stopped at kPermitted.
+std::vector<NodeId> LeaveOnlyTheFollowerAhead(Scenario& s) {
+  std::vector<NodeId> validators = {kA, kB, kC, kD};
+  PutBack(s, validators, kPermitted, Version{75});
+  s.oracle().GiveUpAbove(kPermitted, {});
+  RemoveVoteLogs(s, validators);
+  return validators;
+}
+
+// Mends D's links.
+void ExpectToJoinAt(Scenario& s, Version newest) {
+  s.network().SetFilter({});
+  s.AwaitServing({kD});
+  EXPECT_EQ(s.CommittedAt(kD), newest);
+  EXPECT_EQ(Write(s, kA), Next(newest));
+}
+
 TEST(Fence, AnEmptyNodeTakesNoSnapshotOfAFollowerThatWasLeftOut) {
-  constexpr Version kPermitted{70};  // Too long to replay.
   for (const bool has_stub : {true, false}) {
     Scenario::Run([&](Scenario& s) {
-      const std::vector<NodeId> validators = {kA, kB, kC, kD};
-      PutBack(s, validators, kPermitted, Version{75});
-      s.oracle().GiveUpAbove(kPermitted, {});
-      RemoveVoteLogs(s, validators);
+      const std::vector<NodeId> validators = LeaveOnlyTheFollowerAhead(s);
       GivePermits(s, validators, {kPermitted, kSecondEra});
       s.Bring({kA, kB, kC, kD, kStub});
       s.Sleep(seconds(1));
@@ -127,13 +142,9 @@ TEST(Fence, AnEmptyNodeTakesNoSnapshotOfAFollowerThatWasLeftOut) {
 }
 
 TEST(Fence, ALateHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
-  constexpr Version kPermitted{70};  // Too long to replay.
   for (const bool commits_first : {false, true}) {
     Scenario::Run([&](Scenario& s) {
-      const std::vector<NodeId> validators = {kA, kB, kC, kD};
-      PutBack(s, validators, kPermitted, Version{75});
-      s.oracle().GiveUpAbove(kPermitted, {});
-      RemoveVoteLogs(s, validators);
+      const std::vector<NodeId> validators = LeaveOnlyTheFollowerAhead(s);
       s.Wipe(kD);
       s.Start(kD);  // It makes its directory.
       s.Sleep(seconds(1));
@@ -150,24 +161,16 @@ TEST(Fence, ALateHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
       s.network().Inject(kFollower, kD, wire::Encode(wire::Subscribe{}));  // So that D asks it.
       if (commits_first) Write(s, kA);
       s.Sleep(seconds(3));
-      s.network().SetFilter({});
-      s.AwaitServing({kD});
-      const Version newest = commits_first ? Next(kPermitted) : kPermitted;
-      EXPECT_EQ(s.CommittedAt(kD), newest);
-      EXPECT_EQ(Write(s, kA), Next(newest));
+      ExpectToJoinAt(s, commits_first ? Next(kPermitted) : kPermitted);
     });
   }
 }
 
 // All that D has heard of the others is from before their permits.
 TEST(Fence, ACutOffHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
-  constexpr Version kPermitted{70};  // Too long to replay.
   for (const bool commits_first : {false, true}) {
     Scenario::Run([&](Scenario& s) {
-      const std::vector<NodeId> validators = {kA, kB, kC, kD};
-      PutBack(s, validators, kPermitted, Version{75});
-      s.oracle().GiveUpAbove(kPermitted, {});
-      RemoveVoteLogs(s, validators);
+      const std::vector<NodeId> validators = LeaveOnlyTheFollowerAhead(s);
       s.Wipe(kD);
       for (const NodeId member : {kA, kB, kC, kD, kStub}) s.Start(member);
       s.Sleep(seconds(2));
@@ -181,11 +184,7 @@ TEST(Fence, ACutOffHolderOfAPermitDoesNotFollowAFollowerThatWasLeftOut) {
       s.Start(kFollower);
       s.network().Inject(kFollower, kD, wire::Encode(wire::Subscribe{}));  // So that D asks it.
       s.Sleep(seconds(5));
-      s.network().SetFilter({});
-      s.AwaitServing({kD});
-      const Version newest = commits_first ? Next(kPermitted) : kPermitted;
-      EXPECT_EQ(s.CommittedAt(kD), newest);
-      EXPECT_EQ(Write(s, kA), Next(newest));
+      ExpectToJoinAt(s, commits_first ? Next(kPermitted) : kPermitted);
     });
   }
 }
