@@ -78,12 +78,12 @@ void Census::Drive(Time now) {
 }
 
 void Census::ListKeepers() {
-  const Holding own = describe_().holding;
   context_.keepers.clear();
   for (const auto& [member, rumour] : rumours_) {
     const Holding& theirs = rumour.holding;
+    // One with a window, or with damage, may still have just what this node lacks.
     if (theirs.custody == Custody::kKeeps ||
-        (own.versions && theirs.versions && theirs.versions->first < own.versions->first)) {
+        (theirs.versions && theirs.custody != Custody::kHalted)) {
       context_.keepers.push_back(member);
     }
   }
