@@ -40,6 +40,7 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
 void Campaign::StandBy(Time now) {
   claiming_.reset();
   hearing_.reset();
+  avoided_.reset();
   failures_ = 0;
   NoteObstacle({});
   Postpone(now);
@@ -148,10 +149,12 @@ Canvass<wire::Grant> Campaign::NewClaim(bool again) {
 std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
   while (claiming_->done()) {
     const std::map<NodeId, wire::Grant>& grants = *claiming_->second();
-    const auto& [validator, grant] = *HighestOf(grants);
+    const std::optional<Grants> chosen = ChooseQuorum(grants, now);
+    if (!chosen) break;
+    const auto& [validator, grant] = *HighestOf(*chosen);
     if (!grant.certificate ||
         CheckCertificate(context_.genesis, *grant.certificate, &context_.workers).ok()) {
-      Inheritance inheritance = Inherit(claimed_, grants);
+      Inheritance inheritance = Inherit(claimed_, *chosen);
       const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
       if (returned && returned->header.version > inheritance.head() &&
           !inheritance.fence.Voids(*returned)) {
@@ -168,6 +171,20 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     claiming_->Drive(context_.messenger, now);
   }
   return std::nullopt;
+}
+
+// Leaving a grant out is the same as its being lost, and a block that may have committed is known
+// to every quorum.
+std::optional<Campaign::Grants> Campaign::ChooseQuorum(const Grants& all, Time now) {
+  if (!avoided_) return all;
+  Grants others = all;
+  std::erase_if(others, [this](const auto& entry) {
+    return std::ranges::count(entry.second.voted, *avoided_, &wire::Voted::block) > 0;
+  });
+  if (Headcount(context_.genesis, others).suffices()) return others;
+  if (!avoid_until_) avoid_until_ = std::min(now + context_.timing.takeover, give_up_at_);
+  if (now < *avoid_until_ && all.size() < context_.genesis.validators.size()) return std::nullopt;
+  return all;
 }
 
 void Campaign::BackOff(Time now) {

@@ -7,7 +7,8 @@
 // Neither step is needed for safety, which rests on the grants alone.
 //
 // Once a quorum has granted, it asks them again, and inherits from those second grants. See
-// two_rounds.h for why.
+// two_rounds.h for why. Any quorum of them will do. So if the last term ended because a block was
+// slow to come, it waits a moment for a quorum that does not hold that block.
 //
 // A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
 // standby claims if it hears one promptly while the appeals go on. On a network that is merely
@@ -52,8 +53,8 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants);
 class Campaign {
  public:
   // It stays quiet until `not_before`.
-  Campaign(StubContext& context, Time not_before)
-      : context_(context), ask_at_(not_before), highest_(context.status.term) {}
+  Campaign(StubContext& context, Time not_before, std::optional<wire::BlockId> avoided = {})
+      : context_(context), ask_at_(not_before), highest_(context.status.term), avoided_(avoided) {}
 
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
@@ -63,6 +64,7 @@ class Campaign {
   std::optional<Inheritance> Drive(Time now);
 
  private:
+  using Grants = std::map<NodeId, wire::Grant>;
   // Whether this stub hears better than the one that appeals.
   struct Hearing {
     Canvass<wire::Answer> canvass;
@@ -77,6 +79,8 @@ class Campaign {
   void Claim(Time now);
   Canvass<wire::Grant> NewClaim(bool again);
   std::optional<Inheritance> DriveClaiming(Time now);
+  // The quorum of second grants to inherit from. Empty while a better one may still come.
+  std::optional<Grants> ChooseQuorum(const Grants& all, Time now);
   void BackOff(Time now);
 
   StubContext& context_;
@@ -86,6 +90,8 @@ class Campaign {
   Term highest_;
   Term claimed_{};
   Fence fence_;
+  std::optional<wire::BlockId> avoided_;
+  std::optional<Time> avoid_until_;
   std::optional<Canvass<wire::Answer>> asking_;
   std::optional<TwoRounds<wire::Grant>> claiming_;
   std::optional<Hearing> hearing_;

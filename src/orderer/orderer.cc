@@ -167,10 +167,12 @@ class ThreadedOrderer final : public Orderer {
     context_.Log(Severity::kInfo, "gave up term {}: {}", Number(sequencer_->term()), reason);
     context_.status.ordering = false;
     context_.status.queued_transactions = context_.status.validators_heard = 0;
+    const std::optional<wire::BlockId> avoided = sequencer_->avoided();
     sequencer_.reset();
     // One that gave way must not win the term back before the standby has begun its own.
     const Time now = context_.runtime.Now();
-    campaign_.emplace(context_, handover_.gives_way() ? now + 2 * context_.timing.takeover : now);
+    campaign_.emplace(context_, handover_.gives_way() ? now + 2 * context_.timing.takeover : now,
+                      avoided);
     handover_.OnTermEnded(now);
   }
 

@@ -17,16 +17,23 @@ constexpr int kWaitGrowth = 4;
 void Retriever::Seek(const std::vector<Inheritance::Voted>& blocks, Time now) {
   const std::map<Version, Sought> before = std::exchange(sought_, {});
   bool is_resumed = false;
+  bool still_lacks = false;
   for (const Inheritance::Voted& voted : blocks) {
     Sought& sought = sought_[voted.block.version];
     const auto known = before.find(voted.block.version);
     if (known != before.end() && known->second.voted.block == voted.block) {
       sought = known->second;
       is_resumed = true;
+      still_lacks = still_lacks || sought.block == nullptr;
     }
     sought.voted = voted;
   }
   if (!is_resumed) asked_.clear();
+  if (!still_lacks) {
+    // No later than the second copy, so that it is asked of the holders that the new term shows.
+    avoid_wait_ = kSecondCopyAfter * context_.timing.takeover;
+    avoid_at_ = now + avoid_wait_;
+  }
   progressed_at_ = look_at_ = now;
 }
 
@@ -39,6 +46,18 @@ void Retriever::OnSupply(const wire::Supply& supply, Time now) {
     sought.block = block;
     waiting_since_ = asked_at_ = progressed_at_ = now;
   }
+}
+
+std::optional<wire::BlockId> Retriever::TakeBlockToAvoid(Time now) {
+  if (now < avoid_at_) return std::nullopt;
+  const std::size_t spare = context_.genesis.validators.size() - context_.genesis.quorum();
+  for (const auto& [version, sought] : sought_) {
+    if (sought.block != nullptr || sought.voted.holders.size() > spare) continue;
+    avoid_wait_ *= kWaitGrowth;
+    avoid_at_ = now + avoid_wait_;
+    return sought.voted.block;
+  }
+  return std::nullopt;
 }
 
 void Retriever::Drive(Time now) {

@@ -5,9 +5,12 @@
 // - A block may take any time to arrive. Only silence counts against its holders.
 // - Copies share the stub's link, so while one is arriving it seldom asks for another. It must at
 //   last, since the narrow link may be that holder's own.
-// - It outlasts a term, which may end for another reason while a block is on its way.
+// - A slow block that few are known to hold may never have committed. The stub then tries, ever
+//   more seldom, for a new term from a quorum without it.
+// - It outlasts a term, which may end while a block is on its way.
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -24,6 +27,8 @@ class Retriever {
   // Begins a term. It keeps what it has of these blocks, and drops the others.
   void Seek(const std::vector<Inheritance::Voted>& blocks, Time now);
   void OnSupply(const wire::Supply& supply, Time now);
+  // The block that a new term should try to do without, if such a try is due.
+  std::optional<wire::BlockId> TakeBlockToAvoid(Time now);
   // Asks for what it lacks, if that is due.
   void Drive(Time now);
   // No later term will inherit these versions.
@@ -53,6 +58,8 @@ class Retriever {
   Time asked_at_;
   Time progressed_at_;
   Time look_at_;
+  Time avoid_at_;
+  Duration avoid_wait_{};
 };
 
 }  // namespace tallyfold::orderer

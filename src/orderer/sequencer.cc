@@ -226,6 +226,11 @@ void Sequencer::OrderInherited(Time now) {
   }
   if (inherited_.empty()) return;
 
+  avoided_ = retriever_.TakeBlockToAvoid(now);
+  if (avoided_) {
+    ended_ = "a block that few validators hold is slow to come, so it tries a quorum without them";
+    return;
+  }
   retriever_.Drive(now);
   const Duration takeover = context_.timing.takeover;
   const Time supplied_at = retriever_.progressed_at();

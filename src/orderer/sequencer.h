@@ -48,6 +48,8 @@ class Sequencer {
   Term term() const { return term_; }
   // Why the term has ended, if it has.
   const std::optional<std::string>& ended() const { return ended_; }
+  // The inherited block that it ended so as to do without, if any.
+  const std::optional<wire::BlockId>& avoided() const { return avoided_; }
 
  private:
   struct Slot {
@@ -105,6 +107,7 @@ class Sequencer {
   Roster roster_;
   Intake intake_;
   std::optional<std::string> ended_;
+  std::optional<wire::BlockId> avoided_;
 
   std::deque<Inheritance::Voted> inherited_;  // Not yet ordered again.
   Time offered_at_ = Time::min();

@@ -1,5 +1,7 @@
 // A stub whose own link is slow gives way to its standby, and no other stub does.
 
+#include <set>
+
 #include "settlement/transaction.h"
 #include "sim/scenario.h"
 
@@ -208,12 +210,13 @@ TEST_P(NarrowUplinks, AStandbyThatIsCutOffFromTheStubLeavesItItsTerm) {
   });
 }
 
-// Kills the stub once the validators have voted for a block of 500 KB, which is version 2.
-void BequeathLargeBlock(Scenario& s) {
+// Kills the stub once the validators have voted for a block of 500 KB, which is version 2. Those
+// that are `left_out` hear nothing of it.
+void BequeathLargeBlock(Scenario& s, const std::set<NodeId>& left_out = {}) {
   s.BringAll();
   s.Pay(kA);
-  s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
-    return to != kStub || !Is<wire::Ballot>(message);
+  s.network().SetFilter([left_out](NodeId, NodeId to, const wire::Message* message) {
+    return !left_out.contains(to) && (to != kStub || !Is<wire::Ballot>(message));
   });
   Submission block;
   block.transactions.Add(
@@ -280,6 +283,46 @@ TEST(InheritedBlock, AHolderWhoseOwnLinkCrawlsIsNotWaitedFor) {
     s.Sleep(milliseconds(50));
     SetValidatorUplinks(s, {});
     EXPECT_TRUE(s.WaitFor(seconds(6), [&] { return s.CommittedAt(kA) == Version{2}; }));
+  });
+}
+
+// A holds the block and needs `crossing` to send it. D is the last to grant any term. The node that
+// submitted the block has gone, so nobody offers it again.
+void BequeathToSlowHolder(Scenario& s, const std::set<NodeId>& left_out, Duration crossing) {
+  BequeathLargeBlock(s, left_out);
+  s.Stop(kFollower, Scenario::Ending::kKill);
+  s.network().SetWeather({.uplinks = {{kA, {.time_per_byte = crossing / 500'000}},
+                                      {kD, {.delay = milliseconds(100)}}}});
+  s.Heal();
+  s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+}
+
+TEST(InheritedBlock, OneThatOnlyASlowValidatorHoldsIsDoneWithout) {
+  Scenario::Run([](Scenario& s) {
+    BequeathToSlowHolder(s, {kB, kC, kD}, seconds(100));
+    const Time began = s.runtime().Now();
+    EXPECT_EQ(s.Pay(kB), Version{2});
+    EXPECT_LT((s.runtime().Now() - began) / milliseconds(1), 7000);
+    EXPECT_EQ(s.StubStatusOf(kStandby).terms_taken, 2);
+  });
+}
+
+TEST(InheritedBlock, AFastHolderOutsideTheFirstQuorumIsFound) {
+  Scenario::Run([](Scenario& s) {
+    BequeathToSlowHolder(s, {kB, kC}, seconds(100));
+    EXPECT_TRUE(s.WaitFor(seconds(7), [&] { return s.CommittedAt(kB) == Version{2}; }));
+  });
+}
+
+// The two others are no quorum, so their word cannot show that the block never committed.
+TEST(InheritedBlock, ASlowHolderThatEveryQuorumNeedsIsWaitedForByOneStub) {
+  Scenario::Run([](Scenario& s) {
+    BequeathToSlowHolder(s, {kB, kC, kD}, seconds(40));
+    s.Stop(kD, Scenario::Ending::kKill);
+    s.Start(kStub);
+    EXPECT_TRUE(s.WaitFor(seconds(41), [&] { return s.CommittedAt(kB) == Version{2}; }));
+    EXPECT_LE(s.StubStatusOf(kStandby).terms_taken, 3);
+    EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);
   });
 }
 
