@@ -29,7 +29,8 @@ void Handover::OnPace(NodeId from, const wire::Pace& pace, Time now) {
   if (context_.genesis.IsStub(from)) standbys_[from] = {milliseconds(pace.round_trip_ms), now};
 }
 
-void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Time now) {
+void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
+                             Time now) {
   const Timing& timing = context_.timing;
   DriveProbe(fed, now);
   std::erase_if(standbys_,
@@ -38,7 +39,8 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Ti
   for (const auto& [standby, report] : standbys_) {
     bar = std::min(bar, 2 * report.round_trip + timing.heartbeat);
   }
-  const bool beaten = RoundTrip(now) - allowance > bar;
+  overdue_for_ = overdue_for;
+  const bool beaten = RoundTrip(now) - allowance > bar || overdue_for > bar;
   // A thin link drains now and then, so a good moment takes back only its own length.
   const Duration step = now - std::max(std::exchange(judged_at_, now), now - timing.heartbeat);
   const Duration enough = kBeatenEnough * timing.heartbeat;
@@ -46,9 +48,10 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Ti
   const bool is_due = gives_way() ? beaten_for_ > Duration{} : beaten_for_ == enough;
   if (is_due && !gives_way()) {
     missed_bar_ = bar;
-    context_.Log(Severity::kWarning,
-                 "asks a standby to take over: it needs {} ms to reach a quorum",
-                 RoundTrip(now) / milliseconds(1));
+    context_.Log(Severity::kWarning, "asks a standby to take over: {}",
+                 overdue_for > bar ? "a block that it must order again is slow to come"
+                                   : fmt::format("it needs {} ms to reach a quorum",
+                                                 RoundTrip(now) / milliseconds(1)));
   }
   phase_ = is_due ? Phase::kGivingWay : Phase::kSteady;
 }
@@ -81,7 +84,7 @@ void Handover::OnTermEnded(Time now) {
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
-  held_up_for_ = RoundTrip(now);
+  held_up_for_ = std::max(RoundTrip(now), overdue_for_);
   timed_at_ = answered_at_ = now;
   question_.reset();
   // The probe under way is ahead of some blocks, so its return would not show that they have left.

@@ -12,6 +12,9 @@
 // time is at least what its last blocks took to leave, so the standby has time to send the same.
 // An outage holds a probe up too, so the wait counts only while a quorum answers a question that
 // passes blocks.
+//
+// No probe shows a thin way in, since its echo passes blocks. So the time for which an inherited
+// block has been overdue counts like a probe's.
 
 #include <cstdint>
 #include <map>
@@ -33,8 +36,9 @@ class Handover {
   void OnPace(NodeId from, const wire::Pace& pace, Time now);
 
   // `fed` are the validators that the stub sends blocks to, and `allowance` is the time that one
-  // block may take on a good link.
-  void DriveOrdering(std::span<const NodeId> fed, Duration allowance, Time now);
+  // block may take on a good link. `overdue_for` is zero unless it still lacks an inherited block.
+  void DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
+                     Time now);
   void DriveStandingBy(Time now);
   void OnTermEnded(Time now);
 
@@ -69,6 +73,7 @@ class Handover {
   std::map<NodeId, Report> standbys_;
   Time judged_at_ = Time::min();
   Duration beaten_for_{};
+  Duration overdue_for_{};
 
   Time report_at_ = Time::min();
   // These are of when it last gave way.

@@ -34,7 +34,7 @@ void Retriever::Seek(const std::vector<Inheritance::Voted>& blocks, Time now) {
     avoid_wait_ = kSecondCopyAfter * context_.timing.takeover;
     avoid_at_ = now + avoid_wait_;
   }
-  progressed_at_ = look_at_ = now;
+  began_ = progressed_at_ = look_at_ = now;
 }
 
 void Retriever::OnSupply(const wire::Supply& supply, Time now) {
@@ -98,6 +98,10 @@ void Retriever::ForgetThrough(Version certified) {
 BlockPointer Retriever::Find(Version version) const {
   const auto found = sought_.find(version);
   return found == sought_.end() ? nullptr : found->second.block;
+}
+
+Duration Retriever::OverdueFor(Time now) const {
+  return std::max(Duration{}, now - began_ - kSecondCopyAfter * context_.timing.takeover);
 }
 
 void Retriever::Ask(Sought& sought, Version above) {

@@ -36,6 +36,8 @@ class Retriever {
 
   // Null until it has come.
   BlockPointer Find(Version version) const;
+  // How long this term has lasted beyond the time in which one slow holder is got round.
+  Duration OverdueFor(Time now) const;
   // When the term began, or a block last came or was seen to be arriving.
   Time progressed_at() const { return progressed_at_; }
 
@@ -55,6 +57,7 @@ class Retriever {
   std::set<NodeId> asked_;    // Those that it has asked for any of them.
   std::set<NodeId> sending_;  // Those of them from which something was arriving at the last look.
   Time waiting_since_;        // When it first asked for the oldest that it lacks, or last got one.
+  Time began_;
   Time asked_at_;
   Time progressed_at_;
   Time look_at_;

@@ -168,7 +168,8 @@ Time Sequencer::Drive(Time now) {
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
   const Slot* const oldest = SlotAt(Next(acknowledged_));
   handover_.DriveOrdering(Fed(),
-                          kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0), now);
+                          kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
+                          inherited_.empty() ? Duration{} : retriever_.OverdueFor(now), now);
   if (now >= review_at_) Review(now);
 
   OrdererStatus& status = context_.status;

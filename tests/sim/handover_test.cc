@@ -319,10 +319,50 @@ TEST(InheritedBlock, ASlowHolderThatEveryQuorumNeedsIsWaitedForByOneStub) {
   Scenario::Run([](Scenario& s) {
     BequeathToSlowHolder(s, {kB, kC, kD}, seconds(40));
     s.Stop(kD, Scenario::Ending::kKill);
+    // Neither stub hears of the other's pace, so neither gives way.
+    s.network().SetFilter(
+        [](NodeId, NodeId, const wire::Message* message) { return !Is<wire::Pace>(message); });
     s.Start(kStub);
     EXPECT_TRUE(s.WaitFor(seconds(41), [&] { return s.CommittedAt(kB) == Version{2}; }));
     EXPECT_LE(s.StubStatusOf(kStandby).terms_taken, 3);
     EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 0);
+  });
+}
+
+TEST(InheritedBlock, ACopyFromASlowHolderThatIsNeededOutlastsTheOtherStubsTry) {
+  Scenario::Run([](Scenario& s) {
+    BequeathToSlowHolder(s, {kB, kC, kD}, seconds(40));
+    s.Stop(kD, Scenario::Ending::kKill);
+    s.Start(kStub);
+    EXPECT_TRUE(s.WaitFor(seconds(41), [&] { return s.CommittedAt(kB) == Version{2}; }));
+  });
+}
+
+// The simulation has no downlinks, so the copies that go to the standby crawl, and no later ones.
+TEST(InheritedBlock, AStubThatIsSlowToReceiveOneGivesWay) {
+  Scenario::Run([](Scenario& s) {
+    BequeathLargeBlock(s);
+    s.Heal();
+    SetValidatorUplinks(s, {.time_per_byte = microseconds(200)});
+    s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+    s.Start(kStub);
+    s.Sleep(seconds(6));
+    SetValidatorUplinks(s, {});
+    EXPECT_TRUE(s.WaitFor(seconds(2), [&] { return s.CommittedAt(kA) == Version{2}; }));
+    EXPECT_TRUE(s.StubStatusOf(kStub).ordering);
+  });
+}
+
+TEST_P(NarrowUplinks, TwoStubsThatWaitForAnInheritedBlockSeldomTradeTheTerm) {
+  Scenario::Run([](Scenario& s) {
+    BequeathLargeBlock(s);
+    s.Heal();
+    SetValidatorUplinks(s, Narrow());
+    s.Await([&] { return s.StubStatusOf(kStandby).ordering; });
+    s.Start(kStub);
+    EXPECT_TRUE(
+        s.WaitFor(Crossing() + seconds(8), [&] { return s.CommittedAt(kA) == Version{2}; }));
+    EXPECT_LE(TermsTaken(s), 4);
   });
 }
 
