@@ -1,6 +1,7 @@
 #include "cli/program.h"
 
 #include <fcntl.h>
+#include <sys/epoll.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -30,11 +31,11 @@ void RaiseOpenFileLimit() {
 }
 
 // Otherwise the next file or socket to be opened would take a closed one's number, and be printed
-// into. Each stand-in is open the wrong way, so using it still fails.
+// into. An epoll instance stands in, since it cannot be read, written or opened as /dev/stdin.
 void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment*/) {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;
-    if (open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY) < 0) {
+    if (epoll_create1(0) < 0) {
       open("/", O_PATH);
     }
   }

@@ -51,7 +51,8 @@ def test_submit_sends_no_more_once_it_cannot_print(bank, tmp_path, redirection):
 
 @pytest.mark.parametrize("redirection", ["<&-", "<&- >&- 2>&-"])
 def test_a_closed_standard_input_is_an_error(bank, redirection):
-    assert shell(bank, redirection, "submit", "-").returncode == IO
+    for file in ("-", "/dev/stdin"):
+        assert shell(bank, redirection, "submit", file).returncode == IO
 
 
 def test_a_file_goes_on_under_the_name_that_an_earlier_release_gave_it(bank):
