@@ -99,8 +99,16 @@ class Descriptor {
   int number_;
 };
 
+// A file that took the number of a closed standard stream would get what the program prints, and
+// be closed when the program reopens the stream.
+int AboveStandardStreams(int number) {
+  if (number < 0 || number > STDERR_FILENO) return number;
+  const Descriptor low(number);
+  return fcntl(number, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+}
+
 Result<Descriptor> OpenDirectory(const std::string& path) {
-  const int number = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int number = AboveStandardStreams(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (number < 0) return SystemError("open", path);
   return Descriptor(number);
 }
@@ -227,13 +235,6 @@ void GiveToOwnerOfParent(const Place& made) {
   }
   std::ignore = fchownat(made.directory(), made.path.c_str(), parent.st_uid, parent.st_gid,
                          AT_SYMLINK_NOFOLLOW);
-}
-
-// A file that took the number of a closed standard stream would get what the program prints.
-int AboveStandardStreams(int number) {
-  if (number < 0 || number > STDERR_FILENO) return number;
-  const Descriptor low(number);
-  return fcntl(number, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
 }
 
 // Returns -1, with errno set, on failure.

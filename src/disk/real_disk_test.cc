@@ -71,6 +71,23 @@ TEST_F(RealFiles, NoFileTakesTheNumberOfAClosedStandardStream) {
   EXPECT_FALSE(taken);
 }
 
+// An embedder that reopens the stream would close the directory, and so unlock it.
+TEST_F(RealFiles, NoLockTakesTheNumberOfAClosedStandardStream) {
+  const std::string path = PathOf("locked");
+  ASSERT_OK(disk->CreateDirectory(path));
+  const int saved = dup(STDOUT_FILENO);
+  ASSERT_GE(saved, 0);
+  close(STDOUT_FILENO);
+  Result<std::unique_ptr<DirectoryLock>> lock = disk->Lock(path);
+  const bool taken = fcntl(STDOUT_FILENO, F_GETFD) >= 0;
+  const Status locked = lock.status();
+  if (lock.ok()) lock->reset();
+  dup2(saved, STDOUT_FILENO);
+  close(saved);
+  EXPECT_OK(locked);
+  EXPECT_FALSE(taken);
+}
+
 TEST_F(RealFiles, ALackOfDescriptorsIsAShortage) {
   const std::string path = PathOf("file");
   ASSERT_OK(WriteRawFile(*disk, path, "x"));
