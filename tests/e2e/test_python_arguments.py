@@ -1,9 +1,11 @@
 """Bad arguments and files come out of the Python client as its own error."""
 
 import math
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
+from harness import PATIENCE_SECONDS
 from tallyfold import Client, DidNotRun, Genesis, Header, InvalidError, Network, Open
 from test_access import edit
 
@@ -17,6 +19,20 @@ def test_a_timeout_is_above_zero_and_may_be_infinite(bank):
         with Client(bank.directory, timeout_seconds=seconds, attempt_seconds=seconds) as client:
             assert "down" not in [node.state for node in client.status()]
             assert client.transfer("alice", "bob", 1).ok
+
+
+def test_status_keeps_to_the_timeout(bank):
+    with (
+        ThreadPoolExecutor(1) as thread,
+        Client(bank.directory, timeout_seconds=1, attempt_seconds=math.inf) as client,
+    ):
+        client.status()
+        bank.pause("v0")
+        try:
+            nodes = thread.submit(client.status).result(PATIENCE_SECONDS)
+        finally:
+            bank.resume("v0")
+    assert {node.name: node.state for node in nodes}["v0"] == "down"
 
 
 def test_only_a_header_is_taken_for_one(bank):

@@ -164,8 +164,10 @@ def test_refused_requests_say_why_and_use_no_number(cluster):
         assert client.open("b").ok
         assert client.last_sequence() == 2
 
-    with Client(replace(network, identity=None)) as stranger, pytest.raises(DeniedError):
-        stranger.balance("b")
+    with Client(replace(network, identity=None)) as stranger:
+        with pytest.raises(DeniedError):
+            stranger.balance("b")
+        assert {node.state for node in stranger.status()} == {"denied"}
     keys = cluster.directory / "v0"
     member = Identity.load(keys / "tls.crt", keys / "tls.key")
     with Client(replace(network, identity=member)) as reader:

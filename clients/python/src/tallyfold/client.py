@@ -24,6 +24,7 @@ from tallyfold._submitter import Submitter
 from tallyfold.config import Network, StrPath
 from tallyfold.endings import Ending, receipts_of
 from tallyfold.errors import (
+    DeniedError,
     InvalidError,
     NotYetCommittedError,
     PrunedError,
@@ -77,7 +78,7 @@ class Client:
             network = Network.load(network)
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
-        self._attempt_seconds = attempt_seconds
+        self._status_seconds = min(attempt_seconds, timeout_seconds)
         self._freshness = Freshness(
             network, min(attempt_seconds, timeout_seconds / 3), verify=verify
         )
@@ -338,8 +339,9 @@ class Client:
     def _status_of(self, node: Node) -> NodeStatus:
         request = pb.GetStatusRequest()
         try:
-            status = node.call("GetStatus", request, status_pb2.NodeStatus, self._attempt_seconds)
+            status = node.call("GetStatus", request, status_pb2.NodeStatus, self._status_seconds)
         except TallyfoldError as error:
-            return NodeStatus(node.name, "down", str(error), None)
+            state = "denied" if isinstance(error, DeniedError) else "down"
+            return NodeStatus(node.name, state, str(error), None)
         version = status.version if status.HasField("version") else None
         return NodeStatus(node.name, status.state, status.reason, version)
