@@ -16,5 +16,6 @@ saw the deadline missed on every seed.
 **Test.** `test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline`. It used to try several delays until one gave a
 short page of 128 changes. It now makes one call, on a disk that is thirty times slower. An independent model tester showed that this was
 less strict: a node that ignored the deadline, and ended each page after 2 s, passed. A second call with the old deadline of 1.9 s fails that node.
+It must also last a quarter of that deadline, since another tester's node passed with pages that ended far too soon.
 
 **Cost.** A page of 100 changes takes five lookups, not one.

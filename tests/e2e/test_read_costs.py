@@ -100,7 +100,10 @@ def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(
     # Under 2 s nothing but the deadline can end a page.
     node.cluster.fault("v0", "clear")
     node.cluster.fault("v0", "slow delay=3ms op=read")
+    began = time.monotonic()
     page = pb.GetStatementReply.FromString(send(request, timeout=1.9))
+    # Nor may it end before it has had its share of the time. A slow machine only adds to that.
+    assert time.monotonic() - began > 1.9 / 4
     versions = [change.version for change in page.changes]
     assert page.HasField("next_version")
     assert versions and versions == list(range(VERSIONS, page.next_version, -1))
