@@ -287,6 +287,8 @@ void Client::MoveTo(std::size_t node) { current_ = node; }
 
 Client::Verdict Client::FailOver(const Errand& errand) {
   Verdict verdict = Tour(*this, errand).Run();
+  // That took every node's word, and a caller that is walking old history will need it again.
+  if (verdict.status.code() == Code::kPruned) return verdict;
   for (auto next = channels_.begin(); channels_.size() > kMostAttemptsAtOnce;) {
     next = next->first == current_ ? std::next(next) : channels_.erase(next);
   }

@@ -86,6 +86,28 @@ TEST(Client, ALateRequestGoesToASecondNodeAndOtherClientsLearnOfTheFirst) {
   EXPECT_NE(order.front(), 0U);
 }
 
+TEST(Client, KeepsItsChannelsWhileEveryNodeHasPrunedWhatItAsksFor) {
+  using Channel = std::shared_ptr<grpc::ChannelInterface>;
+  struct Witness {
+    mutable std::set<Channel> channels;  // Attempts do not overlap.
+
+    static std::size_t ByteSizeLong() { return 0; }
+  };
+  struct PrunedStub {
+    grpc::Status Call(grpc::ClientContext* /*context*/, const Witness& witness, int* /*reply*/) {
+      witness.channels.insert(channel);
+      return ToGrpc({Code::kPruned, "gone"});
+    }
+    Channel channel;
+  };
+  Client client({.nodes = Nodes(7), .patience = 0s});
+  const Witness witness;
+  for (int call = 0; call < 3; ++call) {
+    EXPECT_EQ(client.Call(&PrunedStub::Call, witness).status().code(), Code::kPruned);
+  }
+  EXPECT_EQ(witness.channels.size(), 7U);
+}
+
 TEST(Client, KeepsItsChannelToANodeThatAnswersAboutTheLedger) {
   struct ChannelStub {
     using Channel = std::shared_ptr<grpc::ChannelInterface>;

@@ -148,6 +148,27 @@ def test_no_rerun_passes_a_pruned_number_that_stopped_the_first_run(make_cluster
     assert 'sequence 1 of client "teller"' in refused.stderr
 
 
+def test_a_file_that_a_pruned_number_stops_can_be_corrected(make_cluster):
+    def lines(sequence):
+        return block_lines([[open_account("first", 1), tellers("second", sequence)]])
+
+    cluster, other = make_cluster("--retain", 5, validators=1), make_cluster(validators=1)
+    submit(other, lines(1))
+    earlier = json.loads(other.run("transaction", "--json", 1, 0).stdout)["transaction"]
+    cluster.submit([[tellers("other", 1)]])
+    prune_past(cluster, "teller", 1)
+    refused = submit(cluster, lines(1), code=harness.PRUNED)
+    assert f"--client {earlier['client']}" in refused.stderr
+    submit(cluster, lines(2), "--client", earlier["client"])
+    # The request of an earlier run that ended in doubt arrives only now.
+    (late,) = cluster.submit([[earlier]], "--as-blocks")
+    assert late["outcome"] == "duplicate"
+
+    prune_past(cluster, earlier["client"], 1)
+    refused = submit(cluster, lines(3), "--client", earlier["client"], code=harness.PRUNED)
+    assert "nor an earlier form of it" in refused.stderr
+
+
 @known_issue("A rerun passes a conflict that has been pruned")
 def test_no_rerun_passes_a_conflict_that_stopped_the_first_run(make_cluster):
     cluster = make_cluster("--retain", 20, validators=1)
@@ -161,16 +182,29 @@ def test_no_rerun_passes_a_conflict_that_stopped_the_first_run(make_cluster):
         assert balance is None
 
 
-def test_a_rerun_does_not_ask_about_each_pruned_line(make_cluster):
+def lookups_in_a_pruned_rerun(make_cluster, lines):
     cluster, asked = make_cluster("--retain", 5, validators=1, followers=1), []
-    block = [open_account("first", 1), *(tellers(f"w{n}", n) for n in range(1, 301))]
+    block = [open_account("first", 1), *lines]
     cluster.submit([block], "--node", "v0")
-    prune_past(cluster, "teller", 300)
+    prune_past(cluster, lines[-1]["client"], lines[-1]["sequence"])
     with in_place_of_follower(cluster) as relay:
         relay.rewrite = lambda method, _: asked.append(method)
         rerun = submit(cluster, block_lines([block]), "--node", "f0", code=harness.PRUNED)
-    assert [line["outcome"] for line in json_lines(rerun.stdout)] == [None] * 301
-    assert asked.count("GetReceipt") < 30
+    assert [line["outcome"] for line in json_lines(rerun.stdout)] == [None] * len(block)
+    return asked.count("GetReceipt")
+
+
+def test_a_rerun_does_not_ask_about_each_pruned_line(make_cluster):
+    lines = [tellers(f"w{n}", n) for n in range(1, 301)]
+    assert lookups_in_a_pruned_rerun(make_cluster, lines) < 30
+
+
+@known_issue("A rerun is slow over pruned lines of many clients")
+def test_a_rerun_does_not_ask_about_each_pruned_client(make_cluster):
+    lines = [tellers(f"w{n}", 1) | {"client": f"invoice-{n}"} for n in range(60)]
+    lookups = lookups_in_a_pruned_rerun(make_cluster, lines)
+    with promised():
+        assert lookups < 30
 
 
 def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(make_cluster):

@@ -77,8 +77,9 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
 Status NameRefusal(Code code, const PaymentRun::Start& start, std::string_view reason) {
   return Error(code,
                "nothing was sent: {} transactions have already run under the name {}, and {}. "
-               "If this file was never sent under that name, give a new --client NAME. If it was, "
-               "part of it may have run",
+               "If neither this file nor an earlier form of it was sent under that name, give a "
+               "new --client NAME. Otherwise part of it may have run, and would run again under "
+               "another name",
                start.used, Quote(start.client), reason);
 }
 
@@ -211,25 +212,21 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
                  status.message());
   }
   if (status.ok() && tally.unknown > 0) {
-    return Error(
-        Code::kPruned,
-        "the file is finished, but for {} transactions whose own numbers were used so long "
-        "ago that no node can show by what. Their lines say null, and not replayed",
-        tally.unknown);
-  }
-  if (status.code() == Code::kPruned && is_default_name && run.used() > 0) {
-    return Error(Code::kPruned,
-                 "{}. {} have run under the file's name, and would run again if it were edited",
-                 status.message(), run.used());
+    status = Error(Code::kPruned,
+                   "the file is finished, but for {} transactions whose own numbers were used so "
+                   "long ago that no node can show by what. Their lines say null, and not replayed",
+                   tally.unknown);
   }
   if (tally.conflict_under_name && status.code() == Code::kMismatch) {
     return WithFreeNumbers(status, run.used(), *count);
   }
-  // Correcting the line changes the default name, and with it every other line's number.
-  if (tally.conflict_of_own_number && is_default_name && *count > 0) {
+  // Correcting a line changes the default name, and with it every other line's number. Even if none
+  // of those has run, an earlier run's request may be on its way.
+  const bool may_be_corrected = tally.conflict_of_own_number || status.code() == Code::kPruned;
+  if (may_be_corrected && is_default_name && *count > 0) {
     return Error(status.code(),
-                 "{}. Send the corrected file with --client {}, so that the lines with no number "
-                 "of their own keep theirs. {} of those have run",
+                 "{}. If you correct the file, send it with --client {}, so that the lines with no "
+                 "number of their own keep theirs and are not paid twice. {} of those have run",
                  status.message(), name, run.used());
   }
   if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
