@@ -14,6 +14,7 @@
 #include "cli/cluster/outlook.h"
 #include "cli/cluster/reach.h"
 #include "cli/config/member_setup.h"
+#include "cli/config/storage_checks.h"
 #include "cli/console.h"
 #include "cli/process.h"
 #include "cli/program.h"
@@ -360,6 +361,7 @@ class BackupCommand {
                      "say where to restore: --data, --config, or --cluster with --node");
       }
       TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      TF_TRY(CheckStorage(config, target_->network));
       TF_ASSIGN(options, EngineOptionsOf(config));
     }
     if (genesis_) {

@@ -275,13 +275,14 @@ def test_no_command_writes_into_another_ledgers_directory(make_cluster):
 def test_another_ledgers_directory_is_not_blamed_on_an_outside_store(make_cluster, tmp_path):
     owner = make_cluster("--ledger", "owner", validators=1)
     other = make_cluster("--ledger", "other", validators=1)
+    other.run("backup", "create", "--to", tmp_path / "backups")
     owner.down()
     other.stop("v0")
     place_events(other, "v0", tmp_path / "volume")
     other.down()
     config = other.directory / "v0/node.toml"
     set_data_dir(config, owner.directory / "v0/data")
-    for command in (("node",), ("config", "check")):
+    for command in (("node",), ("config", "check"), ("restore", "--from", tmp_path / "backups")):
         tallyfold(*command, "--config", config, code=harness.MISMATCH)
 
 
