@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import HALTED, open_account, wait_for
+from harness import DENIED, HALTED, open_account, tallyfold, wait_for
 from revival import STUBS, empty, open_one, permit, restore, start, wait_for_reason
 
 WENT_ON = ("v0", "v1", "v2")
@@ -187,3 +187,31 @@ def test_blank_validators_take_no_snapshot_of_a_given_up_history(stopped, backup
         assert f"a snapshot of version {1 + GIVEN_UP}" not in stopped.log(name)
         stopped.wait_for_state(name, "serving")
         assert stopped.balance("old0", "--node", name) is None
+
+
+def test_going_back_as_the_manual_says_leaves_a_copy_of_every_version(
+    make_cluster, backups, tmp_path
+):
+    cluster = make_cluster(followers=1)
+    open_one(cluster, "early")
+    open_one(cluster, "kept")
+    cluster.run("backup", "create", "--to", backups)
+    open_one(cluster, "lost")
+    cluster.converge()
+    cluster.down()
+
+    saved = tmp_path / "saved"
+    data = cluster.directory / "v0/data"
+    tallyfold("backup", "create", "--data", data, "--to", saved, "--since", 0)
+    for name in ("v0", "v1", "v2", "v3", "f0"):
+        going_back = ("restore", "--from", backups, "--node", name, "--version", 2, "--go-back")
+        cluster.run(*going_back, "--yes", code=DENIED)
+        cluster.run(*going_back, "--yes", "--last-copy")
+    cluster.manage("permit")
+    cluster.up()
+    open_one(cluster, "new")
+    assert cluster.converge()["version"] == 3
+
+    for version in (1, 3):
+        scratch = tmp_path / f"at{version}"
+        tallyfold("restore", "--from", saved, "--data", scratch, "--version", version)
