@@ -3,43 +3,57 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "engine/archive.h"
 #include "engine/marker.h"
 
 namespace tallyfold {
 namespace {
 
-std::optional<OverallMarker> MarkerOf(Disk& disk, const std::string& directory) {
-  const Result<MarkerFiles> files = MarkerFiles::Read(disk, directory);
-  return files.ok() ? files->found() : std::nullopt;
+Result<std::optional<OverallMarker>> MarkerOf(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, directory));
+  return files.found();
 }
 
-bool IsMounted(Disk& disk, const std::string& directory) {
+// A sandbox may bind the bare folder of a volume that is away, which is no other volume.
+bool IsOwnVolume(Disk& disk, const std::string& directory) {
   const Result<PathFacts> facts = disk.Stat(directory);
-  return facts.ok() && facts->is_mount_point;
+  if (!facts.ok() || !facts->is_mount_point) return false;
+  const Result<PathFacts> parent = disk.Stat(JoinPath(directory, ".."));
+  return parent.ok() && parent->id.device != facts->id.device;
 }
 
 }  // namespace
 
 OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
-  std::optional<OverallMarker> marker = MarkerOf(disk, directory);
-  if (!marker || marker->phase != Phase::kLive) return {};
+  Result<std::optional<OverallMarker>> found = MarkerOf(disk, directory);
+  if (!found.ok() || !*found) return {.read = found.status()};
+  std::optional<OverallMarker> marker = *found;
   const Hash ledger = marker->identity.ledger;
-  OlderHistory older{.floor = marker->floor, .floor_at_stake = marker->floor};
+  OlderHistory older;
+  if (marker->phase == Phase::kLive) older.floor = older.floor_at_stake = marker->floor;
   bool attached = true;
   for (EngineOptions level{.directory = directory}; marker->archive != ArchiveState::kDropped;) {
     attached = attached && marker->archive == ArchiveState::kAttached;
     level = ArchiveOptions(level);
-    marker = MarkerOf(disk, level.directory);
+    found = MarkerOf(disk, level.directory);
+    marker = found.ok() ? *found : std::nullopt;
     if (!marker) {
       const bool away = attached && ArchiveMayBeAway(level, disk);
-      if (away && !IsMounted(disk, level.directory)) {
+      if (away && IsOwnVolume(disk, level.directory)) {
+        older.present_unless_new = Error(Code::kNotFound,
+                                         "the archive in {} is not on the volume that is there: "
+                                         "mount its own, or give --last-copy if that is lost",
+                                         level.directory);
+      } else if (away) {
         older.present = Error(Code::kNotFound,
                               "the archive in {} would be cut off, and is away: mount its volume, "
                               "or remove that folder if it is lost",
                               level.directory);
       }
-      if (away || ArchiveHoldsData(level, disk)) older.floor_at_stake = Version{0};
+      const bool holds_data = ArchiveHoldsData(level, disk);
+      if (holds_data) older.read = found.status();
+      if (older.floor && (away || holds_data)) older.floor_at_stake = Version{0};
       break;
     }
     // The genesis gives version 0 again, and a discard spares another ledger's archive.
@@ -50,7 +64,7 @@ OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
       older.apart = {level.directory, marker->committed};
     }
     if (attached) older.floor = marker->floor;
-    older.floor_at_stake = std::min(*older.floor_at_stake, marker->floor);
+    older.floor_at_stake = std::min(older.floor_at_stake, CommitPoint(marker->floor));
   }
   return older;
 }

@@ -11,6 +11,8 @@
 namespace tallyfold {
 
 struct OlderHistory {
+  // An error if a marker could not be read. Anything may be at stake then, whatever the rest says.
+  Status read;
   // The lowest version of the directory and its attached archives, as far as they can be read.
   // Both are empty unless the directory's marker shows a commit point.
   CommitPoint floor;
@@ -18,12 +20,15 @@ struct OlderHistory {
   // its source may be gone, and one that cannot be read or is away may hold any version.
   CommitPoint floor_at_stake;
   // kNotFound if an attached archive is away. Nothing may be discarded then, whatever the operator
-  // agrees to: its files would come back with their volume, and hide the next archive. An
-  // empty volume that is mounted in its place is no obstacle, though every version is at stake.
+  // agrees to: its files would come back with their volume, and hide the next archive.
   Status present;
+  // kNotFound if an empty volume is mounted in its place, so that every version is at stake. A
+  // container makes one of the bare folder too, and only the operator can say that it is new.
+  Status present_unless_new;
   // An archive that the directory's newest header does not vouch for, since it is not attached or
   // does not end at the floor. If it is from before a discard, or another copy of the directory
-  // built it, it may hold later versions, or another history under the same numbers.
+  // built it, it may hold later versions, or another history under the same numbers. A directory
+  // with no commit point may have one too.
   struct Apart {
     std::string directory;
     Committed last;

@@ -1,4 +1,5 @@
 #include "disk/files.h"
+#include "engine/at_stake.h"
 #include "support/test_ledger.h"
 
 namespace tallyfold {
@@ -133,6 +134,25 @@ TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
   EXPECT_EQ(verified->transactions, ledger.model.header(Version{20}).accumulator_size - 20);
 
   ASSERT_OK(node->Discard());
+  EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
+}
+
+TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  Reopen();
+  EXPECT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  ledger.RestoreInto(*node, kTarget);
+  ASSERT_OK(node->AttachArchive());
+  EXPECT_EQ(node->floor(), Version{0});
+}
+
+TEST_F(Restore, ADiscardThatFailedAtTheArchiveEndsAtTheNextStart) {
+  ledger.RestoreInto(*node, kTarget);
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  ledger.disk->Inject({.path = "/archive/events"});
+  EXPECT_FALSE(node->Discard().ok());
+  Reopen();
   EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
 }
 

@@ -97,6 +97,7 @@ std::vector<Stake> StakesOf(CommitPoint floor, const std::optional<Committed>& c
                             const OlderHistory& older) {
   std::vector<Stake> stakes{StakeOf(floor, committed)};
   if (older.apart) stakes.push_back(StakeOf(older.floor_at_stake, older.apart->last));
+  if (!older.read.ok()) stakes.push_back({Stake::Kind::kUnknown});
   return stakes;
 }
 

@@ -73,6 +73,7 @@ void Lifecycle::Drive(Time now) {
   if (IsRunning(state_)) Watch(now);
   DriveResync(now);
   WatchSpace(now);
+  PollForBackfill(now);
   keeper_.Drive(now, {.open = IsOpen(state_), .saves_fence = voter_.fences().saving()});
   // One state may lead straight to another.
   for (std::size_t before = std::variant_npos; before != state_.index();) {
@@ -131,6 +132,7 @@ Facts Lifecycle::Gather() const {
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
           .given_up = storage_.given_up(),
+          .keeps_archive = storage_.keeps_archive(),
           .target = startup_ ? startup_->target() : std::nullopt,
           .certified = committer_.certified(),
           .retained_versions = context_.options.engine.retained_versions,
@@ -393,13 +395,12 @@ void Lifecycle::Settle(Time now) {
   };
   const std::vector<Holding> holdings = census_.Holdings();
   if (!first && std::ranges::none_of(holdings, reaches_lower)) return;
-  Version sound_floor{UINT64_MAX};
-  for (const Holding& member : holdings) {
-    if (member.IsSound()) sound_floor = std::min(sound_floor, member.versions->first);
-  }
-  jobs_.Post([this, sound_floor, peers = context_.LikelySources()] {
-    storage_.Settle(peers, sound_floor);
-  });
+  jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
+}
+
+void Lifecycle::PollForBackfill(Time now) {
+  if (storage_.TakePollRequest()) backfill_poll_.Begin(now);
+  if (const auto answers = backfill_poll_.Drive(now)) storage_.EndPoll(*answers);
 }
 
 void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {

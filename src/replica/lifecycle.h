@@ -93,6 +93,7 @@ class Lifecycle {
   Status OpenFiles(Found& found, bool halted, bool reads_votes);  // Runs off the loop.
   void OnOpenEnded(Found found);
   void Settle(Time now);
+  void PollForBackfill(Time now);
   // Runs `job` off the loop, and then `ended` on it.
   void RunJob(std::function<Status()> job, std::function<void(const Status&)> ended);
   // The same for a job that ends with JobEnded, which `on_success` may add to.
@@ -122,6 +123,7 @@ class Lifecycle {
   HaltKeeper keeper_;
   GenesisCheck genesis_check_;
   SpaceWatch space_watch_;
+  HolderPoll backfill_poll_{context_, census_};
   std::optional<Startup> startup_;
   std::optional<DiscardCheck> vetting_;  // In that state.
   std::optional<ResyncCommand> resync_;  // Until it is answered.

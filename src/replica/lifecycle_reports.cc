@@ -41,12 +41,14 @@ Lifecycle::Standing Lifecycle::Activity() const {
   const Version committed = committer_.chain().base().version;
   if (Is<state::Serving>()) return {ReplicaState::kServing};
   if (Is<state::Stranded>()) {
+    const std::string held = RangeText(*HeldVersions()) +
+                             (storage_.keeps_archive() ? " and the unattached archive" : "");
     return {ReplicaState::kStranded,
             fmt::format("its peers have pruned too much to replay version {}, and a snapshot would "
                         "replace the {} "
                         "that it holds. Start a member that still has that version, or restore a "
                         "backup that has. {}",
-                        Number(Next(committed)), RangeText(*HeldVersions()), kWaysToGiveUp)};
+                        Number(Next(committed)), held, kWaysToGiveUp)};
   }
   if (const auto* const beyond = std::get_if<state::BeyondRepair>(&state_)) {
     return {ReplicaState::kStranded,
@@ -80,10 +82,10 @@ Census::Own Lifecycle::inventory() const {
     custody = Custody::kDiscards;
   } else if (halt()) {
     custody = Custody::kHalted;
-  } else if (context_.options.engine.retained_versions) {
-    custody = Custody::kPrunes;
   } else if (IsOpen(state_) && !storage_.engine()->statistics().damage.empty()) {
     custody = Custody::kDamaged;
+  } else if (context_.options.engine.retained_versions) {
+    custody = Custody::kPrunes;
   }
   own.holding.serving = standing().state == ReplicaState::kServing;
   return own;

@@ -25,7 +25,9 @@ Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest re
 }
 
 Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request) {
-  TF_TRY(FindOlderHistory(disk, directory).present);
+  const OlderHistory older = FindOlderHistory(disk, directory);
+  TF_TRY(older.present);
+  if (!request.last_copy) TF_TRY(older.present_unless_new);
   // Neither way writes any data, since a resync is one way out of a full disk.
   const std::string path = PathOf(directory, request);
   const Status renamed = disk.Rename(HaltRecordPath(directory), path);

@@ -11,21 +11,13 @@ std::optional<Storage::HeldElsewhere> SpaceWatch::Drive(Time now, bool disk_is_f
     trying_ = true;
     return Storage::HeldElsewhere();
   }
-  if (!asked_at_) {
-    if (!disk_is_full || !tried_.kept) return std::nullopt;
-    // An answer counts if its question was sent after this time.
-    asked_at_ = now - Duration(1);
-    for (const NodeId member : census_.Members()) census_.Ask(member);
-  }
-  if (now < *asked_at_ + context_.timing.takeover) return std::nullopt;
-  const Time asked_at = *std::exchange(asked_at_, std::nullopt);
-  if (!disk_is_full) return std::nullopt;
+  if (!poll_.under_way() && disk_is_full && tried_.kept) poll_.Begin(now);
+  const std::optional<HolderPoll::Answers> answers = poll_.Drive(now);
+  if (!answers || !disk_is_full) return std::nullopt;
   Storage::HeldElsewhere held{.header = shown_};
   std::vector<NodeId> holders;
-  for (const NodeId member : census_.Members()) {
-    const std::optional<Holding> answer = census_.AnswerSince(member, asked_at);
-    if (!answer || !answer->IsSound()) continue;
-    const VersionRange& range = held.ranges.emplace_back(*answer->versions);
+  for (const auto& [member, range] : *answers) {
+    held.ranges.push_back(range);
     if (tried_.last && range.first <= tried_.last->version && tried_.last->version <= range.last) {
       holders.push_back(member);
     }

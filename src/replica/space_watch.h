@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "replica/census.h"
+#include "replica/holder_poll.h"
 #include "replica/storage.h"
 
 namespace tallyfold::replica {
@@ -17,7 +18,8 @@ namespace tallyfold::replica {
 // Runs on the replica's loop.
 class SpaceWatch {
  public:
-  SpaceWatch(Context& context, Census& census) : context_(context), census_(census) {}
+  SpaceWatch(Context& context, Census& census)
+      : context_(context), census_(census), poll_(context, census) {}
 
   // What other members hold, whenever it is time to try. Each try must end with NoteTried.
   std::optional<Storage::HeldElsewhere> Drive(Time now, bool disk_is_full);
@@ -28,12 +30,12 @@ class SpaceWatch {
 
   Context& context_;
   Census& census_;
+  HolderPoll poll_;
   bool disk_was_full_ = false;
   bool trying_ = false;
   Storage::Yielded tried_;
   std::optional<Header> shown_;  // The latest that a member gave.
   std::size_t headers_asked_ = 0;
-  std::optional<Time> asked_at_;
 };
 
 }  // namespace tallyfold::replica

@@ -1,6 +1,7 @@
 #include "replica/storage.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/text.h"
@@ -28,6 +29,7 @@ constexpr int kBackfillRest = 10;
 constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
 constexpr int kLockPatience = 5;
+constexpr int kPollPatience = 3;
 
 constexpr int kMostRestDoublings = 8;
 
@@ -213,6 +215,7 @@ Status Storage::Discard() {
   if (engine() == nullptr) return DiscardDirectory(options_, context_.disk, context_.runtime);
   StopBackfill();
   TF_TRY(engine()->Discard());
+  keeps_archive_ = false;
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
   return ClearResyncRequest(context_.disk, options_.directory);
@@ -223,8 +226,7 @@ Status Storage::EmptyStores() {
   return EmptyStoreFiles(options_, context_.disk);
 }
 
-void Storage::Settle(std::vector<NodeId> peers, Version sound_floor) {
-  sound_floor_ = sound_floor;
+void Storage::Settle(std::vector<NodeId> peers) {
   std::unique_lock lock(mutex_);
   const Session finished = std::exchange(sync_, nullptr);
   const bool backfilling = backfill_thread_ != nullptr && !backfill_cancelled_;
@@ -256,7 +258,7 @@ Storage::Yielded Storage::YieldSpace(const HeldElsewhere& elsewhere) {
     return older.IsWithin(held.first, held.last);
   });
   if (!options_.retained_versions) {
-    if (older.HasLeftOver()) return {.kept = true};
+    if (!older.read.ok() || older.HasLeftOver()) return {.kept = true};
     std::optional<Header> last;
     if (older.apart && HasFence()) last = older.apart->last.header;
     const bool is_held = has_holder && (!last || last == elsewhere.header);
@@ -299,7 +301,22 @@ Status Storage::CheckSnapshot(const Committed& committed) const {
                Number(committed.header.version));
 }
 
+// A snapshot replaces the archive too, and a copy of a directory from before its first commit may
+// link to a volume that has since been filled (H1).
+Status Storage::CheckNoArchiveIsLost() {
+  if (options_.retained_versions || engine()->phase() == Phase::kEmpty) return {};
+  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
+  if (!older.read.ok()) return Error(Code::kUnavailable, "{}", older.read.message());
+  keeps_archive_ = older.apart.has_value();
+  if (!older.apart) return {};
+  return Error(Code::kUnavailable,
+               "a snapshot would delete {}, which may be the only copy of its versions. Move its "
+               "files away, or run `tallyfold resync`",
+               older.apart->directory);
+}
+
 Status Storage::GiveUpLedger() {
+  TF_TRY(CheckNoArchiveIsLost());
   const std::optional<Committed> held = engine()->committed();
   if (!held || held->header.version == Version{0}) return {};
   given_up_ = std::max(given_up(), held->header.version);
@@ -344,13 +361,32 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     return MakeRoomToReplay(*engine(), *session, versions);
   };
   const std::uint64_t outgrown_before = outgrown_bytes_;
-  Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
-                           {&outgrown_bytes_, make_room, [this] { return sound_floor_.load(); }});
+  Status status =
+      Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
+               {&outgrown_bytes_, make_room, std::bind_front(&Storage::HasSoundHolder, this)});
   if (status.code() != Code::kDiskFull) return status;
   session->ReleaseLease();
   session->meter().Begin(SyncPhase::kIdle, std::nullopt);
   if (fetched || outgrown_bytes_ != outgrown_before) NoteDeletedBackfill();
   return status;
+}
+
+// With no answer in time, no member is known to hold anything.
+bool Storage::HasSoundHolder(Version first, Version last) {
+  std::unique_lock lock(mutex_);
+  polled_.reset();
+  wants_poll_ = true;
+  const Time deadline = context_.runtime.Now() + kPollPatience * context_.timing.takeover;
+  backfill_ended_->WaitUntil(lock, deadline, [this] { return backfill_cancelled_ || polled_; });
+  return polled_ && std::ranges::any_of(*polled_, [&](const auto& answer) {
+           return answer.second.first <= first && answer.second.last >= last;
+         });
+}
+
+void Storage::EndPoll(const HolderPoll::Answers& answers) {
+  const std::lock_guard lock(mutex_);
+  polled_ = answers;
+  backfill_ended_->NotifyAll();
 }
 
 // A quota, or a lack of inodes, does not show in the free space. Only another attempt can tell.

@@ -13,6 +13,7 @@
 
 #include "replica/context.h"
 #include "replica/fence.h"
+#include "replica/holder_poll.h"
 #include "replica/holdings.h"
 #include "sync/server.h"
 #include "sync/session.h"
@@ -42,6 +43,11 @@ class Storage {
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
+  // True once for each time that filling in waits for a poll, which EndPoll then gives it.
+  bool TakePollRequest() { return wants_poll_.exchange(false); }
+  void EndPoll(const HolderPoll::Answers& answers);
+  // Whether SyncSnapshot has refused to delete an archive, which no resync has given up since.
+  bool keeps_archive() const { return keeps_archive_.load(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
   // once.
   void Cancel(bool for_good = false);
@@ -68,8 +74,7 @@ class Storage {
   // leaves that commit point in the marker. Only Discard may follow.
   Status EmptyStores();
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
-  // `sound_floor` is as in BackfillLimits.
-  void Settle(std::vector<NodeId> peers, Version sound_floor);
+  void Settle(std::vector<NodeId> peers);
   struct HeldElsewhere {
     std::vector<VersionRange> ranges;
     std::optional<Header> header;  // One that such a member has shown.
@@ -93,6 +98,8 @@ class Storage {
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status CheckSnapshot(const Committed& committed) const;
   Status GiveUpLedger();
+  Status CheckNoArchiveIsLost();
+  bool HasSoundHolder(Version first, Version last);
   void RunBackfill();
   Status TryBackfill(const std::vector<NodeId>& peers);
   void NoteDeletedBackfill();
@@ -107,17 +114,19 @@ class Storage {
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
   std::atomic<Version> given_up_ = Version{0};
-  std::atomic<Version> sound_floor_ = Version{0};
+  std::atomic<bool> keeps_archive_ = false;
+  std::atomic<bool> wants_poll_ = false;
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next six.
+  mutable std::mutex mutex_;  // Guards the next seven.
   std::pair<Fence, Fence> fences_;
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
   std::vector<NodeId> backfill_peers_;
   bool backfill_cancelled_ = false;
+  std::optional<HolderPoll::Answers> polled_;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;
   // Only that thread may use these, if it runs.

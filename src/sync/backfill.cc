@@ -63,14 +63,11 @@ Status LacksRoom(std::uint64_t needed_bytes) {
                FormatSize(needed_bytes));
 }
 
-struct Offered {
-  std::set<Version> floors;
-  bool all_answered = false;
-};
+using Floors = std::set<Version>;
 
 // The floors below `floor` that the sources claim. Each archive costs a copy of the state, so the
 // answer of a few sources is taken only if it reaches genesis.
-Result<Offered> LowerFloors(SyncSession& session, Version floor) {
+Result<Floors> LowerFloors(SyncSession& session, Version floor) {
   session.pool().Reconsider();
   session.meter().Begin(SyncPhase::kChoosing, std::nullopt);
   const auto reaches_genesis = [](const std::vector<Offer>& offers) {
@@ -80,7 +77,7 @@ Result<Offered> LowerFloors(SyncSession& session, Version floor) {
   const SourcePool::Survey survey =
       session.pool().AskForOffers([](const Offer&) { return Status(); }, reaches_genesis);
 
-  std::set<Version> floors;
+  Floors floors;
   for (const Offer& offer : survey.offers) {
     if (offer.floor < floor) floors.insert(offer.floor);
   }
@@ -89,7 +86,7 @@ Result<Offered> LowerFloors(SyncSession& session, Version floor) {
       (!reaches_genesis(survey.offers) && survey.silent > silence_allowed)) {
     return survey.error;
   }
-  return Offered{std::move(floors), survey.silent == 0};
+  return floors;
 }
 
 struct Goal {
@@ -130,23 +127,19 @@ Status StartAt(SyncSession& session, Engine& archive, Version floor, const Goal&
   return Continue(session, archive, goal);
 }
 
-// Whether an archive that cannot go on must wait, and not make way for one from a higher floor.
-// What it has fetched may be the only copy, unless every member has pruned those versions by
-// choice.
-bool MustWait(const Engine& archive, const Offered& offered) {
-  const Version lowest = *offered.floors.begin();
+// Whether an archive that cannot go on must wait, and not make way for one from a higher floor. No
+// source holds the versions that it has committed, so it may be their only copy (H1).
+bool MustWait(const Engine& archive, const Floors& floors) {
   if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
-    return lowest <= target->committed.header.version;
+    return *floors.begin() <= target->committed.header.version;
   }
-  const std::optional<Committed> reached = archive.committed();
-  return reached && (lowest <= reached->header.version || !offered.all_answered ||
-                     archive.floor() == Version{0});
+  return archive.committed().has_value();
 }
 
-Status Build(SyncSession& session, Engine& archive, const Offered& offered, const Goal& goal) {
+Status Build(SyncSession& session, Engine& archive, const Floors& offered, const Goal& goal) {
   Status status(Code::kPruned, "no source holds the older history");
   if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, goal);
-  for (const Version floor : offered.floors) {
+  for (const Version floor : offered) {
     if (status.code() != Code::kPruned) break;
     if (MustWait(archive, offered)) {
       return Error(Code::kUnavailable,
@@ -159,7 +152,7 @@ Status Build(SyncSession& session, Engine& archive, const Offered& offered, cons
 
 // The archive may have lain on the disk for days, unread and unscrubbed, so it is read back.
 Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
-                      const Offered& offered, const Goal& goal) {
+                      const Floors& offered, const Goal& goal) {
   TF_TRY(goal.check_room());
   {
     TF_ASSIGN(const std::unique_ptr<Engine> archive,
@@ -174,15 +167,21 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
   return verified.ok() || stoppable.Check().ok() ? verified : stoppable.Check();
 }
 
+bool HasSoundHolder(const BackfillLimits& limits, Version first, Version last) {
+  return !limits.has_sound_holder || limits.has_sound_holder(first, last);
+}
+
 // An archive that ends above the floor can never be attached. It is left from before a discard, and
 // makes way once the engine has its last version, and a source offers its first.
 Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
                          const EngineOptions& archive_options, const Header& last,
-                         const Offered& offered) {
+                         const Floors& offered, const BackfillLimits& limits) {
   const Result<Header> own = engine.HeaderAt(last.version);
   const bool has_last = own.ok() && *own == last;
-  if (has_last &&
-      FindOlderHistory(disk, archive_options.directory).floor_at_stake >= *offered.floors.begin()) {
+  const OlderHistory older = FindOlderHistory(disk, archive_options.directory);
+  TF_TRY(older.read);
+  if (has_last && older.floor_at_stake >= *offered.begin() &&
+      HasSoundHolder(limits, *older.floor_at_stake, *engine.floor())) {
     return DiscardDirectory(archive_options, disk, session.runtime());
   }
   return Error(Code::kUnavailable,
@@ -195,9 +194,8 @@ Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
 bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options,
                    const Header& anchor, const BackfillLimits& limits) {
   const OlderHistory older = FindOlderHistory(disk, options.directory);
-  if (older.HasLeftOver()) return true;
+  if (!older.read.ok() || older.HasLeftOver()) return true;
   if (!older.HasUnattached()) return false;
-  if (limits.sound_floor && limits.sound_floor() > older.floor_at_stake) return true;
   const auto any_holds = [&](const std::vector<Offer>& offers) {
     return std::ranges::any_of(offers, [&](const Offer& offer) {
       return older.IsWithin(offer.floor, offer.newest.header.version);
@@ -206,6 +204,7 @@ bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& option
   session.pool().Reconsider();
   const auto survey = session.pool().AskForOffers([](const Offer&) { return Status(); }, any_holds);
   if (!any_holds(survey.offers)) return true;
+  if (!HasSoundHolder(limits, *older.floor_at_stake, *older.floor)) return true;
   if (!older.apart) return false;
   // One that is left from before the ledger went back has another history under the same numbers.
   const Header& last = older.apart->last.header;
@@ -245,15 +244,15 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   // An archive that an earlier attempt finished needs no source, and may be the only copy by now.
   const Result<MarkerFiles> begun = MarkerFiles::Read(disk, archive_options.directory);
   const bool finished = begun.ok() && begun->found() && begun->found()->commit_point() == floor;
-  Offered offered;
+  Floors offered;
   if (!finished) {
     TF_ASSIGN(offered, LowerFloors(session, *floor));
-    if (offered.floors.empty()) return {};
+    if (offered.empty()) return {};
   }
   if (begun.ok() && begun->found() && begun->found()->commit_point() > floor &&
       begun->found()->identity.ledger == options.ledger) {
     TF_TRY(ClearStaleArchive(session, engine, disk, archive_options,
-                             begun->found()->committed.header, offered));
+                             begun->found()->committed.header, offered, limits));
   }
 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));

@@ -33,9 +33,9 @@ struct BackfillLimits {
   std::uint64_t* outgrown_bytes = nullptr;
   // Called before these versions are replayed. What it gives is held until they have committed.
   std::function<Result<std::unique_ptr<Pin>>(std::span<const HistoryVersion>)> make_room;
-  // The lowest version that was lately held by a member that is not damaged, halted or about to
-  // discard its stores. An offer says none of that.
-  std::function<Version()> sound_floor;
+  // Asks afresh whether one member that is not damaged, halted or about to discard its stores holds
+  // all these versions. An offer says none of that.
+  std::function<bool(Version first, Version last)> has_sound_holder;
 };
 
 // `options` are the main engine's, with the memory and threads that the archive may use.

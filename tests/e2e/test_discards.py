@@ -69,6 +69,25 @@ def test_a_new_volume_on_the_archive_allows_a_resync(make_cluster, tmp_path):
         wait_for_archives(cluster, 2)
 
 
+@pytest.mark.parametrize("sandbox", ["systemd", "container"])
+def test_a_bound_folder_is_not_taken_for_a_new_volume(make_cluster, tmp_path, sandbox):
+    cluster = with_archive(make_cluster, tmp_path / "backups")
+    archive = cluster.directory / "f0/data/archive"
+    shutil.rmtree(archive)
+    archive.mkdir()
+    # A container's own files are on another device than the folders that it is given.
+    source, agreed = (
+        (("--bind", archive), ("--last-copy",))
+        if sandbox == "systemd"
+        else (("-t", "tmpfs", "none"), ())
+    )
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, *source, archive)
+        for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
+            cluster.run(*command, "--node", "f0", "--yes", *agreed, code=NOT_FOUND)
+        assert not list(archive.iterdir())
+
+
 def test_an_archive_leaves_room_on_its_own_volume(make_cluster):
     cluster = make_cluster(validators=1, followers=1)
     pay(cluster, "early", 100)

@@ -394,6 +394,128 @@ TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
   });
 }
 
+TEST(History, AFullDiskKeepsWhatWasFetchedWhileAMarkerCannotBeRead) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    StopWhileFillingIn(s);
+    FaultDisk& disk = s.disk(kFollower);
+    ASSERT_OK(disk.SetQuota({.bytes = disk.Usage()->bytes}));
+    s.Start(kFollower);
+    s.Pay(kA, 5);
+    s.AwaitState(kFollower, ReplicaState::kDiskFull);
+    // Its attempts to roll back read the marker too, ever more rarely.
+    for (int round = 0; round < 10; ++round) {
+      disk.Inject({.operations = Operations::kRead,
+                   .path = JoinPath(kDirectory, "marker.0"),
+                   .times = 2,
+                   .error = Code::kOverloaded});
+      s.Sleep(seconds(3));
+    }
+    EXPECT_FALSE(ListFiles(disk, kDirectory + "/archive")->empty());
+  });
+}
+
+constexpr NodeId kOtherFollower{7};
+
+// The validators retain ten versions. `window` is the other follower's.
+void RunWithTwoFollowers(std::optional<std::uint64_t> window,
+                         const std::function<void(Scenario&)>& body) {
+  const auto adjust = [&](ReplicaOptions& options) {
+    if (options.self < kFollower) options.engine.retained_versions = 10;
+    if (options.self == kOtherFollower) options.engine.retained_versions = window;
+  };
+  Scenario::Run({.stubs = 2, .followers = 2, .adjust_replica = adjust}, [&](Scenario& s) {
+    s.BringAll();
+    body(s);
+  });
+}
+
+// Empties the follower, and returns once it has fetched some blocks from the other one.
+void BeginFillingIn(Scenario& s) {
+  s.Stop(kFollower, Ending::kKill);
+  s.Wipe(kFollower);
+  s.Bring({kFollower});
+  s.Await([&] {
+    const SyncProgress progress = s.StatusOf(kFollower).backfill;
+    return progress.unit() == "versions" && progress.done > 0;
+  });
+}
+
+CommitPoint ArchivedFrom(Scenario& s, NodeId node) {
+  const auto files = MarkerFiles::Read(s.disk(node), kDirectory + "/archive");
+  return files.ok() && files->found() ? CommitPoint(files->found()->floor) : std::nullopt;
+}
+
+TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
+  for (const auto window : {std::optional<std::uint64_t>(), std::optional<std::uint64_t>(10'000)}) {
+    RunWithTwoFollowers(window, [](Scenario& s) {
+      s.AwaitServing({kOtherFollower}, s.Pay(kA, 300));
+      s.Sleep(seconds(10));
+      BeginFillingIn(s);
+      FaultDisk& disk = s.disk(kFollower);
+      disk.Inject(
+          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+      const std::string logs = JoinPath(kDirectory, "transactions");
+      FlipBitInFile(s, kOtherFollower, ListFiles(s.disk(kOtherFollower), logs)->front());
+      ASSERT_LT(ReadAll(s, kOtherFollower, Version{300}), 300);
+      s.Sleep(seconds(1));
+      ASSERT_OK(disk.SetQuota({.bytes = *disk.Usage()->bytes + (64 << 10)}));
+      disk.Release();
+      s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
+      EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("it keeps"));
+      EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
+    });
+  }
+}
+
+TEST(History, AnUnfinishedArchiveMakesWayForNoHigherOne) {
+  RunWithTwoFollowers(300, [](Scenario& s) {
+    s.AwaitServing({kOtherFollower}, s.Pay(kA, 400));
+    s.Sleep(seconds(10));
+    BeginFillingIn(s);
+    s.Stop(kOtherFollower, Ending::kKill);
+    s.Stop(kFollower, Ending::kKill);
+    const CommitPoint fetched = ArchivedFrom(s, kFollower);
+    ASSERT_GT(fetched, Version{0});
+    s.Sleep(seconds(40));  // For the census to forget both.
+    s.Bring({kFollower});
+    s.Sleep(seconds(100));
+    EXPECT_EQ(ArchivedFrom(s, kFollower), fetched);
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("keeps what it has fetched"));
+
+    // Now every member answers.
+    s.Wipe(kOtherFollower);
+    s.Bring({kOtherFollower});
+    s.Sleep(seconds(100));
+    EXPECT_EQ(ArchivedFrom(s, kFollower), fetched);
+  });
+}
+
+// As when a machine's first image is put back, and the archive is on another volume.
+TEST(History, ADirectoryAtVersionZeroTakesNoSnapshotOverAnArchive) {
+  RunWithKeepers({kFollower}, [](Scenario& s) {
+    FaultDisk& disk = s.disk(kFollower);
+    s.Stop(kFollower, Ending::kClean);
+    ASSERT_OK(CopyAll(disk, kDirectory, disk, "/image"));
+    s.Bring({kFollower});
+    s.AwaitServing({kFollower}, s.Pay(kA, 3));
+    s.Stop(kFollower, Ending::kClean);
+    ASSERT_OK(CopyAll(disk, kDirectory, disk, "/image/archive"));
+    ASSERT_OK(RemoveAll(disk, kDirectory));
+    ASSERT_OK(CopyAll(disk, "/image", disk, kDirectory));
+    const Version last = s.Pay(kA, 200);
+    s.Sleep(seconds(10));
+
+    s.Start(kFollower);
+    s.Sleep(seconds(60));
+    EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
+    EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kStranded);
+    EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("archive"));
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->Resync(), Code::kDenied));
+    ASSERT_OK(s.replica(kFollower)->Resync(kLastCopy));
+    s.AwaitServing({kFollower}, last);
+  });
+}
+
 // The other history's is as one that returns with its volume, after the ledger has gone back.
 TEST(History, AfterPermitsAFullDiskTakesBackOnlyAnArchiveOfTheLedgersOwnHistory) {
   for (const bool is_own : {false, true}) {

@@ -280,6 +280,34 @@ TEST(Backfill, ALackOfRoomDeletesNoArchiveThatIsTheOnlyCopy) {
   });
 }
 
+TEST(Backfill, OneSoundMemberMustHoldAllOfAnArchiveThatGoes) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
+    TestNode old(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(old, ledger, Version{8}));
+    // The archive is damaged, or else is left from before a discard.
+    for (const Version floor : {Version{8}, Version{5}}) {
+      TestNode node(runtime, 2);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, floor));
+      const std::string archive = ArchiveOptions(node.options()).directory;
+      ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
+      ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, "events")));
+      Version held_up_to{2};
+      const auto has_holder = [&](Version /*first*/, Version last) { return last <= held_up_to; };
+      const auto fill_in = [&] {
+        SyncSession session(runtime, ledger.Peers(1), SmallSyncOptions());
+        return Backfill(session, node.engine(), node.disk(), node.options(), ExecuteRun,
+                        {.has_sound_holder = has_holder});
+      };
+      EXPECT_FALSE(fill_in().ok());
+      EXPECT_EQ(ArchivedUpTo(node), Version{8});
+      held_up_to = Version{10};
+      std::ignore = fill_in();
+      EXPECT_NE(ArchivedUpTo(node), Version{8});
+    }
+  });
+}
+
 TEST(Backfill, AnArchiveFromBeforeARestoreKeepsVersionsThatTheLedgerLacks) {
   // The ledger is shorter than the archive, or has other versions of the same numbers.
   for (const LedgerShape& shape : {LedgerShape{.accounts = 20, .versions = 5},

@@ -149,11 +149,13 @@ void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
   metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
                 history.has_missing() ? missing.last() - missing.first() + 1 : 0);
   metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
+  // A damaged node reports that in place of its window, but misses nothing below its floor.
+  const bool prunes = history.custody() == v1::HistoryStatus::PRUNES ||
+                      (history.custody() == v1::HistoryStatus::DAMAGED && !history.has_missing());
   std::optional<std::uint32_t> fewest;
   for (int i = 0; i < history.ranges_size(); ++i) {
     const v1::HistoryStatus::Range& range = history.ranges(i);
-    const bool pruned = history.custody() == v1::HistoryStatus::PRUNES &&
-                        range.versions().last() < history.held().first();
+    const bool pruned = prunes && range.versions().last() < history.held().first();
     if (!pruned) fewest = std::min(fewest.value_or(range.holders()), range.holders());
     if (i >= kMostRanges) continue;
     const Labels labels{{"range", std::to_string(i)}};

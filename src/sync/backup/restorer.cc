@@ -190,6 +190,7 @@ class Restorer {
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_) TF_TRY(CheckUnsaved(*others_));
+    if (options_.check_unsaved) TF_TRY(FindOlderHistory(disk_, directory_).present_unless_new);
     TF_TRY(disk_.Check());
     if (others_) TF_TRY(PrepareToDiscard(*others_));
     TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
@@ -217,17 +218,19 @@ class Restorer {
   Status CheckUnsaved(const OthersData& data) {
     if (!options_.check_unsaved || data.is_restore) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
-    if (!data.committed) return {};
-    const Header& newest = data.committed->header;
-    TF_TRY(CheckUnsavedIn(engine_options_, data.floor, newest, options_.go_back));
-    const auto apart = FindOlderHistory(disk_, directory_).apart;
+    if (data.committed) {
+      TF_TRY(CheckUnsavedIn(engine_options_, data.floor, data.committed->header, options_.go_back));
+    }
+    const OlderHistory older = FindOlderHistory(disk_, directory_);
+    if (!older.read.ok()) return options_.check_unsaved({Unsaved::Kind::kUnknown});
+    const auto& apart = older.apart;
     if (!apart) return {};
     EngineOptions archive = ArchiveOptions(engine_options_);
     archive.directory = apart->directory;
     // The operator was told of no version above the directory's own, so has given none of them up.
     const Header& last = apart->last.header;
-    return CheckUnsavedIn(archive, data.floor, last,
-                          options_.go_back && last.version <= newest.version);
+    const bool was_told = data.committed && last.version <= data.committed->header.version;
+    return CheckUnsavedIn(archive, data.floor, last, options_.go_back && was_told);
   }
 
   Status CheckUnsavedIn(const EngineOptions& engine, Version floor, const Header& newest,
