@@ -9,11 +9,13 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <condition_variable>
 #include <future>
 #include <optional>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "base/check.h"
 #include "replica/wire.h"
@@ -51,7 +53,8 @@ class ReservedPort {
   std::string address_;
 };
 
-// Passes connections on to a loopback port. What comes back moves one piece after each pause.
+// Passes connections on to a loopback port. What comes back moves one piece after each pause. As on
+// a real path, a connection that is left unread or has ended takes no turn from the others.
 class NarrowPath {
  public:
   explicit NarrowPath(const std::string& target) : listener_(socket(AF_INET, SOCK_STREAM, 0)) {
@@ -76,7 +79,6 @@ class NarrowPath {
  private:
   void Run(sockaddr_in target, const std::stop_token& stop) {
     std::vector<pollfd> ends;  // In pairs: the near end, then the far one.
-    std::array<char, 32 << 10> piece{};
     while (!stop.stop_requested()) {
       if (pollfd waiting{listener_, POLLIN}; poll(&waiting, 1, 0) > 0) {
         ends.push_back({accept(listener_, nullptr, nullptr), POLLIN});
@@ -86,17 +88,28 @@ class NarrowPath {
       }
       if (poll(ends.data(), ends.size(), 10) <= 0) continue;
       for (std::size_t from = 0; from < ends.size(); ++from) {
-        if (ends[from].revents == 0) continue;
-        if (from % 2 == 1 && frozen_) {
+        if (ends[from].revents == 0 || ends[from].fd < 0) continue;
+        const bool comes_back = from % 2 == 1;
+        if ((comes_back && frozen_) || !PassPiece(ends[from].fd, ends[from ^ 1].fd)) {
           std::this_thread::sleep_for(1ms);
-          continue;
+        } else if (comes_back) {
+          std::this_thread::sleep_for(pause_.load());
         }
-        const ssize_t length = read(ends[from].fd, piece.data(), piece.size());
-        if (length > 0) send(ends[from ^ 1].fd, piece.data(), length, MSG_NOSIGNAL);
-        if (from % 2 == 1) std::this_thread::sleep_for(pause_.load());
       }
     }
     for (const pollfd& end : ends) close(end.fd);
+  }
+
+  // Never waits, and says whether anything moved. Once either socket has ended, it closes both.
+  static bool PassPiece(int& from, int& to) {
+    std::array<char, 32 << 10> piece{};
+    ssize_t length = recv(from, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
+    if (length > 0) length = send(to, piece.data(), length, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (length > 0) return read(from, piece.data(), length) > 0;
+    if (length < 0 && errno == EAGAIN) return false;
+    close(std::exchange(from, -1));
+    close(std::exchange(to, -1));
+    return false;
   }
 
   const int listener_;
