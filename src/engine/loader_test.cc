@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "disk/files.h"
 #include "engine/at_stake.h"
 #include "support/test_ledger.h"
@@ -144,6 +146,39 @@ TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
   ledger.RestoreInto(*node, kTarget);
   ASSERT_OK(node->AttachArchive());
   EXPECT_EQ(node->floor(), Version{0});
+}
+
+// Known issue: A directory with no version can lose an archive when it starts over
+TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  Reopen();
+  ASSERT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  ledger.disk->Inject({.kind = Fault::Kind::kKill,
+                       .operations = Operations::kWrite,
+                       .path = JoinPath(options.directory, "events")});
+  const auto opening = [&](const Prefix& prefix) {
+    return ModelEntries(ledger.model.StateAt(Version{0}), prefix);
+  };
+  ASSERT_FALSE(node->Initialize({.read = opening}).ok());
+  node.reset();
+  ledger.disk->Restart();
+  Reopen();
+  ASSERT_EQ(node->phase(), Phase::kEmpty);
+  const bool kept = FindOlderHistory(*ledger.disk, options.directory).HasLeftOver();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+}
+
+// Known issue: A directory with no version can lose an archive when it starts over
+TEST_F(Restore, ItKeepsThatArchiveWhenItClearsADamagedSnapshot) {
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  ASSERT_OK(node->BeginRestore(Target(Version{20})));
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    ASSERT_OK(WriteChunk(Prefix::Nth(shard, kShardBits)));
+  }
+  ASSERT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  ASSERT_TRUE(HasCode(node->FinishRestore(), Code::kCorrupt));
+  const bool kept = FindOlderHistory(*ledger.disk, options.directory).HasLeftOver();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
 TEST_F(Restore, ADiscardThatFailedAtTheArchiveEndsAtTheNextStart) {

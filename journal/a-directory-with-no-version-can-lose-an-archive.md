@@ -1,0 +1,15 @@
+# A directory with no version can lose an archive when it starts over
+
+**Found by** a model's reading of every path that removes an archive. It is still open, and was shown on a simulated disk only.
+
+**How it showed.** A data directory had no version, like a machine's first image, and `archive` held old versions. A kill while it built version 0
+deleted them at the next start. So did a snapshot that failed its read-back, and a `restore` that started over after a lost write.
+
+**Cause.** Store files beside an empty marker are the only sign of an interrupted discard, and an unfinished version 0 leaves the same.
+A damaged snapshot and a restore's own work are cleared by a whole discard, with no check on the archive.
+
+**Fix.** None, and none was tried. A discard would have to record whether it includes the archive, which changes the format and every recovery.
+A check in `restore` alone is not enough, since the engine discards a damaged snapshot by itself.
+
+**Test.** These are expected to fail: `Restore.ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero`, `Restore.ItKeepsThatArchiveWhenItClearsADamagedSnapshot`
+and `Restore.OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp`.
