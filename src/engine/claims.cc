@@ -26,9 +26,13 @@ std::string NameOf(std::uint64_t token) { return fmt::format("{}{:016x}", kToken
 struct TokenFile {
   std::uint64_t token = 0;
   std::optional<std::uint64_t> retired_at;  // A sequence number of the marker.
+  CommitPoint reached;                      // That marker's.
 
   std::string name() const {
-    return retired_at ? fmt::format("{}.{:016x}", NameOf(token), *retired_at) : NameOf(token);
+    std::string name = NameOf(token);
+    if (retired_at) name += fmt::format(".{:016x}", *retired_at);
+    if (reached) name += fmt::format(".{:016x}", Number(*reached));
+    return name;
   }
 };
 
@@ -41,7 +45,12 @@ std::optional<TokenFile> ParseTokenName(std::string_view name) {
   };
   if (!name.starts_with(kTokenPrefix)) return std::nullopt;
   TokenFile file{.token = number_from(kTokenPrefix.size())};
-  if (name.size() > NameOf(0).size()) file.retired_at = number_from(NameOf(0).size() + 1);
+  const auto next_number = [&]() -> std::optional<std::uint64_t> {
+    const std::size_t parsed = file.name().size();
+    return name.size() > parsed ? std::optional(number_from(parsed + 1)) : std::nullopt;
+  };
+  file.retired_at = next_number();
+  if (const std::optional<std::uint64_t> version = next_number()) file.reached = Version{*version};
   return file.name() == name ? std::optional(file) : std::nullopt;
 }
 
@@ -96,7 +105,8 @@ Status WriteToken(const Site& site, std::uint64_t token) {
   return site.disk.SyncDirectory(site.options.directory);
 }
 
-Status RetireTokens(const Site& site, std::vector<TokenFile> tokens, std::uint64_t sequence) {
+Status RetireTokens(const Site& site, std::vector<TokenFile> tokens, const MarkerFiles& files) {
+  const std::uint64_t sequence = files.sequence();
   const auto path_of = [&](const TokenFile& file) {
     return JoinPath(site.options.directory, file.name());
   };
@@ -106,6 +116,7 @@ Status RetireTokens(const Site& site, std::vector<TokenFile> tokens, std::uint64
     const std::string current = path_of(file);
     // A marker that has lost its count cannot say which claims came after it.
     file.retired_at = sequence > 0 ? sequence : std::numeric_limits<std::uint64_t>::max();
+    if (files.found()) file.reached = files.found()->commit_point();
     const Status renamed = site.disk.Rename(current, path_of(file));
     // A full disk must not stop recovery (C6), and the next one retires the rest.
     if (renamed.code() == Code::kDiskFull) return {};
@@ -150,6 +161,13 @@ Result<bool> HoldsToken(Disk& disk, const std::string& directory, const Claim& c
   });
 }
 
+Result<bool> HadReached(Disk& disk, const std::string& directory, const Claim& claim) {
+  TF_ASSIGN(const std::vector<TokenFile> tokens, ListTokens(disk, directory));
+  return std::ranges::any_of(tokens, [&](const TokenFile& file) {
+    return file.token == claim.token && claim.progress && file.reached >= claim.progress->version;
+  });
+}
+
 Status RemoveClaim(Disk& disk, const std::string& folder) {
   return RemoveFile(disk, PathIn(folder));
 }
@@ -161,11 +179,12 @@ std::optional<Progress> ProgressOf(const OverallMarker& marker, const std::strin
 
 // The old token is retired only when every folder that is here has given it up.
 Result<Claims> Claims::Stake(const Site& site, std::span<const Place> places,
-                             const OverallMarker& next, std::uint64_t sequence) {
+                             const OverallMarker& next, const MarkerFiles& files) {
+  const std::uint64_t sequence = files.sequence();
   Claims claims;
   TF_ASSIGN(std::vector<TokenFile> tokens, ListTokens(site.disk, site.options.directory));
   if (places.empty()) {
-    TF_TRY(RetireTokens(site, std::move(tokens), sequence));
+    TF_TRY(RetireTokens(site, std::move(tokens), files));
     return claims;
   }
   const std::optional<std::uint64_t> kept = TokenToKeep(tokens, places, next, sequence);
@@ -186,7 +205,7 @@ Result<Claims> Claims::Stake(const Site& site, std::span<const Place> places,
     claims.held_.push_back(std::move(held));
   }
   std::erase_if(tokens, [&](const TokenFile& file) { return file.name() == NameOf(token); });
-  TF_TRY(RetireTokens(site, std::move(tokens), sequence));
+  TF_TRY(RetireTokens(site, std::move(tokens), files));
   return claims;
 }
 

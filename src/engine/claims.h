@@ -8,7 +8,9 @@
 //   FOLDER/claim               a random token, the store's progress in the last durable marker, and
 //                              the sequence number of the marker that first had that progress
 //   DIR/claim.TOKEN            empty
-//   DIR/claim.TOKEN.SEQUENCE   empty: a token that was replaced at that sequence number
+//   DIR/claim.TOKEN.SEQUENCE   empty: a token that was replaced at that sequence number, followed
+//   by
+//                              .VERSION if the directory then had a commit point
 //
 // The progress is raised after the marker's write, and before anyone learns of the version. The
 // token is replaced before a marker gives its commit point up, and when a folder comes that does
@@ -17,8 +19,9 @@
 //
 // So the directory that used the folder last has the token, wherever it crashed. It is behind the
 // claim's version only if it has discarded that without the folder, or under an earlier release,
-// and then its sequence number is the higher. One that fails these tests is a new directory or an
-// older copy, and would cut what the other has committed.
+// and then its sequence number is the higher. Every start raises that number, in a copy too, so
+// while the store has the claim's version, a retired token must show that the directory had it. One
+// that fails these tests may be a new directory or an older copy, and cut what the other committed.
 
 #include <cstdint>
 #include <functional>
@@ -48,6 +51,8 @@ struct Claim {
 // Nothing if it is damaged, or missing as under an earlier release.
 Result<std::optional<Claim>> ReadClaim(Disk& disk, const std::string& folder);
 Result<bool> HoldsToken(Disk& disk, const std::string& directory, const Claim& claim);
+// Whether the directory had reached the claim's version when it retired the claim's token.
+Result<bool> HadReached(Disk& disk, const std::string& directory, const Claim& claim);
 Status RemoveClaim(Disk& disk, const std::string& folder);
 // What a claim of this marker's says of the store.
 std::optional<Progress> ProgressOf(const OverallMarker& marker, const std::string& store);
@@ -64,7 +69,7 @@ class Claims {
 
   // Comes before `next` is written. A folder whose disk is full gets its claim from Raise.
   static Result<Claims> Stake(const Site& site, std::span<const Place> places,
-                              const OverallMarker& next, std::uint64_t sequence);
+                              const OverallMarker& next, const MarkerFiles& files);
 
   // A claim counts only beside its owner, so Raise also retries an owner that found no room.
   using Signing = std::function<Status(const Site&)>;

@@ -244,10 +244,29 @@ class OwnerCheck {
     if (has_token) {
       // This also serves a caller that holds no lock, and read the marker before the last commit.
       TF_ASSIGN(const MarkerFiles now, MarkerFiles::Read(disk_, options_.directory));
-      if (now.found() && now.sequence() >= claim_->sequence) return {};
+      if (now.found() && now.sequence() >= claim_->sequence) {
+        if (!claim_->IsAheadOf(*now.found())) return {};
+        TF_ASSIGN(const bool discarded, ClaimedVersionWasDiscarded());
+        if (discarded) return {};
+      }
     }
     TF_ASSIGN(const bool harmless, CutsNothingCommitted());
     return harmless ? Status() : AnOlderCopy();
+  }
+
+  // By this release, which retired the token then, or by an earlier one, which emptied the store.
+  Result<bool> ClaimedVersionWasDiscarded() const {
+    TF_ASSIGN(const bool had_reached, HadReached(disk_, options_.directory, *claim_));
+    if (had_reached) return true;
+    TF_ASSIGN(const Log::Standing standing, StandingAt(claim_->progress));
+    return standing == Log::Standing::kBehind || standing == Log::Standing::kDamaged;
+  }
+
+  Result<Log::Standing> StandingAt(const std::optional<Progress>& progress) const {
+    Log log(disk_,
+            {.directory = folder_.path, .ledger = found_->identity.ledger, .store = folder_.store});
+    TF_ASSIGN(const Log::Found store, log.Examine(progress));
+    return store.standing;
   }
 
   // An older copy has the token too, so the directory's other stores must show how far it got.
@@ -273,11 +292,9 @@ class OwnerCheck {
   Result<bool> CutsNothingCommitted() const {
     const std::optional<Progress> marked = ProgressOf(*found_, folder_.store);
     if (!marked) return false;
-    Log log(disk_,
-            {.directory = folder_.path, .ledger = found_->identity.ledger, .store = folder_.store});
-    TF_ASSIGN(const Log::Found store, log.Examine(marked));
-    return store.standing == Log::Standing::kAtMarker ||
-           (store.standing == Log::Standing::kAhead && !claim_->IsAheadOf(*found_));
+    TF_ASSIGN(const Log::Standing standing, StandingAt(marked));
+    return standing == Log::Standing::kAtMarker ||
+           (standing == Log::Standing::kAhead && !claim_->IsAheadOf(*found_));
   }
 
   Status NotTheOwner() const {
@@ -394,7 +411,7 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
 }
 
 Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
-                                 std::uint64_t sequence, FolderLocks& locks) {
+                                 const MarkerFiles& files, FolderLocks& locks) {
   const EngineOptions& options = site.options;
   GuardedDisk& disk = site.disk;
   for (const auto& [store, directory] : options.store_directories) {
@@ -413,7 +430,7 @@ Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
     places.push_back({.store = folder.store, .folder = folder.path, .standing = claim});
   }
   // The claims go first, or a new owner's file would bring an old claim back into force.
-  TF_ASSIGN(Claims claims, Claims::Stake(site, places, next, sequence));
+  TF_ASSIGN(Claims claims, Claims::Stake(site, places, next, files));
   for (const Folder& folder : folders) {
     // A full disk must not stop recovery (C6).
     const auto sign = [folder](const Site& at) { return Sign(at.options, at.disk, folder); };

@@ -57,8 +57,8 @@ Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk&
                                       FolderUse use = FolderUse::kBeginning);
 
 // Makes and holds the configured folders that are missing, and brings the signs up to date. `next`
-// is the marker that is about to be written, after the one that has `sequence`.
+// is the marker that is about to be written, after the one that `files` found.
 Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
-                                 std::uint64_t sequence, FolderLocks& locks);
+                                 const MarkerFiles& files, FolderLocks& locks);
 
 }  // namespace tallyfold

@@ -179,8 +179,8 @@ class Recovery {
   Status WriteMarker() {
     // Once a marker names a store's directory, a missing folder there means a missing volume.
     if (!std::exchange(folders_made_, true)) {
-      TF_ASSIGN(result_.claims, SignPlacedFolders(site_, marker(), result_.marker_files.sequence(),
-                                                  result_.folder_locks));
+      TF_ASSIGN(result_.claims,
+                SignPlacedFolders(site_, marker(), result_.marker_files, result_.folder_locks));
     }
     marker().store_directories = site_.options.store_directories;
     TF_TRY(result_.marker_files.Write(marker()));

@@ -1,0 +1,70 @@
+"""What a claim on an outside store can tell of a directory that has run without that store."""
+
+import shutil
+
+import pytest
+from harness import LOCKED, tallyfold, wait_for
+from known_issues import known_issue, promised
+from test_folder_owners import commit_and_stop, lose_markers, stand_in, with_outside_store
+
+
+@pytest.mark.parametrize("retired", [False, True])
+def test_an_older_copy_gains_no_right_to_a_store_by_starting_often(make_cluster, tmp_path, retired):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data, folder = cluster.directory / "f0/data", tmp_path / "volume/events"
+    config = ("--config", cluster.directory / "f0/node.toml")
+    shutil.copytree(data, tmp_path / "copy")
+    shutil.copytree(folder, tmp_path / "copied events")
+    commit_and_stop(cluster, "bob")
+    cluster.down()
+    data.rename(tmp_path / "aside")
+    (tmp_path / "copy").rename(data)
+    with stand_in(tmp_path):
+        shutil.copytree(tmp_path / "copied events", folder, dirs_exist_ok=True)
+        for start in range(5):
+            if retired and start == 4:
+                (folder / "claim").unlink()
+            cluster.start("f0")
+            wait_for(lambda: cluster.nodes()["f0"].get("version"), "f0 to recover")
+            cluster.stop("f0")
+    tallyfold("config", "check", *config, code=LOCKED)
+    tallyfold("node", *config, code=LOCKED)
+    shutil.rmtree(data)
+    tallyfold("verify", "--data", tmp_path / "aside")
+
+
+@known_issue("An older copy with no markers and no ledger store can pass for the owner")
+def test_a_bare_older_copy_in_the_owners_directory_leaves_the_store(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    shutil.copytree(data, tmp_path / "copy")
+    lose_markers(tmp_path / "copy", and_stores=True)
+    commit_and_stop(cluster, "bob")
+    (tmp_path / "aside").mkdir()
+    for path in list(data.iterdir()):
+        path.rename(tmp_path / "aside" / path.name)
+    shutil.copytree(tmp_path / "copy", data, dirs_exist_ok=True)
+    tallyfold("verify", "--data", tmp_path / "aside")
+    restore = ("restore", "--from", tmp_path / "backups", "--node", "f0")
+    cluster.run(*restore, "--yes", "--last-copy", code=None)
+    shutil.rmtree(data)
+    with promised():
+        tallyfold("verify", "--data", tmp_path / "aside")
+
+
+@known_issue("A volume that was away while its directory was emptied is refused")
+def test_a_volume_comes_back_to_a_directory_that_was_emptied(make_cluster, tmp_path):
+    cluster = with_outside_store(make_cluster, tmp_path)
+    data = cluster.directory / "f0/data"
+    with stand_in(tmp_path):
+        shutil.rmtree(data)
+        data.mkdir()
+        commit_and_stop(cluster, "bob")
+    check = ("config", "check", "--config", cluster.directory / "f0/node.toml")
+    found = tallyfold(*check, code=None)
+
+    (tmp_path / "volume/events/owner").unlink()
+    commit_and_stop(cluster, "carol")
+    tallyfold("verify", "--data", data)
+    with promised():
+        assert found.returncode != LOCKED
