@@ -247,6 +247,23 @@ TEST(BackupHistory, AnInterruptedOneDoesNotWaitForEverForASourceThatIsAway) {
   });
 }
 
+TEST(BackupHistory, AnotherOpeningStateLeavesAnInterruptedOneAsItIs) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger rehearsal(runtime, {.accounts = 41, .versions = 12});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(4);
+    ASSERT_FALSE(CreateBackup(ContextOf(node), ledger.Peers(1, DiesAfterFour), {}).ok());
+    const auto before = Contents(node.disk(), kBackups);
+    EXPECT_TRUE(HasCode(CreateBackup(ContextOf(node), PrunedTo(rehearsal, Version{10}), {}),
+                        Code::kMismatch));
+    EXPECT_TRUE(Contents(node.disk(), kBackups) == before);
+    ASSERT_OK(Create(node, ledger));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{6}));
+  });
+}
+
 TEST(BackupHistory, OneThatWasCutShortCountsAsFarAsItGoes) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});

@@ -141,9 +141,24 @@ class Writer {
 
     Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
-    if (!last.manifest) return GiveUpLast(resumed);
-    resumed = AsTheRestSeeIt(resumed);
-    return IsWorthAnotherPlan(resumed) ? GiveUpLast(resumed) : resumed;
+    if (last.manifest) {
+      resumed = AsTheRestSeeIt(resumed);
+      if (!IsWorthAnotherPlan(resumed)) return resumed;
+    }
+    TF_TRY(CheckOpenings());
+    return GiveUpLast(resumed);
+  }
+
+  // What a source with another opening state has pruned is no reason to give up a backup.
+  Status CheckOpenings() {
+    session_->pool().Reconsider();
+    const std::optional<OpeningProof> proof = FetchOpening(*session_, newest_.header);
+    for (const Folder& folder : folders_) {
+      if (!folder.manifest) continue;
+      TF_TRY(CheckGenesisOf(context_, *folder.manifest).During(folder.path));
+      if (proof) TF_TRY(CheckSameOpening(folder, proof->header, "the source"));
+    }
+    return {};
   }
 
   // A restore passes over an unfinished backup, so a ledger that was revived has another history.

@@ -163,12 +163,16 @@ Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest) {
   return first && context.check_genesis ? context.check_genesis(*first) : Status();
 }
 
+Status CheckSameOpening(const Folder& folder, const std::optional<Header>& opening,
+                        std::string_view name) {
+  const std::optional<Header> first = folder.manifest->first_header();
+  if (!first || !opening || *first == *opening) return {};
+  return Error(Code::kMismatch, "{} has another opening state than {}", folder.path, name);
+}
+
 Status CheckMayPrecede(const BackupContext& context, const Folder& folder, const Manifest& later,
                        std::string_view name) {
-  const std::optional<Header> first = folder.manifest->first_header();
-  if (first && later.first_header().value_or(*first) != *first) {
-    return Error(Code::kMismatch, "{} has another opening state than {}", folder.path, name);
-  }
+  TF_TRY(CheckSameOpening(folder, later.first_header(), name));
   if (context.gave_up && context.gave_up(later.newest, folder.manifest->newest)) {
     return Error(Code::kMismatch, "{} has a history that {} has gone back on", folder.path, name);
   }

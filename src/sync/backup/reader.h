@@ -34,6 +34,9 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
 Status CheckManifest(const BackupContext& context, Folder& folder);
 // Asks the context about the version 0 that the manifest shows, if it shows one.
 Status CheckGenesisOf(const BackupContext& context, const Manifest& manifest);
+// kMismatch if the folder shows another version 0 than `opening`, which is that of `name`.
+Status CheckSameOpening(const Folder& folder, const std::optional<Header>& opening,
+                        std::string_view name);
 // kMismatch if the two manifests alone show that `later`, which `name` names, does not come from
 // the history of the folder. It is all that can be compared where no block links them.
 Status CheckMayPrecede(const BackupContext& context, const Folder& folder, const Manifest& later,
