@@ -15,4 +15,4 @@ files last, and recovery removes an archive only while some are left. `resync` a
 `Restore.ADiscardThatFailedAtTheArchiveEndsAtTheNextStart` holds the new order.
 
 **Cost.** An archive that a crash left under an earlier release's discard is treated as left over. A crash while such an image builds version 0,
-or clears a damaged snapshot, leaves store files beside an empty marker, and still looks like a discard. An archive that has lost both its markers does not stop a snapshot.
+or clears a damaged snapshot, leaves store files beside an empty marker, and [still looks like a discard](a-directory-with-no-version-can-lose-an-archive.md).

@@ -30,6 +30,7 @@ OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
   if (!found.ok() || !*found) return {.read = found.status()};
   std::optional<OverallMarker> marker = *found;
   const Hash ledger = marker->identity.ledger;
+  const bool has_history = marker->commit_point() > Version{0};
   OlderHistory older;
   if (marker->phase == Phase::kLive) older.floor = older.floor_at_stake = marker->floor;
   bool attached = true;
@@ -53,6 +54,12 @@ OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
       }
       const bool holds_data = ArchiveHoldsData(level, disk);
       if (holds_data) older.read = found.status();
+      // With no version above 0, a lower floor cannot show that anything is at stake.
+      if (holds_data && found.ok() && !has_history) {
+        older.read = Error(Code::kCorrupt,
+                           "{} has lost its markers, and may be the only copy of its versions",
+                           level.directory);
+      }
       if (older.floor && (away || holds_data)) older.floor_at_stake = Version{0};
       break;
     }

@@ -306,12 +306,13 @@ Status Storage::CheckSnapshot(const Committed& committed) const {
 Status Storage::CheckNoArchiveIsLost() {
   if (options_.retained_versions || engine()->phase() == Phase::kEmpty) return {};
   const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
+  if (older.read.code() == Code::kCorrupt) keeps_archive_ = true;
   if (!older.read.ok()) return Error(Code::kUnavailable, "{}", older.read.message());
   keeps_archive_ = older.apart.has_value();
   if (!older.apart) return {};
   return Error(Code::kUnavailable,
                "a snapshot would delete {}, which may be the only copy of its versions. Move its "
-               "files away, or run `tallyfold resync`",
+               "files away and restart the node, or run `tallyfold resync`",
                older.apart->directory);
 }
 

@@ -491,8 +491,8 @@ TEST(History, AnUnfinishedArchiveMakesWayForNoHigherOne) {
 }
 
 // As when a machine's first image is put back, and the archive is on another volume.
-TEST(History, ADirectoryAtVersionZeroTakesNoSnapshotOverAnArchive) {
-  RunWithKeepers({kFollower}, [](Scenario& s) {
+void ExpectNoSnapshotOverAnArchive(bool has_markers) {
+  RunWithKeepers({kFollower}, [&](Scenario& s) {
     FaultDisk& disk = s.disk(kFollower);
     s.Stop(kFollower, Ending::kClean);
     ASSERT_OK(CopyAll(disk, kDirectory, disk, "/image"));
@@ -500,20 +500,34 @@ TEST(History, ADirectoryAtVersionZeroTakesNoSnapshotOverAnArchive) {
     s.AwaitServing({kFollower}, s.Pay(kA, 3));
     s.Stop(kFollower, Ending::kClean);
     ASSERT_OK(CopyAll(disk, kDirectory, disk, "/image/archive"));
+    if (!has_markers) {
+      ASSERT_OK(RemoveFile(disk, "/image/archive/marker.0"));
+      ASSERT_OK(RemoveFile(disk, "/image/archive/marker.1"));
+    }
     ASSERT_OK(RemoveAll(disk, kDirectory));
     ASSERT_OK(CopyAll(disk, "/image", disk, kDirectory));
     const Version last = s.Pay(kA, 200);
     s.Sleep(seconds(10));
 
+    const std::vector<std::string> archived = *ListFiles(disk, kDirectory + "/archive");
     s.Start(kFollower);
     s.Sleep(seconds(60));
-    EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
+    EXPECT_EQ(*ListFiles(disk, kDirectory + "/archive"), archived);
+    EXPECT_EQ(ArchivedFrom(s, kFollower), has_markers ? CommitPoint(Version{0}) : std::nullopt);
     EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kStranded);
     EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("archive"));
     EXPECT_TRUE(HasCode(s.replica(kFollower)->Resync(), Code::kDenied));
     ASSERT_OK(s.replica(kFollower)->Resync(kLastCopy));
     s.AwaitServing({kFollower}, last);
   });
+}
+
+TEST(History, ADirectoryAtVersionZeroTakesNoSnapshotOverAnArchive) {
+  ExpectNoSnapshotOverAnArchive(/*has_markers=*/true);
+}
+
+TEST(History, NorOverOneThatHasLostItsMarkers) {
+  ExpectNoSnapshotOverAnArchive(/*has_markers=*/false);
 }
 
 // The other history's is as one that returns with its volume, after the ledger has gone back.
