@@ -8,8 +8,7 @@ deleted them at the next start. So did a snapshot that failed its read-back, and
 **Cause.** Store files beside an empty marker are the only sign of an interrupted discard, and an unfinished version 0 leaves the same.
 A damaged snapshot and a restore's own work are cleared by a whole discard, with no check on the archive.
 
-**Fix.** None, and none was tried. A discard would have to record whether it includes the archive, which changes the format and every recovery.
-A check in `restore` alone is not enough, since the engine discards a damaged snapshot by itself.
+**Fix.** None for a node, and none was tried. A discard would have to record whether it includes the archive, which changes the format and every recovery.
+[`restore` is fixed](a-restore-did-not-count-an-empty-directorys-archive.md).
 
-**Test.** These are expected to fail: `Restore.ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero`, `Restore.ItKeepsThatArchiveWhenItClearsADamagedSnapshot`
-and `Restore.OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp`.
+**Test.** These are expected to fail: `Restore.ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero` and `Restore.ItKeepsThatArchiveWhenItClearsADamagedSnapshot`.

@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -166,20 +165,17 @@ bool KeepsAnUnsavedArchive(bool starts_over) {
                           .operations = Operations::kWrite,
                           .path = "/data/events"});
     }
-    RestoreOptions options = RestoreOptionsOf(node);
+    RestoreOptions options = RestoreOptionsOf(node, {}, /*overwrite=*/true);
     options.check_unsaved = [](const auto&) { return Status(Code::kDenied, "the last copy"); };
-    const Status restored = RestoreBackup(ContextOf(node), options).status();
-    ASSERT_TRUE(restored.ok() || restored.code() == Code::kDenied) << restored.ToString();
+    EXPECT_TRUE(HasCode(RestoreBackup(ContextOf(node), options), Code::kDenied));
     kept = FindOlderHistory(node.disk(), "/data").HasLeftOver();
   });
   return kept;
 }
 
-// Known issue: A directory with no version can lose an archive when it starts over
 TEST(Restore, OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp) {
-  ASSERT_TRUE(KeepsAnUnsavedArchive(/*starts_over=*/false));
-  const bool kept = KeepsAnUnsavedArchive(/*starts_over=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_TRUE(KeepsAnUnsavedArchive(/*starts_over=*/false));
+  EXPECT_TRUE(KeepsAnUnsavedArchive(/*starts_over=*/true));
 }
 
 TEST(Restore, OneThatStopsAtADamagedBackupShowsNoCommitPoint) {

@@ -43,6 +43,7 @@ struct OthersData {
 
 OthersData DataIn(const Result<Inspection>& found) {
   if (!found.ok()) return {.description = "data that is damaged", .is_unreadable = true};
+  if (found->recovery.phase == Phase::kEmpty) return {"an archive of older versions"};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
           found->committed, *found->floor_on_disk};
@@ -143,7 +144,11 @@ class Restorer {
     const bool replaceable = found.ok() || found.status().code() == Code::kCorrupt ||
                              (own_work && MayBeDamage(found.status()));
     if (!replaceable) return found.status();
-    if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
+    // An archive is put at stake now, since starting over later would delete it unasked (H1).
+    if (found.ok() && found->recovery.phase == Phase::kEmpty) {
+      const OlderHistory older = FindOlderHistory(disk_, directory_);
+      if (!older.apart && older.read.ok()) return WriteRecord();
+    }
 
     if (!own_work) {
       others_ = DataIn(found);
