@@ -7,8 +7,12 @@ window served every block. And two followers with one bad bit each, in different
 
 **Cause.** A follower that had not spoken to the node was a source only if it kept everything and knew of no damage, or reached below the node's own floor.
 
-**Fix.** Every member that is said to hold versions, and is not halted, is a source. Those that have been heard lately are still asked first.
+**Fix.** Besides those that keep everything, the sources are now those that reach below every sound validator's floor.
 
-**Test.** `FollowerSources.OneWithALongWindowSavesAnotherFromBeingStranded`. Both of the tester's cases pass.
+**Failed attempt.** We first listed every follower that held anything. An independent model tester of that fix showed that three pruning followers
+which could not be dialled then stopped a node from filling in its history, and slowed its syncs, though they had nothing that it needed.
 
-**Cost.** A node that syncs or repairs may open links to followers that prune, as it did to those that do not.
+**Test.** `FollowerSources.OneWithALongWindowSavesAnotherFromBeingStranded`, and for the failed attempt `ThoseThatHoldLessThanTheValidatorsAreNotWaitedFor`.
+The testers' cases pass.
+
+**Cost.** A node that syncs or repairs may open links to followers that prune less than the validators, as it did to those that do not.

@@ -78,12 +78,19 @@ void Census::Drive(Time now) {
 }
 
 void Census::ListKeepers() {
+  // One with a window, or with damage, may have what the validators lack. Any other
+  // would only be one more source to wait for.
+  Version wanted_below{UINT64_MAX};
+  for (const auto& [member, rumour] : rumours_) {
+    if (context_.genesis.IsValidator(member) && rumour.holding.IsSound()) {
+      wanted_below = std::min(wanted_below, rumour.holding.versions->first);
+    }
+  }
   context_.keepers.clear();
   for (const auto& [member, rumour] : rumours_) {
     const Holding& theirs = rumour.holding;
-    // One with a window, or with damage, may still have just what this node lacks.
     if (theirs.custody == Custody::kKeeps ||
-        (theirs.versions && theirs.custody != Custody::kHalted)) {
+        (theirs.versions && theirs.versions->first < wanted_below)) {
       context_.keepers.push_back(member);
     }
   }

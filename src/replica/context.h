@@ -55,7 +55,8 @@ class Context {
     CommitPoint committed;
   };
   std::map<NodeId, Peer> peers;
-  // Members that are said to keep all their history, or to have any to give. See census.h.
+  // Members that are said to keep all their history, or to reach further back than the validators.
+  // See census.h.
   std::vector<NodeId> keepers;
   ReplicaCounters counters;
   Origins origins{MemoryShare(128, 256 << 10, 16 << 20)};

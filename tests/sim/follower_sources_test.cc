@@ -34,5 +34,28 @@ TEST(FollowerSources, OneWithALongWindowSavesAnotherFromBeingStranded) {
   });
 }
 
+TEST(FollowerSources, ThoseThatHoldLessThanTheValidatorsAreNotWaitedFor) {
+  const auto adjust = [](ReplicaOptions& options) {
+    if (options.self == kFollower) return;
+    options.engine.retained_versions = options.self > kFollower ? 10 : 150;
+  };
+  Scenario::Run({.stubs = 2, .followers = 4, .adjust_replica = adjust}, [](Scenario& s) {
+    s.BringAll();
+    s.Stop(kFollower, Cluster::Ending::kKill);
+    s.Wipe(kFollower);
+    const Version last = s.Pay(kA, 400);
+    for (const NodeId peer : {kA, kB, kC, kD}) {
+      s.Await([&] { return s.replica(peer)->engine()->floor() > Version{100}; });
+    }
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* /*message*/) {
+      return std::min(from, to) != kFollower;
+    });
+    s.Sleep(seconds(10));  // For every validator to hear of every follower.
+    s.Start(kFollower);
+    s.AwaitServing({kFollower}, last);
+    s.Await([&] { return s.replica(kFollower)->engine()->floor() < Version{300}; });
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim
