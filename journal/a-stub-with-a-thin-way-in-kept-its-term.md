@@ -10,7 +10,7 @@
 **Fix.** The time for which a term has lacked an inherited block, beyond its first 5 s, counts like a probe's. So the stub gives way by the usual rule, and each
 later try is longer than the last. A stub keeps receiving its copy while it stands by. The wire is unchanged.
 
-**Test.** `InheritedBlock.AStubThatIsSlowToReceiveOneGivesWay` in the simulation fails without it. `ACopyFromASlowHolderThatIsNeededOutlastsTheOtherStubsTry` and
+**Test.** `InheritedBlock.AStubThatIsSlowToReceiveOneGivesWayButNotForLong` in the simulation fails without it. `ACopyFromASlowHolderThatIsNeededOutlastsTheOtherStubsTry` and
 `TwoStubsThatWaitForAnInheritedBlockSeldomTradeTheTerm` bound its cost. The tester's case now commits after 10 s, and after 11 s with seven validators.
 
 **Cost.** A stub cannot tell its own thin link from its holders', so the standby may get a try for nothing, and fetch a copy of its own. With both

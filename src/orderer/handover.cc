@@ -14,6 +14,8 @@ constexpr int kProbeGap = 2;
 constexpr int kBeatenEnough = 15;
 constexpr int kThinRoundTrip = 50;
 constexpr int kMemory = 6000;
+// A standby's try lasts twice what this stub reports, and a few seconds.
+constexpr int kReportsRemembered = 4;
 
 }  // namespace
 
@@ -84,13 +86,22 @@ void Handover::OnTermEnded(Time now) {
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
+  const Duration heartbeat = context_.timing.heartbeat;
+  const bool gave_way_over_a_block = overdue_for_ > RoundTrip(now);
   held_up_for_ = std::max(RoundTrip(now), overdue_for_);
   timed_at_ = answered_at_ = now;
   question_.reset();
   // The probe under way is ahead of some blocks, so its return would not show that they have left.
   probe_.reset();
   probed_at_ = Time::min();
-  thin_until_ = now + kMemory * context_.timing.heartbeat;
+  Duration memory = kMemory * heartbeat;
+  // Its own link may have been sound, so it stays out only for as long as the standby's try may
+  // take.
+  if (gave_way_over_a_block) {
+    memory =
+        std::min(memory, kReportsRemembered * std::max(kThinRoundTrip * heartbeat, held_up_for_));
+  }
+  thin_until_ = now + memory;
 }
 
 void Handover::TimeDraining(Time now) {

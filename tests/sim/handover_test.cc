@@ -335,11 +335,12 @@ TEST(InheritedBlock, ACopyFromASlowHolderThatIsNeededOutlastsTheOtherStubsTry) {
     s.Stop(kD, Scenario::Ending::kKill);
     s.Start(kStub);
     EXPECT_TRUE(s.WaitFor(seconds(41), [&] { return s.CommittedAt(kB) == Version{2}; }));
+    EXPECT_LE(TermsTaken(s), 6);
   });
 }
 
 // The simulation has no downlinks, so the copies that go to the standby crawl, and no later ones.
-TEST(InheritedBlock, AStubThatIsSlowToReceiveOneGivesWay) {
+TEST(InheritedBlock, AStubThatIsSlowToReceiveOneGivesWayButNotForLong) {
   Scenario::Run([](Scenario& s) {
     BequeathLargeBlock(s);
     s.Heal();
@@ -350,6 +351,9 @@ TEST(InheritedBlock, AStubThatIsSlowToReceiveOneGivesWay) {
     SetValidatorUplinks(s, {});
     EXPECT_TRUE(s.WaitFor(seconds(2), [&] { return s.CommittedAt(kA) == Version{2}; }));
     EXPECT_TRUE(s.StubStatusOf(kStub).ordering);
+
+    s.network().SetWeather({.uplinks = {{kStub, kLate}}});
+    EXPECT_TRUE(s.WaitFor(seconds(30), [&] { return s.StubStatusOf(kStandby).ordering; }));
   });
 }
 
