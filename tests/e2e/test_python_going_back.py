@@ -306,18 +306,31 @@ def test_a_call_stops_filling_a_long_gap_at_its_timeout(bank, go_back, relay):
     assert bank.get("client", name)["sequence"] == lost + 2
 
 
+def send_again(bank, request):
+    Connection(bank).call(
+        "Submit", transactions=request.transactions, request_id=request.request_id
+    )
+
+
+def test_an_attempt_finds_no_moment_to_run_between_the_clients_requests(bank, go_back, relay):
+    client = relay.client(timeout_seconds=3)
+    doubt, held = in_doubt_after_a_gap(client, relay, go_back)
+    relay.rewrite = lambda method, request: method == "Submit" and send_again(bank, held[0])
+    with pytest.raises(SequenceError, match="went back"):
+        settled(doubt.settle)
+    assert bank.balance("carol") == 0
+
+
 def test_an_attempt_that_runs_as_the_gap_is_filled_is_reported(bank, go_back, relay):
     client = relay.client(timeout_seconds=3)
     left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
 
-    def arrive_first(method, request):
-        first = request.transactions[0] if method == "Submit" else None
-        if first and first.HasField("write") and first.sequence == 2:
-            Connection(bank).call(
-                "Submit", transactions=held[0].transactions, request_id=held[0].request_id
-            )
+    def split_around_the_attempt(method, request):
+        if method == "Submit" and request.transactions[0].HasField("write"):
+            Connection(bank).call("Submit", transactions=request.transactions[:1])
+            send_again(bank, held[0])
 
-    relay.rewrite = arrive_first
+    relay.rewrite = split_around_the_attempt
     assert [receipt.ok for receipt in settled(doubt.settle)] == [True]
     with pytest.raises(SequenceError, match="went back"):
         client.submit([pay("carol")])

@@ -105,13 +105,16 @@ class Courier:
         transactions = submission.request.transactions
         name, first = transactions[0].client, transactions[0].sequence
         last = transactions[-1].sequence
-        lost = range(self.last_sequence(name, deadline) + 1, first)
+        following = self.last_sequence(name, deadline) + 1
+        # The gap closes in the request that takes its own numbers, so no late copy runs in between.
+        closing = range(first - 1 if following < first else first, last + 1)
+        lost = range(following, closing.start)
         # Nothing bounds the gap, so each call fills what it has time for.
         while lost:
             self._use_up(name, lost[:_BLANKS_PER_REQUEST], deadline, VOID)
             if (lost := lost[_BLANKS_PER_REQUEST:]) and time.monotonic() >= deadline:
                 raise errors.UnavailableError(f"{gap}: {len(lost)} numbers are yet to be used up")
-        if not self._use_up(name, range(first, last + 1), deadline, VOID):
+        if not self._use_up(name, closing, deadline, VOID):
             receipts = self._compare(submission, transactions, deadline)
             if any(receipts):
                 return Ran(receipts)
