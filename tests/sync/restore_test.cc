@@ -150,7 +150,8 @@ TEST(Restore, ADiskThatKeepsLosingWritesIsBlamedAndShowsNoCommitPoint) {
 }
 
 // Restores into a directory with no version, whose archive has versions that no backup holds.
-bool KeepsAnUnsavedArchive(bool starts_over) {
+// An earlier run, with this target, may have left its record while the archive was away.
+bool KeepsAnUnsavedArchive(std::optional<Version> earlier_target) {
   bool kept = false;
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
@@ -160,11 +161,13 @@ bool KeepsAnUnsavedArchive(bool starts_over) {
     ASSERT_OK(node.Open());
     node.Close();
     ASSERT_OK(CopyAll(ledger.node().disk(), "/data", node.disk(), "/data/archive"));
-    if (starts_over) {
-      node.disk().Inject({.kind = Fault::Kind::kLoseWrite,
-                          .operations = Operations::kWrite,
-                          .path = "/data/events"});
+    if (earlier_target) {
+      const Header& snapshot = ledger.model().header(Version{1});
+      ASSERT_OK(WriteRestoreRecord(node.disk(), "/data", snapshot, *earlier_target));
     }
+    node.disk().Inject({.kind = Fault::Kind::kLoseWrite,
+                        .operations = Operations::kWrite,
+                        .path = "/data/events"});
     RestoreOptions options = RestoreOptionsOf(node, {}, /*overwrite=*/true);
     options.check_unsaved = [](const auto&) { return Status(Code::kDenied, "the last copy"); };
     EXPECT_TRUE(HasCode(RestoreBackup(ContextOf(node), options), Code::kDenied));
@@ -174,8 +177,9 @@ bool KeepsAnUnsavedArchive(bool starts_over) {
 }
 
 TEST(Restore, OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp) {
-  EXPECT_TRUE(KeepsAnUnsavedArchive(/*starts_over=*/false));
-  EXPECT_TRUE(KeepsAnUnsavedArchive(/*starts_over=*/true));
+  EXPECT_TRUE(KeepsAnUnsavedArchive(std::nullopt));
+  EXPECT_TRUE(KeepsAnUnsavedArchive(Version{1}));
+  EXPECT_TRUE(KeepsAnUnsavedArchive(Version{9}));
 }
 
 TEST(Restore, OneThatStopsAtADamagedBackupShowsNoCommitPoint) {

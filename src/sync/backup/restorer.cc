@@ -41,9 +41,11 @@ struct OthersData {
   bool has_record = false;
 };
 
+constexpr const char* kOnlyAnArchive = "an archive of older versions";
+
 OthersData DataIn(const Result<Inspection>& found) {
   if (!found.ok()) return {.description = "data that is damaged", .is_unreadable = true};
-  if (found->recovery.phase == Phase::kEmpty) return {"an archive of older versions"};
+  if (found->recovery.phase == Phase::kEmpty) return {kOnlyAnArchive};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
           found->committed, *found->floor_on_disk};
@@ -191,7 +193,10 @@ class Restorer {
 
   // Data is given up only for a backup that is whole.
   Status StartOver() {
-    TF_TRY(FindOlderHistory(disk_, directory_).present);
+    const OlderHistory older = FindOlderHistory(disk_, directory_);
+    TF_TRY(older.present);
+    // A restore makes no archive, so one beside its own work came back with its volume.
+    if (!others_ && older.apart) others_ = {.description = kOnlyAnArchive, .has_record = true};
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_) TF_TRY(CheckUnsaved(*others_));
@@ -221,12 +226,13 @@ class Restorer {
   }
 
   Status CheckUnsaved(const OthersData& data) {
-    if (!options_.check_unsaved || data.is_restore) return {};
+    if (!options_.check_unsaved) return {};
+    const OlderHistory older = FindOlderHistory(disk_, directory_);
+    if (data.is_restore && !older.apart) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
-    if (data.committed) {
+    if (data.committed && !data.is_restore) {
       TF_TRY(CheckUnsavedIn(engine_options_, data.floor, data.committed->header, options_.go_back));
     }
-    const OlderHistory older = FindOlderHistory(disk_, directory_);
     if (!older.read.ok()) return options_.check_unsaved({Unsaved::Kind::kUnknown});
     const auto& apart = older.apart;
     if (!apart) return {};
