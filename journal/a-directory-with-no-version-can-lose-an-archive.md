@@ -9,6 +9,8 @@ deleted them at the next start. So did a snapshot that failed its read-back, and
 A damaged snapshot and a restore's own work are cleared by a whole discard, with no check on the archive.
 
 **Fix.** None for a node, and none was tried. A discard would have to record whether it includes the archive, which changes the format and every recovery.
-[`restore` is fixed](a-restore-did-not-count-an-empty-directorys-archive.md).
+[`restore` is fixed](a-restore-did-not-count-an-empty-directorys-archive.md), but for one case that a model reader of that fix suspected and we then
+reproduced on real processes: a rerun does not count an archive that was away at first and has lost both markers. It came too late for a fix to be tested.
 
-**Test.** These are expected to fail: `Restore.ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero` and `Restore.ItKeepsThatArchiveWhenItClearsADamagedSnapshot`.
+**Test.** These are expected to fail: `Restore.ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero`, `Restore.ItKeepsThatArchiveWhenItClearsADamagedSnapshot`
+and `Restore.ARerunKeepsAnArchiveThatHasLostItsMarkers`.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -180,6 +181,28 @@ TEST(Restore, OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp) {
   EXPECT_TRUE(KeepsAnUnsavedArchive(std::nullopt));
   EXPECT_TRUE(KeepsAnUnsavedArchive(Version{1}));
   EXPECT_TRUE(KeepsAnUnsavedArchive(Version{9}));
+}
+
+// Known issue: A directory with no version can lose an archive when it starts over
+TEST(Restore, ARerunKeepsAnArchiveThatHasLostItsMarkers) {
+  bool kept = true;
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(4);
+    ASSERT_OK(node.Open());
+    node.Close();
+    ASSERT_OK(CopyAll(ledger.node().disk(), "/data/events", node.disk(), "/data/archive/events"));
+    ASSERT_FALSE(ListFiles(node.disk(), "/data/archive")->empty());
+    const Header& snapshot = ledger.model().header(Version{1});
+    ASSERT_OK(WriteRestoreRecord(node.disk(), "/data", snapshot, Version{1}));
+    const Status restored = Restore(node);
+    ASSERT_TRUE(restored.ok() || restored.code() == Code::kExists) << restored.ToString();
+    const auto left = ListFiles(node.disk(), "/data/archive");
+    kept = left.ok() && !left->empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
 TEST(Restore, OneThatStopsAtADamagedBackupShowsNoCommitPoint) {
