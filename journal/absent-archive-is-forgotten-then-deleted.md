@@ -10,7 +10,7 @@ volume back it counted as unfinished work, and the next full disk deleted the on
 **Fix.** If its name is there with nothing behind it, the node lists it as damaged, writes nothing there, and keeps it
 attached.
 
-**Test.** `AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair_test.cc`.
+**Test.** `AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair/repair_test.cc`.
 
 **Cost.** After a volume is really lost, the operator must remove the empty folder or the link before the node fills in
 again.

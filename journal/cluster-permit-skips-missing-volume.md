@@ -8,7 +8,7 @@ were written.
 
 **Cause.** A missing data directory, a damaged one and an unfinished restore all counted as holding nothing.
 
-**Fix.** Both permit commands share one inquiry (`src/cli/cluster/reach.cc`), in which whatever cannot be
+**Fix.** Both permit commands share one inquiry (`src/cli/operator/reach.cc`), in which whatever cannot be
 found out is an error that names the node. Only `--without NAME` leaves a node out. Every validator's files
 are checked before the first permit is written.
 

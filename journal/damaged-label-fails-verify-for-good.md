@@ -10,6 +10,6 @@ file.
 
 **Fix.** The scrub checks the labels when it begins a log, and a repair of a ledger store mends them.
 
-**Test.** `TheLabelOfTheFileThatHoldsTheFloorIsScrubbedAndMended` in `src/engine/repair_limits_test.cc`.
+**Test.** `TheLabelOfTheFileThatHoldsTheFloorIsScrubbedAndMended` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** One more small read of each file in a pass.

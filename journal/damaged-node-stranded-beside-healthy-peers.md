@@ -9,6 +9,6 @@ at each retry, at doubling intervals.
 
 **Fix.** The same.
 
-**Test.** `DamageThatTheRepairItselfMeetsIsMendedInTheSameCall` in `src/engine/repair_limits_test.cc`.
+**Test.** `DamageThatTheRepairItselfMeetsIsMendedInTheSameCall` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

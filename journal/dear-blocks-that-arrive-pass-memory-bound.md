@@ -12,7 +12,7 @@ And a block gave its loan back when it had synced, though it holds its memory un
 
 - A large message then waits unread in its sender's queue, for up to 8 s, and is dropped after that.
 - A full node fetches no block, takes no large reply, and copies blocks only for a stub.
-- A dear block or a large read first lets the links' large messages pass, for up to 5 s (`src/rpc/link_memory.h`).
+- A dear block or a large read first lets the links' large messages pass, for up to 5 s (`src/rpc/memory/link_memory.h`).
 - The loan lasts until the commit.
 
 Every wait ends without another node's help. A block that has synced keeps others out for only 4 s more, so one that an

@@ -4,7 +4,7 @@
 a large reply, a stream, a large submission and the reading of a version for a peer could all run at once, beside a full
 cache, and each could take most of the bound. Several paths also read first and claimed afterwards.
 
-**Design.** All of these borrow from one budget before they start (`src/rpc/headroom.h`). The engine knows only a hook, so an
+**Design.** All of these borrow from one budget before they start (`src/rpc/memory/headroom.h`). The engine knows only a hook, so an
 embedder and the simulation have no budget unless they give one. A version's size comes from its frames' indexes. A block
 goes first, and holds its loan until it commits, or for 4 s after its own stores have synced: holding it longer would deadlock
 with a peer that needs history before it can vote. Requests on their way in cannot wait, so a sixth is left for them.

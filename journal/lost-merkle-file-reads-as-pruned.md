@@ -11,6 +11,6 @@ the Merkle store was not given it.
 **Fix.** It is given the floor, so recovery and `verify` see the loss, and the log is made again from the shards'
 frames.
 
-**Test.** `TheMerkleStoresOldestFileIsMissedAndMadeAgain` in `src/engine/repair_limits_test.cc`.
+**Test.** `TheMerkleStoresOldestFileIsMissedAndMadeAgain` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

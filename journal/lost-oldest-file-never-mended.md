@@ -11,7 +11,7 @@ never met a whole frame, and had no other stop.
 **Fix.** A rewrite that reaches the commit point somewhere else than the log's end has failed, and the store is rebuilt
 from the floor.
 
-**Test.** `APrunedLogThatLosesItsOldestFileIsFetchedAgain` in `src/engine/repair_limits_test.cc`.
+**Test.** `APrunedLogThatLosesItsOldestFileIsFetchedAgain` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** The whole window of that store is fetched, not only the lost file. Checksums are chained forwards, so the lost
 frames cannot be placed from the first whole one.

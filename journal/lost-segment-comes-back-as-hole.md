@@ -10,6 +10,6 @@ it again, with a hole for 50 versions, and nothing reported it.
 **Fix.** An append creates a file only at its first sector. Otherwise a missing file fails the write, and recovery
 repairs it.
 
-**Test.** `LostSegment` in `src/engine/repair_limits_test.cc`.
+**Test.** `LostSegment` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 **Fix.** Damage that has been mended is taken off the count, unless the same error was mended before. Clearing the count
 at each repair would have let a sector that never holds its bytes be repaired for ever.
 
-**Test.** `DamageThatWasMendedOrLeftCountsOnlyIfItComesBack` in `src/replica/setbacks_test.cc`.
+**Test.** `DamageThatWasMendedOrLeftCountsOnlyIfItComesBack` in `src/replica/lifecycle/setbacks_test.cc`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ marker's. That was taken for other contents.
 **Fix.** The chained checksum decides, and the marker gets the new position. Frames that cannot be put back in place are
 appended from the damage onwards before the whole store is given up.
 
-**Test.** `MovedRepair` in `src/engine/repair_limits_test.cc`.
+**Test.** `MovedRepair` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ came to the state.
 
 **Fix.** Any damage with no source is left, and the rest is mended.
 
-**Test.** `WithNoPeersTheStateIsMendedBesideRecordsThatCannotBe` in `src/engine/repair_limits_test.cc`.
+**Test.** `WithNoPeersTheStateIsMendedBesideRecordsThatCannotBe` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ listed or mended.
 **Fix.** What was left, and anything older, may take only half of the list. Keeping them all outside the limit was
 rejected: each further old version that a read met would have set off another repair.
 
-**Test.** `OldDamageThatNobodyCanMendDoesNotHideNewDamage` in `src/engine/repair_limits_test.cc`.
+**Test.** `OldDamageThatNobodyCanMendDoesNotHideNewDamage` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** Status lists 32 such places at most.

@@ -12,7 +12,7 @@ commit.
 **Fix.** A repair that has mended something succeeds, and the rest stays listed. If the commit fails again, the next
 repair mends nothing and fails.
 
-**Test.** `OneShardIsMendedThoughAnotherCannotBe` in `src/engine/repair_limits_test.cc`, and
-`AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair_test.cc`.
+**Test.** `OneShardIsMendedThoughAnotherCannotBe` in `src/engine/repair/repair_limits_test.cc`, and
+`AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair/repair_test.cc`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 
 **Fix.** Both are, unless the same error comes back.
 
-**Test.** `DamageThatWasMendedOrLeftCountsOnlyIfItComesBack` in `src/replica/setbacks_test.cc`.
+**Test.** `DamageThatWasMendedOrLeftCountsOnlyIfItComesBack` in `src/replica/lifecycle/setbacks_test.cc`.
 
 **Cost.** None.

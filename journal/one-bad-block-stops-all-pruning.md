@@ -9,6 +9,6 @@ MiB.
 
 **Fix.** A damaged shard loses its turn. Its own log still cannot be pruned until a peer holds this node's floor.
 
-**Test.** `AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair_limits_test.cc`.
+**Test.** `AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

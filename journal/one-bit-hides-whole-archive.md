@@ -9,6 +9,6 @@ peers had pruned. The archive could not be opened without that frame, though it 
 
 **Fix.** The archive is a repair's first source for the version that it ends with, for records and for state.
 
-**Test.** `TheArchiveMendsTheVersionThatItEndsWith` in `src/engine/repair_limits_test.cc`.
+**Test.** `TheArchiveMendsTheVersionThatItEndsWith` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

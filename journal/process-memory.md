@@ -92,7 +92,7 @@ Peak MiB of one node of four, one run each:
 | 100 proved reads of 4 MiB at once, all answered | 512 | 1,542 | 176 |
 | 100 submissions of 4 MiB at once, 99 refused | 192 | 319 | 207 |
 
-`src/rpc/read_room.h` has the design. The options, of which only the chosen one was built:
+`src/rpc/memory/read_room.h` has the design. The options, of which only the chosen one was built:
 
 - **gRPC's `ResourceQuota`** counts its read buffers, not the replies that it is given. It reclaims by
   cancelling calls and connections, and peers share the port.

@@ -8,6 +8,6 @@
 
 **Fix.** One allowance covers all of a call's waits.
 
-**Test.** `ReadRoomTest.OnePatienceCoversAllOfACallsWaits` in `src/rpc/read_room_test.cc`.
+**Test.** `ReadRoomTest.OnePatienceCoversAllOfACallsWaits` in `src/rpc/memory/read_room_test.cc`.
 
 **Cost.** Under overload, a long read is refused sooner.

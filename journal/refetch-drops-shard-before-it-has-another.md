@@ -9,6 +9,6 @@ node was out of service.
 
 **Fix.** The new base is written beside the old one.
 
-**Test.** `AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair_limits_test.cc`.
+**Test.** `AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** Room for a second base of one shard.

@@ -9,6 +9,6 @@ itself damaged. It came with the fix that remembers damage across restarts.
 
 **Fix.** If the version's header vouches for the frame, it is written again from itself.
 
-**Test.** `RememberedDamageGoesOnceItsFileIsPutBack` in `src/engine/repair_limits_test.cc`.
+**Test.** `RememberedDamageGoesOnceItsFileIsPutBack` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

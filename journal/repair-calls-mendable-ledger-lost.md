@@ -12,6 +12,6 @@ source that had everything. A second call succeeded.
 The first attempt did not list a half-written store again between rounds, so the second round took it for whole and
 cleared its note. The sweep `KillInLedgerRepair` caught that.
 
-**Test.** `DamageThatTheRepairItselfMeetsIsMendedInTheSameCall` in `src/engine/repair_limits_test.cc`.
+**Test.** `DamageThatTheRepairItselfMeetsIsMendedInTheSameCall` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

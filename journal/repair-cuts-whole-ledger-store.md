@@ -12,6 +12,6 @@ tried for one version only.
 
 A first fix made that trial only for a store that still reached the commit point, which missed this case.
 
-**Test.** `ALedgerStoreIsNotCutWhenThePeersLackOneOfItsVersions` in `src/engine/repair_limits_test.cc`.
+**Test.** `ALedgerStoreIsNotCutWhenThePeersLackOneOfItsVersions` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** Such a store is fetched twice.

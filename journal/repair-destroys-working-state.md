@@ -22,7 +22,7 @@ and the end.
 
 **Test.** `AShardIsNotCutWhenAWriteSetThatWouldBringItBackIsLost`,
 `AShardIsMendedThoughOtherRecordsOfALaterVersionAreLost`, `TheMerkleStoreIsNotCutWhenAShardsFrameIsLost` and
-`AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair_limits_test.cc`.
+`AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPruning` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** A repair reads the write sets that it needs twice, and fetches a ledger store that it rebuilds twice. Fetching
 a shard needs room for a second base.

@@ -12,6 +12,6 @@ cut.
 finished. The marker gets their new ends, and only then is the error returned. Damage to the state is now listed for
 each store, so what is left hides nothing else.
 
-**Test.** `OneShardIsMendedThoughAnotherCannotBe` in `src/engine/repair_limits_test.cc`.
+**Test.** `OneShardIsMendedThoughAnotherCannotBe` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ mended, whatever the reason that there is none.
 
 Damage that the peer has not yet met is [another bug](resync-trusts-unread-damage.md).
 
-**Test.** `DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair` in `src/engine/repair_limits_test.cc`.
+**Test.** `DamageThatIsLeftOutlastsARestartAndHindersNoOtherRepair` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** One more marker write in a repair, and one repair after each start of a damaged node.
 

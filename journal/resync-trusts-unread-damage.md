@@ -19,7 +19,7 @@ as long as the peer gets further. A node asks with a sync request, and a command
 Damage that strikes the peer after its pass and before the history is back still costs that version, as it would on any
 ledger that is down to one copy.
 
-**Tests.** `tests/e2e/test_read_back.py`, `src/engine/read_backs_test.cc`, and `APeerCountsOnlyOnceItHasReadItsStoresBack`.
+**Tests.** `tests/e2e/test_read_back.py`, `src/engine/repair/read_backs_test.cc`, and `APeerCountsOnlyOnceItHasReadItsStoresBack`.
 
 **Cost.** The peer reads all its data twice for a resync, for the command and again once the node has stopped committing.
 The command lasts as long as the first pass.

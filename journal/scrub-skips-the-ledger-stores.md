@@ -11,6 +11,6 @@ stores one step.
 by sector, so the scrub now goes on from the next whole frame. The state's scrub stayed at damage that could not be
 mended, and now goes on with the next store.
 
-**Test.** `APassOfTheScrubReadsAllOfEveryLedgerStore` in `src/engine/repair_limits_test.cc`.
+**Test.** `APassOfTheScrubReadsAllOfEveryLedgerStore` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** The scrub now reads at its configured rate for longer.

@@ -9,7 +9,7 @@
 **Fix.** The engine asks `should_stop` at each version that a repair reads or writes, and logs its progress every 5 s.
 The marker's note makes the next start go on.
 
-**Test.** `ARepairThatIsStoppedEndsAndTheNextOneFinishes` in `src/engine/repair_limits_test.cc`, and
+**Test.** `ARepairThatIsStoppedEndsAndTheNextOneFinishes` in `src/engine/repair/repair_limits_test.cc`, and
 `test_a_stop_does_not_wait_for_a_repair` in `tests/e2e/test_mending.py`.
 
 **Cost.** None. Rebuilding one shard from its own base and log still runs to its end.

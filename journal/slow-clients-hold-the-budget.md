@@ -14,7 +14,7 @@ the room of the replies, which clients hold.
 submission's answer rank just below blocks. Both may use the last sixth beside a reply on its way out, and cancel it only if
 that is not enough. Work that fits passes work that waits for a client. Reading and parsing have room that no client holds.
 
-**Test.** `tests/e2e/test_thin_links.py`, and the last two tests in `src/rpc/read_room_test.cc`.
+**Test.** `tests/e2e/test_thin_links.py`, and the last two tests in `src/rpc/memory/read_room_test.cc`.
 
 **Not built.** A finished reply cannot be dropped and made again, so work near the limit still cancels one. Not counting it
 would pass the bound.

@@ -9,6 +9,6 @@ Together they stranded the node.
 
 **Fix.** An archive that is needed as a source, and does not open, is mended first.
 
-**Test.** `TheArchiveMendsTheVersionThatItEndsWith` in `src/engine/repair_limits_test.cc`.
+**Test.** `TheArchiveMendsTheVersionThatItEndsWith` in `src/engine/repair/repair_limits_test.cc`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** Those versions are refused as `corrupt`, so clients ask another node. All of them still are, not only those in
 the lost file, until the archive is mended.
 
-**Test.** `AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair_test.cc`.
+**Test.** `AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp` in `src/engine/repair/repair_test.cc`.
 `ALostArchiveCostsOnlyTheOlderHistory` had expected `pruned`, and now expects `corrupt`.
 
 **Cost.** None.

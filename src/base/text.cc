@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <utility>
 
 #include "base/check.h"
@@ -94,6 +95,15 @@ std::string Quote(std::string_view text) {
   while (shown > 0 && shown < text.size() && (text[shown] & 0xc0) == 0x80) --shown;
   return fmt::format("\"{}\"{}", absl::Utf8SafeCHexEscape(AbslView(text.substr(0, shown))),
                      shown < text.size() ? "..." : "");
+}
+
+Result<std::uint64_t> ParseWholeNumber(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc{} || end != text.end()) {
+    return Error(Code::kInvalid, "{} is not a whole number from 0 to 2^64 - 1", Quote(text));
+  }
+  return number;
 }
 
 }  // namespace tallyfold

@@ -19,6 +19,9 @@ Result<std::string> FromHex(std::string_view hex);
 std::string ToBase64(std::string_view bytes);
 Result<std::string> FromBase64(std::string_view text);
 
+// Decimal digits only: no sign, and "010" is ten.
+Result<std::uint64_t> ParseWholeNumber(std::string_view text);
+
 // "4096", "256MiB" or "1.5 GB".
 Result<std::uint64_t> ParseSize(std::string_view text);
 std::string FormatSize(std::uint64_t bytes);

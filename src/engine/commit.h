@@ -31,7 +31,7 @@
 #include <vector>
 
 #include "base/blocking_mutex.h"
-#include "engine/claims.h"
+#include "engine/directory/claims.h"
 #include "engine/gate.h"
 #include "engine/store_set.h"
 

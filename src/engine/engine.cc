@@ -3,9 +3,9 @@
 #include <array>
 
 #include "base/check.h"
+#include "engine/directory/restore_record.h"
+#include "engine/history/opening_proof.h"
 #include "engine/lifecycle.h"
-#include "engine/opening_proof.h"
-#include "engine/restore_record.h"
 #include "engine/snapshot.h"
 
 namespace tallyfold {

@@ -5,9 +5,9 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/archive.h"
-#include "engine/frame_source.h"
-#include "engine/restore_record.h"
+#include "engine/directory/restore_record.h"
+#include "engine/history/archive.h"
+#include "engine/repair/frame_source.h"
 
 namespace tallyfold {
 

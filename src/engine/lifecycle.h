@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "base/blocking_mutex.h"
+#include "engine/directory/reserve.h"
+#include "engine/directory/visit.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
-#include "engine/reserve.h"
 #include "engine/upkeep.h"
-#include "engine/visit.h"
 
 namespace tallyfold {
 

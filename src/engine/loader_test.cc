@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
-#include "engine/at_stake.h"
+#include "engine/history/at_stake.h"
 #include "support/test_ledger.h"
 
 namespace tallyfold {

@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
-#include "engine/folders.h"
-#include "engine/opening_proof.h"
-#include "engine/repair.h"
+#include "engine/directory/folders.h"
+#include "engine/history/opening_proof.h"
+#include "engine/repair/repair.h"
 
 namespace tallyfold {
 namespace {

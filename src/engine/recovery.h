@@ -28,7 +28,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/placed_folders.h"
+#include "engine/directory/placed_folders.h"
 #include "engine/store_set.h"
 
 namespace tallyfold {

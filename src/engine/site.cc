@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
-#include "engine/folders.h"
+#include "engine/directory/folders.h"
 
 namespace tallyfold {
 namespace {

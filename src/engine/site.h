@@ -9,7 +9,7 @@
 #include "disk/guarded_disk.h"
 #include "disk/salvaging_disk.h"
 #include "disk/watched_disk.h"
-#include "engine/damage_log.h"
+#include "engine/repair/damage_log.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {

@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "base/check.h"
-#include "engine/archive.h"
-#include "engine/folders.h"
-#include "engine/opening_proof.h"
+#include "engine/directory/folders.h"
+#include "engine/history/archive.h"
+#include "engine/history/opening_proof.h"
 
 namespace tallyfold {
 namespace {

@@ -16,7 +16,7 @@
 #include <mutex>
 
 #include "engine/commit.h"
-#include "engine/read_backs.h"
+#include "engine/repair/read_backs.h"
 
 namespace tallyfold {
 

@@ -1,1 +1,1 @@
-tallyfold_module(orderer tallyfold_replica)
+tallyfold_module(orderer tallyfold_protocol)

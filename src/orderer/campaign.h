@@ -20,7 +20,7 @@
 #include <vector>
 
 #include "orderer/stub_context.h"
-#include "replica/two_rounds.h"
+#include "protocol/two_rounds.h"
 
 namespace tallyfold::orderer {
 

@@ -22,7 +22,7 @@
 #include <span>
 
 #include "orderer/stub_context.h"
-#include "replica/canvass.h"
+#include "protocol/canvass.h"
 
 namespace tallyfold::orderer {
 

@@ -4,7 +4,7 @@
 #include <iterator>
 #include <limits>
 
-#include "replica/window.h"
+#include "protocol/window.h"
 
 namespace tallyfold::orderer {
 namespace {

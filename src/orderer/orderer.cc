@@ -7,7 +7,7 @@
 #include "orderer/handover.h"
 #include "orderer/retriever.h"
 #include "orderer/sequencer.h"
-#include "replica/event_loop.h"
+#include "protocol/event_loop.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {

@@ -12,10 +12,10 @@
 #include <string>
 
 #include "base/transport.h"
-#include "replica/certificate.h"
-#include "replica/genesis.h"
-#include "replica/status.h"
-#include "replica/timing.h"
+#include "protocol/certificate.h"
+#include "protocol/genesis.h"
+#include "protocol/status.h"
+#include "protocol/timing.h"
 
 namespace tallyfold {
 

@@ -15,7 +15,7 @@
 #include <utility>
 #include <vector>
 
-#include "replica/wire.h"
+#include "protocol/wire.h"
 
 namespace tallyfold::orderer {
 

@@ -4,8 +4,8 @@
 #include <chrono>
 #include <utility>
 
-#include "replica/era.h"
-#include "replica/window.h"
+#include "protocol/era.h"
+#include "protocol/window.h"
 
 namespace tallyfold::orderer {
 namespace {

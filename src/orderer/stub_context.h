@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "base/worker_pool.h"
 #include "orderer/orderer.h"
-#include "replica/messenger.h"
-#include "replica/seats.h"
+#include "protocol/messenger.h"
+#include "protocol/seats.h"
 
 namespace tallyfold::orderer {
 

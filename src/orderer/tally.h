@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "replica/certificate.h"
+#include "protocol/certificate.h"
 
 namespace tallyfold::orderer {
 

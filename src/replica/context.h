@@ -8,9 +8,9 @@
 
 #include "base/check.h"
 #include "disk/guarded_disk.h"
-#include "replica/event_loop.h"
-#include "replica/messenger.h"
-#include "replica/origins.h"
+#include "protocol/event_loop.h"
+#include "protocol/messenger.h"
+#include "protocol/origins.h"
 #include "replica/replica.h"
 
 namespace tallyfold::replica {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "replica/window.h"
+#include "protocol/window.h"
 #include "sync/throttle.h"
 
 namespace tallyfold::replica {

@@ -4,18 +4,18 @@
 
 #include <optional>
 
-#include "replica/ancestor_check.h"
-#include "replica/committer.h"
+#include "replica/clients/fresh_reads.h"
+#include "replica/clients/submitter.h"
+#include "replica/commit/ancestor_check.h"
+#include "replica/commit/committer.h"
+#include "replica/commit/fetcher.h"
+#include "replica/commit/relay.h"
+#include "replica/commit/stall_watch.h"
 #include "replica/context.h"
-#include "replica/fetcher.h"
-#include "replica/fresh_reads.h"
-#include "replica/lifecycle.h"
-#include "replica/relay.h"
-#include "replica/seat_probe.h"
-#include "replica/stall_watch.h"
-#include "replica/storage.h"
-#include "replica/submitter.h"
-#include "replica/voter.h"
+#include "replica/lifecycle/lifecycle.h"
+#include "replica/lifecycle/storage.h"
+#include "replica/voting/seat_probe.h"
+#include "replica/voting/voter.h"
 
 namespace tallyfold::replica {
 

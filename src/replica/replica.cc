@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/blocking_mutex.h"
+#include "protocol/window.h"
 #include "replica/protocol.h"
-#include "replica/window.h"
 
 namespace tallyfold {
 namespace {

@@ -13,12 +13,12 @@
 #include <vector>
 
 #include "base/transport.h"
-#include "replica/certificate.h"
-#include "replica/genesis.h"
-#include "replica/origins.h"
-#include "replica/resync_request.h"
-#include "replica/status.h"
-#include "replica/timing.h"
+#include "protocol/certificate.h"
+#include "protocol/genesis.h"
+#include "protocol/origins.h"
+#include "protocol/status.h"
+#include "protocol/timing.h"
+#include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
 #include "tallyfold/engine.h"
 

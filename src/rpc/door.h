@@ -10,9 +10,9 @@
 
 #include "rpc/access.h"
 #include "rpc/calls/call_server.h"
+#include "rpc/links/peer_transport.h"
 #include "rpc/net/connection.h"
 #include "rpc/net/listener.h"
-#include "rpc/peer_transport.h"
 
 namespace tallyfold {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "replica/signing.h"
+#include "protocol/signing.h"
 #include "rpc/endpoint.h"
 
 namespace tallyfold {

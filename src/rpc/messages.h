@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "merkle/ledger_leaves.h"
-#include "replica/certificate.h"
+#include "protocol/certificate.h"
 #include "settlement/ledger_view.h"
 #include "settlement/transaction.h"
 #include "tallyfold/v1/ledger.pb.h"

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "replica/replica.h"
-#include "rpc/client.h"
+#include "rpc/client/client.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 namespace tallyfold {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "engine/frame_source.h"
+#include "engine/repair/frame_source.h"
 #include "merkle/sparse_tree.h"
 
 namespace tallyfold {

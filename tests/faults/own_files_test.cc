@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "engine/folders.h"
+#include "engine/directory/folders.h"
 #include "faults/scenarios.h"
 
 namespace tallyfold {

@@ -1,6 +1,6 @@
 #include "base/check.h"
-#include "replica/halt_record.h"
-#include "replica/vote_log.h"
+#include "protocol/halt_record.h"
+#include "replica/voting/vote_log.h"
 
 using namespace tallyfold;
 

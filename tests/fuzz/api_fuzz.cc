@@ -1,7 +1,7 @@
 #include "base/check.h"
-#include "rpc/grpc_library.h"
+#include "rpc/client/grpc_library.h"
+#include "rpc/client/verifier.h"
 #include "rpc/messages.h"
-#include "rpc/verifier.h"
 #include "settlement/opening_state.h"
 
 using namespace tallyfold;

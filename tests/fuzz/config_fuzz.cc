@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
-#include "cli/config/node_config.h"
+#include "node/config/node_config.h"
 
 using namespace tallyfold;
 

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "replica/wire.h"
+#include "protocol/wire.h"
 
 using namespace tallyfold;
 

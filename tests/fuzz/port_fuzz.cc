@@ -3,9 +3,9 @@
 #include "base/coding.h"
 #include "rpc/calls/grpc_text.h"
 #include "rpc/calls/service.h"
-#include "rpc/encoded_batch.h"
-#include "rpc/grpc_library.h"
+#include "rpc/client/grpc_library.h"
 #include "rpc/links/lane.h"
+#include "rpc/services/encoded_batch.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 using namespace tallyfold;

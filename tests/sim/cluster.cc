@@ -5,9 +5,9 @@
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
-#include "replica/earlier_versions.h"
-#include "replica/permit.h"
-#include "replica/resync_request.h"
+#include "replica/lifecycle/earlier_versions.h"
+#include "replica/lifecycle/resync_request.h"
+#include "replica/voting/permit.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
 #include "support/draft_format.h"

@@ -1,6 +1,6 @@
 // Histories that were given up, by permits or by going back (A11).
 
-#include "replica/fence.h"
+#include "protocol/fence.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

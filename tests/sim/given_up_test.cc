@@ -1,6 +1,6 @@
 // A node that gives up its ledger for a snapshot never comes back below it (P1).
 
-#include "replica/given_up.h"
+#include "replica/lifecycle/given_up.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "replica/permit.h"
+#include "replica/voting/permit.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {

@@ -1,6 +1,6 @@
 // Members that are behind while the network is busy.
 
-#include "replica/window.h"
+#include "protocol/window.h"
 #include "settlement/transaction.h"
 #include "sim/scenario.h"
 

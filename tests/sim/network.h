@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/transport.h"
-#include "replica/wire.h"
+#include "protocol/wire.h"
 
 namespace tallyfold::sim {
 

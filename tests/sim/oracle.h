@@ -21,9 +21,9 @@
 #include <vector>
 
 #include "base/check.h"
+#include "protocol/wire.h"
 #include "replica/replica.h"
-#include "replica/vote_log.h"
-#include "replica/wire.h"
+#include "replica/voting/vote_log.h"
 #include "sim/ledger_model.h"
 
 namespace tallyfold::sim {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "replica/window.h"
+#include "protocol/window.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "replica/era.h"
-#include "replica/permit.h"
+#include "protocol/era.h"
+#include "replica/voting/permit.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {

@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/at_stake.h"
+#include "engine/history/at_stake.h"
 #include "engine/marker.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"

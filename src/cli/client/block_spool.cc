@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "cli/input.h"
+#include "cli/common/input.h"
 #include "merkle/sha256.h"
 #include "settlement/block_file.h"
 

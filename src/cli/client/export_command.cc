@@ -6,13 +6,13 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "cli/client/target.h"
-#include "cli/console.h"
+#include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "merkle/sha256.h"
 #include "merkle/sparse_tree.h"
-#include "rpc/state_pages.h"
-#include "rpc/verifier.h"
+#include "node/host/console.h"
+#include "rpc/client/verifier.h"
+#include "rpc/services/state_pages.h"
 #include "settlement/state_keys.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 

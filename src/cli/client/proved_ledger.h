@@ -10,8 +10,8 @@
 #include <string_view>
 #include <vector>
 
-#include "rpc/client.h"
-#include "rpc/verifier.h"
+#include "rpc/client/client.h"
+#include "rpc/client/verifier.h"
 #include "settlement/ledger_view.h"
 
 namespace tallyfold {

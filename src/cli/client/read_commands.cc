@@ -8,10 +8,10 @@
 #include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
 #include "cli/client/saved_proof.h"
-#include "cli/client/target.h"
+#include "cli/common/target_options.h"
 #include "cli/program.h"
+#include "rpc/client/verifier.h"
 #include "rpc/messages.h"
-#include "rpc/verifier.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {

@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "cli/console.h"
+#include "node/host/console.h"
 #include "rpc/messages.h"
 
 namespace tallyfold {

@@ -8,9 +8,9 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/client/read_output.h"
-#include "cli/config/network.h"
 #include "cli/program.h"
-#include "rpc/verifier.h"
+#include "node/config/network.h"
+#include "rpc/client/verifier.h"
 #include "tallyfold/v1/saved_proof.pb.h"
 
 namespace tallyfold {

@@ -2,7 +2,7 @@
 
 // A proved answer as one file, which `tallyfold verify-proof` checks with only the genesis file.
 
-#include "cli/local_files.h"
+#include "node/host/local_files.h"
 #include "tallyfold/v1/ledger.pb.h"
 
 namespace tallyfold {

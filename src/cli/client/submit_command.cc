@@ -12,9 +12,9 @@
 #include "base/text.h"
 #include "cli/client/block_spool.h"
 #include "cli/client/payment_run.h"
-#include "cli/client/target.h"
-#include "cli/console.h"
+#include "cli/common/target_options.h"
 #include "cli/program.h"
+#include "node/host/console.h"
 
 namespace tallyfold {
 namespace {

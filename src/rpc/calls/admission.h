@@ -16,7 +16,7 @@
 #include <list>
 #include <memory>
 
-#include "rpc/turnstile.h"
+#include "rpc/memory/turnstile.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {

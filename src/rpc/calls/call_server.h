@@ -19,9 +19,9 @@
 #include <string_view>
 #include <vector>
 
-#include "rpc/call_threads.h"
 #include "rpc/calls/lobby.h"
 #include "rpc/calls/service.h"
+#include "rpc/memory/call_threads.h"
 #include "rpc/net/connection.h"
 
 namespace tallyfold {

@@ -17,7 +17,7 @@
 #include <string_view>
 #include <utility>
 
-#include "rpc/turnstile.h"
+#include "rpc/memory/turnstile.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
 

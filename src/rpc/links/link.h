@@ -21,9 +21,9 @@
 #include <string>
 #include <vector>
 
-#include "rpc/link_memory.h"
 #include "rpc/links/lane.h"
 #include "rpc/links/strand.h"
+#include "rpc/memory/link_memory.h"
 
 namespace tallyfold::links {
 

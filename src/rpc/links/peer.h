@@ -11,10 +11,10 @@
 #include <vector>
 
 #include "base/transport.h"
-#include "rpc/call_threads.h"
 #include "rpc/endpoint.h"
 #include "rpc/links/link.h"
-#include "rpc/turnstile.h"
+#include "rpc/memory/call_threads.h"
+#include "rpc/memory/turnstile.h"
 
 namespace tallyfold {
 

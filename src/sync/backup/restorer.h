@@ -3,8 +3,9 @@
 // Builds a data directory from backups: a snapshot by the code of a sync, then the blocks by the
 // code of a commit.
 //
-// The record of the restore (engine/restore_record.h) keeps everyone else off the directory until
-// the end. It is also how a later run tells its own unfinished work from somebody's data.
+// The record of the restore (engine/directory/restore_record.h) keeps everyone else off the
+// directory until the end. It is also how a later run tells its own unfinished work from somebody's
+// data.
 //
 //   stopped during            others find       the next run
 //   discarding old data       no commit point   asks again, if any of it is left

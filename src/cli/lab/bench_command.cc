@@ -1,0 +1,302 @@
+// `bench`: the main job on one real replica, with the rest of the network played in-process.
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/check.h"
+#include "base/seconds.h"
+#include "base/text.h"
+#include "cli/program.h"
+#include "disk/batch_reader.h"
+#include "lab/bench/load.h"
+#include "node/host/console.h"
+#include "node/host/process.h"
+#include "rpc/services/node_status.h"
+#include "settlement/opening_state.h"
+
+namespace tallyfold {
+namespace {
+
+using bench::Work;
+
+struct BenchOptions {
+  std::string directory;
+  std::uint64_t accounts = 1'000'000;
+  std::uint64_t name_digits = 0;
+  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::string skew = "zipf";
+  std::uint64_t block_transactions = 2000;
+  double seconds = 10;
+  double rate = 0;
+  double reads_per_transaction = 0;
+  std::uint64_t seed = 1;
+  bool json = false;
+  bool draft_format = false;
+  std::string work = "transfers";
+  std::uint64_t record_bytes = 512;
+  double warmup_seconds = 0;
+  std::optional<std::uint64_t> retained_versions;
+  std::optional<std::uint64_t> threads;
+
+  std::size_t engine_threads() const { return threads.value_or(DefaultThreads(memory_bytes)); }
+};
+
+// What the process has used so far. A layout that does its own I/O bypasses the disk's counters,
+// so the bytes that only the kernel saw are added, as reads of one page each.
+struct Usage {
+  double cpu_seconds = 0;
+  double disk_reads = 0;
+  double written_bytes = 0;
+  double stored_bytes = 0;
+  std::uint64_t peak_rss_bytes = 0;
+
+  static Usage Measure(const Disk& disk, const Engine& engine) {
+    rusage kernel{};
+    getrusage(RUSAGE_SELF, &kernel);
+    const auto seconds = [](const timeval& time) { return time.tv_sec + 1e-6 * time.tv_usec; };
+    // The peak in `kernel` starts from that of the parent process.
+    v1::Process process;
+    DescribeProcess(process);
+    const Disk::Counters own = disk.counters();
+    const double unseen_read_bytes = std::max(0.0, 512.0 * kernel.ru_inblock - own.read_bytes);
+    return {.cpu_seconds = seconds(kernel.ru_utime) + seconds(kernel.ru_stime),
+            .disk_reads = own.reads + unseen_read_bytes / kPageBytes,
+            .written_bytes = std::max<double>(own.written_bytes, 512.0 * kernel.ru_oublock),
+            .stored_bytes = static_cast<double>(engine.statistics().disk_bytes),
+            .peak_rss_bytes = process.peak_resident_bytes()};
+  }
+};
+
+double Rounded(double value) { return std::round(value * 1000) / 1000; }
+
+double QuantileMs(std::vector<Duration> samples, double fraction) {
+  std::ranges::sort(samples);
+  const auto rank = static_cast<std::size_t>(std::ceil(fraction * samples.size()));
+  return Rounded(1000 * ToSeconds(samples.at(rank - 1)));
+}
+
+std::uint64_t StateBytes(const Engine& engine) {
+  std::uint64_t bytes = 0;
+  for (const StoreStatistics& store : engine.statistics().stores) {
+    if (store.name == "merkle" || store.name.starts_with("state_")) bytes += store.disk_bytes;
+  }
+  return bytes;
+}
+
+class Benchmark {
+ public:
+  Benchmark(const BenchOptions& options, const bench::TrafficOptions& traffic)
+      : options_(options), traffic_options_(traffic), traffic_(traffic) {}
+  ~Benchmark() { network_.Disconnect(); }
+
+  Result<Json> Run(const ProgramContext& context) {
+    LogHowReadsAreBatched(*runtime_);
+    const Time start = runtime_->Now();
+    TF_TRY(StartReplica(context));
+    const Duration startup = runtime_->Now() - start;
+    TF_ASSIGN(const CertifiedSnapshot first, replica_->ReadCertified());
+    TF_TRY(traffic_.Begin(*first.snapshot));
+    // A state that fits in memory is timed from memory, however short the run.
+    if (options_.accounts * (256 + traffic_options_.record_bytes) <= options_.memory_bytes) {
+      WorkerPool readers(*runtime_, "bench-read", options_.engine_threads());
+      TF_TRY(traffic_.ReadAll(*first.snapshot, readers));
+    }
+    if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0).status());
+
+    const Usage before = Usage::Measure(*disk_, *replica_->engine());
+    TF_ASSIGN(const bench::LoadResult load, Load(options_.seconds, options_.rate));
+    const Usage after = Usage::Measure(*disk_, *replica_->engine());
+
+    TF_ASSIGN(const CertifiedSnapshot last, replica_->ReadCertified());
+    const Version newest = last.snapshot->header().version;
+    TF_TRY(traffic_.Check(*last.snapshot));
+    TF_TRY(CheckOutcomes(newest));
+    TF_ASSIGN(const double new_proof_ms, TimeProofs(newest, newest));
+    // Pruning goes on meanwhile, so old proofs stay within the retention window.
+    const std::uint64_t kept =
+        std::min(Number(newest), options_.retained_versions.value_or(~0ULL) - 1);
+    const Version oldest = std::max(Version{Number(newest) - kept}, *replica_->engine()->floor());
+    TF_ASSIGN(const double old_proof_ms, TimeProofs(oldest, newest));
+
+    const double seconds = ToSeconds(load.elapsed);
+    const auto each = [&](double total) { return Rounded(total / load.transactions); };
+    return Json{{"txns_per_second", std::llround(load.transactions / seconds)},
+                {"p50_ms", QuantileMs(load.latencies, 0.5)},
+                {"p99_ms", QuantileMs(load.latencies, 0.99)},
+                {"state_bytes", StateBytes(*replica_->engine())},
+                {"peak_rss_bytes", Usage::Measure(*disk_, *replica_->engine()).peak_rss_bytes},
+                {"disk_reads_per_txn", each(after.disk_reads - before.disk_reads)},
+                {"bytes_written_per_txn", each(after.written_bytes - before.written_bytes)},
+                {"max_ms", QuantileMs(load.latencies, 1)},
+                {"growth_bytes_per_txn", each(after.stored_bytes - before.stored_bytes)},
+                {"cpu_cores", Rounded((after.cpu_seconds - before.cpu_seconds) / seconds)},
+                {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
+                {"new_proof_p99_ms", new_proof_ms},
+                {"old_proof_p99_ms", old_proof_ms},
+                {"startup_seconds", Rounded(ToSeconds(startup))},
+                {"version", Number(newest)}};
+  }
+
+ private:
+  Status StartReplica(const ProgramContext& context) {
+    ReplicaOptions member = network_.MemberOptions();
+    OpeningState opening{.generated_record_bytes = options_.record_bytes,
+                         .generated_names = traffic_options_.names};
+    // The size is in the ledger id, so a directory that was loaded for another is refused.
+    if (traffic_options_.uses_records()) {
+      opening.generated_records = options_.accounts;
+      member.genesis.ledger_id =
+          fmt::format("bench-{}x{}", options_.accounts, options_.record_bytes);
+    } else {
+      opening.generated_accounts = options_.accounts;
+      member.genesis.ledger_id = fmt::format("bench-{}", options_.accounts);
+    }
+    if (options_.name_digits != 0)
+      member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
+    TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
+    TF_ASSIGN(const std::uint64_t engine_bytes,
+              EngineMemory(options_.memory_bytes, Blocks::kManyAtOnce));
+    TF_TRY(CheckTreeFits(options_.memory_bytes, options_.accounts));
+    member.engine = {.directory = options_.directory,
+                     .memory_bytes = engine_bytes,
+                     .threads = options_.engine_threads(),
+                     .retained_versions = options_.retained_versions,
+                     .draft_format = options_.draft_format,
+                     .open_state = context.open_state};
+    TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
+    network_.Connect(*replica_);
+    TF_TRY(replica_->WaitUntilOpen().During("opening the benchmark's ledger, which has one size"));
+    for (;; runtime_->Sleep(std::chrono::milliseconds(2))) {
+      const ReplicaStatus status = replica_->status();
+      if (status.halt) return {Code::kHalted, status.reason};
+      if (status.state == ReplicaState::kDiskFull) return {Code::kDiskFull, status.reason};
+      if (status.state != ReplicaState::kServing) continue;
+      network_.StartOrdering(status);
+      return {};
+    }
+  }
+
+  Result<bench::LoadResult> Load(double seconds, double rate) {
+    // Flat out, a few blocks keep every stage busy, and more would only add waiting. At a set
+    // rate the window is as wide as memory allows, so that one sync can clear a backlog.
+    // Until it is committed, a transaction holds the buckets that it replaced and a few copies of
+    // its value.
+    const std::uint64_t held_bytes =
+        options_.block_transactions * (5120 + 8 * traffic_options_.record_bytes);
+    const std::uint64_t affordable =
+        std::max<std::uint64_t>(2, options_.memory_bytes / 8 / held_bytes);
+    const std::uint64_t usual =
+        std::clamp<std::uint64_t>(24'000 / options_.block_transactions, 4, 64);
+    // With memory to spare, twice as many let one run of blocks overlap the next.
+    const std::uint64_t flat_out =
+        std::clamp(affordable * 5 / 6, usual, std::min<std::uint64_t>(2 * usual, 64));
+    const std::uint64_t wanted = rate > 0 ? 64 : flat_out;
+    return bench::RunLoad({.duration = FromSeconds(seconds),
+                           .block_transactions = options_.block_transactions,
+                           .transactions_per_second = rate,
+                           .window_blocks = std::min(wanted, affordable),
+                           .reads_per_transaction = options_.reads_per_transaction},
+                          traffic_, network_, *replica_, *runtime_);
+  }
+
+  Status CheckOutcomes(Version version) const {
+    TF_ASSIGN(const auto snapshot, replica_->ReadAt(version));
+    TF_ASSIGN(const BlockRecords records, snapshot->Records());
+    const std::string all_ok(options_.block_transactions, static_cast<char>(Outcome::kOk));
+    if (records.outcomes.bytes() == all_ok) return {};
+    return Error(Code::kMismatch, "version {} holds a failed transaction", Number(version));
+  }
+
+  // The 99th percentile of single proofs, of keys picked evenly, at versions in a range.
+  Result<double> TimeProofs(Version oldest, Version newest) {
+    constexpr std::size_t kProofs = 200;
+    const Time deadline = runtime_->Now() + std::chrono::seconds(3);
+    std::mt19937_64 random(runtime_->Random());
+    std::vector<Duration> samples;
+    do {
+      const Version version{Number(oldest) + random() % (Number(newest) - Number(oldest) + 1)};
+      const std::string key = traffic_.PickAnyKey(random);
+      const Time start = runtime_->Now();
+      TF_ASSIGN(const auto snapshot, replica_->ReadAt(version));
+      TF_TRY(bench::ReadProved(*snapshot, {&key, 1}).status());
+      samples.push_back(runtime_->Now() - start);
+    } while (samples.size() < kProofs && runtime_->Now() < deadline);
+    return QuantileMs(samples, 0.99);
+  }
+
+  const BenchOptions& options_;
+  const bench::TrafficOptions traffic_options_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
+  const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  bench::Traffic traffic_;
+  bench::Network network_{*runtime_};
+  std::unique_ptr<Replica> replica_;
+};
+
+Status Bench(const BenchOptions& options, const ProgramContext& context) {
+  const std::map<std::string, Work> works{{"transfers", Work::kTransfers},
+                                          {"opens", Work::kOpens},
+                                          {"writes", Work::kWrites},
+                                          {"deletes", Work::kDeletes}};
+  bench::TrafficOptions traffic{.work = works.at(options.work),
+                                .keys = options.accounts,
+                                .names = {options.name_digits},
+                                .skew = options.skew == "zipf" ? Skew::kZipf : Skew::kUniform,
+                                .block_transactions = options.block_transactions,
+                                .seed = options.seed};
+  if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
+  if (traffic.block_transactions * (32 + 2 * options.name_digits + traffic.record_bytes) >
+      kMaxBlockBytes) {
+    return Error(Code::kInvalid,
+                 "a block of that many transactions would be over the limit of 64 MiB");
+  }
+  TF_ASSIGN(const Json figures, Benchmark(options, traffic).Run(context));
+  if (options.json) {
+    PrintJson(figures);
+    return {};
+  }
+  for (const auto& [name, value] : figures.items()) {
+    PrintLine(fmt::format("{:<24}{}", name, value.dump()));
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddBenchCommand(Command program, const ProgramContext& context) {
+  auto options = std::make_shared<BenchOptions>();
+  Command command = program.Subcommand("bench", "Time the main job on one node");
+  command.Add("--data", options->directory, "Loaded once, then reused").Named("DIR").Required();
+  command.Add("--accounts", options->accounts, "Accounts, or records, in the state")
+      .Between(2, kMaxGenerated);
+  command.AddSize("--memory", options->memory_bytes, "The bound on the whole process");
+  command.Add("--skew", options->skew, "How keys are picked").OneOf({"zipf", "uniform"});
+  command.Add("--block", options->block_transactions, "Transactions in a block")
+      .Between(1, kMaxBlockTransactions);
+  command.Add("--seconds", options->seconds, "How long to measure").Between(0, 1e7);
+  command.Add("--rate", options->rate, "Transactions offered a second; 0 is flat out")
+      .Between(0, 1e9);
+  command.Add("--reads-per-txn", options->reads_per_transaction, "Proof reads beside the load")
+      .Between(0, 1000);
+  command.Add("--name-digits", options->name_digits, "Names are this many random hex digits")
+      .Between(kLeastNameDigits, kMostNameDigits);
+  command.Add("--seed", options->seed, "Picks the traffic");
+  command.AddFlag("--json", options->json, "Print JSON");
+  command.Add("--work", options->work, "What each transaction does")
+      .OneOf({"transfers", "opens", "writes", "deletes"});
+  command.AddSize("--record-bytes", options->record_bytes,
+                  "A value's size, for writes and deletes");
+  command.Add("--warmup", options->warmup_seconds, "Seconds of unmeasured load first")
+      .Between(0, 1e7);
+  command.Add("--retain-versions", options->retained_versions, "Prune all but the newest versions")
+      .Between(1, 1e18);
+  command.AddFlag("--draft-format", options->draft_format,
+                  "Load DIR in the draft of the next data format");
+  command.Add("--threads", options->threads, "The engine's worker threads").Between(1, 1024);
+  command.Run([options, &context] { return Bench(*options, context); });
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,386 @@
+// `tallyfold cluster`: whole networks on this machine, or this machine's share of one.
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <thread>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/operator/outlook.h"
+#include "cli/operator/permits.h"
+#include "cli/operator/survey.h"
+#include "cli/program.h"
+#include "lab/cluster/launcher.h"
+#include "lab/cluster/layout.h"
+#include "node/config/member_setup.h"
+#include "node/config/target.h"
+#include "node/host/console.h"
+#include "rpc/client/grpc_library.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using Members = std::vector<const Member*>;
+
+// While this file is in a cluster directory, its members are started with --allow-faults.
+constexpr std::string_view kAllowFaultsFile = "allow-faults";
+
+struct ClusterArguments {
+  std::string directory;
+  std::string name;
+  ClusterShape shape;
+  std::string hosts;
+  std::string follower_hosts;
+  std::string stub_hosts;
+  Names without;
+  Duration timeout = 10min;
+  bool allow_faults = false;
+  bool no_wait = false;
+  bool json = false;
+};
+
+class Cluster {
+ public:
+  static Result<Cluster> Open(const Path& directory) {
+    if (!IsCluster(directory)) {
+      return Error(Code::kNotFound, "{} holds no cluster: `cluster up` makes one",
+                   directory.string());
+    }
+    ConfigureGrpc();
+    Cluster cluster;
+    cluster.directory = AbsolutePath(directory);
+    TF_ASSIGN(cluster.network, LoadClusterNetwork(directory));
+    return cluster;
+  }
+
+  Path DirectoryOf(const Member& member) const { return directory / member.endpoint.name; }
+  Path ConfigOf(const Member& member) const { return DirectoryOf(member) / kConfigFile; }
+
+  Members All() const {
+    Members members;
+    for (const Member& member : network.members) members.push_back(&member);
+    return members;
+  }
+
+  Members Local() const {
+    Members members = All();
+    std::erase_if(members, [this](const Member* member) { return !Exists(ConfigOf(*member)); });
+    return members;
+  }
+
+  Result<const Member*> FindLocal(const std::string& name) const {
+    TF_ASSIGN(const NodeId id, network.Find(name));
+    const Member& member = network.members[Number(id)];
+    if (Exists(ConfigOf(member))) return &member;
+    return Error(Code::kNotFound, "{} runs on another host, at {}", name, member.endpoint.address);
+  }
+
+  Status MakeDataDirectory(const Member& member) const {
+    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(ConfigOf(member)));
+    // The volume that holds the configuration is evidently mounted.
+    if (config.data_dir.parent_path() != DirectoryOf(member)) return {};
+    return MakeDirectories(config.data_dir);
+  }
+
+  Status Start(const Member& member) const {
+    TF_TRY(MakeDataDirectory(member));
+    std::vector<std::string> arguments = {"node", "--config", ConfigOf(member).string()};
+    if (Exists(directory / kAllowFaultsFile)) arguments.emplace_back("--allow-faults");
+    return StartProcess(DirectoryOf(member), arguments);
+  }
+
+  Status Stop(const Members& members) const {
+    std::vector<Path> directories;
+    for (const Member* member : members) directories.push_back(DirectoryOf(*member));
+    return StopProcesses(directories);
+  }
+
+  Path directory;
+  Network network;
+};
+
+Status ExitOf(const Cluster& cluster, const Member& member) {
+  const Path path = LogPath(cluster.DirectoryOf(member));
+  const Result<std::string> log = ReadLocalFile(path);
+  std::string_view last = log.ok() ? std::string_view(*log) : "";
+  if (last.ends_with('\n')) last.remove_suffix(1);
+  last.remove_prefix(last.rfind('\n') + 1);
+  return Error(Code::kUnavailable, "{} exited. {} ends: {}", member.endpoint.name, path.string(),
+               last);
+}
+
+// Each validator's start ends the stub's term, so one may serve just before the next term begins.
+Members BetweenTerms(const Cluster& cluster, const Members& members) {
+  const std::vector<Sighting> sightings = Survey(cluster.directory, members);
+  std::uint64_t term = 0;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.member->role == Role::kStub) term = std::max(term, sighting.status.term());
+  }
+  Members between;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.member->role != Role::kStub && sighting.status.term() != term) {
+      between.push_back(sighting.member);
+    }
+  }
+  return between;
+}
+
+Status AwaitServing(const Cluster& cluster, const Members& members, Duration timeout) {
+  Members waiting = members;
+  const Clock::time_point began = Clock::now();
+  Clock::time_point next_report = began + 3s;
+  // A stub on another host may not have been started yet.
+  const bool has_stub = std::ranges::count(waiting, Role::kStub, &Member::role) > 0;
+  for (;;) {
+    std::map<std::string, int> counts;
+    for (const Sighting& sighting : Survey(cluster.directory, std::exchange(waiting, {}))) {
+      const std::string state =
+          has_stub && !sighting.status.stall().empty() ? "stalled" : sighting.state;
+      if (state == "serving" || state == "ordering" || state == "standby") continue;
+      if (state == "down") return ExitOf(cluster, *sighting.member);
+      if (state == "halted") {
+        return Error(Code::kHalted, "{}: {}", sighting.status.name(), sighting.status.reason());
+      }
+      waiting.push_back(sighting.member);
+      ++counts[state];
+    }
+    if (waiting.empty() && has_stub) {
+      waiting = BetweenTerms(cluster, members);
+      counts["between terms"] = static_cast<int>(waiting.size());
+    }
+    if (waiting.empty()) return {};
+    std::string summary;
+    for (const auto& [state, count] : counts) summary += fmt::format(", {} {}", count, state);
+    summary.erase(0, 2);
+    if (Clock::now() - began > timeout) {
+      return Error(Code::kNotReady, "not every node serves yet ({}), and they are left running",
+                   summary);
+    }
+    if (Clock::now() > next_report) {
+      PrintNote(fmt::format("Waiting: {}", summary));
+      next_report = Clock::now() + 5s;
+    }
+    // Each look costs every waiting node a handshake, so large clusters are asked less often.
+    std::this_thread::sleep_for(30ms + 5ms * waiting.size());
+  }
+}
+
+Status Up(const ClusterArguments& arguments) {
+  const bool existed = IsCluster(arguments.directory);
+  if (!existed) TF_TRY(CreateLocalCluster(arguments.directory, arguments.shape));
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  if (existed) TF_TRY(CheckSameShape(cluster.directory, cluster.network, arguments.shape));
+  const Members local = cluster.Local();
+  if (local.empty()) {
+    return Error(Code::kInvalid, "{} holds no member: start each host's own directory",
+                 arguments.directory);
+  }
+  const Path flag = cluster.directory / kAllowFaultsFile;
+  if (std::error_code ignored; !arguments.allow_faults) std::filesystem::remove(flag, ignored);
+  if (arguments.allow_faults && !Exists(flag)) TF_TRY(WriteNewFile(flag, ""));
+
+  Members started;
+  Status status;
+  for (const Member* member : local) {
+    if (!status.ok() || RunningProcess(cluster.DirectoryOf(*member))) continue;
+    status = cluster.Start(*member);
+    started.push_back(member);
+  }
+  if (status.ok() && !arguments.no_wait) status = AwaitServing(cluster, local, arguments.timeout);
+  if (!status.ok()) {
+    // A node that is halted or still syncing is worth looking at. Half a cluster is not.
+    const bool running = status.code() == Code::kHalted || status.code() == Code::kNotReady;
+    if (!running) TF_TRY(cluster.Stop(started));
+    return status;
+  }
+  PrintNote(fmt::format("{} {} members in {}. {} is at {}.",
+                        arguments.no_wait ? "Started" : "Serving with", local.size(),
+                        arguments.directory, local[0]->endpoint.name, local[0]->endpoint.address));
+  return {};
+}
+
+Result<Json> ToJson(const Cluster& cluster, const Sighting& sighting) {
+  const Member& member = *sighting.member;
+  const v1::NodeStatus& status = sighting.status;
+  Json json = {{"name", member.endpoint.name},
+               {"pid", sighting.pid ? Json(*sighting.pid) : Json()}};
+  NodeConfig config;
+  if (sighting.local) {
+    TF_ASSIGN(config, LoadNodeConfig(cluster.ConfigOf(member)));
+  }
+  const auto text_or_null = [](const std::string& text) {
+    return text.empty() ? Json() : Json(text);
+  };
+  if (member.role == Role::kStub) {
+    json.update({{"state", sighting.state}, {"term", status.term()}});
+  } else {
+    const bool committed = status.has_version();
+    json.update({{"data_dir", text_or_null(config.data_dir)},
+                 {"state", sighting.state},
+                 {"version", committed ? Json(status.version()) : Json()},
+                 {"state_root", committed ? Json(ToHex(status.header().state_root())) : Json()},
+                 {"role", RoleName(member.role)},
+                 {"reason", status.reason()}});
+  }
+  json["address"] = member.endpoint.address;
+  json["monitor"] = text_or_null(config.monitor.listen);
+  return json;
+}
+
+std::string StatusPageOf(const Cluster& cluster, const Member& member) {
+  const Result<NodeConfig> config = LoadNodeConfig(cluster.ConfigOf(member));
+  if (!config.ok() || config->monitor.listen.empty()) return "-";
+  return (config->monitor.key.empty() ? "http://" : "https://") + config->monitor.listen;
+}
+
+void PrintTable(const Cluster& cluster, const std::vector<Sighting>& sightings) {
+  const auto row = [](const auto&... cells) {
+    PrintLine(fmt::format("{:8} {:>8}  {:16} {:23} {:11} {:>8}  {}", cells...));
+  };
+  row("NAME", "PID", "ADDRESS", "STATUS PAGE", "STATE", "VERSION", "STATE ROOT");
+  for (const Sighting& sighting : sightings) {
+    const v1::NodeStatus& status = sighting.status;
+    std::string detail = ToHex(status.header().state_root()).substr(0, 16);
+    if (!status.reason().empty()) detail += "  " + Quote(status.reason());
+    row(sighting.member->endpoint.name, sighting.pid ? std::to_string(*sighting.pid) : "-",
+        sighting.member->endpoint.address, StatusPageOf(cluster, *sighting.member), sighting.state,
+        status.has_version() ? std::to_string(status.version()) : "-", detail);
+  }
+}
+
+Status ShowStatus(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  const std::vector<Sighting> sightings = Survey(cluster.directory, cluster.All());
+  if (!arguments.json) {
+    PrintTable(cluster, sightings);
+    return {};
+  }
+  Json json = {{"nodes", Json::array()}, {"stubs", Json::array()}};
+  for (const Sighting& sighting : sightings) {
+    TF_ASSIGN(Json entry, ToJson(cluster, sighting));
+    json[sighting.member->role == Role::kStub ? "stubs" : "nodes"].push_back(std::move(entry));
+  }
+  PrintJson(json);
+  return {};
+}
+
+Status StartOne(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
+  TF_TRY(cluster.Start(*member));
+  // A mistake in its files would otherwise show only in the log of a process that has gone.
+  return LoadMemberSetup(cluster.ConfigOf(*member)).status();
+}
+
+Status StopOne(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
+  TF_TRY(cluster.Stop({member}));
+  if (member->role == Role::kFollower) return {};
+  Members voices = cluster.All();
+  std::erase_if(voices, [member](const Member* other) { return other->role != member->role; });
+  if (const auto why = WhyCommitsStop(Survey(cluster.directory, voices), *member)) {
+    PrintNote(fmt::format("Nothing can commit now: {}.", *why));
+  }
+  return {};
+}
+
+Status Permit(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  for (const Member* member : cluster.Local()) TF_TRY(cluster.MakeDataDirectory(*member));
+  return PermitCluster(cluster.directory, cluster.network, arguments.without);
+}
+
+// It reads no configuration, so a cluster whose files have been spoilt can still be stopped.
+Status Down(const ClusterArguments& arguments) {
+  std::error_code error;
+  const std::filesystem::directory_iterator entries(arguments.directory, error);
+  if (error)
+    return Error(Code::kNotFound, "cannot list {}: {}", arguments.directory, error.message());
+  return StopProcesses(std::vector<Path>(begin(entries), end(entries)));
+}
+
+Status Plan(const ClusterArguments& arguments) {
+  const auto split = [](const std::string& list) -> std::vector<std::string> {
+    return absl::StrSplit(list, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty());
+  };
+  const Hosts hosts{split(arguments.hosts), split(arguments.follower_hosts),
+                    split(arguments.stub_hosts)};
+  TF_ASSIGN(const auto shares, PlanCluster(arguments.directory, arguments.shape, hosts));
+  for (const Path& share : shares) PrintLine(share.string());
+  PrintNote("Copy each directory to its host, and there run: tallyfold cluster up --dir DIR");
+  return {};
+}
+
+void AddShapeOptions(Command& command, ClusterShape& shape) {
+  command.Add("--validators", shape.validators, "How many vote (4)").Between(1, kMaxValidators);
+  command.Add("--followers", shape.followers, "How many only follow (0)").Between(0, 1'000);
+  command.Add("--base-port", shape.base_port, "Each member takes two ports from here on")
+      .Between(1, UINT16_MAX);
+  command.AddSize("--memory", shape.memory_bytes, "The bound on each process (512MiB)");
+  command.Add("--threads", shape.threads, "Each node's worker threads").Between(1, 256);
+  command.Add("--ledger", shape.ledger_id, "The ledger id (tallyfold-dev)").Named("ID");
+  command.Add("--accounts", shape.accounts, "Open this many accounts at genesis");
+  command.Add("--records", shape.records, "Put this many 512-byte records at genesis");
+  command.Add("--name-digits", shape.name_digits, "Name those by this many random hex digits")
+      .Between(kLeastNameDigits, kMostNameDigits);
+  command.Add("--retain", shape.retained_versions, "Keep only this many versions").Between(1, 1e18);
+  command.AddSize("--segment-size", shape.segment_bytes, "The size of log files");
+  command.AddFlag("--draft-format", shape.draft_format, "Try the draft of the next data format");
+  command.Add("--replay-limit", shape.replay_limit_versions,
+              "With --retain, a node that is more versions behind fetches a snapshot");
+  command.Add("--block-interval", shape.block_interval, "The least time between blocks");
+  command.Add("--block-transactions", shape.block_transactions, "A block is full at this many")
+      .Between(1, kMaxBlockTransactions);
+}
+
+}  // namespace
+
+void AddClusterCommands(Command program) {
+  Command group = program.Group("cluster", "Run a whole network, or this machine's share of one");
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto declare = [&](const std::string& name, const std::string& description,
+                           Status (*action)(const ClusterArguments&)) {
+    Command command = group.Subcommand(name, description);
+    command.Add("--dir", arguments->directory, "The cluster's directory").Named("DIR").Required();
+    command.Run([arguments, action] { return action(*arguments); });
+    return command;
+  };
+
+  Command up = declare("up", "Make the cluster if it is new, and start it", Up);
+  AddShapeOptions(up, arguments->shape);
+  up.AddFlag("--allow-faults", arguments->allow_faults, "Let `tallyfold fault` break its members");
+  up.AddFlag("--no-wait", arguments->no_wait, "Return once the processes run");
+  up.Add("--timeout", arguments->timeout, "How long to wait for every node to serve");
+
+  declare("status", "Show every member's state and root", ShowStatus)
+      .AddFlag("--json", arguments->json, "Print JSON");
+  declare("start", "Start one member", StartOne)
+      .Add("name", arguments->name, "Such as v0, f0 or stub0")
+      .Named("")
+      .Required();
+  declare("stop", "Stop one member", StopOne)
+      .Add("name", arguments->name, "Such as v0, f0 or stub0")
+      .Named("")
+      .Required();
+  declare("down", "Stop every member, and keep the data", Down);
+  Command permit = declare(
+      "permit", "Let validators with blank disks go on from the highest version held", Permit);
+  AddWithoutOption(permit, arguments->without);
+
+  Command plan = declare("plan", "Write a directory for each host of a network", Plan);
+  plan.Add("--hosts", arguments->hosts, "Where the members run").Named("HOST,...").Required();
+  plan.Add("--follower-hosts", arguments->follower_hosts, "Other hosts for the followers")
+      .Named("HOST,...");
+  plan.Add("--stub-hosts", arguments->stub_hosts, "Other hosts for the two stubs")
+      .Named("HOST,...");
+  AddShapeOptions(plan, arguments->shape);
+}
+
+}  // namespace tallyfold

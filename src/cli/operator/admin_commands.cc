@@ -1,0 +1,284 @@
+// `tallyfold halt`, `resync` and `fault`. The first two also work on a node that is stopped.
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/common/target_options.h"
+#include "cli/operator/outlook.h"
+#include "cli/program.h"
+#include "disk/guarded_disk.h"
+#include "node/config/storage_checks.h"
+#include "node/host/fault_seams.h"
+#include "rpc/services/node_status.h"
+#include "tallyfold/directory.h"
+#include "tallyfold/v1/admin.grpc.pb.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+struct AdminArguments {
+  TargetArguments target;
+  bool json = false;
+  bool yes = false;
+  bool last_copy = false;
+  std::vector<std::string> words;
+};
+
+// A node that is reached through its admin service if it answers, and otherwise through its files.
+class AdministeredNode {
+ public:
+  static Result<AdministeredNode> Reach(const TargetArguments& arguments) {
+    AdministeredNode node;
+    TF_ASSIGN(node.target_, ResolveMember(arguments));
+    if (node.member().role == Role::kStub) {
+      return Error(Code::kInvalid, "an ordering stub stores nothing, and never halts");
+    }
+    NodeConfig& config = node.config_;
+    if (node.target_.config) {
+      TF_ASSIGN(config, LoadNodeConfig(*node.target_.config));
+      node.data_dir_ = config.data_dir;
+    }
+    const auto status = node.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+    if (status.ok()) {
+      TF_TRY(node.CheckIsConfigured(status->process()));
+      if (status->has_halt()) node.halt_ = status->halt();
+      node.halting_ = status->state() == StateName(ReplicaState::kHalting);
+      return node;
+    }
+    // A node that refuses the call is running.
+    if (node.data_dir_.empty() || status.status().code() != Code::kUnavailable)
+      return status.status();
+    node.stopped_ = true;
+    TF_TRY(CheckStorage(config, node.network()));
+    TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
+    if (record) ToMessage(*record, node.halt_.emplace());
+    // One that runs and does not answer may have halted with no record.
+    if (!record)
+      TF_TRY(node.disk_->Lock(node.data_dir_).status().During(node.name() + " does not answer"));
+    return node;
+  }
+
+  const Target& target() const { return target_; }
+  const Network& network() const { return target_.network; }
+  const std::string& name() const { return target_.client.nodes[0].name; }
+  const Member& member() const { return network().members[Number(*network().Find(name()))]; }
+  const std::optional<v1::Halt>& halt() const { return halt_; }
+  bool halting() const { return halting_; }
+  std::string where() const { return data_dir_.empty() ? "its data directory" : data_dir_; }
+  std::string_view when() const { return stopped_ ? "when it next starts" : "now"; }
+
+  Status ClearHalt() {
+    if (stopped_) return ChangeFiles(ClearHaltRecord);
+    return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
+  }
+
+  // A running node asks its peers itself. A stopped one does when it starts, but by then nobody is
+  // waiting for the answer.
+  Status Resync(ResyncRequest request) {
+    if (!stopped_) {
+      v1::ResyncRequest message;
+      message.set_last_copy(request.last_copy);
+      // The node answers once a peer has read all its stores back, which has no limit of time.
+      ClientOptions options = target_.client;
+      if (!request.last_copy) options.attempt_timeout = std::chrono::days(365);
+      return Client(options).Call(&v1::Admin::Stub::Resync, message).status();
+    }
+    return ChangeFiles([&](Disk& disk, const std::string& directory) {
+      TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
+      TF_TRY(CheckResyncOfHalt(halt, request));
+      if (!request.last_copy) TF_TRY(CheckPeersHoldAll());
+      return RequestResync(disk, directory, request);
+    });
+  }
+
+ private:
+  template <typename Stub, typename Request, typename Reply>
+  Result<Reply> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+                     const Request& request) const {
+    return Client(target_.client).Call(method, request);
+  }
+
+  // A copy of a configuration has the same name and address, whatever its data directory. One whose
+  // directory is not on this machine can only mean the node that answers.
+  Status CheckIsConfigured(const v1::Process& process) const {
+    if (data_dir_.empty() || process.data_dir().empty()) return {};
+    const std::string id = DirectoryIdOf(*disk_, data_dir_);
+    if (id.empty() ? data_dir_ == process.data_dir() : id == process.data_dir_id()) return {};
+    return Error(Code::kMismatch,
+                 "the {} that is running does not use this machine's {}, but its own {}. Give the "
+                 "configuration that it runs with, on its machine, or stop it first",
+                 name(), data_dir_, process.data_dir());
+  }
+
+  Status CheckPeersHoldAll() const {
+    const Result<Inspection> found = InspectDirectory({data_dir_}, *disk_, *NewRealRuntime());
+    if (!found.ok()) return CheckPeersHold(target_, {Stake::Kind::kUnknown});
+    const OlderHistory older = FindOlderHistory(*disk_, data_dir_);
+    for (const Stake& stake : StakesOf(found->floor_on_disk, found->committed, older)) {
+      TF_TRY(CheckPeersHold(target_, stake));
+    }
+    return {};
+  }
+
+  // The lock refuses a node that runs but does not answer. The volumes are checked again, since
+  // the operator may have taken any time over the question.
+  Status ChangeFiles(const std::function<Status(Disk&, const std::string&)>& change) {
+    GuardedDisk disk(*disk_);
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Hold(data_dir_));
+    TF_TRY(CheckStorage(config_, network()));
+    Status changed = change(disk, data_dir_);
+    TF_TRY(disk.Check());
+    return changed;
+  }
+
+  Target target_;
+  NodeConfig config_;
+  std::unique_ptr<Disk> disk_ = NewRealDisk();
+  std::string data_dir_;  // Empty if it is on another machine.
+  bool stopped_ = false;
+  bool halting_ = false;  // The halt's record is not durable.
+  std::optional<v1::Halt> halt_;
+};
+
+Json ToJson(const v1::Header& header) {
+  return {{"version", header.version()},
+          {"block", ToHex(header.block())},
+          {"state_root", ToHex(header.state_root())},
+          {"accumulator_root", ToHex(header.accumulator_root())}};
+}
+
+std::string ToText(const v1::Header& header) {
+  return fmt::format(
+      "version {}\n  block            {}\n  state root       {}\n  accumulator root {}",
+      header.version(), ToHex(header.block()), ToHex(header.state_root()),
+      ToHex(header.accumulator_root()));
+}
+
+std::vector<std::string> Signers(const Network& network, const v1::Certificate& certificate) {
+  std::vector<std::string> names;
+  for (const v1::Certificate::Vote& vote : certificate.votes()) {
+    if (vote.validator() >= network.members.size()) continue;
+    names.push_back(network.members[vote.validator()].endpoint.name);
+  }
+  return names;
+}
+
+Status ShowHalt(const AdminArguments& arguments) {
+  TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
+  const std::optional<v1::Halt>& halt = node.halt();
+  if (arguments.json) {
+    Json json = {
+        {"name", node.name()}, {"halted", halt && !node.halting()}, {"halting", node.halting()}};
+    if (halt) json.update({{"reason", halt->reason()}, {"message", halt->message()}});
+    if (halt && halt->has_own()) json["own"] = ToJson(halt->own());
+    if (halt && halt->has_others()) {
+      json["others"] = ToJson(halt->others().header());
+      json["signers"] = Signers(node.network(), halt->others());
+    }
+    PrintJson(json);
+  } else if (!halt) {
+    PrintLine(fmt::format("{} is not halted", node.name()));
+  } else {
+    PrintLine(fmt::format("{} is {} ({}): {}", node.name(), node.halting() ? "halting" : "halted",
+                          halt->reason(), halt->message()));
+    if (node.halting()) PrintLine("Its halt record is not durable yet, so a restart may forget it");
+    if (halt->has_own()) PrintLine("It computed " + ToText(halt->own()));
+    if (halt->has_others()) {
+      PrintLine(fmt::format("{} signed {}",
+                            fmt::join(Signers(node.network(), halt->others()), ", "),
+                            ToText(halt->others().header())));
+    }
+  }
+  return {};
+}
+
+Status ClearHalt(const AdminArguments& arguments) {
+  TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
+  const std::optional<v1::Halt>& halt = node.halt();
+  if (!halt) {
+    PrintLine(fmt::format("{} is not halted", node.name()));
+    return {};
+  }
+  TF_TRY(Confirm(fmt::format("This deletes the record of why {} halted ({}): {}", node.name(),
+                             halt->reason(), halt->message()),
+                 arguments.yes));
+  TF_TRY(node.ClearHalt());
+  PrintLine(fmt::format(
+      "{} checks itself against the validators' certificates {}, and halts again if the cause "
+      "remains",
+      node.name(), node.when()));
+  return {};
+}
+
+Status Resync(const AdminArguments& arguments) {
+  TF_ASSIGN(AdministeredNode node, AdministeredNode::Reach(arguments.target));
+  if (node.network().members.size() - node.network().Count(Role::kStub) == 1) {
+    return Error(Code::kInvalid, "{} is the only node, so it has nobody to sync from", node.name());
+  }
+  const std::string consequence = fmt::format(
+      "This deletes all state and history that {} holds in {}{}, and any halt record. It keeps its "
+      "keys and its vote log, and serves nothing until it has synced from its peers.",
+      node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
+  std::string pause;
+  if (const std::optional<std::string> why =
+          WhyCommitsStop(SurveyNetwork(node.target()), node.member())) {
+    pause = fmt::format(" Nothing can commit meanwhile: {}.", *why);
+  }
+  TF_TRY(Confirm(consequence + pause, arguments.yes));
+  TF_TRY(node.Resync({arguments.last_copy}));
+  PrintLine(fmt::format("{} syncs afresh {}.{}", node.name(), node.when(), pause));
+  return {};
+}
+
+Status InjectFault(const AdminArguments& arguments) {
+  TF_ASSIGN(const Target target, ResolveMember(arguments.target));
+  v1::InjectFaultRequest request;
+  request.set_command(fmt::format("{}", fmt::join(arguments.words, " ")));
+  TF_TRY(CheckName("the fault command", request.command()));
+  Client client(target.client);
+  TF_TRY(client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status());
+  const auto reply = client.Call(&v1::Admin::Stub::InjectFault, request);
+  // These two end the process before it can reply.
+  const bool fatal = request.command() == "kill" || request.command() == "power-cut";
+  if (fatal && reply.status().code() == Code::kUnavailable) {
+    PrintLine(target.client.nodes[0].name + " has gone down");
+    return {};
+  }
+  TF_TRY(reply.status());
+  PrintLine(reply->result());
+  return {};
+}
+
+std::shared_ptr<AdminArguments> Declare(Command& command, Status (*action)(const AdminArguments&)) {
+  auto arguments = std::make_shared<AdminArguments>();
+  AddTargetOptions(command, arguments->target);
+  command.Run([arguments, action] { return action(*arguments); });
+  return arguments;
+}
+
+}  // namespace
+
+void AddAdminCommands(Command program) {
+  Command halt = program.Group("halt", "See why a node halted, or let it try again");
+  Command show = halt.Subcommand("show", "Show the reason and the evidence");
+  show.AddFlag("--json", Declare(show, ShowHalt)->json, "Print JSON");
+  Command clear = halt.Subcommand("clear", "Have the node check itself again");
+  clear.AddFlag("--yes", Declare(clear, ClearHalt)->yes, "Do not ask");
+
+  Command resync = program.Subcommand("resync", "Discard a node's data and sync it from its peers");
+  const std::shared_ptr<AdminArguments> resync_arguments = Declare(resync, Resync);
+  resync.AddFlag("--yes", resync_arguments->yes, "Do not ask");
+  resync.AddFlag("--last-copy", resync_arguments->last_copy,
+                 "Go ahead even if no peer keeps the history that this deletes");
+
+  Command fault = program.Subcommand("fault", "Break a node that runs with --allow-faults");
+  fault.Add("command", Declare(fault, InjectFault)->words, "See below").Named("").Required();
+  fault.Footer(FaultHelp());
+}
+
+}  // namespace tallyfold

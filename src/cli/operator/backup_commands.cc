@@ -1,0 +1,447 @@
+// `backup create`, `backup list`, `backup verify` and `restore`.
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "base/allocator.h"
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/common/target_options.h"
+#include "cli/operator/export_call.h"
+#include "cli/operator/outlook.h"
+#include "cli/operator/reach.h"
+#include "cli/program.h"
+#include "node/config/member_setup.h"
+#include "node/config/storage_checks.h"
+#include "node/host/console.h"
+#include "node/host/process.h"
+#include "protocol/certificate.h"
+#include "protocol/era.h"
+#include "protocol/fence.h"
+#include "replica/lifecycle/earlier_versions.h"
+#include "replica/lifecycle/restored_node.h"
+#include "replica/lifecycle/resync_request.h"
+#include "rpc/client/verifier.h"
+#include "rpc/messages.h"
+#include "settlement/block_limit.h"
+#include "settlement/block_run.h"
+#include "sync/backup/backup.h"
+#include "sync/engine_source.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::string_view kGenesisUnproved =
+    "no backup holds a proof of version 0, so the opening state was not compared";
+
+struct Arguments {
+  std::string backups;
+  TargetArguments target;
+  std::string data;
+  std::string genesis;
+  std::uint64_t memory_bytes = DefaultMemory();
+  std::optional<std::uint64_t> version;
+  bool full = false;
+  bool quick = false;
+  bool go_back = false;
+  bool last_copy = false;
+  bool yes = false;
+  bool json = false;
+
+  bool names_a_network() const { return !target.cluster.empty() || !target.config.empty(); }
+};
+
+// With no genesis, a certificate has only its file's checksum to protect it.
+Status CheckAgainst(const std::optional<Genesis>& genesis, const Committed& committed) {
+  if (!genesis) return {};
+  const Header& header = committed.header;
+  if (header.ledger != genesis->LedgerHash() || header.validators != genesis->ValidatorsHash()) {
+    return Error(Code::kMismatch, "it belongs to another ledger than the genesis of {}",
+                 Quote(genesis->ledger_id));
+  }
+  return header.version == Version{0} ? Status() : CheckCommitted(*genesis, committed);
+}
+
+// A restore that stops here goes on when it is run again with more memory.
+Result<std::vector<Header>> ExecuteWithin(const BlockLimit& limit, Engine& engine,
+                                          std::span<const BlockPointer> blocks) {
+  // Whatever is in a ledger restores, with the memory that the dearest legal block needs.
+  const std::uint64_t highest_bytes = BlockLimit(UINT64_MAX).cost_bytes();
+  for (const BlockPointer& block : blocks) {
+    if (std::min(CostOf(block->transactions).memory_bytes, highest_bytes) > limit.cost_bytes()) {
+      return Error(Code::kInvalid,
+                   "the block of version {} needs more than {} of memory: run the restore again "
+                   "with as much --memory as the nodes have",
+                   Number(block->version), FormatSize(limit.least_memory_bytes()));
+    }
+  }
+  return ExecuteRun(engine, blocks);
+}
+
+// With no genesis, any version 0 will do.
+Status CheckGenesisHeader(std::optional<Verifier>& verifier, const Header& header) {
+  if (!verifier) return {};
+  v1::Confirmation confirmation;
+  ToMessage(header, *confirmation.mutable_header());
+  Status checked = verifier->Check(confirmation).status();
+  if (checked.code() != Code::kCorrupt) return checked;
+  return Error(Code::kMismatch, "its ledger opened with another state than the genesis file's");
+}
+
+// Rule A7: no commit that was acknowledged before now is later than this.
+Result<Committed> ReadFresh(const ClientOptions& nodes) {
+  const Result<v1::GetHeaderReply> reply =
+      Client(nodes).Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest());
+  TF_TRY(
+      reply.status().During("nothing was backed up, since no node could show that it is current"));
+  const v1::Confirmation& confirmation = reply->confirmation();
+  if (!confirmation.has_certificate()) {
+    TF_ASSIGN(const Header first, FromMessage(confirmation.header()));
+    return Committed{.header = first};
+  }
+  TF_ASSIGN(const Certificate certificate, FromMessage(confirmation.certificate()));
+  return CommittedOf(certificate);
+}
+
+Json NumberOrNull(std::optional<Version> version) {
+  return version ? Json(Number(*version)) : Json();
+}
+
+Json ToJson(const BackupSummary& backup) {
+  Json json = {{"name", backup.name},
+               {"finished", backup.finished},
+               {"version", Number(backup.version)},
+               {"oldest_version", NumberOrNull(backup.oldest)},
+               {"snapshot_version", NumberOrNull(backup.snapshot)},
+               {"state_root", backup.header ? Json(ToHex(backup.header->state_root)) : Json()},
+               {"bytes", backup.bytes}};
+  if (!backup.damage.ok()) json["damage"] = backup.damage.message();
+  if (!backup.gap.ok()) json["gap"] = backup.gap.message();
+  return json;
+}
+
+std::string Describe(const BackupSummary& backup) {
+  const bool kind_is_known = backup.header || (backup.finished && backup.damage.ok());
+  const std::string_view kind = backup.snapshot ? "snapshot" : kind_is_known ? "incremental" : "";
+  std::string line =
+      fmt::format("{:<29}  {:<11}  {:>10}  ", backup.name, kind, FormatSize(backup.bytes));
+  if (!backup.finished) return line + "unfinished: run `backup create` again";
+  line += backup.oldest ? fmt::format("restores versions {} to {}", Number(*backup.oldest),
+                                      Number(backup.version))
+                        : "does not restore";
+  for (const Status& problem : {backup.damage, backup.gap}) {
+    if (!problem.ok()) line += "; " + problem.message();
+  }
+  return line;
+}
+
+// One run of one of the commands.
+class BackupCommand {
+ public:
+  BackupCommand(const Arguments& arguments, const ProgramContext& program)
+      : arguments_(arguments), program_(program) {}
+  ~BackupCommand() { EndBar(); }
+
+  Status Create() {
+    if (arguments_.data.empty() == !arguments_.names_a_network()) {
+      return Error(Code::kInvalid,
+                   "give --cluster or --config for a running node, or --data for a stopped one");
+    }
+    TF_TRY(Prepare());
+    context_.gave_up = [this](const Committed& later, const Committed& earlier) {
+      if (!fence_) fence_ = FenceOfSource();
+      return fence_->Voids(earlier) && !fence_->Voids(later);
+    };
+    // Every going back, and every round of permits, begins an era (A10).
+    context_.era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); };
+    CreateOptions options{
+        .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
+    if (target_) {
+      context_.read_current = [this] { return ReadFresh(target_->client); };
+      return CreateFrom(RunningNodes(), options);
+    }
+
+    // The lock keeps a node from starting, and so from reusing the space that is being read.
+    const Result<std::unique_ptr<DirectoryLock>> lock = disk_->Lock(arguments_.data);
+    if (lock.status().code() == Code::kLocked) {
+      return Error(Code::kLocked, "{} is in use: back up a running node with --cluster or --config",
+                   arguments_.data);
+    }
+    TF_TRY(lock.status());
+    const EngineOptions data = ForThisProcess({.directory = arguments_.data});
+    TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
+    context_.sync.pool.patience = Duration::zero();
+    const ReplyRoom room(arguments_.memory_bytes);
+    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine, room)),
+                      options);
+  }
+
+  Status List() {
+    TF_TRY(Prepare());
+    TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
+    Print(backups);
+    return {};
+  }
+
+  Status Verify() {
+    TF_TRY(Prepare());
+    TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
+    Print(backups);
+    if (arguments_.json) return {};
+    if (!genesis_) {
+      PrintLine("Every finished backup is whole. Give --genesis to check certificates too.");
+    } else if (std::ranges::any_of(backups, &BackupSummary::proves_genesis)) {
+      PrintLine("Every finished backup is whole and certified.");
+    } else {
+      PrintLine(fmt::format(
+          "Every finished backup is whole and certified by the genesis file's validators, but {}.",
+          kGenesisUnproved));
+    }
+    return {};
+  }
+
+  Status Restore() {
+    TF_TRY(Prepare());
+    RestoreOptions options{.version = ChosenVersion(), .go_back = arguments_.go_back};
+    TF_ASSIGN(options.engine, Destination());
+    const std::string& directory = options.engine.directory;
+    options.confirm_overwrite = [this](std::string_view consequence) {
+      return Confirm(consequence, arguments_.yes);
+    };
+    if (!arguments_.last_copy) {
+      options.check_unsaved = std::bind_front(&BackupCommand::CheckPeersKeep, this, directory);
+    }
+    options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(*disk_), directory);
+    CommitPoint awaited;
+    options.before_finish = [&](const Restored& restored) -> Status {
+      TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back));
+      return {};
+    };
+    TF_ASSIGN(const Restored restored, RestoreBackup(context_, options));
+    EndBar();
+    const Header& header = restored.header;
+    if (arguments_.json) {
+      PrintJson({{"version", Number(header.version)}, {"state_root", ToHex(header.state_root)}});
+    } else {
+      PrintLine(fmt::format("Restored version {} into {}, with state root {}",
+                            Number(header.version), directory, ToHex(header.state_root)));
+    }
+    if (genesis_ && !restored.proves_genesis) runtime_->Log(Severity::kWarning, kGenesisUnproved);
+    if (awaited) {
+      runtime_->Log(Severity::kWarning,
+                    fmt::format("the ledger reached version {}. A validator on this data waits for "
+                                "a peer that holds that version, so the network cannot go on "
+                                "without one. To give up the versions after {} instead, restore "
+                                "every node with --go-back",
+                                Number(*awaited), Number(header.version)));
+    }
+    return {};
+  }
+
+ private:
+  Status Prepare() {
+    TF_ASSIGN(usable_bytes_, EngineMemory(arguments_.memory_bytes));
+    if (arguments_.names_a_network()) {
+      TF_ASSIGN(target_, ResolveTarget(arguments_.target));
+      TF_ASSIGN(genesis_, target_->network.ToGenesis());
+    }
+    if (!arguments_.genesis.empty()) {
+      TF_ASSIGN(const Network network, LoadNetwork(arguments_.genesis, {}));
+      TF_ASSIGN(genesis_, network.ToGenesis());
+    }
+    if (genesis_) verifier_.emplace(*genesis_);
+    context_ = {
+        .disk = disk_.get(),
+        .runtime = runtime_.get(),
+        .directory = arguments_.backups,
+        .sync = {.memory_bytes = usable_bytes_ / 4,
+                 .requests = DefaultThreads(arguments_.memory_bytes) + 2,
+                 .pool = {.patience = arguments_.target.timeout}},
+        .execute = std::bind_front(ExecuteWithin, BlockLimit(arguments_.memory_bytes)),
+        .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
+        .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
+        .confirm_earlier = ConfirmEarlier,
+        .has_own_certificate = HasOwnCertificate,
+        .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
+    return {};
+  }
+
+  // What the nodes that are backed up know to have been given up (A11).
+  Fence FenceOfSource() const {
+    if (!target_) {
+      const Result<replica::FenceRecord> record = replica::ReadFence(*disk_, arguments_.data);
+      return record.ok() ? record->agreed : Fence();
+    }
+    Fence fence;
+    for (const Sighting& sighting : SurveyNetwork(*target_)) {
+      fence = std::max(fence, FindFences(*genesis_, sighting, std::nullopt).agreed);
+    }
+    return fence;
+  }
+
+  // Rule H1. The node is stopped, so no peer can be relying on what it holds.
+  Status CheckPeersKeep(const std::string& directory, const Unsaved& unsaved) const {
+    if (unsaved.kind == Unsaved::Kind::kOtherHistory) {
+      return Error(Code::kDenied,
+                   "{} holds another history than the backups. Back it up, and give --last-copy",
+                   directory);
+    }
+    TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(*disk_, directory));
+    TF_TRY(CheckResyncOfHalt(halt, {}));
+    Stake stake{Stake::Kind::kUnknown};
+    if (unsaved.kind == Unsaved::Kind::kVersions) {
+      stake = {Stake::Kind::kVersions, {unsaved.first, unsaved.last}, unsaved.header};
+    }
+    const Status held = target_ ? CheckPeersHold(*target_, stake) : CheckHeldElsewhere(stake, {});
+    return held.During("the backups do not hold all that is there");
+  }
+
+  // A terminal gets a bar that is redrawn, and a log gets a line now and then.
+  void Show(const SyncProgress& progress) {
+    constexpr Duration kLogEvery = std::chrono::seconds(5);
+    if (isatty(STDERR_FILENO) != 0) {
+      ShowProgress(ProgressBar(progress.done, progress.total) + " " + FormatProgress(progress));
+      bar_shown_ = true;
+    } else if (runtime_->Now() >= logged_ + kLogEvery) {
+      ShowProgress(FormatProgress(progress));
+      logged_ = runtime_->Now();
+    }
+  }
+
+  void EndBar() {
+    if (std::exchange(bar_shown_, false)) EndProgress();
+  }
+
+  std::optional<Version> ChosenVersion() const {
+    if (!arguments_.version) return std::nullopt;
+    return Version{*arguments_.version};
+  }
+
+  Sources RunningNodes() const {
+    const ExportOptions options{.room = ReplyRoom(arguments_.memory_bytes),
+                                .lease_holder = LeaseHolderFor(arguments_.backups)};
+    Sources sources;
+    for (const Endpoint& node : target_->client.nodes) {
+      sources.push_back(
+          NewRemoteSource(node.name, NewExportCall(node, target_->client.identity, options)));
+    }
+    std::ranges::shuffle(sources, std::mt19937_64(runtime_->Random()));
+    return sources;
+  }
+
+  Status CreateFrom(Sources sources, const CreateOptions& options) {
+    // A large reply is copied several times in a moment, and each copy that is freed must go at
+    // once.
+    const EagerPurging purging;
+    context_.sync.pool.invalid_is_final = true;
+    TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
+    EndBar();
+    PrintLine(arguments_.json ? FormatJson(ToJson(backup)) : Describe(backup));
+    return {};
+  }
+
+  // Changes only how this process runs an engine, and nothing about what it leaves on disk.
+  EngineOptions ForThisProcess(EngineOptions options) const {
+    options.memory_bytes = usable_bytes_ / 4 * 3;
+    options.threads = DefaultThreads(arguments_.memory_bytes);
+    options.scrub_bytes_per_second = 0;
+    options.open_state = program_.open_state;
+    return options;
+  }
+
+  Result<EngineOptions> Destination() const {
+    EngineOptions options{.directory = arguments_.data};
+    if (options.directory.empty()) {
+      if (!target_ || !target_->config) {
+        return Error(Code::kInvalid,
+                     "say where to restore: --data, --config, or --cluster with --node");
+      }
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      TF_TRY(CheckStorage(config, target_->network));
+      TF_ASSIGN(options, EngineOptionsOf(config));
+    }
+    if (genesis_) {
+      options.ledger = genesis_->LedgerHash();
+      options.validators = genesis_->ValidatorsHash();
+    }
+    return ForThisProcess(std::move(options));
+  }
+
+  void Print(const std::vector<BackupSummary>& backups) {
+    EndBar();
+    Json list = Json::array();
+    for (const BackupSummary& backup : backups) {
+      list.push_back(ToJson(backup));
+      if (!arguments_.json) PrintLine(Describe(backup));
+    }
+    if (arguments_.json) PrintJson({{"backups", list}});
+  }
+
+  const Arguments& arguments_;
+  const ProgramContext& program_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
+  const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  std::uint64_t usable_bytes_ = 0;
+  std::optional<Target> target_;
+  std::optional<Genesis> genesis_;
+  std::optional<Verifier> verifier_;
+  std::optional<Fence> fence_;
+  BackupContext context_;
+  bool bar_shown_ = false;
+  Time logged_ = runtime_->Now();
+};
+
+Arguments& Bind(Command& command, const ProgramContext& program, Status (BackupCommand::*run)()) {
+  auto arguments = std::make_shared<Arguments>();
+  command.AddFlag("--json", arguments->json, "Print JSON");
+  command.Run([arguments, &program, run] { return (BackupCommand(*arguments, program).*run)(); });
+  return *arguments;
+}
+
+void AddProvingOptions(Command& command, Arguments& arguments) {
+  AddTargetOptions(command, arguments.target);
+  command.Add("--genesis", arguments.genesis, "Check certificates against this genesis file")
+      .Named("FILE");
+  command.AddSize("--memory", arguments.memory_bytes, "The bound on the whole process");
+}
+
+}  // namespace
+
+void AddBackupCommands(Command program, const ProgramContext& context) {
+  Command backup = program.Group("backup", "Create, list and verify backups");
+
+  Command create = backup.Subcommand("create", "Back up what has been committed since the last");
+  Arguments& creating = Bind(create, context, &BackupCommand::Create);
+  create.Add("--to", creating.backups, "The backups, made if needed").Named("DIR").Required();
+  create.Add("--data", creating.data, "Read a stopped node's data").Named("DIR");
+  create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
+  create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
+  create.Add("--since", creating.version, "Keep every version from this one on").Named("VERSION");
+  AddProvingOptions(create, creating);
+
+  Command list = backup.Subcommand("list", "Show the backups and the versions that they restore");
+  list.Add("DIR", Bind(list, context, &BackupCommand::List).backups, "The backups").Required();
+
+  Command verify = backup.Subcommand("verify", "Read and prove every file of every backup");
+  Arguments& verifying = Bind(verify, context, &BackupCommand::Verify);
+  verify.Add("DIR", verifying.backups, "The backups").Required();
+  AddProvingOptions(verify, verifying);
+
+  Command restore = program.Subcommand("restore", "Rebuild a stopped node's data from a backup");
+  Arguments& restoring = Bind(restore, context, &BackupCommand::Restore);
+  restore.Add("--from", restoring.backups, "The backups").Named("DIR").Required();
+  restore.Add("--data", restoring.data, "Where to restore, if no node is named").Named("DIR");
+  restore.Add("--version", restoring.version, "By default, the newest that is backed up")
+      .Named("VERSION");
+  restore.AddFlag("--go-back", restoring.go_back, "Give up every later version of the ledger");
+  restore.AddFlag("--last-copy", restoring.last_copy,
+                  "Go ahead even if no backup or peer keeps the history that this deletes");
+  restore.AddFlag("--yes", restoring.yes, "Discard data, or go back, without asking");
+  AddProvingOptions(restore, restoring);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,124 @@
+// `inspect` and `verify`, which read a data directory and never write to it.
+
+#include "base/check.h"
+#include "base/text.h"
+#include "cli/program.h"
+#include "engine/history/opening_proof.h"
+#include "node/host/console.h"
+#include "node/host/process.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+struct DirectoryOptions {
+  std::string directory;
+  std::uint64_t memory_bytes = DefaultMemory();
+  bool json = false;
+};
+
+Result<EngineOptions> ToEngineOptions(const DirectoryOptions& options,
+                                      const ProgramContext& context) {
+  TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options.memory_bytes));
+  return EngineOptions{.directory = options.directory,
+                       .memory_bytes = engine_bytes,
+                       .threads = DefaultThreads(options.memory_bytes),
+                       .open_state = context.open_state};
+}
+
+Json ToJson(CommitPoint version) { return version ? Json(Number(*version)) : Json(nullptr); }
+
+Json ToJson(const Inspection& inspection) {
+  Json stores = Json::array();
+  for (const StoreRecovery& store : inspection.recovery.stores) {
+    stores.push_back({{"name", store.name},
+                      {"version", ToJson(store.version)},
+                      {"uncommitted_bytes", store.cut_bytes}});
+    if (!store.damage.empty()) stores.back()["damage"] = store.damage;
+  }
+  const std::optional<Committed>& committed = inspection.committed;
+  return {{"version", committed ? Json(Number(committed->header.version)) : Json(nullptr)},
+          {"state_root", committed ? Json(ToHex(committed->header.state_root)) : Json(nullptr)},
+          {"phase", PhaseName(inspection.recovery.phase)},
+          {"floor", ToJson(inspection.floor)},
+          {"stores", stores}};
+}
+
+void PrintTable(const Inspection& inspection) {
+  if (const std::optional<Committed>& committed = inspection.committed) {
+    PrintLine(fmt::format("commit point  {}", Number(committed->header.version)));
+    PrintLine(fmt::format("state root    {}", ToHex(committed->header.state_root)));
+    PrintLine(fmt::format("history from  {}", ToJson(inspection.floor).dump()));
+  }
+  PrintLine(fmt::format("phase         {}\n", PhaseName(inspection.recovery.phase)));
+  PrintLine(fmt::format("{:<14}{:>10}  {}", "store", "version", "recovery would"));
+  for (const StoreRecovery& store : inspection.recovery.stores) {
+    std::string action = store.cut_bytes > 0 ? "cut " + FormatSize(store.cut_bytes) : "keep it";
+    if (!store.damage.empty()) action = "need to repair it: " + store.damage;
+    PrintLine(fmt::format("{:<14}{:>10}  {}", store.name,
+                          store.version ? std::to_string(Number(*store.version)) : "none", action));
+  }
+}
+
+Status Inspect(const DirectoryOptions& options, const ProgramContext& context) {
+  TF_ASSIGN(const EngineOptions engine, ToEngineOptions(options, context));
+  TF_ASSIGN(const Inspection inspection,
+            InspectDirectory(engine, *NewRealDisk(), *NewRealRuntime()));
+  if (options.json) {
+    PrintJson(ToJson(inspection));
+  } else {
+    PrintTable(inspection);
+  }
+  return {};
+}
+
+Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
+  TF_ASSIGN(const EngineOptions engine, ToEngineOptions(options, context));
+  TF_ASSIGN(const Verification verified,
+            VerifyDirectory(engine, *NewRealDisk(), *NewRealRuntime()));
+  if (verified.marker_copy_lost) {
+    return Error(Code::kCorrupt,
+                 "one copy of the overall marker is torn or damaged. The rest is whole, and the "
+                 "next start mends it");
+  }
+  if (verified.floor > Version{0} && OpeningProofIsDamaged(*NewRealDisk(), options.directory)) {
+    return Error(Code::kCorrupt,
+                 "the file {} is damaged. The rest is whole, and the next start fetches it from a "
+                 "peer. If none has it, delete it: only backups use it, to prove the opening state",
+                 kOpeningProofName);
+  }
+  if (!verified.committed) {
+    TF_ASSIGN(const auto identity, ReadIdentity(options.directory, *NewRealDisk()));
+    if (!identity) {
+      return Error(Code::kNotFound, "{} holds no ledger: is its volume mounted?",
+                   options.directory);
+    }
+    PrintLine("whole: nothing is committed yet");
+    return {};
+  }
+  const Header& header = verified.committed->header;
+  PrintLine(fmt::format("whole: versions {} to {}, {} transactions, state root {}",
+                        ToJson(verified.floor).dump(), Number(header.version),
+                        verified.transactions, ToHex(header.state_root)));
+  return {};
+}
+
+}  // namespace
+
+void AddInspectCommands(Command program, const ProgramContext& context) {
+  auto options = std::make_shared<DirectoryOptions>();
+  const auto add = [&](const std::string& name, const std::string& description) {
+    Command command = program.Subcommand(name, description);
+    command.Add("--data", options->directory, "The data directory").Named("DIR").Required();
+    command.AddSize("--memory", options->memory_bytes, "The bound on the whole process");
+    return command;
+  };
+  Command inspect = add("inspect", "Show what recovery would leave, changing nothing");
+  inspect.AddFlag("--json", options->json, "Print JSON");
+  inspect.Run([options, &context] { return Inspect(*options, context); });
+  add("verify", "Check every committed byte and recompute the roots").Run([options, &context] {
+    return Verify(*options, context);
+  });
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,26 @@
+#pragma once
+
+// What a look at the members says about doing without one of them.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/operator/survey.h"
+#include "node/config/target.h"
+#include "protocol/holdings.h"
+
+namespace tallyfold {
+
+// Looks at every member of the target's network. The result points into it.
+std::vector<Sighting> SurveyNetwork(const Target& target);
+
+// Why nothing can commit while `absent` is away. Nothing if the others can go on.
+std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, const Member& absent);
+
+// Asks the members what they hold, has one read it back, and gives the verdict of
+// CheckHeldElsewhere.
+Status CheckPeersHold(const Target& target, const Stake& stake);
+
+}  // namespace tallyfold

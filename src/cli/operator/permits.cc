@@ -1,0 +1,203 @@
+#include "cli/operator/permits.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "base/check.h"
+#include "cli/operator/outlook.h"
+#include "cli/operator/reach.h"
+#include "lab/cluster/layout.h"
+#include "node/config/member_setup.h"
+#include "node/host/console.h"
+#include "protocol/era.h"
+#include "protocol/status.h"
+#include "replica/voting/permit.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+// Gives a member's configuration, if it is on this machine.
+using Locate = std::function<std::optional<Path>(const Member&)>;
+
+std::optional<Path> ConfigIn(const Path& directory, const Member& member) {
+  const Path path = directory / member.endpoint.name / kConfigFile;
+  return Exists(path) ? std::optional(path) : std::nullopt;
+}
+
+// What all the nodes hold and know.
+struct Inquiry {
+  bool going_on = false;  // So no permit can give anything up, and the ledger is always ahead.
+  std::vector<std::pair<std::string, Reach>> nodes;
+  Fence fence;  // The latest that the network has agreed on.
+
+  CommitPoint HighestHeld() const {
+    CommitPoint highest;
+    for (const auto& [name, reach] : nodes) highest = std::max(highest, reach.held);
+    return highest;
+  }
+
+  // Past every term that they remember, in case this machine's clock is behind.
+  Term NewEra() const {
+    Term era = std::max(PresentEra(), NextEra(fence.term));
+    for (const auto& [name, reach] : nodes) era = std::max(era, NextEra(reach.term));
+    return era;
+  }
+
+  Status Check(Version version) const {
+    const auto ahead =
+        std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.known; });
+    if (ahead == nodes.end()) return {};
+    if (going_on && version > ahead->second.known) {
+      return Error(
+          Code::kDenied,
+          "the ledger is going on at version {}, and a permit for {} would stop the validator",
+          Number(ahead->second.known), Number(version));
+    }
+    if (going_on || ahead->second.known <= version) return {};
+    const auto& [name, reach] = *ahead;
+    if (reach.held == reach.known) {
+      return Error(Code::kDenied,
+                   "{} holds version {}, which going on from {} would give up. Give the permit for "
+                   "that version",
+                   name, Number(reach.known), Number(version));
+    }
+    return Error(Code::kDenied,
+                 "{} knows that the ledger reached version {}, so it cannot go on from {}. Restore "
+                 "that version or start a member that holds it. To give up the later versions, "
+                 "restore every node with --go-back",
+                 name, Number(reach.known), Number(version));
+  }
+};
+
+bool IsGoingOn(const Genesis& genesis, std::span<const Sighting> members) {
+  const auto commits = [](const Sighting& sighting) {
+    return sighting.member->role == Role::kValidator &&
+           sighting.state == StateName(ReplicaState::kServing) && sighting.status.stall().empty();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(members, commits), genesis.quorum());
+}
+
+Result<std::set<std::string>> ParseNames(const Network& network, const Names& lists) {
+  std::set<std::string> names;
+  for (const std::string& list : lists) {
+    const Names parts = absl::StrSplit(list, ',', absl::SkipEmpty());
+    names.insert(parts.begin(), parts.end());
+  }
+  for (const std::string& name : names) TF_TRY(network.Find(name).status());
+  return names;
+}
+
+Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> members,
+                        const Locate& locate, const std::set<std::string>& without) {
+  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
+  Inquiry inquiry{.going_on = IsGoingOn(genesis, members)};
+  Fence intended;
+  std::size_t gone_back = 0;
+  for (const Sighting& sighting : members) {
+    if (without.contains(sighting.member->endpoint.name)) continue;
+    const replica::FenceRecord fences = FindFences(genesis, sighting, locate(*sighting.member));
+    inquiry.fence = std::max(inquiry.fence, fences.agreed);
+    if (sighting.member->role != Role::kValidator || fences.intended <= fences.agreed) continue;
+    intended = std::max(intended, fences.intended);
+    ++gone_back;
+  }
+  // A restore's word is the network's only once a quorum has gone back.
+  const bool goes_back = gone_back >= genesis.quorum() && intended > inquiry.fence;
+  const Fence fence = goes_back ? intended : inquiry.fence;
+  Names unknown;
+  Status first;
+  for (const Sighting& sighting : members) {
+    const std::string& name = sighting.member->endpoint.name;
+    if (sighting.member->role == Role::kStub || without.contains(name)) continue;
+    const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member), fence);
+    if (reach.ok()) {
+      inquiry.nodes.emplace_back(name, *reach);
+      continue;
+    }
+    unknown.push_back(name);
+    if (first.ok()) first = reach.status().During(name);
+  }
+  if (unknown.empty() || inquiry.going_on) return inquiry;
+  return Error(first.code(),
+               "no permit was given, since {0} may hold a later version ({1}). Start or mend each, "
+               "or give up whatever only they hold with --without {0}",
+               fmt::format("{}", fmt::join(unknown, ",")), first.message());
+}
+
+Result<NodeConfig> LoadValidator(const Path& config_path) {
+  TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
+  if (setup.member().role == Role::kValidator) return setup.config;
+  return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
+               RoleName(setup.member().role));
+}
+
+Status GivePermit(const NodeConfig& validator, Version version, Term era, const Fence& fence) {
+  TF_TRY(replica::WritePermit(*NewRealDisk(), validator.data_dir, version, era, fence));
+  PrintLine(fmt::format("{} may go on once it holds version {}", validator.name, Number(version)));
+  return {};
+}
+
+}  // namespace
+
+Status PermitValidator(const Path& config_path, Version version, const Names& without) {
+  TF_ASSIGN(const NodeConfig validator, LoadValidator(config_path));
+  TF_ASSIGN(const Target target, ResolveMember({.config = config_path}));
+  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, without));
+  // The same list may be given on every machine, but a node cannot go on without itself.
+  left_out.erase(validator.name);
+  const Path around = AbsolutePath(config_path).parent_path().parent_path();
+  const Locate locate = [&](const Member& member) -> std::optional<Path> {
+    if (member.endpoint.name == validator.name) return config_path;
+    return IsCluster(around) ? ConfigIn(around, member) : std::nullopt;
+  };
+  TF_ASSIGN(const Inquiry inquiry,
+            Inquire(target.network, SurveyNetwork(target), locate, left_out));
+  TF_TRY(inquiry.Check(version));
+  return GivePermit(validator, version, inquiry.NewEra(), inquiry.fence);
+}
+
+Status PermitCluster(const Path& directory, const Network& network, const Names& without) {
+  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, without));
+  std::vector<const Member*> members;
+  for (const Member& member : network.members) {
+    if (member.role != Role::kStub) members.push_back(&member);
+  }
+  const Locate locate = std::bind_front(ConfigIn, directory);
+  TF_ASSIGN(const Inquiry inquiry, Inquire(network, Survey(directory, members), locate, left_out));
+  const CommitPoint highest = inquiry.HighestHeld();
+  if (!highest) {
+    return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
+  }
+  TF_TRY(inquiry.Check(*highest));
+
+  // One validator that cannot take its permit stops them all.
+  std::vector<NodeConfig> validators;
+  for (const Member* member : members) {
+    const std::string& name = member->endpoint.name;
+    if (member->role != Role::kValidator || left_out.contains(name)) continue;
+    if (const std::optional<Path> config_path = locate(*member)) {
+      TF_ASSIGN(validators.emplace_back(), LoadValidator(*config_path));
+    } else {
+      PrintNote(fmt::format("{} runs on another host: give it its permit there", name));
+    }
+  }
+  const Term era = inquiry.NewEra();
+  for (const NodeConfig& validator : validators)
+    TF_TRY(GivePermit(validator, *highest, era, inquiry.fence));
+  return {};
+}
+
+void AddWithoutOption(Command& command, Names& without) {
+  command.Add("--without", without, "Do not consult these nodes, and give up what only they hold")
+      .Named("NAME,...");
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,26 @@
+#pragma once
+
+// Permits, by which an operator lets validators with blank disks go on (A9).
+
+#include <string>
+#include <vector>
+
+#include "cli/common/command.h"
+#include "node/config/network.h"
+#include "node/host/local_files.h"
+
+namespace tallyfold {
+
+// Each of these works whether or not the validators are running. Unless the ledger is already going
+// on, it writes nothing if some node knows of a later version, or if it cannot find out what some
+// node holds. The nodes that `without` names are not consulted.
+
+using Names = std::vector<std::string>;
+Status PermitValidator(const Path& config_path, Version version, const Names& without);
+// Permits the validators in a cluster directory to go on from the highest version that any node
+// holds. It fails if none holds any.
+Status PermitCluster(const Path& directory, const Network& network, const Names& without);
+
+void AddWithoutOption(Command& command, Names& without);
+
+}  // namespace tallyfold

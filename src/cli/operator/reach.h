@@ -1,0 +1,30 @@
+#pragma once
+
+// How far the ledger is known to have got, by one member's answer and by its files. What cannot be
+// found out is an error, and is never taken for an empty disk.
+
+#include <optional>
+
+#include "cli/operator/survey.h"
+#include "protocol/fence.h"
+#include "protocol/genesis.h"
+
+namespace tallyfold {
+
+struct Reach {
+  CommitPoint held;
+  Version known{};  // No lower than `held`. The member may have only a certificate or a note of it.
+  Term term{};      // The highest that it has seen.
+};
+
+// `config_path` is the member's configuration, if that is on this machine. What the fence
+// or the member's own voids was given up, and does not count.
+Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
+                        const std::optional<Path>& config_path, const Fence& fence);
+
+// What a member knows to have been given up, and if it is on this machine, what it means to.
+// Nothing if that cannot be found out.
+replica::FenceRecord FindFences(const Genesis& genesis, const Sighting& sighting,
+                                const std::optional<Path>& config_path);
+
+}  // namespace tallyfold

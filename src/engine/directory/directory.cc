@@ -1,0 +1,210 @@
+#include "tallyfold/directory.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+#include "engine/directory/folders.h"
+#include "engine/directory/placed_folders.h"
+#include "engine/directory/reserve.h"
+#include "engine/directory/restore_record.h"
+#include "engine/directory/visit.h"
+#include "engine/history/archive.h"
+#include "engine/history/at_stake.h"
+#include "engine/recovery.h"
+
+namespace tallyfold {
+namespace {
+
+// A running node may be rewriting the copy, or dropping the file, that a look happens to land on.
+constexpr int kLooks = 4;
+
+Result<MarkerFiles> ReadMarkerFiles(Disk& disk, const std::string& directory) {
+  TF_TRY(disk.List(directory).status());
+  for (int look = 1;; ++look) {
+    TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(disk, directory));
+    if ((files.found() && !files.copy_lost()) || look == kLooks) return files;
+  }
+}
+
+// The accumulator and the metadata rebuild each other, so long as the records are whole.
+void ForeseeLocalRepair(RecoveryReport& report) {
+  StoreRecovery* damaged = nullptr;
+  for (StoreRecovery& store : report.stores) {
+    if (store.damage.empty()) continue;
+    if (damaged != nullptr) return;
+    damaged = &store;
+  }
+  if (damaged == nullptr || !damaged->version) return;
+  if (damaged->name != "accumulator" && damaged->name != "metadata") return;
+  damaged->repaired_versions = Number(*report.commit_point) - Number(*damaged->version);
+  damaged->version = report.commit_point;
+  report.phase = Phase::kLive;
+}
+
+Inspection OfUnfinishedRestore(const Visit& visit) {
+  Inspection inspection{.recovery = {.phase = Phase::kRestoring}};
+  if (visit.written) inspection.identity = visit.marker.identity;
+  for (const std::string& name : StoreNames()) inspection.recovery.stores.push_back({.name = name});
+  return inspection;
+}
+
+Result<Inspection> Inspect(const Visit& visit) {
+  const Status finished = CheckNoUnfinishedRestore(visit.site->options, visit.site->disk);
+  if (finished.code() == Code::kNotReady) return OfUnfinishedRestore(visit);
+  TF_TRY(finished);
+  const OverallMarker& marker = visit.marker;
+  TF_ASSIGN(Survey survey, SurveyStores(*visit.site, marker, Access::kReadOnly));
+  Inspection inspection{.recovery = std::move(survey.plan.report)};
+  inspection.recovery.marker_copy_lost = visit.marker_copy_lost;
+  ForeseeLocalRepair(inspection.recovery);
+  if (visit.written) inspection.identity = marker.identity;
+  if (marker.phase != Phase::kLive) return inspection;
+  inspection.committed = marker.committed;
+  const OlderHistory older = FindOlderHistory(visit.site->disk, visit.site->options.directory);
+  inspection.floor = older.floor.value_or(marker.floor);
+  inspection.floor_on_disk = older.floor_at_stake.value_or(Version{0});
+  return inspection;
+}
+
+struct VerifiedStores {
+  std::uint64_t transactions = 0;
+  OverallMarker marker;
+  std::optional<VersionSummary> seam;  // Of the floor, if an archive ends there.
+};
+
+Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marker) {
+  const Header& header = marker.committed.header;
+  TF_ASSIGN(const Survey survey, SurveyStores(site, marker, Access::kReadOnly));
+  TF_TRY(survey.plan.damage);
+  Ledger& ledger = survey.stores->ledger();
+  TF_TRY(ledger.Resume(header).status());
+  VerifiedStores verified{.marker = marker};
+  // The state goes first, since a running node soon replaces its files.
+  TF_ASSIGN(const Hash root, survey.stores->state().VerifyUnresumed(marker.floor, header.version));
+  TF_ASSIGN(verified.transactions, VerifyLedger(ledger, marker.floor, header));
+  if (root != header.state_root) {
+    return Error(Code::kCorrupt, "the state's values give root {}, and the overall marker has {}",
+                 ToHex(root), ToHex(header.state_root));
+  }
+  if (marker.archive == ArchiveState::kAttached) {
+    TF_ASSIGN(verified.seam, ledger.Summary(marker.floor));
+  }
+  return verified;
+}
+
+Result<Verification> Verify(const Visit& visit) {
+  const OverallMarker& marker = visit.marker;
+  if (marker.phase != Phase::kLive) {
+    TF_TRY(SurveyStores(*visit.site, marker, Access::kReadOnly).status());
+    return Verification{};
+  }
+  Verification verification{.committed = marker.committed,
+                            .floor = marker.floor,
+                            .marker_copy_lost = visit.marker_copy_lost};
+  TF_ASSIGN(VerifiedStores verified, VerifyStores(*visit.site, marker));
+  verification.transactions = verified.transactions;
+
+  std::vector<std::unique_ptr<Site>> sites;  // Each reads through the one before it.
+  for (std::unique_ptr<Site> site = visit.site->Archive(); verified.seam;) {
+    const VersionSummary seam = *verified.seam;
+    const Result<OverallMarker> archived = ReadArchiveMarker(*site, seam.header);
+    Result<VerifiedStores> older =
+        archived.ok() ? VerifyStores(*site, *archived) : archived.status();
+    TF_TRY(older.status().During("in the archive"));
+    TF_ASSIGN(const MarkerFiles copies, ReadMarkerFiles(site->disk, site->options.directory));
+    if (copies.copy_lost()) verification.marker_copy_lost = true;
+    verified = *std::move(older);
+    verification.transactions += verified.transactions - seam.transaction_count;
+    verification.floor = verified.marker.floor;
+    sites.push_back(std::exchange(site, site->Archive()));
+  }
+  verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
+  return verification;
+}
+
+}  // namespace
+
+Result<Visit> VisitDirectory(EngineOptions options, Disk& disk, Runtime& runtime) {
+  TF_TRY(CheckOptions(options));
+  TF_ASSIGN(const MarkerFiles files, ReadMarkerFiles(disk, options.directory));
+  if (const std::optional<OverallMarker>& found = files.found()) {
+    options.ledger = found->identity.ledger;
+    options.validators = found->identity.validators;
+    for (const auto& [store, directory] : found->store_directories) {
+      if (!HoldsCopyOfPlacedFolder(options.directory, disk, store, directory)) {
+        options.store_directories.emplace(store, directory);
+      }
+    }
+  }
+  TF_TRY(CheckStoreFolders(options, disk, files.found()));
+  // A copy's marker leads to the original's folders, which say nothing of the copy.
+  TF_TRY(CheckFoldersAreOwn(options, disk, files.found(), FolderUse::kReading));
+  Visit visit{.site = std::make_unique<Site>(std::move(options), disk, runtime),
+              .written = files.found().has_value(),
+              .marker_copy_lost = files.copy_lost()};
+  TF_ASSIGN(visit.marker, AdoptMarker(*visit.site, files));
+  return visit;
+}
+
+Result<std::optional<Identity>> ReadIdentity(const std::string& directory, Disk& disk) {
+  TF_ASSIGN(const MarkerFiles files, ReadMarkerFiles(disk, directory));
+  return files.found() ? std::optional(files.found()->identity) : std::nullopt;
+}
+
+Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  for (int look = 1;; ++look) {
+    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    Result<Inspection> inspection = Inspect(visit);
+    const bool whole = inspection.ok() && inspection->recovery.phase != Phase::kDamaged;
+    if (whole || look == kLooks) return inspection;
+  }
+}
+
+Status LookBesideWriters(Disk& disk, const std::vector<std::string>& directories,
+                         const std::function<Status()>& look) {
+  const auto locked = [&](const std::string& directory) {
+    return disk.Lock(directory).status().code() == Code::kLocked;
+  };
+  for (int looks = 1;; ++looks) {
+    Status seen = look();
+    const Code code = seen.code();
+    const bool lost = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound ||
+                      code == Code::kIo;
+    if (!lost || std::ranges::none_of(directories, locked)) return seen;
+    if (looks == kLooks) {
+      return Error(Code::kLocked,
+                   "a running node may have replaced files during the check, so stop it and check "
+                   "again: {}",
+                   seen.message());
+    }
+  }
+}
+
+Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  Verification verification;
+  TF_TRY(LookBesideWriters(disk, {options.directory}, [&]() -> Status {
+    TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
+    TF_TRY(CheckNoUnfinishedRestore(options, disk));
+    TF_ASSIGN(verification, Verify(visit));
+    return {};
+  }));
+  return verification;
+}
+
+Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  TF_TRY(CheckOptions(options));
+  const Site site(options, disk, runtime);
+  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, site.disk.Hold(options.directory));
+  Status discarded = Recover(site, {.discard = true}).status();
+  if (discarded.code() == Code::kDiskFull) {
+    TF_TRY(Reserve(site).Release());
+    discarded = Recover(site, {.discard = true}).status();
+  }
+  TF_TRY(site.disk.Check());
+  TF_TRY(discarded);
+  return options.within_restore ? Status() : RemoveRestoreRecord(site.disk, options.directory);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,192 @@
+#include "engine/directory/folders.h"
+
+#include "base/check.h"
+#include "base/text.h"
+#include "disk/files.h"
+#include "engine/directory/reserve.h"
+#include "engine/history/opening_proof.h"
+#include "log/log_files.h"
+#include "stores/built_in_state.h"
+
+namespace tallyfold {
+namespace {
+
+bool IsStoreFileName(std::string_view name) {
+  return IsSegmentName(name) || IsBuiltInStateFileName(name);
+}
+
+bool IsTopFileName(std::string_view name) {
+  return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName;
+}
+
+// A link that leads nowhere is not a directory.
+Result<bool> IsDirectory(Disk& disk, const std::string& path) {
+  const Result<PathFacts> facts = disk.Stat(path);
+  if (facts.status().code() == Code::kNotFound) return false;
+  TF_TRY(facts.status());
+  if (facts->kind != PathFacts::Kind::kLink) return facts->kind == PathFacts::Kind::kDirectory;
+  const Status listed = disk.List(path).status();
+  if (listed.code() == Code::kNotFound || listed.code() == Code::kInvalid) return false;
+  TF_TRY(listed);
+  return true;
+}
+
+// The directory that must be there for this store, or nothing if the engine may make its folder.
+std::optional<std::string> NeededFor(const EngineOptions& options, Disk& disk,
+                                     const std::optional<OverallMarker>& found,
+                                     const std::string& name) {
+  std::string folder = StoreFolderOf(options, name);
+  if (found && found->store_directories.contains(name)) return folder;
+  if (const auto facts = disk.Stat(folder); facts.ok() && facts->kind == PathFacts::Kind::kLink) {
+    return folder;
+  }
+  if (!options.store_directories.contains(name)) return std::nullopt;
+  return found && found->phase != Phase::kEmpty ? folder : options.store_directories.at(name);
+}
+
+Status AppendPaths(const EngineOptions& options, Disk& disk, std::vector<std::string>& paths) {
+  const auto append = [&](const std::string& folder, const NameTest& is_own) -> Status {
+    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+    if (!exists) return {};
+    paths.push_back(folder);
+    TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, is_own));
+    paths.insert(paths.end(), files.begin(), files.end());
+    return {};
+  };
+  TF_TRY(append(options.directory, IsTopFileName));
+  for (const std::string& name : StoreNames()) {
+    TF_TRY(append(StoreFolderOf(options, name), IsStoreFileName));
+  }
+  return {};
+}
+
+Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
+  const EngineOptions archive = ArchiveOptions(options);
+  TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
+  if (!exists) return false;
+  TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
+  if (!markers.empty()) return true;
+  TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
+  return stores.empty() ? HasArchiveFiles(archive, disk) : true;
+}
+
+}  // namespace
+
+std::string StoreFolderOf(const EngineOptions& options, std::string_view store_name) {
+  const auto outside = options.store_directories.find(std::string(store_name));
+  return JoinPath(outside == options.store_directories.end() ? options.directory : outside->second,
+                  store_name);
+}
+
+bool IsDataFileName(std::string_view name) {
+  return IsStoreFileName(name) || IsMarkerFileName(name);
+}
+
+Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
+                         const std::optional<OverallMarker>& found) {
+  for (const std::string& name : StoreNames()) {
+    const std::optional<std::string> needed = NeededFor(options, disk, found, name);
+    if (!needed) continue;
+    TF_ASSIGN(const bool there, IsDirectory(disk, *needed));
+    if (there) continue;
+    const bool moved = found && found->store_directories.contains(name) &&
+                       JoinPath(found->store_directories.at(name), name) != *needed;
+    return Error(Code::kNotFound,
+                 "{} is missing: is the volume of the {} store mounted?{} If its data is gone for "
+                 "good, create that folder, and the store is rebuilt there",
+                 *needed, name,
+                 moved ? fmt::format(" It was last in {}.", found->store_directories.at(name)) : "")
+        .At({.store = name, .file = *needed});
+  }
+  return {};
+}
+
+Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
+                     const Identity& expected) {
+  const Identity& found = marker.identity;
+  if (marker.phase == Phase::kEmpty || found == expected) return {};
+  const bool same_ledger = found.ledger == expected.ledger;
+  return Error(Code::kMismatch, "{} belongs to another {} ({})", directory,
+               same_ledger ? "validator set" : "ledger",
+               ToHex(same_ledger ? found.validators : found.ledger));
+}
+
+Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk) {
+  std::vector<std::string> stores;
+  for (const std::string& name : StoreNames()) {
+    const std::string folder = StoreFolderOf(options, name);
+    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+    if (!exists) continue;
+    TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, IsStoreFileName));
+    if (!files.empty()) stores.push_back(name);
+  }
+  return stores;
+}
+
+Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk) {
+  const auto in_the_way = [&](const std::string& path) {
+    return Error(Code::kInvalid, "{} has no ledger yet, and {} is in the way of one: move it",
+                 options.directory, path);
+  };
+  TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
+  if (archived) return in_the_way(ArchiveOptions(options).directory);
+  const std::string reserve = JoinPath(options.directory, kReserveName);
+  TF_ASSIGN(const bool free, IsMissingOrAReserve(disk, reserve));
+  return free ? Status() : in_the_way(reserve);
+}
+
+Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, Disk& disk) {
+  std::vector<std::string> paths;
+  for (EngineOptions level = options;; level = ArchiveOptions(level)) {
+    TF_TRY(AppendPaths(level, disk, paths));
+    TF_ASSIGN(const bool archived, HasArchiveFiles(level, disk));
+    if (!archived) break;
+  }
+  return paths;
+}
+
+Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
+  for (const std::string& name : StoreNames()) {
+    TF_ASSIGN(const auto paths, ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreFileName));
+    for (const std::string& path : paths) {
+      const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kWrite);
+      if (file.status().code() == Code::kNotFound) continue;
+      TF_TRY(file.ok() ? (*file)->Truncate(0) : file.status());
+    }
+  }
+  return {};
+}
+
+Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
+  for (const std::string& name : StoreNames()) {
+    const std::string folder = StoreFolderOf(options, name);
+    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+    if (exists) TF_TRY(RemoveOwnFiles(disk, folder, IsStoreFileName));
+  }
+  return {};
+}
+
+// The marker is the first file of an archive to be written, and the last to go. So whatever a crash
+// leaves is still known for an archive, and for this ledger's.
+Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledger) {
+  const EngineOptions archive = ArchiveOptions(options);
+  TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
+  if (!archived) {
+    // An earlier run may have died before its last removal was durable.
+    TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
+    return exists ? disk.SyncDirectory(archive.directory) : Status();
+  }
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
+  if (files.found() && files.found()->identity.ledger != ledger) return {};
+
+  TF_TRY(RemoveArchive(archive, disk, ledger));
+  TF_TRY(RemoveStoreFiles(archive, disk));
+  for (const std::string& name : StoreNames()) {
+    TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));
+  }
+  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
+  TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
+  return RemoveIfEmpty(disk, archive.directory);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,96 @@
+#include "lab/load/senders.h"
+
+#include "base/check.h"
+#include "rpc/submission.h"
+#include "settlement/opening_state.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold::load {
+namespace {
+
+constexpr std::uint64_t kLargestAmount = 100;
+
+}  // namespace
+
+Payer::Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed)
+    : client_(std::move(options)), name_(std::move(name)), accounts_(accounts), random_(seed) {}
+
+Status Payer::Open(std::uint64_t first, std::uint64_t end) {
+  request_.Clear();
+  for (std::uint64_t account = first; account < end; ++account) {
+    v1::Open& open = *request_.add_transactions()->mutable_open();
+    open.set_account(accounts_.names(account));
+    open.set_balance(OpeningState().generated_balance);
+  }
+  return Send().status();
+}
+
+Status Payer::Pay(std::uint64_t transfers) {
+  auto& transactions = *request_.mutable_transactions();
+  while (std::cmp_greater(transactions.size(), transfers)) transactions.RemoveLast();
+  while (std::cmp_less(transactions.size(), transfers)) transactions.Add();
+  for (v1::Transaction& transaction : transactions) {
+    const auto [from, to] = accounts_.picker.PickPair(random_);
+    v1::Transfer& transfer = *transaction.mutable_transfer();
+    transfer.set_from(accounts_.names(from));
+    transfer.set_to(accounts_.names(to));
+    transfer.set_amount(1 + random_() % kLargestAmount);
+  }
+  TF_ASSIGN(const std::uint64_t failed, Send());
+  failed_transfers_ += failed;
+  return {};
+}
+
+Result<std::uint64_t> Payer::Send() {
+  for (v1::Transaction& transaction : *request_.mutable_transactions()) {
+    transaction.set_client(name_);
+    transaction.set_sequence(++sequence_);
+  }
+  TF_ASSIGN(const v1::SubmitReply reply, ReplyOf(Submit(client_, request_)));
+  std::uint64_t failed = 0;
+  for (const v1::Receipt& receipt : reply.receipts()) {
+    if (receipt.outcome() >= v1::OUTCOME_DUPLICATE) {
+      return Error(Code::kCorrupt, "a transaction of {} ended as {} in version {}", name_,
+                   v1::Outcome_Name(receipt.outcome()), receipt.version());
+    }
+    if (receipt.outcome() != v1::OUTCOME_OK) ++failed;
+  }
+  version_ = reply.version();
+  return failed;
+}
+
+Status Payer::Audit(Verifier& verifier) {
+  if (sequence_ == 0) return {};
+  v1::GetBatchRequest request;
+  request.add_keys()->set_client(name_);
+  request.set_prove(true);
+  TF_ASSIGN(const v1::GetBatchReply reply, client_.Call(&v1::Ledger::Stub::GetBatch, request));
+  TF_TRY(verifier.Check(request, reply));
+  if (reply.entries(0).sequence() == sequence_) return {};
+  return Error(Code::kCorrupt, "{} had {} transactions acknowledged, but version {} holds {}",
+               name_, sequence_, reply.version(), reply.entries(0).sequence());
+}
+
+Prover::Prover(ClientOptions options, Genesis genesis, const Accounts& accounts, std::uint64_t seed)
+    : client_(std::move(options)),
+      verifier_(std::move(genesis)),
+      accounts_(accounts),
+      random_(seed) {}
+
+Status Prover::Read(std::uint64_t count) {
+  v1::GetBatchRequest request;
+  request.set_prove(true);
+  for (std::uint64_t added = 0; added < count; ++added) {
+    request.add_keys()->set_account(accounts_.names(accounts_.picker.Pick(random_)));
+  }
+  TF_ASSIGN(const v1::GetBatchReply reply, client_.Call(&v1::Ledger::Stub::GetBatch, request));
+  TF_TRY(verifier_.Check(request, reply));
+  for (int index = 0; index < reply.entries_size(); ++index) {
+    if (reply.entries(index).found()) continue;
+    return Error(Code::kCorrupt, "account {} is absent at version {}",
+                 request.keys(index).account(), reply.version());
+  }
+  return {};
+}
+
+}  // namespace tallyfold::load

@@ -1,0 +1,62 @@
+#include "node/config/keys.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/check.h"
+#include "base/text.h"
+
+namespace tallyfold {
+
+Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
+                                      const std::string& address) {
+  TF_TRY(CheckMemberName(name));
+  TF_TRY(ParseAddress(address).status());
+  MemberKeys keys;
+  TF_ASSIGN(keys.identity, GenerateTlsIdentity(name));
+  keys.member = {.role = role, .endpoint = {name, address, keys.identity.certificate}};
+  if (role != Role::kFollower) {
+    keys.signing_key = SigningKey::Generate();
+    keys.member.key = keys.signing_key->public_key();
+  }
+  return keys;
+}
+
+Status SaveMemberKeys(const Path& directory, const MemberKeys& keys) {
+  TF_TRY(MakeDirectories(directory));
+  if (keys.signing_key) {
+    TF_TRY(WriteNewFile(directory / kSigningKeyFile, ToHex(keys.signing_key->seed()) + '\n',
+                        Secrecy::kPrivate));
+  }
+  return SaveTlsIdentity(directory, keys.identity);
+}
+
+Status SaveTlsIdentity(const Path& directory, const TlsIdentity& identity) {
+  TF_TRY(MakeDirectories(directory));
+  TF_TRY(WriteNewFile(directory / kTlsKeyFile, identity.private_key, Secrecy::kPrivate));
+  return WriteNewFile(directory / kTlsCertificateFile, identity.certificate);
+}
+
+Result<SigningKey> LoadSigningKey(const Path& path) {
+  TF_ASSIGN(std::string hex, ReadLocalFile(path, Secrecy::kPrivate));
+  absl::StripAsciiWhitespace(&hex);
+  const Result<std::string> seed = FromHex(hex);
+  if (seed.ok() && seed->size() == SigningKey::kSeedBytes) return SigningKey::FromSeed(*seed);
+  return Error(Code::kInvalid, "{} is not a signing key, which is {} hex digits", path.string(),
+               2 * SigningKey::kSeedBytes);
+}
+
+Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key) {
+  TlsIdentity identity;
+  TF_ASSIGN(identity.certificate, LoadCertificate(certificate));
+  TF_ASSIGN(identity.private_key, ReadLocalFile(key, Secrecy::kPrivate));
+  TF_TRY(CheckTlsIdentity(identity).During(key.string()));
+  return identity;
+}
+
+Result<std::string> LoadCertificate(const Path& path) {
+  TF_ASSIGN(const std::string pem, ReadLocalFile(path));
+  TF_TRY(ValidityOf(pem).status().During(path.string()));
+  return CanonicalCertificate(pem);
+}
+
+}  // namespace tallyfold

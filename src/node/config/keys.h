@@ -1,0 +1,37 @@
+#pragma once
+
+// Key files. No error here ever quotes a key's contents.
+
+#include <string>
+#include <string_view>
+
+#include "node/config/network.h"
+#include "node/host/local_files.h"
+#include "protocol/signing.h"
+#include "rpc/identity.h"
+
+namespace tallyfold {
+
+inline constexpr std::string_view kSigningKeyFile = "signing.key";
+inline constexpr std::string_view kTlsKeyFile = "tls.key";
+inline constexpr std::string_view kTlsCertificateFile = "tls.crt";
+
+// A member's secrets, and the public entry that goes with them.
+struct MemberKeys {
+  Member member;
+  TlsIdentity identity;
+  std::optional<SigningKey> signing_key;
+};
+Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
+                                      const std::string& address);
+
+// These create the directory if need be, and never replace a key.
+Status SaveMemberKeys(const Path& directory, const MemberKeys& keys);
+Status SaveTlsIdentity(const Path& directory, const TlsIdentity& identity);
+
+Result<SigningKey> LoadSigningKey(const Path& path);
+// Both give the certificate in its canonical form.
+Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key);
+Result<std::string> LoadCertificate(const Path& path);
+
+}  // namespace tallyfold

@@ -1,0 +1,133 @@
+#include "node/config/member_setup.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "node/config/storage_checks.h"
+#include "node/host/process.h"
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+namespace {
+
+// What gRPC, TLS and the requests in flight keep resident, beyond what every command needs.
+constexpr std::uint64_t kServerBytes = 48 << 20;
+constexpr std::uint64_t kBytesPerPeer = 160 << 10;
+constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
+
+Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths) {
+  std::vector<std::string> certificates;
+  for (const Path& path : paths) {
+    TF_ASSIGN(certificates.emplace_back(), LoadCertificate(path));
+  }
+  return certificates;
+}
+
+Result<Membership> LoadMembership(const NodeConfig& config, const Network& network) {
+  Membership membership{.members = network.members, .anyone_reads = config.anyone_reads};
+  TF_ASSIGN(membership.submitters, LoadCertificates(config.submit_certificates));
+  TF_ASSIGN(membership.admins, LoadCertificates(config.admin_certificates));
+  TF_ASSIGN(membership.readers, LoadCertificates(config.read_certificates));
+  return membership;
+}
+
+// Retention frees whole segments, so one should hold about a window of the smallest versions. A
+// node with much memory is likely to be busy, and keeps larger ones so that it seldom has to start
+// one.
+std::uint64_t SegmentBytesOf(const NodeConfig& config) {
+  if (config.segment_bytes != 0) return config.segment_bytes;
+  const std::uint64_t usual = Tuning().segment_bytes;
+  const std::uint64_t window =
+      std::min(config.retained_versions.value_or(usual), usual) * kPageBytes;
+  return std::min(std::bit_floor(std::max(window, config.memory_bytes / 64)), usual);
+}
+
+Status LoadOwnKeys(MemberSetup& setup) {
+  const NodeConfig& config = setup.config;
+  const Member& member = setup.member();
+  TF_ASSIGN(setup.server.peers.identity, LoadTlsIdentity(config.tls_certificate, config.tls_key));
+  if (setup.server.peers.identity.certificate != member.endpoint.certificate) {
+    return Error(Code::kMismatch, "{} is not the certificate that the network lists for {}",
+                 config.tls_certificate.string(), config.name);
+  }
+  if (const MonitorOptions& monitor = config.monitor;
+      !monitor.listen.empty() && !monitor.key.empty()) {
+    TF_TRY(LoadTlsIdentity(monitor.certificate, monitor.key).status());
+  }
+  if (!member.key) return {};
+  if (config.signing_key.empty()) {
+    return Error(Code::kInvalid, "a {} needs keys.signing_key", RoleName(member.role));
+  }
+  TF_ASSIGN(setup.signing_key, LoadSigningKey(config.signing_key));
+  if (setup.signing_key->public_key() != *member.key) {
+    return Error(Code::kMismatch, "{} is not the key that the genesis lists for {}",
+                 config.signing_key.string(), config.name);
+  }
+  return {};
+}
+
+// A message holds no more than the largest legal block and a few small ones. A validator takes no
+// blocks from a follower's messages at all.
+std::size_t MaxMessageBytes(Role from, Role to) {
+  return from == Role::kFollower && to == Role::kValidator ? 1 << 20 : kMaxBlockBytes + (16 << 20);
+}
+
+}  // namespace
+
+Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
+  MemberSetup setup;
+  TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
+  const NodeConfig& config = setup.config;
+  TF_ASSIGN(setup.network, LoadNetwork(config.genesis, config.followers));
+  TF_ASSIGN(setup.self, setup.network.Find(config.name));
+  TF_TRY(LoadOwnKeys(setup));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config, setup.network));
+  setup.server.listen_address = config.grpc_address;
+  setup.server.peers.members = setup.network.Endpoints();
+  for (std::size_t i = 0; i < setup.network.members.size(); ++i) {
+    setup.server.peers.members[i].max_message_bytes =
+        MaxMessageBytes(setup.network.members[i].role, setup.member().role);
+  }
+  setup.server.self = setup.self;
+  TF_ASSIGN(setup.server.membership, LoadMembership(config, setup.network));
+  return setup;
+}
+
+Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
+  TF_ASSIGN(const std::uint64_t share, EngineMemory(setup.config.memory_bytes, Blocks::kCutToFit));
+  const std::uint64_t connections = setup.member().role == Role::kValidator
+                                        ? setup.network.members.size()
+                                        : setup.network.Count(Role::kValidator);
+  // The last part is for replies and pending submissions, whose limits grow with the bound.
+  const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections + share / 12;
+  const std::uint64_t taken = serving + setup.network.long_lists.held_bytes();
+  return std::max(share - std::min(share, taken), kLeastEngineBytes);
+}
+
+Result<BlockLimit> BlockLimitOf(const MemberSetup& setup) {
+  const std::uint64_t own_bytes = setup.config.memory_bytes;
+  const BlockLimit limit = setup.network.block_limit();
+  if (own_bytes >= limit.least_memory_bytes()) return limit;
+  if (!setup.network.least_memory_bytes) return BlockLimit(own_bytes);
+  return Error(Code::kInvalid,
+               "{} of memory is too little for this network's blocks: {} needs {} or more, which "
+               "is least_memory in {}",
+               FormatSize(own_bytes), setup.config.name, FormatSize(limit.least_memory_bytes()),
+               setup.config.genesis.string());
+}
+
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
+  TF_TRY(CheckStorage(config));
+  EngineOptions options = StorePlacesOf(config);
+  TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
+  options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
+  options.retained_versions = config.retained_versions;
+  options.draft_format = config.draft_format;
+  options.tuning.segment_bytes = SegmentBytesOf(config);
+  options.scrub_bytes_per_second = config.scrub_bytes_per_second;
+  return options;
+}
+
+}  // namespace tallyfold

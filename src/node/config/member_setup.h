@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "node/config/node_config.h"
+#include "rpc/server.h"
+
+namespace tallyfold {
+
+// A configuration with every file that it names, checked against each other. Loading it writes
+// nothing, and whatever loads is fit to start.
+struct MemberSetup {
+  NodeConfig config;
+  Network network;
+  NodeId self{};
+  std::optional<SigningKey> signing_key;
+  ServerOptions server;
+
+  const Member& member() const { return network.members[Number(self)]; }
+};
+
+Result<MemberSetup> LoadMemberSetup(const Path& config_path);
+
+// Where the engine's stores are, and what it may use. The ledger's identity is left unset.
+// It fails unless the stores are where they should be.
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
+// What is left for the engine of a process that also serves its peers and clients.
+Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup);
+
+// The limit that this member holds blocks to. kInvalid if it has less memory than the genesis asks
+// for. Where the genesis is silent, a small member takes no block that it could not commit itself.
+Result<BlockLimit> BlockLimitOf(const MemberSetup& setup);
+
+}  // namespace tallyfold

@@ -1,0 +1,226 @@
+#include "node/config/network.h"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <limits>
+#include <set>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "node/config/toml_file.h"
+#include "node/host/process.h"
+#include "rpc/identity.h"
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kMaxMemberNameBytes = 64;
+
+bool IsMadeOf(std::string_view text, std::string_view punctuation) {
+  return !text.empty() && std::ranges::all_of(text, [&](unsigned char letter) {
+    return std::isalnum(letter) != 0 || punctuation.find(letter) != std::string_view::npos;
+  });
+}
+
+Result<PublicKey> ParsePublicKey(std::string_view hex) {
+  TF_ASSIGN(const std::string bytes, FromHex(hex));
+  return PublicKey::FromBytes(bytes);
+}
+
+// Reads members, and refuses anything that two of them share.
+class MemberReader {
+ public:
+  explicit MemberReader(std::vector<Member>& members) : members_(members) {}
+
+  void ReadAll(TomlTable& file, Role role) {
+    for (TomlTable& entry : file.Tables(RoleName(role))) members_.push_back(Read(entry, role));
+  }
+
+ private:
+  Member Read(TomlTable& entry, Role role) {
+    Member member{.role = role};
+    Endpoint& endpoint = member.endpoint;
+    entry.Require("name", endpoint.name);
+    entry.Check("name", CheckMemberName(endpoint.name));
+    Claim(entry, "name", endpoint.name);
+    entry.Require("address", endpoint.address);
+    entry.Check("address", ParseAddress(endpoint.address).status());
+    Claim(entry, "address", endpoint.address);
+
+    entry.Require("certificate", endpoint.certificate);
+    const Result<std::string> certificate = CanonicalCertificate(endpoint.certificate);
+    entry.Check("certificate", certificate.status());
+    if (certificate.ok()) endpoint.certificate = *certificate;
+    Claim(entry, "certificate", endpoint.certificate);
+
+    if (role == Role::kFollower) {
+      entry.Read("may_submit", member.marked_to_submit);
+      return member;
+    }
+    std::string hex;
+    entry.Require("public_key", hex);
+    const Result<PublicKey> key = ParsePublicKey(hex);
+    entry.Check("public_key", key.status());
+    if (!key.ok()) return member;
+    member.key = *key;
+    Claim(entry, "public_key", key->view());
+    return member;
+  }
+
+  void Claim(TomlTable& entry, std::string_view key, std::string_view value) {
+    if (taken_.emplace(key, value).second) return;
+    entry.Check(key, Error(Code::kInvalid, "another member has the same"));
+  }
+
+  std::vector<Member>& members_;
+  std::set<std::pair<std::string, std::string>> taken_;
+};
+
+OpeningState ReadOpening(TomlTable table) {
+  OpeningState opening;
+  table.Read("generated_accounts", opening.generated_accounts);
+  table.Read("generated_balance", opening.generated_balance);
+  table.Read("generated_records", opening.generated_records);
+  table.ReadSize("generated_record_size", opening.generated_record_bytes);
+  table.Read("generated_name_digits", opening.generated_names.digits);
+  ReadOpeningLists(table, opening);
+  return opening;
+}
+
+std::string FormatMembers(const Network& network, Role role) {
+  std::string text;
+  for (const Member& member : network.members) {
+    if (member.role == role) text += FormatMember(member);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string_view RoleName(Role role) {
+  constexpr std::array kNames = {"validator", "stub", "follower"};
+  return kNames[static_cast<std::size_t>(role)];
+}
+
+Result<NodeId> Network::Find(std::string_view name) const {
+  for (std::uint32_t index = 0; index < members.size(); ++index) {
+    if (members[index].endpoint.name == name) return NodeId{index};
+  }
+  return Error(Code::kNotFound, "the network has no member named {}; the first is {}", Quote(name),
+               members.front().endpoint.name);
+}
+
+std::vector<Endpoint> Network::Endpoints() const {
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(members.size());
+  for (const Member& member : members) endpoints.push_back(member.endpoint);
+  return endpoints;
+}
+
+std::size_t Network::Count(Role role) const {
+  return static_cast<std::size_t>(std::ranges::count(members, role, &Member::role));
+}
+
+BlockLimit Network::block_limit() const {
+  return BlockLimit(least_memory_bytes.value_or(BlockLimit::kUsualMemoryBytes));
+}
+
+Result<Genesis> Network::ToGenesis() const {
+  Genesis genesis{
+      .ledger_id = ledger_id, .block_limit = block_limit(), .followers = Count(Role::kFollower)};
+  for (const Member& member : members) {
+    if (member.role == Role::kValidator) genesis.validators.push_back(*member.key);
+    if (member.role == Role::kStub) genesis.stubs.push_back(*member.key);
+  }
+  TF_TRY(CheckGenesis(genesis));
+  TF_ASSIGN(genesis.state, long_lists.MakeState(ledger_id, opening));
+  return genesis;
+}
+
+Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
+  Network network;
+  MemberReader reader(network.members);
+  TF_ASSIGN(std::string text, ReadLocalFile(genesis));
+  network.long_lists = LongLists(genesis, text);
+  TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
+  genesis_file.Read("ledger", network.ledger_id);
+  genesis_file.Check("ledger", CheckName("ledger", network.ledger_id));
+  if (genesis_file.Has("least_memory")) {
+    genesis_file.ReadSize("least_memory", network.least_memory_bytes.emplace());
+    genesis_file.Check("least_memory", EngineMemory(*network.least_memory_bytes).status());
+  }
+  network.opening = ReadOpening(genesis_file.Table("opening"));
+  reader.ReadAll(genesis_file, Role::kValidator);
+  reader.ReadAll(genesis_file, Role::kStub);
+  TF_TRY(genesis_file.Finish());
+  TF_TRY(network.ToGenesis().status().During(genesis.string()));
+
+  if (followers.empty()) return network;
+  TF_ASSIGN(TomlTable followers_file, TomlTable::Load(followers));
+  reader.ReadAll(followers_file, Role::kFollower);
+  TF_TRY(followers_file.Finish());
+  return network;
+}
+
+std::string FormatMember(const Member& member) {
+  std::string text =
+      fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", RoleName(member.role),
+                  TomlString(member.endpoint.name), TomlString(member.endpoint.address));
+  if (member.key) text += fmt::format("public_key = \"{}\"\n", ToHex(member.key->view()));
+  if (member.marked_to_submit) text += "may_submit = true\n";
+  return text + fmt::format("certificate = '''\n{}'''\n", member.endpoint.certificate);
+}
+
+std::string FormatGenesis(const Network& network) {
+  const OpeningState& opening = network.opening;
+  return fmt::format(
+      R"(# What every member and client of this ledger trusts. The ledger id, the opening state, and the
+# validators' public keys and their order are fixed for good. Addresses and certificates may change.
+ledger = {}
+# No member starts with less memory, and no block is ordered that needs more. It may change.
+least_memory = {}
+
+[opening]
+# Accounts and records for load tests. With no digits they are named n0000000000 and up.
+generated_accounts = {}
+generated_balance = {}
+generated_records = {}
+generated_record_size = {}
+generated_name_digits = {}
+{}{})",
+      TomlString(network.ledger_id), SizeText(network.block_limit().least_memory_bytes()),
+      opening.generated_accounts, opening.generated_balance, opening.generated_records,
+      opening.generated_record_bytes, opening.generated_names.digits,
+      FormatMembers(network, Role::kValidator), FormatMembers(network, Role::kStub));
+}
+
+std::string FormatFollowers(const Network& network) {
+  return "# The nodes that follow the ledger without voting. Add new ones at the end.\n"
+         "# The operator of one that has may_submit chooses payers, who can move anyone's "
+         "money.\n" +
+         FormatMembers(network, Role::kFollower);
+}
+
+Status CheckMemberName(std::string_view name) {
+  if (IsMadeOf(name, "-_") && name.size() <= kMaxMemberNameBytes && name[0] != '-') return {};
+  return Error(Code::kInvalid, "{} is not a name: use up to {} letters, digits, - and _",
+               Quote(name), kMaxMemberNameBytes);
+}
+
+Result<HostAndPort> ParseAddress(std::string_view address) {
+  if (const std::size_t colon = address.rfind(':'); colon != std::string_view::npos) {
+    const std::string_view host = address.substr(0, colon);
+    const Result<std::uint64_t> port = ParseWholeNumber(address.substr(colon + 1));
+    const bool bracketed = host.starts_with('[') && host.ends_with(']');
+    const bool good_host =
+        bracketed ? IsMadeOf(host.substr(1, host.size() - 2), ":.") : IsMadeOf(host, ".-_");
+    if (good_host && port.ok() && *port > 0 && *port <= std::numeric_limits<std::uint16_t>::max()) {
+      return HostAndPort{std::string(host), static_cast<std::uint16_t>(*port)};
+    }
+  }
+  return Error(Code::kInvalid, "{} is not an address, as in 127.0.0.1:7400", Quote(address));
+}
+
+}  // namespace tallyfold

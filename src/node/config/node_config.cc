@@ -1,0 +1,327 @@
+#include "node/config/node_config.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "node/config/toml_file.h"
+#include "node/host/process.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<std::string_view, 2> kLogFormats = {"text", "json"};
+
+Status CheckRange(std::uint64_t value, std::uint64_t least, std::uint64_t most) {
+  if (value >= least && value <= most) return {};
+  return Error(Code::kInvalid, "it must be from {} to {}", least, most);
+}
+
+void ReadTime(TomlTable& table, std::string_view key, Duration& value) {
+  table.Read(key, value);
+  if (value < 100us || value > 1h) {
+    table.Check(key, Error(Code::kInvalid, "it must be from 100us to 1h"));
+  }
+}
+
+template <typename Enum>
+void ReadChoice(TomlTable& table, std::string_view key, std::span<const std::string_view> choices,
+                Enum& value) {
+  std::string text;
+  table.Read(key, text);
+  const auto choice = std::ranges::find(choices, text);
+  if (choice == choices.end()) {
+    table.Check(key, Error(Code::kInvalid, "it must be one of {}", fmt::join(choices, ", ")));
+  } else {
+    value = static_cast<Enum>(choice - choices.begin());
+  }
+}
+
+// Names are not resolved, so a clash between two of them shows only when the node starts.
+bool Clash(std::string_view first_address, std::string_view second_address) {
+  const Result<HostAndPort> first = ParseAddress(first_address);
+  const Result<HostAndPort> second = ParseAddress(second_address);
+  if (!first.ok() || !second.ok() || first->port != second->port) return false;
+  const auto is_wildcard = [](std::string_view host) {
+    return host == "0.0.0.0" || host == "[::]";
+  };
+  return first->host == second->host || is_wildcard(first->host) || is_wildcard(second->host);
+}
+
+void ReadMonitor(TomlTable table, std::string_view grpc_address, MonitorOptions& monitor) {
+  Path certificate;
+  Path key;
+  table.Read("listen", monitor.listen);
+  table.Read("certificate", certificate);
+  table.Read("key", key);
+  monitor.certificate = certificate;
+  monitor.key = key;
+  table.Check("listen", CheckMonitorOptions(monitor));
+  if (Clash(monitor.listen, grpc_address)) {
+    table.Check("listen", Error(Code::kInvalid, "listen.grpc has the same port"));
+  }
+}
+
+void ReadAccess(TomlTable table, NodeConfig& config) {
+  if (table.HasText("read")) {
+    std::string word;
+    table.Read("read", word);
+    config.anyone_reads = word == "anyone";
+    if (!config.anyone_reads) {
+      table.Check("read", Error(Code::kInvalid, "expected a list of paths, or \"anyone\""));
+    }
+  } else {
+    table.Read("read", config.read_certificates);
+  }
+  table.Read("submit", config.submit_certificates);
+  table.Read("admin", config.admin_certificates);
+}
+
+void ReadStorage(TomlTable table, NodeConfig& config) {
+  table.Read("data_dir", config.data_dir);
+  table.Read("volume", config.volume);
+  table.Read("retain_versions", config.retained_versions);
+  if (config.retained_versions == 0) {
+    table.Check("retain_versions", Error(Code::kInvalid, "leave it out to keep every version"));
+  }
+  table.ReadSize("segment_size", config.segment_bytes);
+  table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
+  table.Read("draft_format", config.draft_format);
+  table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
+  table.Read("replay_limit_versions", config.replay_limit_versions);
+  TomlTable paths = table.Table("paths");
+  for (const std::string& store : StoreNames()) {
+    if (paths.Has(store)) paths.Read(store, config.store_paths[store]);
+  }
+}
+
+void ReadOrdering(TomlTable table, NodeConfig& config) {
+  if (table.Has("block_interval")) {
+    ReadTime(table, "block_interval", config.block_interval.emplace());
+  }
+  table.Read("block_transactions", config.block_transactions);
+  table.Check("block_transactions",
+              CheckRange(config.block_transactions, 1, kMaxBlockTransactions));
+  table.Read("fan_out", config.fan_out);
+  table.Check("fan_out", CheckRange(config.fan_out, 1, kMaxValidators));
+}
+
+void ReadTiming(TomlTable table, Timing& timing) {
+  ReadTime(table, "heartbeat", timing.heartbeat);
+  ReadTime(table, "retry", timing.retry);
+  ReadTime(table, "takeover", timing.takeover);
+  if (timing.takeover < 3 * timing.heartbeat) {
+    const Status mistake = Error(Code::kInvalid, "takeover must be three heartbeats or more");
+    table.Check("takeover", mistake);
+    table.Check("heartbeat", mistake);
+  }
+}
+
+std::string Text(const Path& path) { return TomlString(path.string()); }
+
+std::string Text(Duration duration) {
+  return TomlString(absl::FormatDuration(absl::FromChrono(duration)));
+}
+
+std::string Text(const std::vector<Path>& paths) {
+  std::vector<std::string> items(paths.size());
+  std::ranges::transform(paths, items.begin(), [](const Path& path) { return Text(path); });
+  return fmt::format("[{}]", fmt::join(items, ", "));
+}
+
+// Exact, where FormatSize would round.
+// A key that is not set appears as a comment, with an example.
+std::string Line(std::string_view key, bool set, const std::string& value,
+                 std::string_view example) {
+  return set ? fmt::format("{} = {}", key, value) : fmt::format("# {} = {}", key, example);
+}
+
+std::string FormatStorage(const NodeConfig& config) {
+  return fmt::format(
+      R"(
+[storage]
+# If it is empty, the node syncs from its peers. If it is missing, the node refuses to start.
+data_dir = {}
+# The mount point that data_dir must be on, so that an unmounted volume is never taken for a new
+# node.
+{}
+# How many of the newest versions to keep. Without it, every version is kept.
+{}
+# The size of log files, which retention frees whole. Without it, the window and the memory set it.
+{}
+# How fast cold data is read back and checked. Zero turns that off.
+scrub_per_second = {}
+# With retain_versions, a node that is further behind than both fetches a snapshot.
+replay_limit_versions = {}
+# For trials only: make a new data directory in the draft of the next format, which is faster.
+{}
+
+# Any of the 22 stores may live under another directory, which must exist.
+[storage.paths]
+# {} = "/mnt/fast/tallyfold"
+)",
+      Text(config.data_dir),
+      Line("volume", !config.volume.empty(), Text(config.volume), "\"/mnt/ledger\""),
+      Line("retain_versions", config.retained_versions.has_value(),
+           std::to_string(config.retained_versions.value_or(0)), "10000000"),
+      Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
+      SizeText(config.scrub_bytes_per_second), config.replay_limit_versions,
+      Line("draft_format", config.draft_format, "true", "true"), StoreNames().back());
+}
+
+std::string FormatOrdering(const NodeConfig& config) {
+  return fmt::format(
+      R"(
+[ordering]
+# The least time between blocks that are not full. Without it, the size of the network sets it.
+{}
+# A block is full at this many transactions.
+block_transactions = {}
+# How many members the stub, and then each validator, passes a block to.
+fan_out = {}
+)",
+      Line("block_interval", config.block_interval.has_value(),
+           Text(config.block_interval.value_or(0s)), "\"10ms\""),
+      config.block_transactions, config.fan_out);
+}
+
+}  // namespace
+
+NodeConfig DefaultConfig(Role role, const std::string& name) {
+  const Path client = Path(kClientDirectory) / kTlsCertificateFile;
+  return {.name = name,
+          .genesis = kGenesisFile,
+          .signing_key = role == Role::kFollower ? "" : kSigningKeyFile,
+          .tls_key = kTlsKeyFile,
+          .tls_certificate = kTlsCertificateFile,
+          .submit_certificates = {client},
+          .admin_certificates = {client},
+          .data_dir = role == Role::kStub ? "" : "data"};
+}
+
+Status CheckSegmentSize(std::uint64_t bytes) {
+  if (bytes >= (64 << 10) && bytes <= (1 << 30) && bytes % kPageBytes == 0) return {};
+  return Error(Code::kInvalid, "a segment is from 64KiB to 1GiB, and a multiple of 4KiB");
+}
+
+Result<NodeConfig> LoadNodeConfig(const Path& path) {
+  TF_ASSIGN(TomlTable file, TomlTable::Load(path));
+  NodeConfig config;
+  file.Require("name", config.name);
+  file.Check("name", CheckMemberName(config.name));
+  file.Require("genesis", config.genesis);
+  file.Read("followers", config.followers);
+
+  TomlTable keys = file.Table("keys");
+  keys.Read("signing_key", config.signing_key);
+  keys.Require("tls_key", config.tls_key);
+  keys.Require("tls_certificate", config.tls_certificate);
+
+  TomlTable listen = file.Table("listen");
+  listen.Read("grpc", config.grpc_address);
+  listen.Check("grpc", ParseAddress(config.grpc_address).status());
+
+  ReadAccess(file.Table("access"), config);
+
+  TomlTable resources = file.Table("resources");
+  resources.ReadSize("memory", config.memory_bytes);
+  resources.Check("memory", EngineMemory(config.memory_bytes).status());
+  resources.Read("threads", config.threads);
+  resources.Check("threads", CheckRange(config.threads.value_or(0), 1, 256));
+
+  ReadMonitor(file.Table("monitor"), config.grpc_address, config.monitor);
+  ReadStorage(file.Table("storage"), config);
+  ReadOrdering(file.Table("ordering"), config);
+  ReadTiming(file.Table("timing"), config.timing);
+
+  TomlTable log = file.Table("log");
+  ReadChoice(log, "level", kLogLevels, config.log_level);
+  ReadChoice(log, "format", kLogFormats, config.log_format);
+  TF_TRY(file.Finish());
+  return config;
+}
+
+std::string FormatNodeConfig(const NodeConfig& config, Role role) {
+  return fmt::format(
+      R"(# A Tallyfold {role}. Relative paths start at this file's directory. Sizes and times take
+# units, as in "256MiB" and "10ms". `tallyfold config check` tests it.
+
+# The name of this member's entry in the genesis file or the followers file.
+name = {name}
+genesis = {genesis}
+{followers}
+
+# Keep these outside data_dir. A key that other users can read is refused.
+[keys]
+{signing_key}tls_key = {tls_key}
+tls_certificate = {tls_certificate}
+
+[listen]
+# For clients, peers and the operator. It is always TLS.
+grpc = {grpc}
+
+# The status page, /metrics, /livez and /readyz. Without an address they are off.
+[monitor]
+{monitor}
+# Beyond loopback they need TLS.
+# certificate = "tls.crt"
+# key = "tls.key"
+
+# Lists of client certificates. Members, submitters and admins may read too.
+[access]
+# With "anyone" in place of a list, whoever can connect reads every balance and payment.
+read = {read}
+submit = {submit}
+admin = {admin}
+
+[resources]
+# A bound on the whole process.
+memory = {memory}
+# For execution, hashing and checking signatures. Without it, the cores and the memory set it.
+{threads}
+{own_section}
+# Give every member the same values. Safety depends on none of them.
+[timing]
+heartbeat = {heartbeat}
+retry = {retry}
+# The silence after which a standby stub takes over.
+takeover = {takeover}
+
+[log]
+level = "{level}"  # debug, info, warning or error
+format = "{format}"  # text or json
+)",
+      fmt::arg("role", RoleName(role)), fmt::arg("name", TomlString(config.name)),
+      fmt::arg("genesis", Text(config.genesis)),
+      fmt::arg("followers", Line("followers", !config.followers.empty(), Text(config.followers),
+                                 TomlString(kFollowersFile))),
+      fmt::arg("signing_key", config.signing_key.empty()
+                                  ? ""
+                                  : "signing_key = " + Text(config.signing_key) + "\n"),
+      fmt::arg("tls_key", Text(config.tls_key)),
+      fmt::arg("tls_certificate", Text(config.tls_certificate)),
+      fmt::arg("grpc", TomlString(config.grpc_address)),
+      fmt::arg("monitor", Line("listen", !config.monitor.listen.empty(),
+                               TomlString(config.monitor.listen), "\"127.0.0.1:7401\"")),
+      fmt::arg("read", config.anyone_reads ? TomlString("anyone") : Text(config.read_certificates)),
+      fmt::arg("submit", Text(config.submit_certificates)),
+      fmt::arg("admin", Text(config.admin_certificates)),
+      fmt::arg("memory", SizeText(config.memory_bytes)),
+      fmt::arg("threads", Line("threads", config.threads.has_value(),
+                               std::to_string(config.threads.value_or(0)), "8")),
+      fmt::arg("own_section", role == Role::kStub ? FormatOrdering(config) : FormatStorage(config)),
+      fmt::arg("heartbeat", Text(config.timing.heartbeat)),
+      fmt::arg("retry", Text(config.timing.retry)),
+      fmt::arg("takeover", Text(config.timing.takeover)),
+      fmt::arg("level", kLogLevels[static_cast<std::size_t>(config.log_level)]),
+      fmt::arg("format", kLogFormats[static_cast<std::size_t>(config.log_format)]));
+}
+
+}  // namespace tallyfold

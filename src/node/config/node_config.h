@@ -1,0 +1,74 @@
+#pragma once
+
+// One member's configuration file. docs/configuration.md describes each key.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/config/keys.h"
+#include "node/host/console.h"
+#include "node/host/local_files.h"
+#include "node/monitor/monitor.h"
+#include "orderer/orderer.h"
+#include "replica/replica.h"
+
+namespace tallyfold {
+
+inline constexpr std::string_view kConfigFile = "node.toml";
+inline constexpr std::string_view kGenesisFile = "genesis.toml";
+inline constexpr std::string_view kFollowersFile = "followers.toml";
+// Holds the TLS identity that the commands use, beside a genesis file or a configuration.
+inline constexpr std::string_view kClientDirectory = "client";
+
+// Loading makes every path absolute. In the file, a relative path starts at the file's directory.
+struct NodeConfig {
+  std::string name;
+  Path genesis;
+  Path followers;  // Empty if there are none.
+
+  Path signing_key;  // Empty on a follower.
+  Path tls_key;
+  Path tls_certificate;
+
+  std::string grpc_address = "127.0.0.1:7400";
+  MonitorOptions monitor;  // An empty address turns it off.
+
+  bool anyone_reads = false;
+  std::vector<Path> read_certificates;
+  std::vector<Path> submit_certificates;
+  std::vector<Path> admin_certificates;
+
+  Path data_dir;  // Empty on a stub.
+  Path volume;    // If set, the mount point that `data_dir` must be on.
+  std::map<std::string, Path> store_paths;
+  std::optional<std::uint64_t> retained_versions;
+  bool draft_format = false;        // See EngineOptions.
+  std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
+  std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
+  std::uint64_t replay_limit_versions = ReplicaOptions().replay_limit_versions;
+
+  std::uint64_t memory_bytes = std::uint64_t{1} << 30;
+  std::optional<std::uint64_t> threads;
+
+  std::optional<Duration> block_interval;
+  std::uint64_t block_transactions = OrdererOptions().block_transactions;
+  std::uint64_t fan_out = OrdererOptions().fan_out;
+  Timing timing;
+
+  Severity log_level = Severity::kInfo;
+  LogFormat log_format = LogFormat::kText;
+};
+
+// Sets the paths that a directory made by `init` or `cluster up` uses.
+NodeConfig DefaultConfig(Role role, const std::string& name);
+
+Status CheckSegmentSize(std::uint64_t bytes);
+
+Result<NodeConfig> LoadNodeConfig(const Path& path);
+// The commented file, with the keys that matter to this role.
+std::string FormatNodeConfig(const NodeConfig& config, Role role);
+
+}  // namespace tallyfold

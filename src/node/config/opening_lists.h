@@ -1,0 +1,58 @@
+#pragma once
+
+// The accounts and records that a genesis file lists. There may be millions, and few commands need
+// them, so a long list is taken out of the file's text and parsed only when the state is first
+// read.
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "node/config/toml_file.h"
+#include "settlement/opening_state.h"
+
+namespace tallyfold {
+
+// Adds what the tables `accounts` and `records` under `table` list.
+void ReadOpeningLists(TomlTable& table, OpeningState& opening);
+
+// Any thread may call it.
+class LongLists {
+ public:
+  LongLists() = default;
+  // Leaves blank lines in `text` in place of each long list.
+  LongLists(Path path, std::string& text);
+
+  // As MakeGenesisState, with these lists added. A mistake in them is an error of the first read.
+  Result<GenesisState> MakeState(std::string_view ledger_id, const OpeningState& opening) const;
+
+  // Finds such a mistake now.
+  Status Check(const OpeningState& opening) const;
+
+  // The memory that the lists keep, and the least bound within which they can be read and built.
+  std::uint64_t held_bytes() const;
+  std::uint64_t least_memory_bytes() const;
+
+ private:
+  // Some whole lines of one list.
+  struct Slice {
+    std::string_view header;
+    std::size_t lines_before = 0;
+    std::string text;
+  };
+
+  struct Contents;
+
+  void Take(std::string_view header, std::size_t begin, std::string& text,
+            std::vector<Slice>& slices);
+  Result<PackedLists> Pack(const OpeningState& opening) const;
+
+  Path path_;
+  std::size_t line_count_ = 0;
+  std::size_t text_bytes_ = 0;
+  std::shared_ptr<Contents> contents_;  // Null if no list is long.
+};
+
+}  // namespace tallyfold

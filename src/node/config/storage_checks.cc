@@ -1,0 +1,104 @@
+#include "node/config/storage_checks.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/directory/folders.h"
+#include "engine/directory/placed_folders.h"
+#include "node/config/mounts.h"
+
+namespace tallyfold {
+namespace {
+
+bool IsWithin(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+Status CheckVolume(const NodeConfig& config) {
+  if (config.volume.empty()) return {};
+  TF_ASSIGN(const Path mount_point, VolumeOf(config.data_dir));
+  if (mount_point == config.volume) return {};
+  return Error(Code::kNotFound, "{} is not on a volume at {}: is that volume mounted?",
+               config.data_dir.string(), config.volume.string());
+}
+
+// What the replica writes in place, beside the engine's files.
+Result<std::vector<std::string>> ListReplicaPaths(const Path& data_dir, Disk& disk) {
+  std::vector<std::string> paths;
+  for (const Path& path : {data_dir / "halt.spare", data_dir / "votes"}) {
+    if (Exists(path)) paths.push_back(path);
+    TF_ASSIGN(const std::vector<std::string> files, ListFiles(disk, path));
+    for (const std::string& file : files) paths.insert(paths.end(), {ParentOf(file), file});
+  }
+  return paths;
+}
+
+// `network` is null if the caller does not know the ledger.
+Status CheckStorageOf(const NodeConfig& config, const Network* network) {
+  if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
+  TF_TRY(CheckVolume(config));
+  if (std::error_code ignored; !std::filesystem::is_directory(config.data_dir, ignored)) {
+    return Error(Code::kNotFound,
+                 "there is no directory {}: mount its volume, or create it for a new node",
+                 config.data_dir.string());
+  }
+  for (const Path& key : {config.signing_key, config.tls_key}) {
+    if (!key.empty() && IsWithin(key, config.data_dir)) {
+      return Error(Code::kInvalid, "the key {} must be outside data_dir, which may be emptied",
+                   key.string());
+    }
+  }
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
+  if (marker.status().code() == Code::kNewerFormat) return marker.status();
+  // A marker that cannot be read is the engine's to report, and perhaps to wait out.
+  const std::optional<OverallMarker> found = marker.ok() ? marker->found() : std::nullopt;
+  EngineOptions places = StorePlacesOf(config);
+  // The ledger comes first, since the advice about folders would be harmful to another's.
+  if (network != nullptr) {
+    TF_ASSIGN(const Genesis genesis, network->ToGenesis());
+    places.ledger = genesis.LedgerHash();
+    if (found) {
+      TF_TRY(CheckIdentity(config.data_dir, *found, {places.ledger, genesis.ValidatorsHash()}));
+    }
+  }
+  TF_TRY(CheckStoreFolders(places, *disk, found));
+  return CheckFoldersAreOwn(places, *disk, found);
+}
+
+}  // namespace
+
+EngineOptions StorePlacesOf(const NodeConfig& config) {
+  EngineOptions options{.directory = config.data_dir.string(), .create_directory = false};
+  for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
+  return options;
+}
+
+Status CheckStorage(const NodeConfig& config) { return CheckStorageOf(config, nullptr); }
+
+Status CheckStorage(const NodeConfig& config, const Network& network) {
+  return CheckStorageOf(config, &network);
+}
+
+Status CheckStorageIsWritable(const NodeConfig& config) {
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const EngineOptions places = StorePlacesOf(config);
+  TF_ASSIGN(std::vector<std::string> paths, ListEnginePaths(places, *disk));
+  TF_ASSIGN(const std::vector<std::string> others, ListReplicaPaths(config.data_dir, *disk));
+  paths.insert(paths.end(), others.begin(), others.end());
+  for (const auto& [store, directory] : places.store_directories) {
+    if (!Exists(StoreFolderOf(places, store))) paths.push_back(directory);
+  }
+  for (const std::string& path : paths) {
+    if (faccessat(AT_FDCWD, path.c_str(), R_OK | W_OK, AT_EACCESS) == 0) continue;
+    // A running node may have removed it meanwhile.
+    if (errno != ENOENT) return {Code::kDenied, SystemError("write", path).message()};
+  }
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,23 @@
+#pragma once
+
+// Whether a node's data is where its configuration says. These write nothing.
+
+#include "node/config/network.h"
+#include "node/config/node_config.h"
+
+namespace tallyfold {
+
+// Every command that works on a node's files starts with this, so that all give one answer. It is
+// kNotFound, with the way back, if a volume is not mounted or a store's folder is gone.
+// It is kLocked if a store's folder is another node's, and kNewerFormat for a later release's data.
+Status CheckStorage(const NodeConfig& config);
+// The same, and kMismatch if the data is not of this network's ledger.
+Status CheckStorage(const NodeConfig& config, const Network& network);
+
+// kDenied unless this process's user may read and write all of the node's folders and files.
+Status CheckStorageIsWritable(const NodeConfig& config);
+
+// The options that say where the engine's stores are, and no others.
+EngineOptions StorePlacesOf(const NodeConfig& config);
+
+}  // namespace tallyfold

@@ -1,0 +1,76 @@
+#include "node/config/target.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "rpc/client/grpc_library.h"
+
+namespace tallyfold {
+
+ClientOptions Target::FirstNodes(std::size_t count) const {
+  ClientOptions options = client;
+  options.nodes.resize(std::min(count, options.nodes.size()));
+  return options;
+}
+
+Result<Network> LoadClusterNetwork(const Path& directory) {
+  const Path followers = directory / kFollowersFile;
+  return LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path());
+}
+
+Result<Target> ResolveTarget(const TargetArguments& arguments) {
+  if (arguments.cluster.empty() == arguments.config.empty()) {
+    return Error(Code::kInvalid, "give either --cluster DIR or --config FILE");
+  }
+  ConfigureGrpc();
+  Target target;
+  Path directory = arguments.cluster;
+  std::string node = arguments.node;
+  if (arguments.config.empty()) {
+    TF_ASSIGN(target.network, LoadClusterNetwork(directory));
+    const Path config = directory / node / kConfigFile;
+    if (!node.empty() && Exists(config)) target.config = config;
+  } else {
+    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(arguments.config));
+    TF_ASSIGN(target.network, LoadNetwork(config.genesis, config.followers));
+    if (node.empty()) node = config.name;
+    if (node == config.name) target.config = arguments.config;
+    directory = AbsolutePath(arguments.config).parent_path();
+    if (!Exists(directory / kClientDirectory)) directory = config.genesis.parent_path();
+  }
+
+  ClientOptions& client = target.client;
+  const bool named = !arguments.identity.empty();
+  const Path identity = named ? Path(arguments.identity) : directory / kClientDirectory;
+  if (named || Exists(identity / kTlsKeyFile)) {
+    TF_ASSIGN(client.identity,
+              LoadTlsIdentity(identity / kTlsCertificateFile, identity / kTlsKeyFile));
+  }
+  if (node.empty()) {
+    std::vector<Endpoint> others;
+    for (const Member& member : target.network.members) {
+      const bool submits = member.role == Role::kValidator || member.marked_to_submit;
+      if (member.role != Role::kStub) (submits ? client.nodes : others).push_back(member.endpoint);
+    }
+    target.submitting_nodes = client.nodes.size();
+    client.nodes.insert(client.nodes.end(), others.begin(), others.end());
+    client.patience = arguments.timeout;
+    client.hedge = true;
+    client.attempt_timeout = std::min(client.attempt_timeout, arguments.timeout);
+  } else {
+    TF_ASSIGN(const NodeId id, target.network.Find(node));
+    client.nodes = {target.network.members[Number(id)].endpoint};
+    client.patience = Duration::zero();
+    client.attempt_timeout = arguments.timeout;
+  }
+  return target;
+}
+
+Result<Target> ResolveMember(const TargetArguments& arguments) {
+  if (arguments.node.empty() && arguments.config.empty()) {
+    return Error(Code::kInvalid, "give either --cluster DIR --node NAME or --config FILE");
+  }
+  return ResolveTarget(arguments);
+}
+
+}  // namespace tallyfold

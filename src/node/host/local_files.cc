@@ -1,0 +1,111 @@
+#include "node/host/local_files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/text.h"
+
+namespace tallyfold {
+namespace {
+
+Code CodeOf(int error) {
+  switch (error) {
+    case ENOENT:
+      return Code::kNotFound;
+    case EEXIST:
+      return Code::kExists;
+    case EACCES:
+    case EPERM:
+      return Code::kDenied;
+    case ENOSPC:
+    case EDQUOT:
+      return Code::kDiskFull;
+    case EISDIR:
+    case ENOTDIR:
+      return Code::kInvalid;
+    default:
+      return Code::kIo;
+  }
+}
+
+Status SyncParent(const Path& path) {
+  const Path parent = AbsolutePath(path).parent_path();
+  const int directory = open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return SystemError("open", parent);
+  const absl::Cleanup closer = [directory] { close(directory); };
+  return fsync(directory) == 0 ? Status() : SystemError("sync", parent);
+}
+
+}  // namespace
+
+Status SystemError(std::string_view action, const Path& path) {
+  const int error = errno;
+  return Error(CodeOf(error), "cannot {} {}: {}", action, path.string(),
+               std::generic_category().message(error));
+}
+
+bool Exists(const Path& path) { return access(path.c_str(), F_OK) == 0; }
+
+Path AbsolutePath(const Path& path) {
+  std::error_code ignored;
+  Path absolute = std::filesystem::absolute(path, ignored);
+  const Path resolved = std::filesystem::weakly_canonical(absolute, ignored);
+  if (resolved.empty()) return absolute;
+  return resolved.has_filename() ? resolved : resolved.parent_path();
+}
+
+Status MakeDirectories(const Path& path) {
+  std::error_code error;
+  const bool created = std::filesystem::create_directories(path, error);
+  errno = error.value();
+  if (error) return SystemError("create", path);
+  return created ? SyncParent(path) : Status();
+}
+
+Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy, std::size_t max_bytes) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return SystemError("open", path);
+  const absl::Cleanup closer = [file] { close(file); };
+  struct stat facts{};
+  if (fstat(file, &facts) != 0) return SystemError("examine", path);
+  if (secrecy == Secrecy::kPrivate && (facts.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return Error(Code::kDenied, "other users have access to the key {}: give it mode 600",
+                 path.string());
+  }
+  std::string contents;
+  contents.reserve(std::min(static_cast<std::size_t>(facts.st_size), max_bytes));
+  std::array<char, 64 << 10> buffer{};
+  while (contents.size() <= max_bytes) {
+    const ssize_t count = read(file, buffer.data(), buffer.size());
+    if (count < 0) return SystemError("read", path);
+    if (count == 0) return contents;
+    contents.append(buffer.data(), static_cast<std::size_t>(count));
+  }
+  return Error(Code::kInvalid, "{} is larger than {}", path.string(), FormatSize(max_bytes));
+}
+
+Status WriteNewFile(const Path& path, std::string_view contents, Secrecy secrecy) {
+  const mode_t mode = secrecy == Secrecy::kPrivate ? 0600 : 0644;
+  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  if (file < 0) return SystemError("create", path);
+  const absl::Cleanup closer = [file] { close(file); };
+  absl::Cleanup remover = [&path] { unlink(path.c_str()); };
+  while (!contents.empty()) {
+    const ssize_t count = write(file, contents.data(), contents.size());
+    if (count < 0) return SystemError("write", path);
+    contents.remove_prefix(static_cast<std::size_t>(count));
+  }
+  if (fsync(file) != 0) return SystemError("sync", path);
+  std::move(remover).Cancel();
+  return SyncParent(path);
+}
+
+}  // namespace tallyfold

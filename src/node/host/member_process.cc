@@ -1,0 +1,286 @@
+#include "node/host/member_process.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <memory>
+#include <optional>
+
+#include "base/check.h"
+#include "base/seconds.h"
+#include "base/text.h"
+#include "disk/batch_reader.h"
+#include "node/config/member_setup.h"
+#include "node/config/storage_checks.h"
+#include "node/host/control_group.h"
+#include "node/host/fault_seams.h"
+#include "node/host/log_writer.h"
+#include "node/host/process.h"
+#include "rpc/client/grpc_library.h"
+#include "rpc/services/node_status.h"
+#include "rpc/services/services.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+// Call it before any thread starts, so that all of them leave these signals to sigwait.
+sigset_t BlockSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  return signals;
+}
+
+// Log rotation and a closing terminal both send SIGHUP, and neither means that the node should end.
+void AwaitStopSignal(const sigset_t& signals, Runtime& runtime) {
+  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+    runtime.Log(Severity::kInfo, "ignoring SIGHUP: the configuration is read only at the start");
+  }
+}
+
+LogSink NewMemberLog(Severity least, LogFormat format) {
+  const auto writer = std::make_shared<LogWriter>(STDERR_FILENO, [format](std::uint64_t lines) {
+    return FormatLogLine(Severity::kWarning,
+                         fmt::format("dropped {} lines, since the log was not being read", lines),
+                         format);
+  });
+  return [least, format, writer](Severity severity, std::string_view message) {
+    if (severity >= least) writer->Write(FormatLogLine(severity, message, format));
+  };
+}
+
+ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
+  ServerOptions options = setup.server;
+  // A stub has no cache to give up.
+  if (setup.member().role == Role::kStub) return options;
+  options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
+  options.peers.memory = &headroom.links();
+  return options;
+}
+
+// Owns the parts of one member, and starts and stops them in order.
+class MemberProcess {
+ public:
+  MemberProcess(MemberSetup setup, const MemberProcessOptions& options, Runtime& runtime)
+      : setup_(std::move(setup)),
+        options_(options),
+        runtime_(runtime),
+        started_(runtime.Now()),
+        validity_(*ValidityOf(setup_.member().endpoint.certificate)),
+        real_disk_(NewRealDisk()),
+        headroom_(setup_.config.memory_bytes, runtime),
+        server_(ServerOptionsOf(setup_, headroom_), runtime) {
+    if (options.allow_faults) {
+      faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
+                      server_.transport(), runtime);
+    }
+  }
+
+  ~MemberProcess() { Stop(); }
+
+  Status Start() {
+    // It starts all the same, since the clock may be what is wrong.
+    if (const Status dates = validity_.Check(); !dates.ok()) {
+      runtime_.Log(Severity::kError,
+                   dates.During("members and clients will refuse this one").message());
+    }
+    TF_ASSIGN(Genesis genesis, setup_.network.ToGenesis());
+    TF_ASSIGN(const BlockLimit limit, BlockLimitOf(setup_));
+    if (limit.least_memory_bytes() < genesis.block_limit.least_memory_bytes()) {
+      runtime_.Log(Severity::kWarning,
+                   "members with more memory may take blocks that this one cannot commit: set "
+                   "least_memory in every genesis file");
+    }
+    genesis.block_limit = limit;
+    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis))
+                                               : StartReplica(std::move(genesis)));
+    Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
+    ServiceContext context{.replica = replica_.get(),
+                           .memory_bytes = setup_.config.memory_bytes,
+                           .block_limit = limit,
+                           .headroom = &headroom_,
+                           .status = [this] { return Describe(); },
+                           .ready = [this] { return IsReady(); }};
+    if (faults_) {
+      faults_->partition().DeliverTo(*receiver);
+      receiver = &faults_->partition();
+      context.inject_fault = [this](std::string_view command) { return faults_->Run(command); };
+    }
+    std::vector<std::unique_ptr<Service>> services;
+    services.push_back(NewLedgerService(context));
+    services.push_back(NewAdminService(context));
+    services.push_back(NewHealthService(context));
+    services.push_back(NewReflectionService());
+    services.push_back(NewOlderPeerService(setup_.server.peers.members, runtime_));
+    Status listening = server_.Start(*receiver, std::move(services));
+    if (!listening.ok()) {
+      // If this node is already running, its lock says so more clearly than its port does.
+      TF_TRY(WaitUntilOpen());
+      return listening;
+    }
+    if (!setup_.config.monitor.listen.empty()) {
+      TF_ASSIGN(monitor_, StartMonitor(setup_.config.monitor, context.status));
+    }
+    runtime_.Log(
+        Severity::kInfo,
+        fmt::format("{} {} listens on {}{}", RoleName(setup_.member().role), setup_.config.name,
+                    setup_.config.grpc_address, faults_ ? ", and accepts fault commands" : ""));
+    return {};
+  }
+
+  Status WaitUntilOpen() { return replica_ ? replica_->WaitUntilOpen() : Status(); }
+
+  // Each step frees what the next one waits for: the replica's threads may be in calls to peers,
+  // and the server's handlers may be waiting on the replica.
+  void Stop() {
+    if (faults_) faults_->Release();
+    headroom_.Stop();
+    server_.transport().Disconnect();
+    if (replica_) replica_->Stop();
+    server_.Stop();
+  }
+
+ private:
+  Disk& disk() { return faults_ ? faults_->disk() : *real_disk_; }
+  Transport& transport() {
+    return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
+  }
+
+  Status StartReplica(Genesis genesis) {
+    LogHowReadsAreBatched(runtime_);
+    const NodeConfig& config = setup_.config;
+    // A mistake that was met only while building version 0 would halt the node.
+    if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
+        identity.ok() && !*identity) {
+      const LongLists& lists = setup_.network.long_lists;
+      if (lists.least_memory_bytes() > config.memory_bytes) {
+        return Error(Code::kInvalid, "the genesis file's lists need {}MiB of memory, and {} has {}",
+                     (lists.least_memory_bytes() >> 20) + 1, config.name,
+                     FormatSize(config.memory_bytes));
+      }
+      TF_TRY(lists.Check(setup_.network.opening));
+    }
+    ReplicaOptions options;
+    options.genesis = std::move(genesis);
+    options.self = setup_.self;
+    options.key = setup_.signing_key;
+    TF_ASSIGN(options.engine, EngineOptionsOf(config));
+    TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
+    options.engine.open_state =
+        faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
+    options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
+    options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
+    options.timing = config.timing;
+    options.replay_limit_versions = config.replay_limit_versions;
+    options.pending_submission_bytes =
+        std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
+    TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    // Whatever keeps the node from this will fail the work too, with the right code.
+    headroom_.SetCache(
+        [this] { static_cast<void>(replica_->MakeRoom(setup_.config.memory_bytes)); });
+    return {};
+  }
+
+  Status StartOrderer(Genesis genesis) {
+    const NodeConfig& config = setup_.config;
+    OrdererOptions options;
+    options.genesis = std::move(genesis);
+    options.self = setup_.self;
+    options.key = setup_.signing_key;
+    options.timing = config.timing;
+    options.block_interval = config.block_interval;
+    options.block_transactions = config.block_transactions;
+    options.fan_out = config.fan_out;
+    const std::vector<Member>& members = setup_.server.membership.members;
+    for (std::uint32_t index = 0; index < members.size(); ++index) {
+      if (!members[index].PassesOnSubmissions()) options.barred_from_offers.insert(NodeId{index});
+    }
+    options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
+    options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
+    TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
+    return {};
+  }
+
+  // A stub that stands by is doing its job.
+  bool IsReady() const {
+    if (!replica_) return true;
+    const ReplicaStatus status = replica_->status();
+    return status.state == ReplicaState::kServing && !status.stall;
+  }
+
+  v1::NodeStatus Describe() {
+    const std::vector<Endpoint>& members = setup_.server.peers.members;
+    v1::NodeStatus status;
+    status.set_name(setup_.config.name);
+    status.mutable_role()->assign(RoleName(setup_.member().role));
+    status.set_ledger(setup_.network.ledger_id);
+    DescribePeers(server_.transport(), members, status);
+    if (replica_) {
+      DescribeReplica(*replica_, members, status);
+      DescribeDisk(disk(), setup_.config.data_dir, status);
+    } else {
+      DescribeOrderer(*orderer_, status);
+    }
+    (*status.mutable_gauges())["certificate_expiry_timestamp_seconds"] =
+        validity_.until.time_since_epoch().count();
+    v1::Process& process = *status.mutable_process();
+    DescribeProcess(process);
+    process.set_release(TALLYFOLD_VERSION);
+    process.set_uptime_seconds(ToSeconds(runtime_.Now() - started_));
+    process.set_memory_limit_bytes(setup_.config.memory_bytes);
+    process.set_faults_allowed(faults_.has_value());
+    return status;
+  }
+
+  const MemberSetup setup_;
+  const MemberProcessOptions& options_;
+  Runtime& runtime_;
+  const Time started_;
+  const Validity validity_;  // Of its own certificate.
+  const std::unique_ptr<Disk> real_disk_;
+  Headroom headroom_;
+  Server server_;
+  std::optional<FaultSeams> faults_;
+  // One of these two is set.
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Orderer> orderer_;
+  std::unique_ptr<Monitor> monitor_;
+};
+
+}  // namespace
+
+Status RunMemberProcess(const MemberProcessOptions& options) {
+  const sigset_t signals = BlockSignals();
+  TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
+  if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
+  TF_TRY(CheckControlGroup(setup.config.memory_bytes));
+  setup.server.memory_bytes = setup.config.memory_bytes;
+  setup.server.tasks = ReadControlGroupLimits().tasks;
+  setup.server.peers.arriving_bytes = setup.config.memory_bytes / 8;
+  const LogSink log = NewMemberLog(setup.config.log_level,
+                                   options.json_logs ? LogFormat::kJson : setup.config.log_format);
+  ConfigureGrpc();
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
+
+  Status opened;
+  {
+    MemberProcess process(std::move(setup), options, *runtime);
+    TF_TRY(process.Start());
+    const std::unique_ptr<Thread> opener = runtime->Spawn("opener", [&] {
+      opened = process.WaitUntilOpen();
+      if (!opened.ok()) kill(getpid(), SIGTERM);
+    });
+    AwaitStopSignal(signals, *runtime);
+    process.Stop();
+  }
+  if (!opened.ok() && opened.code() != Code::kCancelled) return opened;
+  runtime->Log(Severity::kInfo, "stopped cleanly");
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,209 @@
+#include "node/monitor/metrics.h"
+
+#include <google/protobuf/util/json_util.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/check.h"
+#include "protocol/status.h"
+
+namespace tallyfold {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using Labels = std::vector<ClientMetric::Label>;
+
+class Metrics {
+ public:
+  void Gauge(const std::string& name, const std::string& help, double value, Labels labels = {}) {
+    Add(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+  }
+
+  void Counter(const std::string& name, const std::string& help, double value) {
+    Add(name + "_total", help, MetricType::Counter, {}).counter.value = value;
+  }
+
+  void Histogram(const std::string& name, const std::string& help, const v1::Histogram& source) {
+    ClientMetric::Histogram& histogram = Add(name, help, MetricType::Histogram, {}).histogram;
+    histogram.sample_sum = source.sum_seconds();
+    for (int i = 0; i < source.counts_size(); ++i) {
+      histogram.sample_count += source.counts(i);
+      const bool is_bounded = i < source.bounds_seconds_size();
+      histogram.bucket.push_back(
+          {histogram.sample_count,
+           is_bounded ? source.bounds_seconds(i) : std::numeric_limits<double>::infinity()});
+    }
+  }
+
+  std::string Text() const {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (const auto& [name, family] : families_) families.push_back(family);
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  ClientMetric& Add(const std::string& name, const std::string& help, MetricType type,
+                    Labels labels) {
+    const std::string full_name = "tallyfold_" + name;
+    auto& family = families_.try_emplace(name, full_name, help, type).first->second;
+    ClientMetric& metric = family.metric.emplace_back();
+    metric.label = std::move(labels);
+    return metric;
+  }
+
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+// "versions_committed" becomes "Versions committed".
+std::string InWords(std::string name) {
+  std::ranges::replace(name, '_', ' ');
+  if (!name.empty()) name[0] = static_cast<char>(std::toupper(name[0]));
+  return name;
+}
+
+void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
+  metrics.Gauge("info", "Names the member.", 1,
+                {{"name", status.name()},
+                 {"role", status.role()},
+                 {"ledger", status.ledger()},
+                 {"release", status.process().release()}});
+  // Every state has a series, so that an alert on one sees it return to zero.
+  std::vector<std::string> states{"ordering", "standby"};
+  if (status.role() != "stub") {
+    states.clear();
+    for (int state = 0; state <= static_cast<int>(ReplicaState::kHalted); ++state) {
+      states.emplace_back(StateName(static_cast<ReplicaState>(state)));
+    }
+  }
+  for (const std::string& state : states) {
+    metrics.Gauge("state", "1 for the state that the member is in.", state == status.state(),
+                  {{"state", state}});
+  }
+  if (status.role() != "stub") {
+    for (int cause = 0; cause <= static_cast<int>(Stall::Cause::kNoCommits); ++cause) {
+      const std::string name(CauseName(static_cast<Stall::Cause>(cause)));
+      metrics.Gauge("stalled", "1 for the cause, while the node serves and nothing can commit.",
+                    name == status.stall(), {{"cause", name}});
+    }
+  }
+  if (status.has_halt()) {
+    metrics.Gauge("halt_info", "Why the node is halting or halted.", 1,
+                  {{"reason", status.halt().reason()}});
+  }
+  if (status.has_version())
+    metrics.Gauge("committed_version", "The commit point.", status.version());
+  metrics.Gauge("ordered_version", "The newest block heard of.", status.ordered());
+  metrics.Gauge("certified_version", "The newest certificate held.", status.certified());
+  metrics.Gauge("acknowledged_version", "The newest marker known to be on a quorum.",
+                status.acknowledged());
+  metrics.Gauge("term", "The ordering term.", status.term());
+  metrics.Gauge("linked_peers", "Peers with an open connection.",
+                std::ranges::count_if(status.peers(), &v1::PeerStatus::linked));
+  if (status.has_sync() && status.sync().total() > 0) {
+    metrics.Gauge("sync_progress_ratio", "How much of the sync's phase is done.",
+                  static_cast<double>(status.sync().done()) / status.sync().total(),
+                  {{"phase", status.sync().phase()}});
+  }
+}
+
+void AddLink(const v1::PeerStatus& peer, Metrics& metrics) {
+  const Labels labels{{"peer", peer.name()}};
+  metrics.Gauge("link_round_trip_seconds", "As TCP measures it.", peer.round_trip_seconds(),
+                labels);
+  metrics.Gauge("link_sent_bytes_per_second", "After compression, in the last whole second.",
+                peer.sent_bytes_per_second(), labels);
+  metrics.Gauge("link_backlog_bytes", "Queued, or sent and not yet acknowledged.",
+                peer.backlog_bytes(), labels);
+  metrics.Gauge("link_connections", "The link's TCP connections.", peer.connections(), labels);
+}
+
+void AddStorage(const v1::Storage& storage, Metrics& metrics) {
+  if (storage.has_floor())
+    metrics.Gauge("floor_version", "The oldest readable version.", storage.floor());
+  metrics.Gauge("disk_free_bytes", "Free space under the data directory.", storage.free_bytes());
+  metrics.Gauge("state_keys", "An estimate of the keys in the state.", storage.key_count());
+  metrics.Gauge("damaged_stores", "Damage that is found and not yet repaired.",
+                storage.damage_size());
+  metrics.Gauge("recovery_seconds", "How long the latest recovery took.",
+                storage.recovery_ms() / 1e3);
+  for (const v1::Storage::Store& store : storage.stores()) {
+    const Labels labels{{"store", store.name()}};
+    metrics.Gauge("store_bytes", "The store's size on disk.", store.disk_bytes(), labels);
+    if (!store.has_synced()) continue;
+    metrics.Gauge("store_synced_version", "The store's progress marker.", store.synced(), labels);
+  }
+}
+
+void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
+  // Each member that prunes adds a range, and the oldest have the fewest holders.
+  constexpr int kMostRanges = 8;
+  const v1::VersionRange& missing = history.missing();
+  metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
+                history.has_missing() ? missing.last() - missing.first() + 1 : 0);
+  metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
+  // A damaged node reports that in place of its window, but misses nothing below its floor.
+  const bool prunes = history.custody() == v1::HistoryStatus::PRUNES ||
+                      (history.custody() == v1::HistoryStatus::DAMAGED && !history.has_missing());
+  std::optional<std::uint32_t> fewest;
+  for (int i = 0; i < history.ranges_size(); ++i) {
+    const v1::HistoryStatus::Range& range = history.ranges(i);
+    const bool pruned = prunes && range.versions().last() < history.held().first();
+    if (!pruned) fewest = std::min(fewest.value_or(range.holders()), range.holders());
+    if (i >= kMostRanges) continue;
+    const Labels labels{{"range", std::to_string(i)}};
+    metrics.Gauge("history_range_first_version", "Where the range begins. It ends at the next.",
+                  range.versions().first(), labels);
+    metrics.Gauge("history_range_holders", "Members that hold the range.", range.holders(), labels);
+  }
+  if (!fewest) return;
+  metrics.Gauge("history_fewest_holders", "Holders of the rarest version that it should hold.",
+                *fewest);
+}
+
+}  // namespace
+
+std::string MetricsText(const v1::NodeStatus& status) {
+  Metrics metrics;
+  AddStanding(status, metrics);
+  for (const v1::PeerStatus& peer : status.peers()) {
+    if (peer.linked()) AddLink(peer, metrics);
+  }
+  if (status.has_storage()) AddStorage(status.storage(), metrics);
+  if (status.history().has_held()) AddHistory(status.history(), metrics);
+  for (const auto& [name, value] : status.counters()) {
+    metrics.Counter(name, InWords(name) + ", since the process started.", value);
+  }
+  for (const auto& [name, value] : status.gauges()) metrics.Gauge(name, InWords(name) + ".", value);
+  metrics.Histogram("commit_latency_seconds", "From a block's ordering until it is committed.",
+                    status.commit_latency());
+  const v1::Process& process = status.process();
+  metrics.Counter("cpu_seconds", "Processor time used.", process.cpu_seconds());
+  metrics.Gauge("uptime_seconds", "Time since the process started.", process.uptime_seconds());
+  metrics.Gauge("resident_bytes", "Memory in use.", process.resident_bytes());
+  metrics.Gauge("memory_limit_bytes", "The configured bound on memory.",
+                process.memory_limit_bytes());
+  return metrics.Text();
+}
+
+std::string StatusJson(const v1::NodeStatus& status) {
+  google::protobuf::util::JsonPrintOptions options;
+#if GOOGLE_PROTOBUF_VERSION < 5026000
+  options.always_print_primitive_fields = true;
+#else
+  options.always_print_fields_with_no_presence = true;
+#endif
+  options.preserve_proto_field_names = true;
+  std::string json;
+  TF_CHECK(google::protobuf::util::MessageToJsonString(status, &json, options).ok());
+  return json;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,2 @@
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+tallyfold_module(protocol tallyfold_engine tallyfold_settlement tallyfold_sync PkgConfig::sodium)

@@ -1,0 +1,163 @@
+#include "protocol/certificate.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "merkle/accumulator.h"
+#include "merkle/ledger_leaves.h"
+
+namespace tallyfold {
+namespace {
+
+// About 0.4 ms of work, which is worth waking a thread for.
+constexpr std::size_t kVotesPerTask = 8;
+
+}  // namespace
+
+std::string VoteMessage(const Header& header, Term term) {
+  std::string message = "tallyfold-vote-1";
+  PutHeader(message, header);
+  PutFixed64(message, Number(term));
+  return message;
+}
+
+void PutHeader(std::string& out, const Header& header) { out += EncodeHeader(header); }
+
+Header ReadHeader(Reader& reader) {
+  const Result<Header> header = DecodeHeader(reader.ReadRaw(kHeaderBytes));
+  if (header.ok()) return *header;
+  reader.Fail();
+  return {};
+}
+
+Signature ReadSignature(Reader& reader) {
+  Signature signature;
+  std::ranges::copy(reader.ReadRaw(signature.bytes.size()), signature.bytes.begin());
+  return signature;
+}
+
+void PutCertificate(std::string& out, const Certificate& certificate) {
+  PutHeader(out, certificate.header);
+  PutFixed64(out, Number(certificate.term));
+  PutVarint(out, certificate.votes.size());
+  for (const Vote& vote : certificate.votes) {
+    PutVarint(out, Number(vote.validator));
+    out += vote.signature.view();
+  }
+}
+
+Certificate ReadCertificate(Reader& reader) {
+  Certificate certificate;
+  certificate.header = ReadHeader(reader);
+  certificate.term = Term{reader.ReadFixed64()};
+  certificate.votes.resize(reader.ReadCount(1 + sizeof(Signature)));
+  std::uint64_t lowest = 0;
+  for (Vote& vote : certificate.votes) {
+    const std::uint64_t number = reader.ReadVarint();
+    if (number < lowest || number >= kMaxValidators) reader.Fail();
+    lowest = number + 1;
+    vote = {Genesis::Validator(number), ReadSignature(reader)};
+  }
+  return certificate;
+}
+
+std::string EncodeCertificate(const Certificate& certificate) {
+  std::string bytes;
+  PutCertificate(bytes, certificate);
+  return bytes;
+}
+
+Result<Certificate> DecodeCertificate(std::string_view bytes) {
+  Reader reader(bytes);
+  Certificate certificate = ReadCertificate(reader);
+  TF_TRY(reader.Finish("a certificate"));
+  return certificate;
+}
+
+std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
+                               WorkerPool* workers) {
+  const std::vector<Vote>& votes = certificate.votes;
+  const std::string message = VoteMessage(certificate.header, certificate.term);
+  std::vector<char> signed_well(votes.size());
+  const auto check = [&](std::size_t begin, std::size_t end) {
+    for (std::size_t i = begin; i < end; ++i) {
+      signed_well[i] = genesis.IsValidator(votes[i].validator) &&
+                       IsSignedBy(genesis.KeyOf(votes[i].validator), message, votes[i].signature);
+    }
+  };
+  if (workers != nullptr) {
+    workers->ForRanges(votes.size(), kVotesPerTask, check);
+  } else {
+    check(0, votes.size());
+  }
+
+  std::vector<Vote> genuine;
+  for (std::size_t i = 0; i < votes.size(); ++i) {
+    const bool repeated = !genuine.empty() && votes[i].validator <= genuine.back().validator;
+    if (signed_well[i] != 0 && !repeated) genuine.push_back(votes[i]);
+  }
+  return genuine;
+}
+
+Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::size_t needed,
+                  WorkerPool* workers) {
+  const Header& header = certificate.header;
+  if (header.ledger != genesis.LedgerHash() || header.validators != genesis.ValidatorsHash()) {
+    return Error(Code::kCorrupt, "the certificate of version {} belongs to another genesis",
+                 Number(header.version));
+  }
+  if (certificate.votes.size() < needed) {
+    return Error(Code::kCorrupt, "the certificate of version {} has {} votes, and needs {}",
+                 Number(header.version), certificate.votes.size(), needed);
+  }
+  if (GenuineVotes(genesis, certificate, workers).size() != certificate.votes.size()) {
+    return Error(Code::kCorrupt, "the certificate of version {} has a forged or repeated vote",
+                 Number(header.version));
+  }
+  return {};
+}
+
+Status CheckCertificate(const Genesis& genesis, const Certificate& certificate,
+                        WorkerPool* workers) {
+  return CheckVotes(genesis, certificate, genesis.quorum(), workers);
+}
+
+std::string EncodeConfirmation(const Certificate& certificate, std::span<const Hash> path) {
+  std::string bytes = EncodeCertificate(certificate);
+  PutVarint(bytes, path.size());
+  for (const Hash& hash : path) PutHash(bytes, hash);
+  return bytes;
+}
+
+Result<Confirmation> DecodeConfirmation(std::string_view bytes) {
+  Reader reader(bytes);
+  Confirmation confirmation{ReadCertificate(reader)};
+  confirmation.path.resize(reader.ReadCount(sizeof(Hash)));
+  for (Hash& hash : confirmation.path) hash = reader.ReadHash();
+  TF_TRY(reader.Finish("a commit's certificate"));
+  return confirmation;
+}
+
+Term TermOf(const Committed& committed) {
+  Reader reader(committed.certificate);
+  reader.ReadRaw(kHeaderBytes);
+  const Term term{reader.ReadFixed64()};
+  return reader.ok() ? term : Term{0};
+}
+
+Committed CommittedOf(const Certificate& certificate) {
+  return {certificate.header, EncodeConfirmation(certificate)};
+}
+
+Status CheckCommitted(const Genesis& genesis, const Committed& committed, WorkerPool* workers) {
+  TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(committed.certificate));
+  const Header& certified = confirmation.certificate.header;
+  if (certified != committed.header || !confirmation.path.empty()) {
+    TF_TRY(VerifyInclusion({certified.accumulator_size, certified.accumulator_root},
+                           committed.header.accumulator_size, HeaderLeafHash(committed.header),
+                           confirmation.path));
+  }
+  return CheckCertificate(genesis, confirmation.certificate, workers);
+}
+
+}  // namespace tallyfold

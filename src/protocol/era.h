@@ -1,0 +1,29 @@
+#pragma once
+
+// Terms come in eras. Validators that go on by permits may have forgotten the terms that were used,
+// so they begin a new era, numbered by the clock, and no term is used twice (A10).
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "protocol/certificate.h"
+
+namespace tallyfold {
+
+inline constexpr int kEraShift = 24;
+
+constexpr std::uint64_t EraOf(Term term) { return Number(term) >> kEraShift; }
+// The first term of the era after this term's.
+constexpr Term NextEra(Term term) { return Term{(EraOf(term) + 1) << kEraShift}; }
+
+// Eras count seconds from 2026, which keeps terms exact in a double until 2043. Only an operator's
+// commands read this clock.
+inline Term PresentEra() {
+  using namespace std::chrono_literals;
+  const auto age = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) -
+                   std::chrono::sys_days(2026y / 1 / 1);
+  return Term{static_cast<std::uint64_t>(std::max<std::int64_t>(age.count(), 1)) << kEraShift};
+}
+
+}  // namespace tallyfold

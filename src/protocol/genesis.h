@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/transport.h"
+#include "protocol/signing.h"
+#include "settlement/block_limit.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+inline constexpr std::size_t kMaxValidators = 1024;
+
+// Everything that a node trusts. It is version 0's certificate (A1).
+struct Genesis {
+  std::string ledger_id;
+  std::vector<PublicKey> validators;
+  std::vector<PublicKey> stubs;  // The first is the one that orders, while it can.
+  // Read only by a node that builds version 0. See MakeGenesisState.
+  GenesisState state;
+  // Checked before ordering. It is no part of version 0.
+  BlockLimit block_limit;
+  // How many are listed beside the genesis. Nor is this.
+  std::size_t followers = 0;
+
+  // SHA-256 of the ledger id.
+  Hash LedgerHash() const;
+  // SHA-256 of the validators' public keys, end to end.
+  Hash ValidatorsHash() const;
+
+  // More than two thirds of the validators.
+  std::size_t quorum() const { return validators.size() * 2 / 3 + 1; }
+  // More than a third of them, which is enough to meet every quorum.
+  std::size_t over_a_third() const { return validators.size() / 3 + 1; }
+
+  // Member numbers: the validators in order, then the stubs, then the followers.
+  static NodeId Validator(std::size_t index) { return static_cast<NodeId>(index); }
+  NodeId Stub(std::size_t index) const { return static_cast<NodeId>(validators.size() + index); }
+  NodeId Follower(std::size_t index) const { return Stub(stubs.size() + index); }
+  bool IsValidator(NodeId node) const { return Number(node) < validators.size(); }
+  bool IsStub(NodeId node) const { return !IsValidator(node) && !IsFollower(node); }
+  bool IsFollower(NodeId node) const { return node >= Follower(0); }
+  // Of a validator or a stub.
+  const PublicKey& KeyOf(NodeId node) const;
+
+  // Such as "validator 3", for messages.
+  std::string Describe(NodeId node) const;
+};
+
+// Needs a ledger id, one to kMaxValidators validators, a stub, and no key twice.
+Status CheckGenesis(const Genesis& genesis);
+
+}  // namespace tallyfold

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "base/transport.h"
+#include "protocol/wire.h"
+
+namespace tallyfold {
+
+// Sends wire messages, and counts the traffic. Any thread may call it.
+class Messenger {
+ public:
+  explicit Messenger(Transport& transport) : transport_(transport) {}
+
+  void Send(NodeId to, const wire::Message& message) { Send(to, wire::Encode(message)); }
+  void Send(NodeId to, wire::Bytes bytes) {
+    ++messages_sent;
+    bytes_sent += bytes->size();
+    transport_.Send(to, std::move(bytes));
+  }
+
+  // Logs the first message from each member that speaks another protocol.
+  Result<wire::Message> Receive(const Genesis& genesis, Runtime& runtime, NodeId from,
+                                std::string_view bytes) {
+    ++messages_received;
+    bytes_received += bytes.size();
+    Result<wire::Message> message = wire::Decode(genesis, bytes);
+    if (message.status().code() == Code::kMismatch && IsNewStranger(from)) {
+      runtime.Log(Severity::kWarning,
+                  message.status().During("ignoring " + genesis.Describe(from)).message());
+    }
+    return message;
+  }
+
+  Transport& transport() const { return transport_; }
+
+  std::atomic<std::uint64_t> messages_sent = 0;
+  std::atomic<std::uint64_t> bytes_sent = 0;
+  std::atomic<std::uint64_t> messages_received = 0;
+  std::atomic<std::uint64_t> bytes_received = 0;
+
+ private:
+  bool IsNewStranger(NodeId member) {
+    const std::lock_guard lock(mutex_);
+    return strangers_.insert(member).second;
+  }
+
+  Transport& transport_;
+  std::mutex mutex_;
+  std::set<NodeId> strangers_;  // Guarded by mutex_.
+};
+
+}  // namespace tallyfold

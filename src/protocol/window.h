@@ -1,0 +1,42 @@
+#pragma once
+
+// The bound that a stub keeps and that replicas size their memory by, and the one way in which both
+// answer a Want.
+
+#include <cstddef>
+#include <functional>
+#include <vector>
+
+#include "protocol/wire.h"
+
+namespace tallyfold {
+
+// A stub cuts no block while this much is ordered and not yet acknowledged.
+inline constexpr std::size_t kWindowVersions = 64;
+inline constexpr std::size_t kWindowBytes = std::size_t{8} << 20;
+
+// Roughly the memory that transactions take.
+inline std::size_t ListBytes(const ByteList& list) {
+  return list.bytes().size() + list.size() * sizeof(std::size_t);
+}
+inline std::size_t BlockBytes(const Block& block) {
+  return sizeof(Block) + ListBytes(block.transactions);
+}
+
+// The wanted blocks that `find` has, newest first, as many as suit one message.
+inline std::vector<BlockPointer> GatherWanted(
+    const wire::Want& want, const std::function<BlockPointer(const wire::BlockId&)>& find) {
+  constexpr std::size_t kSupplyBytes = std::size_t{1} << 20;
+  std::vector<BlockPointer> blocks;
+  std::size_t bytes = 0;
+  for (wire::BlockId id = want.block; id.version > want.above && bytes < kSupplyBytes;) {
+    BlockPointer block = find(id);
+    if (block == nullptr) break;
+    id = wire::ParentOf(*block);
+    bytes += BlockBytes(*block);
+    blocks.push_back(std::move(block));
+  }
+  return blocks;
+}
+
+}  // namespace tallyfold

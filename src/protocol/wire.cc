@@ -1,0 +1,244 @@
+#include "protocol/wire.h"
+
+#include <type_traits>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::wire {
+namespace {
+
+// Each message lists its fields once, and a Writer or a Parser goes through the list.
+
+template <typename T, typename Expected>
+concept Is = std::is_same_v<std::remove_const_t<T>, Expected>;
+
+// clang-format off
+void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
+void Fields(auto& f, Is<Fence> auto& m) { f(m.term, m.version); }
+void Fields(auto& f, Is<Seat> auto& m) { f(m.number, m.boot); }
+void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced); }
+void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
+void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
+void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
+void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote); }
+void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
+void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating); }
+void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again); }
+void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
+void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
+void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
+void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
+void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request); }
+void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
+void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit); }
+void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
+void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
+void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
+void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
+void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
+void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
+void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce); }
+void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
+void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
+// clang-format on
+void Fields(auto& f, Is<Answer> auto& m) {
+  f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
+    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote);
+}
+void Fields(auto& f, Is<Grant> auto& m) {
+  f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
+    m.seat, m.seatings);
+}
+void Fields(auto& f, Is<Inventory> auto& m) {
+  f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
+}
+void Fields(auto& f, Is<Placements> auto& m) {
+  f(m.term, m.stream_id, m.acknowledged, m.resend_from, m.placements);
+}
+// What the stub signs. The signature follows, and then the block, which `head` binds.
+void Fields(auto& f, Is<Bulletin> auto& m) {
+  f(m.stub, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
+    m.certificate, m.dissent, m.origins, m.fence, m.seatings);
+}
+
+template <typename T>
+concept Integer = std::is_enum_v<T> || std::is_unsigned_v<T>;
+
+class Writer {
+ public:
+  explicit Writer(std::string& out) : out_(out) {}
+
+  void operator()(const auto&... fields) { (Put(fields), ...); }
+
+ private:
+  void Put(const Hash& hash) { PutHash(out_, hash); }
+  void Put(const Header& header) { PutHeader(out_, header); }
+  void Put(const Signature& signature) { out_ += signature.view(); }
+  void Put(const Certificate& certificate) { PutCertificate(out_, certificate); }
+  void Put(const BlockPointer& block) { PutBlock(out_, *block); }
+  void Put(const OriginFacts& facts) { PutOriginFacts(out_, facts); }
+  void Put(const ByteList& list) { PutByteList(out_, list); }
+  void Put(const std::string& bytes) { PutBytes(out_, bytes); }
+  template <typename T>
+  void Put(const std::optional<T>& value) {
+    Put(value.has_value());
+    if (value) Put(*value);
+  }
+  template <typename T>
+  void Put(const std::vector<T>& items) {
+    Put(items.size());
+    for (const T& item : items) Put(item);
+  }
+  template <typename T>
+  void Put(const T& value) {
+    if constexpr (Integer<T>) {
+      PutVarint(out_, static_cast<std::uint64_t>(value));
+    } else {
+      Fields(*this, value);
+    }
+  }
+
+  std::string& out_;
+};
+
+class Parser {
+ public:
+  explicit Parser(Reader& reader) : reader_(reader) {}
+
+  void operator()(auto&... fields) { (Read(fields), ...); }
+
+ private:
+  void Read(Hash& hash) { hash = reader_.ReadHash(); }
+  void Read(Header& header) { header = ReadHeader(reader_); }
+  void Read(Signature& signature) { signature = ReadSignature(reader_); }
+  void Read(Certificate& certificate) { certificate = ReadCertificate(reader_); }
+  void Read(BlockPointer& block) { block = ReadBlock(reader_); }
+  void Read(OriginFacts& facts) { facts = ReadOriginFacts(reader_); }
+  void Read(ByteList& list) { list = reader_.ReadByteList(); }
+  void Read(std::string& bytes) { bytes = reader_.ReadBytes(); }
+  template <typename T>
+  void Read(std::optional<T>& value) {
+    if (reader_.ReadBool()) Read(value.emplace());
+  }
+  // It grows as items are read, so a false count allocates nothing.
+  template <typename T>
+  void Read(std::vector<T>& items) {
+    const std::size_t count = reader_.ReadCount();
+    while (items.size() < count && reader_.ok()) Read(items.emplace_back());
+  }
+  template <typename T>
+  void Read(T& value) {
+    if constexpr (Integer<T>) {
+      const std::uint64_t number = reader_.ReadVarint();
+      value = static_cast<T>(number);
+      if (static_cast<std::uint64_t>(value) != number) reader_.Fail();
+    } else {
+      Fields(*this, value);
+    }
+  }
+
+  Reader& reader_;
+};
+
+// A message's first byte is this plus its protocol, and the second is its index in Message.
+// Protocol 1 opened with the index, which is always lower.
+constexpr std::uint8_t kProtocolMark = 0x80;
+constexpr std::uint8_t kBulletinKind = 0;
+
+template <std::size_t kKind = 0>
+Message EmptyMessage(std::uint8_t kind) {
+  if constexpr (kKind + 1 < std::variant_size_v<Message>) {
+    if (kind != kKind) return EmptyMessage<kKind + 1>(kind);
+  }
+  return Message(std::in_place_index<kKind>);
+}
+
+std::string Opening(std::size_t kind) {
+  std::string out;
+  PutByte(out, kProtocolMark + kProtocol);
+  PutByte(out, static_cast<std::uint8_t>(kind));
+  return out;
+}
+
+Result<std::uint8_t> ReadKind(Reader& reader) {
+  const std::uint8_t first = reader.ReadByte();
+  if (reader.ok() && first != kProtocolMark + kProtocol) {
+    const std::string_view older =
+        first < kProtocolMark ? "a release before 0.3.0" : "release 0.3.0";
+    return Error(Code::kMismatch, "it runs {}, which speaks another protocol",
+                 first < kProtocolMark + kProtocol ? older : "a later release");
+  }
+  const std::uint8_t kind = reader.ReadByte();
+  if (kind >= std::variant_size_v<Message>) reader.Fail();
+  return kind;
+}
+
+// The prefix keeps a bulletin's signature from passing for any other.
+std::string BulletinMessage(std::string_view fields) {
+  return std::string("tallyfold-bulletin-1").append(fields);
+}
+
+Status CheckBulletin(const Genesis& genesis, const Bulletin& bulletin, std::string_view fields,
+                     const Signature& signature) {
+  if (!genesis.IsStub(bulletin.stub) ||
+      !IsSignedBy(genesis.KeyOf(bulletin.stub), BulletinMessage(fields), signature)) {
+    return Error(Code::kCorrupt, "a bulletin is not signed by a stub");
+  }
+  if (bulletin.block != nullptr && IdOf(*bulletin.block) != bulletin.head) {
+    return Error(Code::kCorrupt, "a bulletin carries a block that it does not name");
+  }
+  return {};
+}
+
+}  // namespace
+
+Bytes Encode(const Message& message) {
+  TF_CHECK(message.index() != kBulletinKind);
+  std::string out = Opening(message.index());
+  std::visit(Writer(out), message);
+  return std::make_shared<const std::string>(std::move(out));
+}
+
+Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
+  std::string out = Opening(kBulletinKind);
+  Writer write(out);
+  write(bulletin);
+  write(stub_key.Sign(BulletinMessage(out)), bulletin.block != nullptr);
+  if (bulletin.block != nullptr) write(bulletin.block);
+  return std::make_shared<const std::string>(std::move(out));
+}
+
+bool IsPrompt(std::string_view bytes) {
+  Reader reader(bytes);
+  const Result<std::uint8_t> kind = ReadKind(reader);
+  if (!kind.ok() || !reader.ok()) return false;
+  return std::visit(
+      []<typename Kind>(const Kind&) {
+        return !(Is<Kind, Bulletin> || Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> ||
+                 Is<Kind, Subscribe> || Is<Kind, Probe>);
+      },
+      EmptyMessage(*kind));
+}
+
+Result<Message> Decode(const Genesis& genesis, std::string_view bytes) {
+  Reader reader(bytes);
+  Parser read(reader);
+  TF_ASSIGN(const std::uint8_t kind, ReadKind(reader));
+  Message message = EmptyMessage(kind);
+  std::visit(read, message);
+
+  auto* const bulletin = std::get_if<Bulletin>(&message);
+  if (bulletin == nullptr) {
+    TF_TRY(reader.Finish("a member's message"));
+    return message;
+  }
+  const std::string_view fields = bytes.substr(0, bytes.size() - reader.rest().size());
+  const Signature signature = ReadSignature(reader);
+  if (reader.ReadBool()) read(bulletin->block);
+  TF_TRY(reader.Finish("a bulletin"));
+  TF_TRY(CheckBulletin(genesis, *bulletin, fields, signature));
+  return message;
+}
+
+}  // namespace tallyfold::wire

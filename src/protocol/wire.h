@@ -1,0 +1,295 @@
+#pragma once
+
+// What members say to each other through Transport::Send. Any message may be lost, repeated or
+// overtaken, so each is safe to act on twice, and whoever needs an answer asks again.
+//
+//   stub -> all, by relays   Bulletin    a block, a certificate, or only a sign of life
+//   validator -> stub        Ballot      votes, and how far it has got
+//   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7, A8)
+//   stub -> validator        Claim       answered by Grant: a new term (A3)
+//   anyone -> anyone         Want        answered by Supply: recent blocks that went astray
+//   follower -> replica      Subscribe   for the bulletins that the replica gets
+//   replica -> stub          Offer       answered by Placements: transactions to order
+//   replica -> stub          Recall      answered by Placements, again
+//   stub -> standby          Appeal      it hears no quorum or is slow, so a standby should take
+//   over stub -> validator        Probe       answered by Echo: it times the way that blocks take
+//   standby -> stub          Pace        how long its probes take
+//   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
+//   replica -> validator     Trace       answered by Traced: whose requests a version holds
+//   validator -> stub        Trace       the same, for a block whose bulletin it missed
+//   validator, stub -> same  Seated      which process now speaks for a validator (A12)
+//
+// Every message opens with the protocol's number, and members of different protocols do not work
+// together. A member drops a message of a kind that it does not know, so new kinds go at the end of
+// Message.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "protocol/certificate.h"
+#include "protocol/fence.h"
+#include "protocol/holdings.h"
+#include "protocol/origins.h"
+#include "settlement/block.h"
+
+namespace tallyfold::wire {
+
+// It rises with any release that changes a message's fields or meaning.
+inline constexpr std::uint8_t kProtocol = 3;
+
+// A transport must carry messages of this size, which the largest legal block stays under.
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
+
+// Names a block, and through its parents every block before it. Version 0 has the zero hash.
+struct BlockId {
+  Version version{};
+  Hash hash;
+
+  friend auto operator<=>(const BlockId&, const BlockId&) = default;
+};
+inline BlockId IdOf(const Block& block) { return {block.version, block.hash}; }
+inline BlockId IdOf(const Header& header) { return {header.version, header.block}; }
+inline BlockId ParentOf(const Block& block) { return {Previous(block.version), block.parent}; }
+
+// Drawn at random by each process, and again if it loses its vote log. It is never stored, so two
+// answers under one boot id show that nothing was forgotten between them (A8).
+enum class BootId : std::uint64_t {};
+
+// A process's claim to speak for its validator. The higher one prevails (A12).
+struct Seat {
+  std::uint64_t number = 0;
+  BootId boot{};
+
+  friend auto operator<=>(const Seat&, const Seat&) = default;
+};
+
+struct Seating {
+  NodeId validator{};
+  Seat seat;
+  BootId displaced{};  // The process that held the seat before, as far as this one knew.
+};
+
+// Signed by the stub, so anyone can pass it on.
+struct Bulletin {
+  NodeId stub{};
+  Term term{};
+  std::uint64_t serial = 0;  // Rises with each bulletin of a term, from 1.
+  BlockId head;              // The term orders this block and all its ancestors.
+  Version certified{};       // The stub has a certificate for this version.
+  Version acknowledged{};    // A quorum holds this version's marker durably (A6).
+  // The stub sends to the first `fan_out` validators of the route, and the one at position P
+  // passes it to the `fan_out` that start at (P + 1) * fan_out. With no route it is a reminder,
+  // sent straight to a validator that seems to have missed something.
+  std::uint32_t fan_out = 1;
+  std::vector<NodeId> route;
+  std::optional<Certificate> certificate;
+  // Where votes disagree, each header that more than a third have signed (A4).
+  std::vector<Certificate> dissent;
+  BlockPointer block;   // The head block, or null.
+  OriginFacts origins;  // Of that block.
+  Fence fence;
+  std::vector<Seating> seatings;  // Only in a term's first.
+};
+
+struct Ballot {
+  struct Signed {
+    Header header;
+    Signature signature;  // Over VoteMessage(header, term).
+  };
+  Term term{};            // The validator refuses anything older.
+  CommitPoint committed;  // Its durable marker, if it may report that in this term (A6).
+  std::vector<Signed> votes;
+  std::optional<Certificate> certificate;  // One that the stub seems to lack.
+  std::optional<Seat> seat;
+  bool can_vote = true;  // False while it heals, recovers or cannot write.
+};
+
+// A block in a validator's vote log.
+struct Voted {
+  Term term{};
+  BlockId block;
+  Hash parent;
+};
+
+struct Ask {
+  std::uint64_t nonce = 0;
+  // A node that is starting asks for the evidence of any commit point other than its own.
+  bool wants_evidence = false;
+  std::optional<Header> own;
+  // Only a validator that has healed answers, unless the asker is a healer or a stub (A8).
+  bool of_unhealed_too = false;
+  // A healer's second round. The answer waits until the validator's term is at least this, and
+  // lists its vote log.
+  std::optional<Term> raise_to;
+  std::optional<Seating> seating;  // The one that the healer takes, in that round.
+};
+
+struct Answer {
+  std::uint64_t nonce = 0;
+  Term term{};
+  std::optional<NodeId> live_stub;  // One that it has heard from lately.
+  CommitPoint committed;
+  std::optional<Committed> evidence;
+  BootId boot{};
+  bool blank = false;        // Its disk is, under A9.
+  std::vector<Voted> voted;  // In a second round: its vote log above `committed`, ascending.
+  bool founding = false;     // It is blank, and has been told that the ledger is new.
+  Term certified_in{};       // The term of the certificate of `committed`.
+  Fence fence;
+  std::optional<Seat> seat;
+  std::vector<Seating> seatings;  // For a healer: in a first round its own, and in a second all.
+  Version reached{};     // By backups that it was restored from, and has no certificate of.
+  bool can_vote = true;  // As in a ballot.
+};
+
+struct Claim {
+  Term term{};
+  std::uint64_t nonce = 0;
+  bool again = false;  // It asks whether the term that was granted is still the validator's.
+};
+
+struct Grant {
+  using Voted = wire::Voted;
+  std::uint64_t nonce = 0;
+  bool granted = false;
+  Term term{};                             // The validator's, after the claim.
+  std::optional<Certificate> certificate;  // Of its commit point, or of a later version.
+  std::vector<Voted> voted;                // Its vote log above that, ascending.
+  BootId boot{};
+  bool blank = false;
+  bool founding = false;
+  Fence fence;
+  std::optional<Seat> seat;
+  std::vector<Seating> seatings;
+};
+
+// Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
+// sender's own fence may show that where a later one does not.
+inline bool IsGivenUp(const Answer& answer, const Fence& fence) {
+  const Version version = answer.committed.value_or(Version{0});
+  return fence.Voids(version, answer.certified_in) ||
+         answer.fence.Voids(version, answer.certified_in);
+}
+inline bool IsGivenUp(const Grant& grant, const Fence& fence) {
+  return grant.certificate &&
+         (fence.Voids(*grant.certificate) || grant.fence.Voids(*grant.certificate));
+}
+
+struct Want {
+  // This block and its ancestors above `above`, if the version is above that.
+  BlockId block;
+  Version above{};
+  // And the newest certificate, if it is for a version above this.
+  std::optional<Version> certificate_above;
+};
+
+struct Supply {
+  std::vector<BlockPointer> blocks;  // The wanted one first, then each one's parent.
+  std::optional<Certificate> certificate;
+};
+
+struct Subscribe {};
+
+// A replica numbers its offers from 0 in each term, and the stub orders each once, in that order.
+struct Stream {
+  Term term{};
+  std::uint64_t id = 0;
+  std::uint64_t first_unplaced = 0;  // The replica knows where all earlier offers went.
+};
+
+struct Offer {
+  Stream stream;
+  std::uint64_t number = 0;
+  // Asks for a block of its own, unless this request made one that follows this version.
+  std::optional<Version> whole_block_after;
+  ByteList transactions;
+  RequestId request{};
+};
+
+struct Recall {
+  Stream stream;
+};
+
+struct Placements {
+  struct Placement {
+    std::uint64_t number = 0;
+    // Version 0 refuses a whole block, because the stub cannot tell whether it is a retry.
+    BlockId block;
+    std::uint32_t first_index = 0;
+    bool shared = false;      // An earlier offer took this place.
+    bool over_limit = false;  // It is refused for good, since it costs more than a block may.
+  };
+  Term term{};
+  std::uint64_t stream_id = 0;
+  Version acknowledged{};
+  // In answer to a recall: the first offer that the stub does not have.
+  std::optional<std::uint64_t> resend_from;
+  std::vector<Placement> placements;
+};
+
+struct Appeal {
+  Term term{};
+};
+
+struct Inventory {
+  // What the sender has heard of another member.
+  struct Rumour {
+    NodeId member{};
+    std::uint64_t age_ms = 0;
+    Holding holding;
+  };
+  bool is_answer = false;
+  std::uint64_t nonce = 0;      // An answer repeats its question's.
+  Hash identity;                // Of the ledger id and the validators in the sender's genesis.
+  std::optional<Hash> opening;  // Its state root, for as long as its commit point is version 0.
+  Holding holding;
+  std::optional<std::vector<Rumour>> rumours;  // An answer has them if its question did.
+};
+
+struct Trace {
+  Version version{};
+};
+
+struct Traced {
+  OriginFacts facts;
+};
+
+struct Probe {
+  std::uint64_t nonce = 0;
+};
+
+struct Echo {
+  std::uint64_t nonce = 0;
+};
+
+struct Pace {
+  std::uint32_t round_trip_ms = 0;  // To a quorum, as the standby expects it to be if it orders.
+};
+
+struct Seated {
+  Seating seating;
+};
+
+using Message =
+    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated>;
+using Bytes = std::shared_ptr<const std::string>;
+
+// For every message but a bulletin.
+Bytes Encode(const Message& message);
+Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
+
+// Whether an encoded message is small, and may overtake those that carry blocks.
+bool IsPrompt(std::string_view bytes);
+
+// Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
+// A message of another protocol is kMismatch, which says what its sender runs.
+// Certificates and votes inside are not checked.
+Result<Message> Decode(const Genesis& genesis, std::string_view bytes);
+
+}  // namespace tallyfold::wire

@@ -1,0 +1,57 @@
+#pragma once
+
+// Rule A7. A read waits for a question that is put after it began, and then for the highest marker
+// that a quorum reports. An acknowledged marker is held by a quorum too, and the two quorums share
+// more than a third of the validators, so one that has lost nothing.
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/canvass.h"
+#include "replica/context.h"
+
+namespace tallyfold::replica {
+
+// Holds the calls that wait for a version. Runs on the replica's loop.
+class FreshReads {
+ public:
+  explicit FreshReads(Context& context) : context_(context) {}
+
+  void AwaitFresh(Time deadline, Replica::VersionCallback done);
+  void AwaitVersion(Version version, Time deadline, Replica::VersionCallback done);
+  void OnAnswer(NodeId from, const wire::Answer& answer);
+
+  // `reported` is what this node would answer, and `committed` is what it can read. Returns when it
+  // next needs to run.
+  Time Drive(Time now, CommitPoint reported, Version committed);
+  void FailAll(const Status& error);
+
+ private:
+  struct Waiter {
+    Time deadline;
+    Replica::VersionCallback done;
+  };
+  struct Question {
+    Canvass<wire::Answer> canvass;
+    std::vector<Waiter> waiters;
+    // Any quorum will do, so this falls as more answers come.
+    std::optional<Version> target;
+  };
+
+  bool Admit(const Replica::VersionCallback& done);
+  void Finish(Waiter& waiter, Result<Version> result);
+  void Record(Question& question, NodeId from, const wire::Answer& answer);
+  void Expire(Time now, Version committed);
+
+  Context& context_;
+  std::vector<Waiter> unasked_;
+  std::deque<Question> questions_;  // Only the last may lack a quorum.
+  std::multimap<Version, Waiter> by_version_;
+  std::size_t waiting_ = 0;
+  Time ask_at_ = Time::min();
+  Time expire_at_ = Time::min();
+};
+
+}  // namespace tallyfold::replica

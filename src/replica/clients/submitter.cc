@@ -1,0 +1,611 @@
+#include "replica/clients/submitter.h"
+
+#include <utility>
+#include <vector>
+
+#include "protocol/window.h"
+#include "replica/clients/receipts.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// Stands for what a submission costs beside its transactions, and so bounds their number.
+constexpr std::size_t kEntryOverheadBytes = 1024;
+// Offered and not yet placed. It is also the most that one recall can send again.
+constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
+// How long a submission may have waited for a block before more are refused, in takeover times.
+constexpr int kLongestQueue = 2;
+// How long validators are asked whose request a version holds, in takeover times.
+constexpr int kLongestTrace = 2;
+constexpr std::size_t kMostVersionsTraced = 4096;
+// How far back a whole block's search may have to read, and how much of that is one step.
+constexpr std::uint64_t kMostVersionsRead = 100'000;
+constexpr std::uint64_t kVersionsPerStep = 256;
+
+// How long a whole block that cannot be offered may hold up others.
+Duration LongestHold(const Timing& timing) { return timing.takeover / 2; }
+
+// To a client, "pruned" says that its transactions ran. Here that is not known, because another
+// block may have taken the version.
+Result<std::optional<Acknowledgement>> ReadPlace(const Engine& engine,
+                                                 const wire::Placements::Placement& placement,
+                                                 std::size_t count) {
+  auto stored = ReadReceipts(engine, placement.block, placement.first_index, count);
+  if (stored.status().code() != Code::kPruned) return stored;
+  return Error(Code::kUnavailable,
+               "this node no longer holds version {}, so it cannot tell whether the transactions "
+               "were committed",
+               Number(placement.block.version));
+}
+
+Status Overdue(bool in_lookup, bool safe_to_repeat) {
+  if (!in_lookup) {
+    return Error(Code::kUnavailable,
+                 "no quorum confirmed the transactions in time, though they may yet commit");
+  }
+  return Error(Code::kUnavailable,
+               "the transactions may have run, and this node did not finish looking that up in "
+               "time{}",
+               safe_to_repeat ? ": a retry here goes on with the search" : "");
+}
+
+}  // namespace
+
+Submitter::Submitter(Context& context, const Committer& committer, const Relay& relay)
+    : context_(context),
+      committer_(committer),
+      relay_(relay),
+      stream_id_(context.runtime.Random()),
+      clerk_(context.runtime) {}
+
+// One large submission at a time waits beside the others. Among them, it would never find room on a
+// busy node.
+bool Submitter::IsLarge(std::size_t bytes) const {
+  return bytes > context_.options.pending_submission_bytes / 2;
+}
+
+void Submitter::Submit(Request request) {
+  const std::size_t bytes = ListBytes(request.submission.transactions) + kEntryOverheadBytes;
+  if (IsLarge(bytes) ? large_bytes_ > 0
+                     : live_bytes_ + bytes > context_.options.pending_submission_bytes) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded, "{} submissions of {} bytes are already waiting",
+                              live_.size(), live_bytes_ + large_bytes_));
+  }
+  if (IsBacklogged(context_.runtime.Now())) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
+  }
+  // Its answer would come late, and more than two thirds of the validators do not lag.
+  if (const Duration lag = lag_.Lag(context_.runtime.Now());
+      context_.is_validator() && lag > context_.timing.heartbeat) {
+    ++context_.counters.submissions_overloaded;
+    return request.done(Error(Code::kOverloaded,
+                              "this validator commits {} ms after the others: ask another",
+                              lag / std::chrono::milliseconds(1)));
+  }
+  Submission& submission = request.submission;
+  const bool anonymous = submission.request == RequestId::kAnonymous;
+  if (anonymous && !submission.whole_block_after) {
+    submission.request = RequestId{context_.runtime.Random()};
+  }
+  const auto entry = std::make_shared<Entry>(++serials_, std::move(request), bytes, anonymous);
+  (IsLarge(bytes) ? large_bytes_ : live_bytes_) += bytes;
+  if (std::optional<Version>& after = entry->request.submission.whole_block_after) {
+    entry->given_after = *after;
+    after = marks_.Resume(entry->request.submission.request, entry->transactions(), *after);
+  }
+  live_.emplace(entry->serial, entry);
+  Requeue(entry);
+}
+
+void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
+  if (!context_.genesis.IsStub(from) || message.term < fence_.term) return;
+  acknowledged_ = std::max(acknowledged_, message.acknowledged);
+  if (message.term != term_ || message.stream_id != stream_id_) return;
+
+  const Time now = context_.runtime.Now();
+  for (const wire::Placements::Placement& placement : message.placements) {
+    const std::uint64_t index = placement.number - first_unplaced_;
+    if (index >= offered_.size() || std::exchange(offered_[index].placed, true)) continue;
+    const EntryPointer& entry = offered_[index].entry;
+    if (!entry->open()) continue;
+    if (placement.over_limit) {
+      --entry->offers;
+      Finish(entry, Error(Code::kInvalid,
+                          "the ordering stub holds blocks to a lower limit than this node: split "
+                          "the transactions, and give every member the same least_memory"));
+    } else if (placement.block.version == Version{0}) {
+      entry->offer_at = now + context_.timing.retry;
+      Requeue(entry);
+      if (!entry->held_since) entry->held_since = now;
+      RefuseIfHeldTooLong(entry, now);
+    } else {
+      entry->stage = Entry::Stage::kPlaced;
+      placed_.emplace(placement.block.version, Placed{entry, placement, term_, entry->offers});
+    }
+  }
+  for (; !offered_.empty() && offered_.front().placed; ++first_unplaced_) {
+    offered_bytes_ -= offered_.front().entry->bytes;
+    offered_.pop_front();
+    recall_at_ = now + 2 * context_.timing.retry;
+  }
+
+  if (!message.resend_from) return;
+  const std::uint64_t end = first_unplaced_ + offered_.size();
+  if (*message.resend_from >= std::exchange(recalled_below_, 0)) return;
+  // The stub has dropped everything after the gap as well.
+  for (std::uint64_t n = std::max(*message.resend_from, first_unplaced_); n < end; ++n) {
+    SendOffer(n);
+  }
+}
+
+void Submitter::OnBulletin(const wire::Bulletin& bulletin) {
+  acknowledged_ = std::max(acknowledged_, bulletin.acknowledged);
+  context_.origins.Learn(bulletin.origins);
+  if (const std::optional<Certificate>& certificate = bulletin.certificate) {
+    context_.origins.NoteCertified(certificate->term, certificate->header.version);
+  }
+  if (context_.is_validator()) AskForMissedOrigins(bulletin);
+}
+
+// A block that is fetched, or is held from an earlier term, comes without its origin. If every
+// voter came by it in that way, only the stub would know, and only until its term ended.
+void Submitter::AskForMissedOrigins(const wire::Bulletin& bulletin) {
+  if (bulletin.term != committer_.order().term) return;
+  if (const Time now = context_.runtime.Now(); now >= check_origins_at_) {
+    check_origins_at_ = now + 2 * context_.timing.retry;
+    origins_checked_ = {};
+  }
+  const Version head = bulletin.head.version;
+  for (Version version = head;
+       version > committer_.order().certified && Number(head) - Number(version) < kWindowVersions &&
+       std::pair(bulletin.term, version) > origins_checked_;
+       version = Previous(version)) {
+    if (!context_.origins.HasOrigin(bulletin.term, version)) {
+      context_.messenger.Send(bulletin.stub, wire::Trace{version});
+    }
+  }
+  origins_checked_ = std::max(origins_checked_, {bulletin.term, head});
+}
+
+void Submitter::OnTrace(NodeId from, const wire::Trace& trace) {
+  context_.messenger.Send(from, wire::Traced{context_.origins.FactsAbout(trace.version)});
+}
+
+void Submitter::OnTraced(NodeId from, const wire::Traced& traced) {
+  if (context_.genesis.IsFollower(from)) return;
+  context_.origins.Learn(traced.facts);
+  const Origins answer = context_.origins.Weigh(traced.facts);
+  for (Candidate& candidate : untraced_) {
+    const auto learn = [&](const Receipt& receipt) {
+      const std::optional<RequestId> request = answer.RequestOf(receipt.version, receipt.index);
+      if (request &&
+          candidate.told.try_emplace({receipt.version, receipt.index}, *request).second) {
+        candidate.ask_at = Time::min();
+      }
+    };
+    learn(candidate.place());
+    std::ranges::for_each(candidate.acknowledgement.receipts, learn);
+  }
+}
+
+void Submitter::Drive(Time now, const Engine* engine, Term term) {
+  if (jumps_ != committer_.jumps()) ForgetSearches();
+  if (const std::shared_ptr<const Certificate>& newest = committer_.newest()) {
+    context_.origins.NoteCertified(newest->term, newest->header.version);
+  }
+  if (relay_.news() && relay_.news()->term > term_) {
+    BeginStream(relay_.news()->term, relay_.news()->stub);
+  }
+  // The versions beyond a fence will be made again, and must be acknowledged again.
+  if (const Fence fence = committer_.fence(); std::exchange(fence_, fence) < fence) {
+    acknowledged_ = std::min(acknowledged_, fence_.version);
+  }
+  if (large_bytes_ > 0) ShareBlocks();
+  if (engine != nullptr) {
+    const Version committed = committer_.chain().base().version;
+    lag_.Update(now, committed, acknowledged_);
+    while (!placed_.empty() && placed_.begin()->first <= committed) {
+      Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
+    }
+    for (Candidate& candidate : std::exchange(untraced_, {})) {
+      --candidate.entry->inquiries;
+      Trace(std::move(candidate), now);
+    }
+    while (!decided_.empty() && decided_.begin()->first <= acknowledged_) {
+      auto [entry, acknowledgement] = std::move(decided_.extract(decided_.begin()).mapped());
+      Finish(entry, std::move(acknowledgement));
+    }
+    // An unnumbered submission that went to a term which has been closed would end in doubt.
+    if (term <= term_) OfferUnsent(now, *engine);
+  }
+  if (!offered_.empty() && now >= recall_at_) {
+    context_.messenger.Send(stub_, wire::Recall{stream()});
+    recalled_below_ = first_unplaced_ + offered_.size();
+    recall_at_ = now + 2 * context_.timing.retry;
+  }
+  if (now >= expire_at_) {
+    Expire(now);
+    expire_at_ = now + context_.timing.retry;
+  }
+}
+
+void Submitter::FailAll(const Status& error) {
+  while (!live_.empty()) Finish(EntryPointer(live_.begin()->second), error);
+  placed_.clear();
+  untraced_.clear();
+  decided_.clear();
+}
+
+// A queue that is longer than clients will wait serves only those who have given up, and their
+// retries keep it that long.
+bool Submitter::IsBacklogged(Time now) const {
+  if (!relay_.LiveStub(now)) return false;
+  const Time long_ago = now - kLongestQueue * context_.timing.takeover;
+  if (!offered_.empty() && offered_.front().offered_at < long_ago) return true;
+  // The first may be a whole block that waits only for as long as nothing is behind it.
+  return unsent_.size() > 1 && std::next(unsent_.begin())->second->queued_at < long_ago;
+}
+
+void Submitter::BeginStream(Term term, NodeId stub) {
+  term_ = term;
+  stub_ = stub;
+  offered_.clear();
+  first_unplaced_ = recalled_below_ = offered_bytes_ = 0;
+
+  std::vector<EntryPointer> in_doubt;
+  for (const auto& [serial, entry] : live_) {
+    if (entry->open() && entry->request.safe_to_repeat) {
+      if (entry->stage != Entry::Stage::kUnsent) entry->held_since.reset();
+      Requeue(entry);
+    } else if (entry->stage == Entry::Stage::kOffered) {
+      in_doubt.push_back(entry);
+    }
+  }
+  for (const EntryPointer& entry : in_doubt) {
+    Finish(entry, Error(Code::kUnavailable,
+                        "the ordering stub changed, so these unnumbered transactions may or may "
+                        "not have been ordered"));
+  }
+}
+
+void Submitter::OfferUnsent(Time now, const Engine& engine) {
+  while (term_ != Term{0} && !unsent_.empty() && offered_bytes_ < kOfferedBytes) {
+    // The stub may send a whole block back, and then nothing must have passed it.
+    if (!offered_.empty() && offered_.back().entry->is_whole()) return;
+    const EntryPointer entry = unsent_.begin()->second;
+    if (now < entry->offer_at) return;
+    if (MustWait(entry, engine)) {
+      if (!entry->open()) continue;
+      if (!entry->held_since) entry->held_since = now;
+      if (RefuseIfHeldTooLong(entry, now)) continue;
+      return;
+    }
+    unsent_.erase(unsent_.begin());
+    entry->stage = Entry::Stage::kOffered;
+    ++entry->offers;
+    newest_offered_ = std::max(newest_offered_, entry->serial);
+    if (offered_.empty()) recall_at_ = now + 2 * context_.timing.retry;
+    offered_.push_back({entry, now});
+    offered_bytes_ += entry->bytes;
+    SendOffer(first_unplaced_ + offered_.size() - 1);
+  }
+}
+
+bool Submitter::RefuseIfHeldTooLong(const EntryPointer& entry, Time now) {
+  if (!entry->is_whole() || unsent_.size() == 1 ||
+      now < *entry->held_since + LongestHold(context_.timing)) {
+    return false;
+  }
+  ++context_.counters.submissions_overloaded;
+  Finish(entry, Error(Code::kOverloaded,
+                      "this node has yet to reach or search the versions after {}, and others "
+                      "wait behind the block: send it again",
+                      Number(*entry->request.submission.whole_block_after)));
+  return true;
+}
+
+bool Submitter::MustWait(const EntryPointer& entry, const Engine& engine) {
+  if (!entry->is_whole()) return false;
+  const Version newest =
+      std::max(committer_.order().head.version, committer_.chain().base().version);
+  return entry->inquiries > 0 || entry->request.submission.whole_block_after > newest ||
+         SearchHistoryFirst(entry, engine);
+}
+
+// The stub remembers only its latest blocks, so this node searches the ones before them. It reads
+// only those that it does not know to be another request's.
+bool Submitter::SearchHistoryFirst(const EntryPointer& entry, const Engine& engine) {
+  Submission& submission = entry->request.submission;
+  const Version committed = committer_.chain().base().version;
+  const auto is_anothers = [&](Version version) {
+    return context_.origins.RequestOf(version, 0).value_or(submission.request) !=
+           submission.request;
+  };
+  Version& after = *submission.whole_block_after;
+  while (after < committed && is_anothers(Next(after))) after = Next(after);
+  if (std::exchange(entry->searched, false) || after >= committed) return false;
+  if (Number(committed) - Number(after) > kMostVersionsRead) {
+    Finish(entry, Error(Code::kInvalid, "a whole block must follow one of the last {} versions",
+                        kMostVersionsRead));
+    return true;
+  }
+
+  Version last = Next(after);
+  while (last < committed && Number(last) - Number(after) < kVersionsPerStep &&
+         !is_anothers(Next(last))) {
+    last = Next(last);
+  }
+  entry->has_read = true;
+  const auto search_on = [this, entry, last, committed,
+                          jumps = jumps_](std::optional<Version> anothers) {
+    if (jumps != jumps_) return;
+    entry->request.submission.whole_block_after = anothers.value_or(last);
+    entry->searched = !anothers && last == committed;
+    if (!entry->open()) MarkSearch(*entry);
+  };
+  AskClerk({.entry = entry, .otherwise = search_on}, [&engine, entry, after, last] {
+    return FindWholeBlock(engine, entry->transactions(), after, last);
+  });
+  return true;
+}
+
+// The versions that were searched may have been given up, and made again.
+void Submitter::ForgetSearches() {
+  jumps_ = committer_.jumps();
+  marks_ = {};
+  for (const auto& [serial, entry] : live_) {
+    if (!entry->is_whole()) continue;
+    entry->request.submission.whole_block_after = entry->given_after;
+    entry->searched = false;
+  }
+}
+
+void Submitter::MarkSearch(const Entry& entry) {
+  const Submission& submission = entry.request.submission;
+  marks_.Note(submission.request, entry.transactions(), entry.given_after,
+              *submission.whole_block_after);
+}
+
+// A large submission that has become a block need not be held twice while that commits.
+void Submitter::ShareBlocks() {
+  for (const auto& [version, placed] : placed_) {
+    Entry& entry = *placed.entry;
+    if (!IsLarge(entry.bytes) || entry.block || entry.inquiries > 0 || !entry.open()) continue;
+    const BlockPointer block = committer_.chain().Find(placed.placement.block);
+    if (block == nullptr || block->transactions != entry.transactions()) continue;
+    entry.block = block;
+    const ByteList freed = std::move(entry.request.submission.transactions);
+  }
+}
+
+void Submitter::SendOffer(std::uint64_t number) {
+  const Entry& entry = *offered_[number - first_unplaced_].entry;
+  // The stub would only make it wait, and this node needs the memory. A recall sends it later.
+  if (entry.bytes > kOfferedBytes && committer_.HoldsDearBlock()) return;
+  const Submission& submission = entry.request.submission;
+  context_.messenger.Send(stub_, wire::Offer{stream(), number, submission.whole_block_after,
+                                             entry.transactions(), submission.request});
+}
+
+void Submitter::Requeue(const EntryPointer& entry) {
+  entry->stage = Entry::Stage::kUnsent;
+  entry->queued_at = context_.runtime.Now();
+  unsent_.emplace(entry->serial, entry);
+}
+
+void Submitter::Resolve(const Placed& placed, const Engine& engine) {
+  const auto& [entry, placement, term, offer] = placed;
+  if (!entry->open()) return;
+  // Another block took the version. What is safe to repeat is offered again by the new term.
+  const auto displaced = [this, entry = entry](std::optional<Version> /*taken*/) {
+    if (entry->request.safe_to_repeat || !entry->open()) return;
+    if (entry->serial == newest_offered_) return Requeue(entry);
+    Finish(entry, Error(Code::kUnavailable,
+                        "the ordering stub changed, and these unnumbered transactions lost their "
+                        "place ahead of later ones"));
+  };
+  const std::size_t count = entry->transactions().size();
+  const bool as_written = entry->is_whole();
+
+  Candidate candidate{entry, placement.shared ? std::nullopt : std::optional(term), displaced,
+                      offer, placement.first_index};
+  std::optional<Acknowledgement> known;
+  if (const Chain::Link* link = committer_.chain().At(placement.block.version);
+      link != nullptr && link->header) {
+    if (link->block->hash != placement.block.hash) return displaced(std::nullopt);
+    Result<Acknowledgement> receipts =
+        ReceiptsOf(placement.block.version, link->outcomes, placement.first_index, count);
+    if (!receipts.ok()) return Finish(entry, receipts.status());
+    if (as_written || !HasOutcome(*receipts, Outcome::kDuplicate)) {
+      return Consider(std::move(candidate), *std::move(receipts));
+    }
+    known = *std::move(receipts);
+  }
+  const auto originals = std::make_shared<std::optional<OriginalsSearch>>();
+  AskClerk(std::move(candidate),
+           [this, &engine, placed, count, as_written, originals,
+            known = std::move(known)]() mutable -> std::optional<Found> {
+             std::optional<OriginalsSearch>& search = *originals;
+             if (!search) {
+               Found found = known ? Found(std::exchange(known, {}))
+                                   : ReadPlace(engine, placed.placement, count);
+               if (!found.ok() || !*found || as_written) return found;
+               search.emplace(engine, placed.entry->transactions(), found_originals_,
+                              **std::move(found));
+             }
+             if (search->done()) return Found(search->acknowledgement());
+             if (Status status = search->Step(); !status.ok()) return Found(std::move(status));
+             // Most searches end with one step, and must not push the long ones out.
+             if (!search->done() || placed.entry->answered) search->KeepFindings();
+             return std::nullopt;
+           });
+}
+
+void Submitter::AskClerk(Candidate candidate, Search search) {
+  if (!std::exchange(clerk_started_, true)) clerk_.Start("receipts");
+  ++candidate.entry->inquiries;
+  PostStep(std::move(candidate), std::move(search));
+}
+
+// Searches take turns, so a long one delays each of the others by a step at a time.
+void Submitter::PostStep(Candidate candidate, Search search) {
+  clerk_.Post([this, candidate = std::move(candidate), search = std::move(search)]() mutable {
+    if (candidate.entry->answered) return;
+    std::optional<Found> found = search();
+    if (!found) return PostStep(std::move(candidate), std::move(search));
+    context_.loop.Post(
+        [this, candidate = std::move(candidate), found = *std::move(found)]() mutable {
+          const EntryPointer entry = candidate.entry;
+          --entry->inquiries;
+          if (found.ok() && !*found) return candidate.otherwise(std::nullopt);
+          if (!entry->open()) return;
+          if (!found.ok()) return Finish(entry, found.status().During("looking up an outcome"));
+          Consider(std::move(candidate), **std::move(found));
+        });
+  });
+}
+
+void Submitter::Consider(Candidate candidate, Acknowledgement acknowledgement) {
+  const Time now = context_.runtime.Now();
+  candidate.acknowledgement = std::move(acknowledgement);
+  candidate.traced_since = now;
+  Trace(std::move(candidate), now);
+}
+
+// A numbered transaction has one outcome whoever sent it, so its sender is told whose it was. Any
+// other submission is acknowledged only with a place that is surely its own.
+void Submitter::Trace(Candidate candidate, Time now) {
+  const EntryPointer entry = candidate.entry;
+  if (!entry->open()) return;
+  Acknowledgement& acknowledgement = candidate.acknowledgement;
+  const Version version = acknowledgement.version;
+  const bool is_numbered = entry->request.safe_to_repeat && !entry->is_whole();
+  // Being out of order uses no number up, so a later offer may yet run it. That one will answer.
+  if (is_numbered && candidate.offer < entry->offers &&
+      HasOutcome(acknowledgement, Outcome::kOutOfOrder)) {
+    return;
+  }
+
+  const Credit credit = CreditOf(candidate, candidate.place(), false);
+  if (!is_numbered) {
+    if (credit == Credit::kOtherRequest) return candidate.otherwise(version);
+    if (credit == Credit::kThisRequest && entry->anonymous) {
+      return Finish(entry, Error(Code::kUnavailable,
+                                 "version {} holds these transactions, and without a request id "
+                                 "nobody can say whether they are this sender's or another's",
+                                 Number(version)));
+    }
+  }
+  const bool lacks_place = !is_numbered && credit == Credit::kUntraced;
+  std::optional<Version> unknown;
+  std::vector<Credit> credits = acknowledgement.credits;
+  for (std::size_t i = 0; i < credits.size(); ++i) {
+    if (credits[i] == Credit::kConflict) continue;
+    const Receipt& receipt = acknowledgement.receipts[i];
+    const bool is_original = credits[i] == Credit::kUntraced;
+    credits[i] = is_numbered || is_original ? CreditOf(candidate, receipt, is_original) : credit;
+    if (credits[i] == Credit::kUntraced && !entry->anonymous) unknown = receipt.version;
+  }
+  if (lacks_place) unknown = version;
+
+  if (unknown && MayGoOnAsking(candidate, *unknown, now)) {
+    if (now >= candidate.ask_at) {
+      AskValidators(*unknown);
+      candidate.ask_at = now + 2 * context_.timing.retry;
+    }
+    ++entry->inquiries;
+    return untraced_.push_back(std::move(candidate));
+  }
+  if (lacks_place) {
+    return Finish(entry, Error(Code::kUnavailable,
+                               "version {} holds these transactions, and no validator can say "
+                               "whether they are this request's or another sender's",
+                               Number(version)));
+  }
+  acknowledgement.credits = std::move(credits);
+  Decide(entry, std::move(acknowledgement));
+}
+
+// Each call asks for the full time if its deadline allows. One that cannot wait so long counts the
+// time since an earlier call first asked, or no retry of it would ever be answered.
+bool Submitter::MayGoOnAsking(const Candidate& candidate, Version version, Time now) {
+  if (first_asked_.size() >= kMostVersionsTraced) first_asked_.clear();
+  const Time first_asked = first_asked_.try_emplace(version, now).first->second;
+  const bool is_pressed = candidate.entry->request.deadline - now <= now - candidate.traced_since;
+  const Time since =
+      is_pressed ? std::min(first_asked, candidate.traced_since) : candidate.traced_since;
+  return now < since + kLongestTrace * context_.timing.takeover;
+}
+
+// `is_original` says that the receipt stands in for a duplicate's. All anonymous whole blocks count
+// as one request here.
+Credit Submitter::CreditOf(const Candidate& candidate, const Receipt& receipt,
+                           bool is_original) const {
+  const Origins& origins = context_.origins;
+  if (!is_original && candidate.placed_in &&
+      origins.IsCertified(*candidate.placed_in, receipt.version)) {
+    return Credit::kThisCall;
+  }
+  const Entry& entry = *candidate.entry;
+  const auto told = candidate.told.find({receipt.version, receipt.index});
+  const std::optional<RequestId> request = told != candidate.told.end()
+                                               ? told->second
+                                               : origins.RequestOf(receipt.version, receipt.index);
+  if (!request) return Credit::kUntraced;
+  const bool drew_id = entry.anonymous && !entry.is_whole();
+  if (*request != entry.request.submission.request) {
+    // A retry of anonymous numbered transactions gets a new id, so it looks like another's.
+    const bool may_be_retry = drew_id && (is_original || entry.request.safe_to_repeat);
+    return may_be_retry ? Credit::kUntraced : Credit::kOtherRequest;
+  }
+  if (!drew_id) return Credit::kThisRequest;
+  // This node drew the id for this call, which may have been offered in several terms.
+  const bool repeats_itself = is_original && receipt.version == candidate.acknowledgement.version;
+  return repeats_itself ? Credit::kUntraced : Credit::kThisCall;
+}
+
+void Submitter::AskValidators(Version version) {
+  for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
+    const NodeId validator = Genesis::Validator(i);
+    if (validator != context_.options.self)
+      context_.messenger.Send(validator, wire::Trace{version});
+  }
+}
+
+void Submitter::Decide(const EntryPointer& entry, Acknowledgement acknowledgement) {
+  entry->stage = Entry::Stage::kDecided;
+  unsent_.erase(entry->serial);
+  const Version version = acknowledgement.version;
+  decided_.emplace(version, std::pair{entry, std::move(acknowledgement)});
+}
+
+// An entry that is still in the stream stays there, since the stub accepts no gaps.
+void Submitter::Finish(const EntryPointer& entry, Result<Acknowledgement> result) {
+  if (live_.erase(entry->serial) == 0) return;
+  entry->answered = true;
+  if (entry->has_read && !result.ok()) MarkSearch(*entry);
+  entry->stage = Entry::Stage::kDecided;
+  unsent_.erase(entry->serial);
+  (IsLarge(entry->bytes) ? large_bytes_ : live_bytes_) -= entry->bytes;
+  if (entry->offers > 0 && OrderedNothing(result.status().code())) {
+    result = Status(Code::kUnavailable, result.status().message());
+  }
+  if (result.ok()) ++context_.counters.submissions_acknowledged;
+  std::exchange(entry->request.done, nullptr)(std::move(result));
+}
+
+void Submitter::Expire(Time now) {
+  std::vector<EntryPointer> expired;
+  for (const auto& [serial, entry] : live_) {
+    if (now >= entry->request.deadline) expired.push_back(entry);
+  }
+  for (const EntryPointer& entry : expired) {
+    Finish(entry, Overdue(entry->inquiries > 0, entry->request.safe_to_repeat));
+  }
+  if (expired.empty()) return;
+  std::erase_if(placed_, [](const auto& item) { return !item.second.entry->open(); });
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,159 @@
+#pragma once
+
+// Follows the stub and the certificates, feeds the pipeline, and decides what to commit.
+//
+// - A version commits only when a checked certificate confirms the header computed here (A4).
+// - A certificate for the same block with another header, or the votes of more than a third, or a
+//   certificate against a committed version, gives a verdict: the node must halt.
+// - What a fence voids is ignored, and a commit point that it voids gives a verdict too (A11).
+// - A different block, certified or of a later term, only replaces uncommitted work.
+// - One marker is written at a time, for the highest version that is ready. So under backlog most
+//   certificates are never checked.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replica/commit/chain.h"
+#include "replica/commit/fence_keeper.h"
+#include "replica/commit/pipeline.h"
+#include "replica/context.h"
+#include "sync/source.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop.
+class Committer {
+ public:
+  Committer(Context& context, FenceKeeper& fences);
+
+  // Takes the engine's commit point, which recovery or a restore may have moved.
+  void Adopt(std::optional<Committed> committed);
+  // Starts a pipeline on a live engine, whose commit point has been adopted.
+  void Attach(Engine& engine);
+  // The caller destroys the pipeline, off the loop, and then aborts the engine.
+  std::shared_ptr<Pipeline> Detach();
+  bool attached() const { return pipeline_ != nullptr; }
+
+  void OnBulletin(const wire::Bulletin& bulletin, Term lowest_term);
+  void OnAnswer(NodeId validator, const wire::Answer& answer);
+  // For a header that more than a third are said to have signed.
+  void CompareWithVotes(const Certificate& votes);
+  void AddBlock(BlockPointer block);
+  // For a certificate from anyone but a stub. Returns false if it is forged.
+  bool AddCertificate(Certificate certificate);
+  bool AddCommitted(const Committed& committed);
+  // The same for the commit point of a quorum that is behind this node, which must prove that the
+  // version is its own too before it serves.
+  bool AddAncestor(const Committed& committed);
+  // Blocks that have been proved against a checked certificate.
+  void AddHistory(const HistoryBatch& batch, const std::shared_ptr<const Certificate>& anchor);
+
+  // Blocks of a term below `lowest_term` are followed only once they are certified.
+  void Drive(Term lowest_term);
+
+  // A certified version below the commit point, whose own header Resolve is waiting for.
+  std::optional<Version> doubted() const;
+  bool owes_proof() const { return owes_proof_; }
+  // Whether a later era is going on from below the commit point, which it may give up.
+  bool is_passed_over() const;
+  void Resolve(const Header& own);
+
+  Fence fence() const { return fences_.fence(); }
+  const Chain& chain() const { return chain_; }
+  const std::optional<Committed>& committed() const { return committed_; }
+  // How often Adopt has moved the commit point. Each time, it may have moved to another history.
+  std::uint64_t jumps() const { return jumps_; }
+  // Whether the marker holds the committed version's own certificate.
+  bool directly_certified() const { return directly_certified_; }
+  // The newest certificate, which may be unchecked. Null before the first.
+  const std::shared_ptr<const Certificate>& newest() const { return newest_; }
+  Version certified() const { return newest_ ? newest_->header.version : Version{0}; }
+  // Null if the newest certificate turns out to be forged.
+  std::shared_ptr<const Certificate> CheckedNewest();
+
+  struct Order {
+    Term term{};
+    BlockId head;
+    Version followed{};  // The chain is this term's up to here.
+    Version certified{};
+  };
+  const Order& order() const { return order_; }
+  // The block that must arrive before the chain can grow.
+  const std::optional<BlockId>& missing() const { return missing_; }
+  // Whether a certificate covers one of the chain's blocks. Until one does, nothing can commit, so
+  // even a full chain must grow.
+  bool CanDrain() const;
+  // Whether a block that must go through the pipeline alone is in it, and may soon commit.
+  bool HoldsDearBlock() const;
+  const LatencyHistogram& latency() const { return latency_; }
+
+  // What the lifecycle must act on. Detach clears the last three.
+  std::optional<HaltRecord> TakeVerdict() { return std::exchange(verdict_, std::nullopt); }
+  const Status& failure() const { return failure_; }
+  bool outdated() const { return outdated_; }  // The pipeline holds blocks that were replaced.
+  bool has_synced() const { return synced_ > chain_.base().version; }
+
+ private:
+  struct Proof {
+    Header header;
+    std::shared_ptr<const Certificate> certificate;
+    std::vector<Hash> path;
+    bool checked = false;
+  };
+
+  struct Report {
+    Term term{};
+    Version committed{};
+  };
+
+  void MoveTo(std::optional<Committed> committed);
+  void AddProof(Proof proof);
+  void DropSpareProof();
+  bool Check(Proof& proof);
+  void CompareWithCommitted(Proof proof);
+  void Compare(const Header& own, Proof& proof);
+  void ForgetDoubt();
+  void ApplyFence();
+  void Convict(HaltReason reason, const Header& own, const Header& signed_header,
+               const Certificate& others);
+
+  void NoteReplacements(const Chain::Reached& reached);
+  void FollowCertificate();
+  void FollowStub(const BlockId& head);
+  void FeedPipeline();
+  void CommitHighestReady();
+  void OnSynced(AppliedBlock applied);
+  void OnCommitted(const Committed& committed);
+
+  Context& context_;
+  FenceKeeper& fences_;
+  Fence applied_;
+  Chain chain_;
+  std::optional<Committed> committed_;
+  std::uint64_t jumps_ = 0;
+  bool directly_certified_ = true;
+  std::map<Version, Proof> proofs_;  // Above the commit point.
+  std::shared_ptr<const Certificate> newest_;
+  std::optional<Proof> doubt_;
+  bool owes_proof_ = false;
+  Order order_;
+  std::map<NodeId, Report> reports_;  // From each validator's last answer.
+  std::optional<BlockId> missing_;
+  LatencyHistogram latency_;
+
+  std::shared_ptr<Pipeline> pipeline_;
+  std::uint64_t pipelines_ = 0;  // Tells the current pipeline's reports from an earlier one's.
+  Version pushed_{};
+  std::map<Version, BlockCost> costs_;  // Of the uncommitted blocks that were pushed.
+  Version synced_{};
+  Version marking_{};
+
+  std::optional<HaltRecord> verdict_;
+  Status failure_;
+  bool outdated_ = false;
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,88 @@
+#include "replica/commit/fence_keeper.h"
+
+#include <utility>
+
+#include "protocol/era.h"
+
+namespace tallyfold::replica {
+
+void FenceKeeper::Stop() {
+  if (open_ && !durable()) Save();
+  writer_.Stop();
+}
+
+Status FenceKeeper::Load() {
+  const Result<FenceRecord> found = ReadFence(context_.disk, context_.options.engine.directory);
+  if (found.status().code() != Code::kCorrupt) {
+    TF_ASSIGN(loaded_, found);
+    return {};
+  }
+  context_.Log(Severity::kWarning, "it must learn again from its peers what was given up: {}",
+               found.status().message());
+  return {};
+}
+
+void FenceKeeper::Open(const std::optional<Committed>* own) {
+  own_ = own;
+  open_ = true;
+  saved_ = loaded_;
+  record_.intended = loaded_.intended;
+  const bool was_given_up = VoidsOwn(std::max(loaded_.agreed, loaded_.intended));
+  record_.agreed = was_given_up ? loaded_.agreed : std::max(record_.agreed, loaded_.agreed);
+}
+
+bool FenceKeeper::VoidsOwn(const Fence& fence) const {
+  return own_ != nullptr && *own_ && fence.Voids(**own_);
+}
+
+void FenceKeeper::Learn(const Fence& agreed) {
+  if (agreed <= record_.agreed) return;
+  if (goes_back() || !VoidsOwn(record_.agreed) || VoidsOwn(agreed)) record_.agreed = agreed;
+}
+
+// An era has only one history, so that of the commit point ended below it.
+void FenceKeeper::GiveUp(const Committed& own) {
+  if (goes_back() || own.header.version == Version{0} || agreed().Voids(own)) return;
+  record_ = {{NextEra(TermOf(own)), Previous(own.header.version)}};
+}
+
+void FenceKeeper::GiveUpAgain(const HaltRecord& halt) {
+  if (halt.reason != HaltReason::kContradicted || !halt.others || !open_ || !*own_) return;
+  const Committed& own = **own_;
+  if (halt.own == own.header && EraOf(halt.others->term) > EraOf(TermOf(own))) GiveUp(own);
+}
+
+void FenceKeeper::Drive(Time now) {
+  if (open_ && !durable() && now >= write_at_) Save();
+}
+
+void FenceKeeper::Save() {
+  if (!std::exchange(started_, true)) writer_.Start("fence");
+  write_at_ = Time::max();
+  writer_.Post([this, record = record_] {
+    const Status status = WriteFence(context_.disk, context_.options.engine.directory, record);
+    context_.loop.Post([this, record, status] {
+      write_at_ = context_.runtime.Now();
+      refused_ = !status.ok();
+      if (status.ok()) {
+        saved_ = record;
+        return;
+      }
+      write_at_ += context_.timing.takeover;
+      context_.Log(Severity::kWarning, "noting what was given up: {}", status.message());
+    });
+  });
+}
+
+void FenceKeeper::NoteDissent(NodeId validator) {
+  if (!goes_back()) return;
+  dissenters_.insert(validator);
+  if (dissenters_.size() < context_.genesis.quorum()) return;
+  context_.Log(Severity::kWarning,
+               "it was restored to go back to version {}, but a quorum holds later versions, so it "
+               "follows them",
+               Number(record_.intended.version));
+  Defer();
+}
+
+}  // namespace tallyfold::replica

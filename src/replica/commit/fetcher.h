@@ -1,0 +1,66 @@
+#pragma once
+
+// Gets the blocks and certificates that did not come by themselves. A short gap is filled from
+// peers' memory and vote logs, which also hold what nobody has committed yet. A long or stubborn
+// one is filled from their committed history, in parallel (S4). A validator that hears no stub
+// asks its peers what they have committed, and so finds its gaps.
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "replica/commit/committer.h"
+#include "replica/commit/relay.h"
+#include "replica/context.h"
+#include "sync/session.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop, and has threads of its own while it fetches history.
+class Fetcher {
+ public:
+  Fetcher(Context& context, Committer& committer, const Relay& relay);
+  ~Fetcher();
+
+  // A validator has said that it committed this version.
+  void NoteCommitted(NodeId validator, Version version);
+  void OnSupply(const wire::Supply& supply);
+  void Drive(Time now);
+
+  // Whether a dear block has the node's memory, so that no other large one may be fetched or taken
+  // in. That ends without any other node's help: a block waits for votes only for so long.
+  bool IsFull() const;
+
+  // Whether the peers have pruned the history that was needed. Asking clears it.
+  bool TakePruned() { return std::exchange(pruned_, false); }
+  SyncProgress progress() const;
+
+ private:
+  class HistoryFetch;
+
+  void PollPeer(Time now);
+  bool LacksCertificate() const;
+  void SendWant();
+  std::optional<NodeId> NextSource();
+  void DriveHistory(Time now);
+
+  Context& context_;
+  Committer& committer_;
+  const Relay& relay_;
+
+  std::optional<NodeId> reporter_;
+  Version reported_{};
+  Time poll_at_;
+  Time unsynced_at_;  // When the next version was last seen not to have synced.
+
+  std::size_t attempts_ = 0;  // Wants sent since one was last of use.
+  Time want_at_ = Time::min();
+
+  std::unique_ptr<HistoryFetch> history_;
+  Time history_at_ = Time::min();
+  bool pruned_ = false;
+  CommitPoint pruned_at_;  // Its commit point when that last happened.
+};
+
+}  // namespace tallyfold::replica

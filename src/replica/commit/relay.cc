@@ -1,0 +1,99 @@
+#include "replica/commit/relay.h"
+
+#include <algorithm>
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr std::size_t kUsualSubscribers = 6;
+// Leaves room for the followers of replicas that have gone.
+constexpr std::size_t kMostSubscribers = 16;
+constexpr std::size_t kRememberedBulletins = 256;
+
+// These count heartbeats.
+constexpr int kParentSilence = 3;
+constexpr int kRenewal = 4;
+constexpr int kSubscription = 10;
+
+}  // namespace
+
+Relay::Relay(Context& context) : context_(context), parent_heard_(context.runtime.Now()) {
+  if (!context.is_validator()) parent_ = FirstParent();
+}
+
+bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
+  const Time now = context_.runtime.Now();
+  const std::pair id{bulletin.term, bulletin.serial};
+  if (!seen_.insert(id).second) return false;
+  if (seen_.size() > kRememberedBulletins) seen_.erase(seen_.begin());
+  PassOn(bulletin, bytes);
+
+  if (!news_ || id > std::pair{news_->term, news_->serial}) {
+    news_ = {bulletin.term, bulletin.serial, bulletin.stub, from, now, bulletin.certified};
+    parent_heard_ = now;
+  }
+  return true;
+}
+
+void Relay::NoteOrdering(NodeId stub) {
+  if (news_ && news_->stub == stub) news_->heard = context_.runtime.Now();
+}
+
+void Relay::OnSubscribe(NodeId from) {
+  if (!context_.genesis.IsFollower(from) || from <= context_.options.self) return;
+  if (subscribers_.size() < kMostSubscribers || subscribers_.contains(from)) {
+    subscribers_[from] = context_.runtime.Now();
+  }
+}
+
+void Relay::Drive(Time now) {
+  const Duration heartbeat = context_.timing.heartbeat;
+  std::erase_if(subscribers_,
+                [&](const auto& entry) { return now > entry.second + kSubscription * heartbeat; });
+  if (context_.is_validator()) return;
+
+  if (now > parent_heard_ + kParentSilence * heartbeat) {
+    parent_ = AnyParent();
+    parent_heard_ = renew_at_ = now;
+  }
+  if (now >= renew_at_) {
+    context_.messenger.Send(parent_, wire::Subscribe{});
+    renew_at_ = now + kRenewal * heartbeat;
+  }
+}
+
+std::optional<NodeId> Relay::LiveStub(Time now) const {
+  if (!news_ || now > news_->heard + context_.timing.takeover) return std::nullopt;
+  return news_->stub;
+}
+
+void Relay::PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
+  const std::vector<NodeId>& route = bulletin.route;
+  const std::size_t position = std::ranges::find(route, context_.options.self) - route.begin();
+  const std::size_t first = (position + 1) * bulletin.fan_out;
+  for (std::size_t i = first; i < std::min(route.size(), first + bulletin.fan_out); ++i) {
+    context_.messenger.Send(route[i], bytes);
+  }
+  for (const auto& [follower, renewed] : subscribers_) context_.messenger.Send(follower, bytes);
+}
+
+NodeId Relay::FirstParent() const {
+  const Genesis& genesis = context_.genesis;
+  const std::size_t index = Number(context_.options.self) - Number(genesis.Follower(0));
+  const std::size_t under_validators = genesis.validators.size() * kUsualSubscribers;
+  if (index >= under_validators) {
+    return genesis.Follower((index - under_validators) / kUsualSubscribers);
+  }
+  // From the end, since the first validators tend to be the stub's relays.
+  return Genesis::Validator(genesis.validators.size() - 1 - index % genesis.validators.size());
+}
+
+NodeId Relay::AnyParent() {
+  const Genesis& genesis = context_.genesis;
+  const std::size_t earlier = Number(context_.options.self) - Number(genesis.Follower(0));
+  const std::size_t index = context_.runtime.Random() % (genesis.validators.size() + earlier);
+  return index < genesis.validators.size() ? Genesis::Validator(index)
+                                           : genesis.Follower(index - genesis.validators.size());
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,77 @@
+#include "replica/commit/stall_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+// These count takeover times. A standby replaces a stub within the first, and the largest block
+// commits within the second.
+constexpr int kSilence = 3;
+constexpr int kStandstill = 10;
+
+}  // namespace
+
+StallWatch::StallWatch(Context& context, Census& census, const Committer& committer,
+                       const Relay& relay)
+    : context_(context),
+      census_(census),
+      committer_(committer),
+      relay_(relay),
+      began_(context.runtime.Now()),
+      moved_at_(began_) {}
+
+void StallWatch::Drive(Time now, bool serving) {
+  const Duration takeover = context_.timing.takeover;
+  const Version committed = committer_.chain().base().version;
+  if (std::exchange(committed_, committed) != committed ||
+      committer_.order().head.version <= committed || !serving) {
+    moved_at_ = now;
+  }
+  const Time silent_from = (relay_.news() ? relay_.news()->heard : began_) + kSilence * takeover;
+  const Time stalled_from = std::min(silent_from, moved_at_ + kStandstill * takeover);
+
+  // It asks a little ahead, so that the first report already has the cause.
+  if (serving && now >= stalled_from - takeover && now >= ask_at_) {
+    ask_at_ = now + takeover;
+    for (const NodeId member : census_.Members()) {
+      if (context_.genesis.IsValidator(member)) census_.Ask(member);
+    }
+  }
+  if (!serving || now < stalled_from) {
+    if (stall_ && serving) context_.Log(Severity::kInfo, "the ledger goes on");
+    stall_.reset();
+  } else if (!stall_ || now >= diagnose_at_) {
+    diagnose_at_ = now + context_.timing.heartbeat;
+    Stall stall = Diagnose(now, /*hears_stub=*/now < silent_from);
+    if (!stall_ || stall_->cause != stall.cause) {
+      context_.Log(Severity::kWarning, "stalled: {}", stall.message);
+    }
+    stall_ = std::move(stall);
+  }
+}
+
+Stall StallWatch::Diagnose(Time now, bool hears_stub) const {
+  const Genesis& genesis = context_.genesis;
+  std::size_t answering = context_.is_validator() ? 1 : 0;
+  std::size_t serving = answering;
+  for (std::size_t i = 0; i < genesis.validators.size(); ++i) {
+    const std::optional<Holding> answer =
+        census_.AnswerSince(Genesis::Validator(i), now - kSilence * context_.timing.takeover);
+    if (answer) ++answering;
+    if (answer && answer->serving) ++serving;
+  }
+  const auto too_few = [&](std::size_t count, std::string_view what) {
+    return Stall{Stall::Cause::kNoQuorum,
+                 fmt::format("only {} of the {} validators {}, and commits need {}", count,
+                             genesis.validators.size(), what, genesis.quorum())};
+  };
+  if (answering < genesis.quorum()) return too_few(answering, "can be reached from this node");
+  if (serving < genesis.quorum()) return too_few(serving, "are serving");
+  if (!hears_stub) return {Stall::Cause::kNoStub, "it hears no ordering stub"};
+  return {Stall::Cause::kNoCommits,
+          fmt::format("version {} is ordered, and has not committed", Number(Next(committed_)))};
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,40 @@
+#pragma once
+
+// Notices that the ledger cannot go on, as seen from this node, and finds out why. An idle stub
+// still sends bulletins, and one that hears no quorum stops, so silence means a stall even when
+// nobody submits anything.
+
+#include <optional>
+
+#include "replica/commit/committer.h"
+#include "replica/commit/relay.h"
+#include "replica/custody/census.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop.
+class StallWatch {
+ public:
+  StallWatch(Context& context, Census& census, const Committer& committer, const Relay& relay);
+
+  // Only a node that serves can be stalled. Any other says why it does not.
+  void Drive(Time now, bool serving);
+  const std::optional<Stall>& stall() const { return stall_; }
+
+ private:
+  Stall Diagnose(Time now, bool hears_stub) const;
+
+  Context& context_;
+  Census& census_;
+  const Committer& committer_;
+  const Relay& relay_;
+
+  const Time began_;
+  Version committed_{};
+  Time moved_at_;  // When it last committed, or had nothing to commit.
+  Time ask_at_ = Time::min();
+  Time diagnose_at_ = Time::min();
+  std::optional<Stall> stall_;
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,124 @@
+#include "replica/lifecycle/halt_keeper.h"
+
+#include <memory>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+// These count takeover times.
+constexpr int kFirstWarning = 2;
+constexpr int kWarningRest = 60;
+
+}  // namespace
+
+HaltKeeper::HaltKeeper(Context& context) : context_(context), writer_(context.runtime) {
+  writer_.Start("halt-record");
+}
+
+void HaltKeeper::Stop() {
+  if (halt_ && !durable()) Save();
+  writer_.Stop();
+}
+
+void HaltKeeper::Halt(HaltRecord halt, Record record) {
+  TF_CHECK(!halt_);
+  halt_ = std::move(halt);
+  record_ = record;
+  retry_at_ = Time::min();
+  warn_at_ = context_.runtime.Now() + kFirstWarning * context_.timing.takeover;
+  context_.Log(Severity::kError, "{} ({}): {}", durable() ? "halted" : "halting",
+               HaltReasonName(halt_->reason), halt_->message);
+}
+
+void HaltKeeper::SaveAgain() {
+  if (record_ != Record::kNeedless) record_ = Record::kDue;
+}
+
+void HaltKeeper::Drive(Time now, Standing standing) {
+  if (halt_ && !durable() && now >= warn_at_) {
+    context_.Log(Severity::kError, "still halting, and a restart may forget it: {}",
+                 refusal_.ok() ? "the disk has not finished the record" : refusal_.message());
+    warn_at_ = now + kWarningRest * context_.timing.takeover;
+  }
+  if (busy_ || now < retry_at_) return;
+  if (halt_) {
+    const bool waits = halt_->reason == HaltReason::kContradicted && standing.saves_fence;
+    if (record_ == Record::kDue && !waits) Save();
+  } else if (standing.open && !reserved_) {
+    const auto reserve = [this] {
+      may_overwrite_ = true;
+      return ReserveHaltRecord(context_.disk, directory(), context_.genesis.validators.size());
+    };
+    Run(reserve, [this](const Status& status) {
+      reserved_ = status.ok() && !halt_;
+      if (!status.ok() && !halt_) retry_at_ = context_.runtime.Now() + context_.timing.takeover;
+    });
+  }
+}
+
+Status HaltKeeper::Lift(const std::function<Status()>& change) {
+  return Await<Status>(context_.runtime, [&](const std::function<void(Status)>& done) {
+    const bool posted = writer_.Post([this, &change, done] {
+      const Status status = change();
+      if (status.ok()) {
+        ++lifted_;
+      } else if (const auto kept = ReadHaltRecord(context_.disk, directory());
+                 !kept.ok() || !*kept) {
+        context_.loop.Post([this] { SaveAgain(); });
+      }
+      done(status);
+    });
+    if (!posted) done(Error(Code::kCancelled, "the node is stopping"));
+  });
+}
+
+void HaltKeeper::Forget() {
+  ++forgotten_;
+  halt_.reset();
+  record_ = Record::kDue;
+  refusal_ = {};
+  reserved_ = false;
+  retry_at_ = Time::min();
+}
+
+void HaltKeeper::Save() {
+  record_ = Record::kWriting;
+  const auto earlier = std::make_shared<std::optional<HaltRecord>>();
+  const auto write = [this, earlier, halt = *halt_, forgotten = forgotten_]() -> Status {
+    if (forgotten != lifted_) return Error(Code::kCancelled, "the halt has been lifted");
+    if (!may_overwrite_) {
+      TF_ASSIGN(*earlier, RecoverHaltRecord(context_.disk, directory()));
+      if (*earlier) return {};
+      may_overwrite_ = true;
+    }
+    return WriteHaltRecord(context_.disk, directory(), halt);
+  };
+  Run(write, [this, earlier](const Status& status) { OnSaved(status, std::move(*earlier)); });
+}
+
+void HaltKeeper::OnSaved(const Status& status, std::optional<HaltRecord> earlier) {
+  if (record_ != Record::kWriting) return;
+  refusal_ = status;
+  if (status.ok()) {
+    record_ = Record::kSaved;
+    if (earlier) halt_ = std::move(earlier);
+    context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(halt_->reason),
+                 halt_->message);
+  } else {
+    record_ = Record::kDue;
+    retry_at_ = context_.runtime.Now() + context_.timing.takeover;
+  }
+}
+
+void HaltKeeper::Run(std::function<Status()> work, std::function<void(const Status&)> then) {
+  busy_ = true;
+  writer_.Post([this, work = std::move(work), then = std::move(then)] {
+    context_.loop.Post([this, then, status = work()] {
+      busy_ = false;
+      then(status);
+    });
+  });
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,431 @@
+#include "replica/lifecycle/lifecycle.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+using Outcome = event::OpenEnded::Outcome;
+
+// In takeover times.
+constexpr int kSettleRest = 10;
+
+// Whether the process was started wrongly, so that it had better exit than wait for an operator.
+bool IsFatalAtOpen(Code code) {
+  return code == Code::kLocked || code == Code::kNotFound || code == Code::kNewerFormat ||
+         code == Code::kInvalid || code == Code::kDenied || code == Code::kNotReady;
+}
+
+// For a directory that is not another ledger's.
+Outcome OutcomeOf(Code failure) {
+  if (failure == Code::kCorrupt || failure == Code::kMismatch || failure == Code::kNotReady) {
+    return Outcome::kUnreadable;
+  }
+  return IsFatalAtOpen(failure) ? Outcome::kStartedWrong : Outcome::kFailed;
+}
+
+// Success if there is none.
+Status ErrorOf(const std::vector<Damage>& damage) {
+  if (damage.empty()) return {};
+  return Error(Code::kCorrupt, "{} is damaged: {}", damage.back().store, damage.back().cause);
+}
+
+}  // namespace
+
+Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, Voter& voter,
+                     Fetcher& fetcher, Census& census)
+    : context_(context),
+      storage_(storage),
+      committer_(committer),
+      voter_(voter),
+      fetcher_(fetcher),
+      census_(census),
+      setbacks_(context.timing, context.options.rollback_limit),
+      keeper_(context),
+      genesis_check_(context, census),
+      space_watch_(context, census),
+      jobs_(context.runtime) {
+  jobs_.Start("lifecycle");
+}
+
+void Lifecycle::Stop() {
+  storage_.Cancel(/*for_good=*/true);
+  if (IsRunning(state_)) Do(action::Detach{});
+  if (resync_ && resync_->check) resync_->done(Error(Code::kCancelled, "the node is stopping"));
+  keeper_.Stop();
+  jobs_.Stop();
+}
+
+void Lifecycle::Drive(Time now) {
+  if (startup_ && !halt()) {
+    genesis_check_.Drive(now, opening_root());
+    if (genesis_check_.same_ledger()) startup_->Drive(now);
+  }
+  if (std::optional<HaltRecord> verdict = committer_.TakeVerdict()) Halt(*std::move(verdict));
+  if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
+    Halt({HaltReason::kRecurringFault, voter_.failure().message()});
+  }
+  // The next attempt resumes the snapshot, unless the fence voids it.
+  const Fence expected = startup_ ? startup_->ExpectedFence() : Fence{};
+  if (storage_.SetFences(committer_.fence(), expected) && Is<state::Syncing>()) storage_.Cancel();
+  if (IsRunning(state_)) Watch(now);
+  DriveResync(now);
+  WatchSpace(now);
+  PollForBackfill(now);
+  keeper_.Drive(now, {.open = IsOpen(state_), .saves_fence = voter_.fences().saving()});
+  // One state may lead straight to another.
+  for (std::size_t before = std::variant_npos; before != state_.index();) {
+    before = state_.index();
+    Apply(event::Tick{});
+  }
+  if (Is<state::Serving>()) Settle(now);
+  storage_.SetSharing(IsOpen(state_) && !halt());
+}
+
+void Lifecycle::ClearHalt(Done done) {
+  Restart([this] { return ClearHaltRecord(context_.disk, context_.options.engine.directory); },
+          std::move(done));
+}
+
+void Lifecycle::Resync(ResyncRequest request, Done done) {
+  // A check may take hours, and must not stand in the way of a request that needs none.
+  if (resync_ && resync_->check && request.last_copy) {
+    std::exchange(resync_, std::nullopt)
+        ->done(Error(Code::kCancelled, "another resync replaced it"));
+  }
+  if (resync_) return done(Error(Code::kOverloaded, "another resync is being checked"));
+  if (Status allowed = CheckResyncOfHalt(halt(), request); !allowed.ok()) return done(allowed);
+  resync_.emplace(request, std::move(done));
+  resync_->check.emplace(context_, census_, StakesFor(request),
+                         DiscardCheck::Patience::kOfACommand);
+}
+
+// Events.
+
+void Lifecycle::Apply(const Event& event) {
+  Transition transition = Step(state_, event, Gather());
+  state_ = std::move(transition.next);
+  if (!Is<state::Vetting>()) vetting_.reset();
+  for (const Action& action : transition.actions) {
+    std::visit([this](const auto& chosen) { Do(chosen); }, action);
+  }
+  if (setbacks_.exhausted() && !halt()) {
+    Halt({HaltReason::kRecurringFault,
+          fmt::format("{} attempts in a row failed, the last with: {}",
+                      setbacks_.failures_in_a_row(), setbacks_.trouble().message())});
+  }
+}
+
+Facts Lifecycle::Gather() const {
+  const Time now = context_.runtime.Now();
+  const Engine* const engine = storage_.engine();
+  const std::optional<Committed>& committed = committer_.committed();
+  // The keeper sets space aside, which the first block may already need.
+  const bool keeper_is_done = halt() ? keeper_.durable() : !keeper_.busy();
+  return {.may_start_job = jobs_under_way_ == 0 && setbacks_.MayRetry(now) && keeper_is_done,
+          .repair_is_due = setbacks_.RepairIsDue(now),
+          .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
+                       context_.genesis.followers > 0 || !census_.origins().empty(),
+          .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
+          .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
+          .directly_certified = committer_.directly_certified(),
+          .given_up = storage_.given_up(),
+          .keeps_archive = storage_.keeps_archive(),
+          .target = startup_ ? startup_->target() : std::nullopt,
+          .certified = committer_.certified(),
+          .retained_versions = context_.options.engine.retained_versions,
+          .replay_limit_versions = context_.options.replay_limit_versions};
+}
+
+void Lifecycle::Watch(Time now) {
+  const Chain& chain = committer_.chain();
+  if (committer_.has_synced() || chain.tip() == chain.base() ||
+      chain.base().version > setbacks_.failed_at()) {
+    if (setbacks_.trouble().code() == Code::kDiskFull) {
+      context_.Log(Severity::kInfo, "the disk has space again");
+    }
+    setbacks_.NoteProgress();
+  }
+
+  Status failure = committer_.failure();
+  Status damage;
+  if (failure.ok() && now >= inspect_at_) {
+    // The scrub, a read or a checkpoint may have met trouble while no block was under way.
+    const EngineStatistics statistics = storage_.engine()->statistics();
+    failure = statistics.error;
+    damage = ErrorOf(statistics.damage);
+    setbacks_.NoteDamages(statistics.damage.size());
+    inspect_at_ = now + context_.timing.takeover / 2;
+  }
+
+  if (!failure.ok()) {
+    Apply(event::CommitFailed{failure});
+  } else if (!damage.ok()) {
+    Apply(event::DamageFound{damage});
+  }
+  if (!IsRunning(state_)) {
+    ++context_.counters.rollbacks;
+    return;
+  }
+  if (fetcher_.TakePruned()) Apply(event::PeersPruned{});
+  if (committer_.outdated()) Apply(event::BlocksReplaced{});
+}
+
+void Lifecycle::DriveResync(Time now) {
+  if (const std::optional<Status> verdict = vetting_ ? vetting_->Drive(now) : std::nullopt) {
+    if (!verdict->ok()) {
+      context_.Log(Severity::kError, "the resync is withdrawn: {}", verdict->message());
+    }
+    Apply(event::Vetted{*verdict});
+  }
+
+  if (!resync_ || !resync_->check) return;
+  const std::optional<Status> verdict = resync_->check->Drive(now);
+  if (!verdict) return;
+  resync_->check.reset();
+  if (!verdict->ok()) return std::exchange(resync_, std::nullopt)->done(*verdict);
+  Restart(
+      [this, request = resync_->request] {
+        return RequestResync(context_.disk, context_.options.engine.directory, request);
+      },
+      resync_->done);
+}
+
+void Lifecycle::WatchSpace(Time now) {
+  auto held = space_watch_.Drive(now, !DiskFull().ok() && !halt());
+  if (!held) return;
+  jobs_.Post([this, held = *std::move(held)] {
+    context_.loop.Post(
+        [this, tried = storage_.YieldSpace(held)] { space_watch_.NoteTried(tried); });
+  });
+}
+
+void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
+  if (keeper_.halt()) return;
+  // A resync lifts only the halt that stood when it was asked for.
+  if (resync_ && resync_->check) {
+    std::exchange(resync_, std::nullopt)
+        ->done(Error(Code::kHalted, "the node has halted meanwhile, so it keeps its stores: {}",
+                     halt.message));
+  }
+  keeper_.Halt(std::move(halt), record);
+  storage_.Cancel();
+  Apply(event::HaltDecided{});
+}
+
+void Lifecycle::Restart(std::function<Status()> record, Done done) {
+  storage_.Cancel();
+  ++jobs_under_way_;
+  jobs_.Post([this, record = std::move(record), done = std::move(done)] {
+    Status status = storage_.CheckDirectoryForCommand();
+    if (status.ok()) status = keeper_.Lift(record);
+    const bool posted = context_.loop.Post([this, status, done] {
+      --jobs_under_way_;
+      if (resync_ && !resync_->check) resync_.reset();
+      if (status.ok()) {
+        keeper_.Forget();
+        startup_.reset();
+        voter_.ForgetFailures();
+        setbacks_.Forget();
+        Apply(event::Restarted{});
+      }
+      done(status);
+    });
+    if (!posted) done(status);
+  });
+}
+
+// Actions.
+
+void Lifecycle::Do(const action::Open& /*action*/) {
+  const auto found = std::make_shared<Found>();
+  const auto open = [this, found, halted = halt().has_value(), reads_votes = !voter_.open()] {
+    event::OpenEnded& ended = found->ended;
+    ended.outcome = storage_.engine() != nullptr ? Outcome::kWasOpen : Outcome::kOpened;
+    ended.error = OpenFiles(*found, halted, reads_votes);
+    if (ended.error.ok()) return Status();
+    ended.outcome = OutcomeOf(ended.error.code());
+    if (ended.outcome == Outcome::kUnreadable && storage_.HoldsAnotherLedger()) {
+      ended.outcome = Outcome::kStartedWrong;
+    }
+    return ended.error;
+  };
+  RunJob(open, [this, found](const Status& /*status*/) { OnOpenEnded(std::move(*found)); });
+}
+
+Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
+  const std::string& directory = context_.options.engine.directory;
+  TF_ASSIGN(found.halt, RecoverHaltRecord(context_.disk, directory));
+  // An operator may be replacing the device, and nothing must be made under its mount point.
+  if (halted && !found.halt) return Error(Code::kCancelled, "its halt record is gone");
+  TF_TRY(storage_.CheckDirectory());
+  TF_ASSIGN(found.ended.request, ReadResyncRequest(context_.disk, directory));
+  TF_TRY(storage_.Open());
+  if (!reads_votes) return {};
+  const std::optional<Committed> marked = storage_.engine()->committed();
+  TF_ASSIGN(found.votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
+  return {};
+}
+
+void Lifecycle::OnOpenEnded(Found found) {
+  const event::OpenEnded& ended = found.ended;
+  if (found.halt) Halt(*found.halt, HaltKeeper::Record::kSaved);
+  if (!opening_) {
+    const bool resync_mends_it = ended.outcome == Outcome::kUnreadable && ended.request && !halt();
+    const bool fatal = ended.outcome == Outcome::kStartedWrong ||
+                       (IsFatalAtOpen(ended.error.code()) && !resync_mends_it);
+    opening_ = fatal ? ended.error : Status();
+  }
+  if (ended.error.ok()) {
+    context_.workers = &storage_.engine()->workers();
+    if (!voter_.open()) voter_.Open(std::move(found.votes));
+    if (found.halt) voter_.fences().GiveUpAgain(*found.halt);
+    for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
+  }
+  Apply(ended);
+}
+
+void Lifecycle::Do(const action::WithdrawRequest& /*action*/) {
+  RunPlainJob(
+      [this] { return WithdrawResyncRequest(context_.disk, context_.options.engine.directory); });
+}
+
+void Lifecycle::Do(const action::DiscardHistory& /*action*/) {
+  if (!voter_.open() || voter_.SecureCommitPoint()) {
+    return RunPlainJob([this] { return storage_.Discard(); });
+  }
+  const Time now = context_.runtime.Now();
+  if (voter_.failure().code() != Code::kDiskFull || now < make_room_at_) return;
+  make_room_at_ = now + context_.timing.takeover;
+  RunJob([this] { return storage_.EmptyStores(); },
+         [this](const Status& status) {
+           if (!status.ok()) Do(action::NoteFailure{status});
+         });
+}
+
+void Lifecycle::Do(const action::BuildGenesis& /*action*/) {
+  RunPlainJob([this] { return storage_.BuildGenesis(); });
+}
+
+void Lifecycle::Do(const action::FetchSnapshot& action) {
+  if (!voter_.SecureCommitPoint()) return;
+  const Version voted = voter_.committed() ? voter_.committed()->header.version : Version{0};
+  // What lies below a permit's version may be of a history that no known fence voids.
+  const Version permitted = voter_.permit() ? voter_.permit()->version : Version{0};
+  const Version needed = std::min(permitted, Gather().target.value_or(Version{0}));
+  RunPlainJob([this, minimum = std::max({action.minimum, voted, needed}),
+               peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
+              [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
+}
+
+void Lifecycle::Do(const action::Recover& action) {
+  const Engine& engine = *storage_.engine();
+  const bool repairs = action.damaged == Damaged::kPastCommitting ||
+                       engine.phase() == Phase::kDamaged ||
+                       setbacks_.RepairIsDue(context_.runtime.Now());
+  const bool was_damaged = !engine.statistics().damage.empty();
+  RunPlainJob(
+      [this, repairs, newest = action.newest, peers = context_.LikelySources()] {
+        if (repairs) return storage_.Repair(peers, newest);
+        // Damage that stops a rollback is new, so peers that could not mend the old may help.
+        const Status rolled_back = storage_.RollBack();
+        return rolled_back.code() == Code::kCorrupt ? storage_.Repair(peers, newest) : rolled_back;
+      },
+      [this, mends = repairs && was_damaged, floor = engine.floor()](event::JobEnded& ended) {
+        if (floor && storage_.engine()->floor() > floor &&
+            HeldVersions()->size() < context_.options.engine.retained_versions) {
+          ended.fell_back = true;
+        }
+        if (!mends) return;
+        ended.unmended = ErrorOf(storage_.engine()->statistics().damage);
+        if (ended.unmended.ok()) setbacks_.NoteRepaired();
+      });
+}
+
+void Lifecycle::Do(const action::BeginVetting& /*action*/) {
+  vetting_.emplace(context_, census_, StakesFor(std::get<state::Vetting>(state_).request),
+                   DiscardCheck::Patience::kOfAStart);
+}
+
+void Lifecycle::Do(const action::BeginStartup& /*action*/) {
+  startup_.emplace(context_, committer_, voter_);
+}
+
+void Lifecycle::Do(const action::Attach& /*action*/) {
+  settle_at_ = Time::min();
+  committer_.Attach(*storage_.engine());
+}
+
+void Lifecycle::Do(const action::Detach& /*action*/) {
+  // Destroying the pipeline waits for its threads.
+  jobs_.Post([pipeline = committer_.Detach()]() mutable { pipeline.reset(); });
+}
+
+void Lifecycle::Do(const action::NoteFailure& action) {
+  const Status& error = action.error;
+  const Version committed = committer_.chain().base().version;
+  const bool endless = error.code() == Code::kDiskFull || halt();
+  if (!endless || error.code() != setbacks_.trouble().code()) {
+    context_.Log(Severity::kWarning, "at version {}: {}", Number(committed), error.ToString());
+  }
+  setbacks_.NoteFailure(error, committed, context_.runtime.Now());
+}
+
+void Lifecycle::Do(const action::PostponeRepair& action) {
+  context_.Log(Severity::kWarning, "the damage cannot be mended now, and it keeps all the rest: {}",
+               action.cause.ToString());
+  setbacks_.NoteProgress();
+  setbacks_.PostponeRepair(context_.runtime.Now(), storage_.engine()->statistics().damage.size());
+}
+
+void Lifecycle::Do(const action::HaltAsDamaged& action) {
+  Halt({HaltReason::kDamaged, action.message},
+       action.may_write ? HaltKeeper::Record::kDue : HaltKeeper::Record::kNeedless);
+}
+
+// After it has caught up, and again whenever some member holds history that it lacks.
+void Lifecycle::Settle(Time now) {
+  if (now < settle_at_ || !census_.IsInformed(now)) return;
+  const bool first = settle_at_ == Time::min();
+  settle_at_ = now + kSettleRest * context_.timing.takeover;
+  const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {
+    return member.versions && member.versions->first < floor;
+  };
+  const std::vector<Holding> holdings = census_.Holdings();
+  if (!first && std::ranges::none_of(holdings, reaches_lower)) return;
+  jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
+}
+
+void Lifecycle::PollForBackfill(Time now) {
+  if (storage_.TakePollRequest()) backfill_poll_.Begin(now);
+  if (const auto answers = backfill_poll_.Drive(now)) storage_.EndPoll(*answers);
+}
+
+void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {
+  ++jobs_under_way_;
+  jobs_.Post([this, job = std::move(job), ended = std::move(ended)] {
+    context_.loop.Post([this, ended, status = job()] {
+      --jobs_under_way_;
+      if (const Engine* const engine = storage_.engine()) committer_.Adopt(engine->committed());
+      ended(status);
+    });
+  });
+}
+
+void Lifecycle::RunPlainJob(std::function<Status()> job,
+                            std::function<void(event::JobEnded&)> on_success) {
+  RunJob(std::move(job), [this, before = Gather().committed,
+                          on_success = std::move(on_success)](const Status& status) {
+    event::JobEnded ended{status, /*fell_back=*/Gather().committed < before};
+    if (status.ok() && on_success) on_success(ended);
+    Apply(ended);
+  });
+}
+
+bool Lifecycle::HasReachedTarget() const {
+  return startup_ && startup_->target() && committer_.chain().base().version >= *startup_->target();
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,124 @@
+// What the lifecycle says about the node, to its operator and to its peers.
+
+#include <algorithm>
+
+#include "engine/history/at_stake.h"
+#include "replica/lifecycle/lifecycle.h"
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr std::string_view kWaysToGiveUp =
+    "To give up what it holds instead, back it up and run `tallyfold resync --last-copy`, or set "
+    "storage.retain_versions so low that none of it would be kept";
+
+}  // namespace
+
+Lifecycle::Standing Lifecycle::standing() const {
+  if (halt()) {
+    if (keeper_.durable()) return {ReplicaState::kHalted, halt()->message};
+    const Status& refusal = keeper_.refusal();
+    return {ReplicaState::kHalting,
+            fmt::format("its halt record is not durable yet ({}): {}",
+                        refusal.ok() ? "writing it" : refusal.message(), halt()->message)};
+  }
+  if (const Status full = DiskFull(); !full.ok()) return {ReplicaState::kDiskFull, full.message()};
+
+  Standing standing = Activity();
+  const bool mends = standing.state == ReplicaState::kRecovering || Is<state::BeyondRepair>();
+  if (startup_ && !mends && (!startup_->target() || standing.state == ReplicaState::kServing)) {
+    const bool checks_genesis =
+        startup_->target() ? !genesis_check_.passed() : !genesis_check_.same_ledger();
+    if (checks_genesis) return {ReplicaState::kStarting, genesis_check_.obstacle()};
+    if (!startup_->finished()) return {ReplicaState::kStarting, startup_->obstacle()};
+  }
+  const Status& trouble = setbacks_.trouble();
+  if (!IsRunning(state_) && !trouble.ok()) standing.reason += ", after: " + trouble.message();
+  return standing;
+}
+
+Lifecycle::Standing Lifecycle::Activity() const {
+  const Version committed = committer_.chain().base().version;
+  if (Is<state::Serving>()) return {ReplicaState::kServing};
+  if (Is<state::Stranded>()) {
+    const std::string held = RangeText(*HeldVersions()) +
+                             (storage_.keeps_archive() ? " and the unattached archive" : "");
+    return {ReplicaState::kStranded,
+            fmt::format("its peers have pruned too much to replay version {}, and a snapshot would "
+                        "replace the {} "
+                        "that it holds. Start a member that still has that version, or restore a "
+                        "backup that has. {}",
+                        Number(Next(committed)), held, kWaysToGiveUp)};
+  }
+  if (const auto* const beyond = std::get_if<state::BeyondRepair>(&state_)) {
+    return {ReplicaState::kStranded,
+            fmt::format("no peer can mend its stores ({}). Start a member that holds more history, "
+                        "or restore a backup. {}",
+                        beyond->cause, kWaysToGiveUp)};
+  }
+  if (Is<state::Vetting>() || Is<state::Withdrawing>()) {
+    return {ReplicaState::kStarting, "asking its peers who holds what the resync would delete"};
+  }
+  if (Is<state::Discarding>()) return {ReplicaState::kSyncing, "discarding the stores"};
+  if (Is<state::BuildingGenesis>()) return {ReplicaState::kSyncing, "building version 0"};
+  if (Is<state::Syncing>()) return {ReplicaState::kSyncing, "fetching a snapshot"};
+  if (Is<state::Recovering>()) {
+    const bool repairs = !storage_.engine()->statistics().damage.empty();
+    return {ReplicaState::kRecovering, repairs ? "repairing its stores" : "rolling back"};
+  }
+  if (!startup_ || !startup_->target()) return {ReplicaState::kStarting, "recovering its disk"};
+  if (!committer_.committed()) return {ReplicaState::kSyncing, "it has no version yet"};
+  return {ReplicaState::kCatchingUp,
+          fmt::format("at version {} of {}", Number(committed),
+                      Number(std::max(*startup_->target(), committer_.certified())))};
+}
+
+Census::Own Lifecycle::inventory() const {
+  Census::Own own;
+  // Until it has opened, it does not know whether a resync has been asked for.
+  if (IsOpen(state_)) own = {opening_root(), {.versions = HeldVersions()}};
+  Custody& custody = own.holding.custody;
+  if (resync_ || Is<state::Vetting>() || Is<state::Discarding>()) {
+    custody = Custody::kDiscards;
+  } else if (halt()) {
+    custody = Custody::kHalted;
+  } else if (IsOpen(state_) && !storage_.engine()->statistics().damage.empty()) {
+    custody = Custody::kDamaged;
+  } else if (context_.options.engine.retained_versions) {
+    custody = Custody::kPrunes;
+  }
+  own.holding.serving = standing().state == ReplicaState::kServing;
+  return own;
+}
+
+Status Lifecycle::DiskFull() const {
+  for (const Status* const failure : {&setbacks_.trouble(), &voter_.failure()}) {
+    if (failure->code() == Code::kDiskFull) return *failure;
+  }
+  return {};
+}
+
+std::optional<Hash> Lifecycle::opening_root() const {
+  const std::optional<Committed>& committed = committer_.committed();
+  if (!committed || committed->header.version != Version{0}) return std::nullopt;
+  return committed->header.state_root;
+}
+
+std::optional<VersionRange> Lifecycle::HeldVersions() const {
+  if (!committer_.committed()) return std::nullopt;
+  const Version last = committer_.committed()->header.version;
+  return VersionRange{std::min(last, storage_.engine()->floor().value_or(last)), last};
+}
+
+std::vector<Stake> Lifecycle::StakesFor(const ResyncRequest& request) const {
+  if (request.last_copy) return {Stake{Stake::Kind::kNothing}};
+  const Engine* const engine = storage_.engine();
+  if (engine == nullptr) return {Stake{Stake::Kind::kUnknown}};
+  const EngineStatistics held = engine->statistics();
+  const OlderHistory older = FindOlderHistory(context_.disk, context_.options.engine.directory);
+  // An empty floor is the lowest, and stands for version 0.
+  return StakesOf(held.archive_unopened ? Version{0} : std::min(held.floor, older.floor_at_stake),
+                  engine->committed(), older);
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,62 @@
+#include "replica/lifecycle/resync_request.h"
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/history/at_stake.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr ResyncRequest kPlain{.last_copy = false};
+constexpr ResyncRequest kLastCopy{.last_copy = true};
+
+std::string PathOf(const std::string& directory, ResyncRequest request) {
+  return JoinPath(directory, request.last_copy ? "resync-last-copy" : "resync");
+}
+
+}  // namespace
+
+Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest request) {
+  if (request.last_copy || !halt || halt->reason != HaltReason::kContradicted) return {};
+  return Error(Code::kDenied,
+               "a certificate contradicts what this node committed, so this may delete the only "
+               "copy of its history. Copy its directory, and give --last-copy once the operators "
+               "agree which is the ledger");
+}
+
+Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request) {
+  const OlderHistory older = FindOlderHistory(disk, directory);
+  TF_TRY(older.present);
+  if (!request.last_copy) TF_TRY(older.present_unless_new);
+  // Neither way writes any data, since a resync is one way out of a full disk.
+  const std::string path = PathOf(directory, request);
+  const Status renamed = disk.Rename(HaltRecordPath(directory), path);
+  TF_TRY(renamed.code() == Code::kNotFound ? disk.Open(path, OpenMode::kCreate).status() : renamed);
+  return disk.SyncDirectory(directory);
+}
+
+Result<std::optional<ResyncRequest>> ReadResyncRequest(Disk& disk, const std::string& directory) {
+  for (const ResyncRequest request : {kLastCopy, kPlain}) {
+    const Status opened = disk.Open(PathOf(directory, request), OpenMode::kRead).status();
+    if (opened.ok()) return request;
+    if (opened.code() != Code::kNotFound) return opened;
+  }
+  return std::nullopt;
+}
+
+Status ClearResyncRequest(Disk& disk, const std::string& directory) {
+  TF_TRY(RemoveFile(disk, PathOf(directory, kLastCopy)));
+  return RemoveFile(disk, PathOf(directory, kPlain));
+}
+
+Status WithdrawResyncRequest(Disk& disk, const std::string& directory) {
+  const std::string path = PathOf(directory, kPlain);
+  const Result<std::string> lifted_halt = ReadRawFile(disk, path);
+  if (lifted_halt.status().code() != Code::kNotFound) TF_TRY(lifted_halt.status());
+  if (lifted_halt.ok() && !lifted_halt->empty())
+    TF_TRY(disk.Rename(path, HaltRecordPath(directory)));
+  TF_TRY(RemoveFile(disk, path));
+  return disk.SyncDirectory(directory);
+}
+
+}  // namespace tallyfold

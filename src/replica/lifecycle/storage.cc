@@ -1,0 +1,413 @@
+#include "replica/lifecycle/storage.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/text.h"
+#include "engine/directory/folders.h"
+#include "engine/history/at_stake.h"
+#include "engine/history/opening_proof.h"
+#include "replica/lifecycle/given_up.h"
+#include "replica/lifecycle/restored_node.h"
+#include "replica/lifecycle/resync_request.h"
+#include "settlement/block_limit.h"
+#include "settlement/block_run.h"
+#include "settlement/execution.h"
+#include "sync/backfill.h"
+#include "sync/genesis_repair.h"
+#include "sync/peer_repair.h"
+#include "sync/remote_source.h"
+#include "sync/snapshot_sync.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// In takeover times.
+constexpr int kBackfillRest = 10;
+constexpr int kPatience = 30;
+constexpr int kShortPatience = 2;
+constexpr int kLockPatience = 5;
+constexpr int kPollPatience = 3;
+
+constexpr int kMostRestDoublings = 8;
+
+constexpr std::string_view kNoSource =
+    "no member that answers holds them. It fetches them as soon as one does";
+
+EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping) {
+  EngineOptions options = context.options.engine;
+  options.ledger = context.genesis.LedgerHash();
+  options.validators = context.genesis.ValidatorsHash();
+  options.await_repair = true;
+  options.should_stop = [&stopping] { return stopping.load(); };
+  return options;
+}
+
+// A large block does not fit in an archive's share of the memory, so the main engine gives way to
+// it as it would to one of its own.
+Result<std::unique_ptr<Pin>> MakeRoomToReplay(Engine& engine, SyncSession& session,
+                                              std::span<const HistoryVersion> versions) {
+  std::uint64_t bytes = 0;
+  for (const HistoryVersion& version : versions) {
+    if (version.block == nullptr || !MayNeedRoom(*version.block)) continue;
+    bytes = std::max(bytes, CostOf(version.block->transactions).memory_bytes);
+  }
+  if (bytes == 0) return std::unique_ptr<Pin>();
+  TF_ASSIGN(
+      std::unique_ptr<Pin> loan,
+      engine.Borrow({.bytes = bytes, .given_up = [&] { return session.pool().cancelled(); }}));
+  // Trouble in the main stores is for their own commits to report, and must not cost the archive.
+  std::ignore = engine.MakeRoom(bytes);
+  return loan;
+}
+
+Status FetchOpeningAgain(Engine& engine, SyncSession& session) {
+  const std::optional<Committed> held = engine.committed();
+  const auto opening = held ? FetchOpening(session, held->header) : std::nullopt;
+  if (opening) return engine.KeepOpening(*opening);
+  return Error(session.pool().cancelled() ? Code::kCancelled : Code::kUnavailable,
+               "the file {} is damaged, and no peer has given that proof", kOpeningProofName);
+}
+
+bool IsDamaged(const Engine& engine) {
+  return engine.phase() == Phase::kDamaged || !engine.statistics().damage.empty();
+}
+
+}  // namespace
+
+Storage::Storage(Context& context)
+    : context_(context),
+      options_(EngineOptionsOf(context, cancelled_)),
+      backfill_ended_(context.runtime.NewCondition()) {}
+
+Storage::~Storage() { StopBackfill(); }
+
+Result<std::string> Storage::Serve(NodeId from, std::string_view request) {
+  if (!sharing_) return Error(Code::kNotReady, "the node is starting or halting");
+  return server_->OnCall(from, request);
+}
+
+bool Storage::SetFences(const Fence& known, const Fence& expected) {
+  const std::lock_guard lock(mutex_);
+  const std::pair fences{known, expected};
+  return std::exchange(fences_, fences) != fences;
+}
+
+bool Storage::HasFence() const {
+  const std::lock_guard lock(mutex_);
+  return fences_.first != Fence{} || fences_.second != Fence{};
+}
+
+SyncProgress Storage::sync_progress() const {
+  const std::lock_guard lock(mutex_);
+  return sync_ ? sync_->progress() : SyncProgress{};
+}
+
+SyncProgress Storage::backfill_progress() const {
+  const std::lock_guard lock(mutex_);
+  return backfill_ ? backfill_->progress() : SyncProgress{};
+}
+
+std::string Storage::backfill_obstacle() const {
+  const std::lock_guard lock(mutex_);
+  return backfill_obstacle_;
+}
+
+void Storage::Cancel(bool for_good) {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = cancelled_ || for_good;
+  if (sync_) sync_->Cancel();
+  CancelBackfill();
+}
+
+Status Storage::CheckDirectory() {
+  TF_TRY(context_.disk.Check());
+  if (directory_watch_ == nullptr && context_.disk.Stat(options_.directory).ok()) {
+    TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
+  }
+  return context_.options.check_storage ? context_.options.check_storage() : Status();
+}
+
+Status Storage::CheckDirectoryForCommand() {
+  if (engine() == nullptr) {
+    if (context_.options.check_storage) TF_TRY(context_.options.check_storage());
+    directory_watch_.reset();
+  }
+  return CheckDirectory();
+}
+
+Status Storage::Open() {
+  if (engine() == nullptr) {
+    // A killed node keeps the directory's lock until the kernel has closed all its files, which can
+    // be after it is seen to have gone.
+    const Time deadline = context_.runtime.Now() + kLockPatience * context_.timing.takeover;
+    while (context_.disk.Lock(options_.directory).status().code() == Code::kLocked &&
+           context_.runtime.Now() < deadline) {
+      context_.runtime.Sleep(context_.timing.heartbeat);
+    }
+    TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
+    TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
+    if (directory_watch_ == nullptr) {
+      TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
+    }
+    SyncServerOptions server;
+    server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
+    server.throttle.commits_are_late = [this] { return late_.load(); };
+    server_ = std::make_unique<SyncServer>(*owned_engine_, context_.runtime, std::move(server));
+    engine_ = owned_engine_.get();
+  }
+  TF_ASSIGN(given_up_, ReadGivenUp(context_.disk, options_.directory));
+  return {};
+}
+
+bool Storage::HoldsAnotherLedger() {
+  const Result<std::optional<Identity>> identity = ReadIdentity(options_.directory, context_.disk);
+  return identity.ok() && *identity && **identity != Identity{options_.ledger, options_.validators};
+}
+
+Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.state).status(); }
+
+Status Storage::RollBack() { return engine()->Abort(); }
+
+Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
+  Engine& stores = *engine();
+  if (!IsDamaged(stores)) {
+    const Status aborted = RollBack();
+    if (aborted.code() != Code::kCorrupt && !IsDamaged(stores)) return aborted;
+  }
+  StopBackfill();
+  const std::optional<Committed> committed = stores.committed();
+  if (!committed) return stores.Repair(nullptr);
+  if (peers.empty()) {
+    GenesisRepair alone(nullptr, context_.genesis.state, context_.runtime);
+    return stores.Repair(&alone);
+  }
+  // Stores that are live could be committing, and a quorum may be waiting for them.
+  const Session session =
+      NewSyncSession(peers, stores.phase() == Phase::kLive ? kShortPatience : kPatience);
+  PeerRepair from_peers(*session, committed->header, newest);
+  GenesisRepair repair(&from_peers, context_.genesis.state, context_.runtime);
+  return stores.Repair(&repair);
+}
+
+Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version) {
+  StopBackfill();
+  SnapshotSyncOptions options;
+  options.check_certificate = [this](const Committed& committed) {
+    return CheckSnapshot(committed);
+  };
+  options.minimum_version = std::max(minimum_version, given_up());
+  options.before_restore = [this](const Committed&) { return GiveUpLedger(); };
+  const Session session = NewSyncSession(peers, kPatience);
+  // A sync leaves a live engine alone if it is already at the peers' version.
+  if (engine()->phase() == Phase::kLive && IsDamaged(*engine())) {
+    TF_TRY(FindNewest(*session, options).status());
+    TF_TRY(GiveUpLedger());
+    options.minimum_version = std::max(options.minimum_version, given_up());
+    TF_TRY(engine()->Discard());
+  }
+  return tallyfold::SyncSnapshot(*session, *engine(), options);
+}
+
+Status Storage::Discard() {
+  if (engine() == nullptr) return DiscardDirectory(options_, context_.disk, context_.runtime);
+  StopBackfill();
+  TF_TRY(engine()->Discard());
+  keeps_archive_ = false;
+  TF_TRY(ClearGivenUp(context_.disk, options_.directory));
+  given_up_ = Version{0};
+  return ClearResyncRequest(context_.disk, options_.directory);
+}
+
+Status Storage::EmptyStores() {
+  StopBackfill();
+  return EmptyStoreFiles(options_, context_.disk);
+}
+
+void Storage::Settle(std::vector<NodeId> peers) {
+  std::unique_lock lock(mutex_);
+  const Session finished = std::exchange(sync_, nullptr);
+  const bool backfilling = backfill_thread_ != nullptr && !backfill_cancelled_;
+  backfill_peers_ = std::move(peers);
+  lock.unlock();
+  if (finished) finished->ReleaseLease();
+  // One that was begun before the node had a window would never be finished, nor pruned.
+  if (options_.retained_versions) std::ignore = AbandonBackfill(context_.disk, options_);
+  if (backfilling || engine()->floor() <= Version{0}) return;
+  // All that a node with a window keeps from below its floor is the proof of version 0.
+  if (options_.retained_versions && !OpeningProofIsDamaged(context_.disk, options_.directory)) {
+    return;
+  }
+
+  StopBackfill();
+  lock.lock();
+  backfill_cancelled_ = false;
+  lock.unlock();
+  backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
+}
+
+Storage::Yielded Storage::YieldSpace(const HeldElsewhere& elsewhere) {
+  StopBackfill();
+  // An engine that is open holds the lock already.
+  const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
+  if (!lock.ok()) return {};
+  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
+  const bool has_holder = std::ranges::any_of(elsewhere.ranges, [&](const VersionRange& held) {
+    return older.IsWithin(held.first, held.last);
+  });
+  if (!options_.retained_versions) {
+    if (!older.read.ok() || older.HasLeftOver()) return {.kept = true};
+    std::optional<Header> last;
+    if (older.apart && HasFence()) last = older.apart->last.header;
+    const bool is_held = has_holder && (!last || last == elsewhere.header);
+    if (older.HasUnattached() && !is_held) return {.kept = true, .last = last};
+  }
+  const Result<std::uint64_t> deleted_bytes = AbandonBackfill(context_.disk, options_);
+  if (!deleted_bytes.ok() || *deleted_bytes == 0) return {};
+  context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
+  outgrown_bytes_ = *deleted_bytes;
+  NoteDeletedBackfill();
+  return {};
+}
+
+Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
+                                     std::uint64_t memory_bytes, std::size_t requests,
+                                     int patience) {
+  SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
+  options.pool.first_timeout = 4 * context_.timing.takeover;
+  options.pool.patience = patience * context_.timing.takeover;
+  Session session = std::make_shared<SyncSession>(
+      context_.runtime, PeerSources(context_.messenger.transport(), peers), options);
+
+  Session replaced;  // Destroying a session may block.
+  const std::lock_guard lock(mutex_);
+  if (cancelled_ || (&slot == &backfill_ && backfill_cancelled_)) session->Cancel();
+  replaced = std::exchange(slot, session);
+  return session;
+}
+
+Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int patience) {
+  return NewSession(sync_, peers, options_.memory_bytes / 4,
+                    std::clamp<std::size_t>(2 * options_.threads, 2, 32), patience);
+}
+
+Status Storage::CheckSnapshot(const Committed& committed) const {
+  TF_TRY(CheckCommitted(context_.genesis, committed));
+  const std::lock_guard lock(mutex_);
+  if (!fences_.first.Voids(committed) && !fences_.second.Voids(committed)) return {};
+  return Error(Code::kMismatch, "version {} is of a history that was given up",
+               Number(committed.header.version));
+}
+
+// A snapshot replaces the archive too, and a copy of a directory from before its first commit may
+// link to a volume that has since been filled (H1).
+Status Storage::CheckNoArchiveIsLost() {
+  if (options_.retained_versions || engine()->phase() == Phase::kEmpty) return {};
+  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
+  if (older.read.code() == Code::kCorrupt) keeps_archive_ = true;
+  if (!older.read.ok()) return Error(Code::kUnavailable, "{}", older.read.message());
+  keeps_archive_ = older.apart.has_value();
+  if (!older.apart) return {};
+  return Error(Code::kUnavailable,
+               "a snapshot would delete {}, which may be the only copy of its versions. Move its "
+               "files away and restart the node, or run `tallyfold resync`",
+               older.apart->directory);
+}
+
+Status Storage::GiveUpLedger() {
+  TF_TRY(CheckNoArchiveIsLost());
+  const std::optional<Committed> held = engine()->committed();
+  if (!held || held->header.version == Version{0}) return {};
+  given_up_ = std::max(given_up(), held->header.version);
+  return WriteGivenUp(context_.disk, options_.directory, given_up());
+}
+
+void Storage::RunBackfill() {
+  std::unique_lock lock(mutex_);
+  Time due = std::max(backfill_at_, context_.runtime.Now());
+  while (!backfill_ended_->WaitUntil(lock, due, [this] { return backfill_cancelled_; })) {
+    const std::vector<NodeId> peers = backfill_peers_;
+    lock.unlock();
+    const Status status = TryBackfill(peers);
+    const bool falls_short =
+        status.ok() && !options_.retained_versions && engine()->floor() > Version{0};
+    const std::string obstacle(falls_short ? kNoSource : status.message());
+    const bool cancelled = status.code() == Code::kCancelled;
+    if (!status.ok() && !cancelled && obstacle != backfill_obstacle()) {
+      context_.Log(Severity::kWarning, "fetching older history: {}", obstacle);
+    }
+    lock.lock();
+    if (!cancelled) backfill_obstacle_ = obstacle;
+    if (status.ok() || cancelled) break;
+    due = std::max(backfill_at_, context_.runtime.Now() + kBackfillRest * context_.timing.takeover);
+  }
+  const Session finished = std::exchange(backfill_, nullptr);
+  backfill_cancelled_ = true;  // So that a later call to Settle may start another.
+  lock.unlock();               // Destroying a session may block.
+}
+
+Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
+  const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
+  Status mended;
+  if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
+    mended = FetchOpeningAgain(*engine(), *session);
+  }
+  if (options_.retained_versions) return mended;
+
+  bool fetched = false;
+  const auto make_room = [&](std::span<const HistoryVersion> versions) {
+    fetched = true;
+    return MakeRoomToReplay(*engine(), *session, versions);
+  };
+  const std::uint64_t outgrown_before = outgrown_bytes_;
+  Status status =
+      Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
+               {&outgrown_bytes_, make_room, std::bind_front(&Storage::HasSoundHolder, this)});
+  if (status.code() != Code::kDiskFull) return status;
+  session->ReleaseLease();
+  session->meter().Begin(SyncPhase::kIdle, std::nullopt);
+  if (fetched || outgrown_bytes_ != outgrown_before) NoteDeletedBackfill();
+  return status;
+}
+
+// With no answer in time, no member is known to hold anything.
+bool Storage::HasSoundHolder(Version first, Version last) {
+  std::unique_lock lock(mutex_);
+  polled_.reset();
+  wants_poll_ = true;
+  const Time deadline = context_.runtime.Now() + kPollPatience * context_.timing.takeover;
+  backfill_ended_->WaitUntil(lock, deadline, [this] { return backfill_cancelled_ || polled_; });
+  return polled_ && std::ranges::any_of(*polled_, [&](const auto& answer) {
+           return answer.second.first <= first && answer.second.last >= last;
+         });
+}
+
+void Storage::EndPoll(const HolderPoll::Answers& answers) {
+  const std::lock_guard lock(mutex_);
+  polled_ = answers;
+  backfill_ended_->NotifyAll();
+}
+
+// A quota, or a lack of inodes, does not show in the free space. Only another attempt can tell.
+void Storage::NoteDeletedBackfill() {
+  const int rest = kBackfillRest << std::min(deleted_backfills_++, kMostRestDoublings);
+  backfill_at_ = context_.runtime.Now() + rest * context_.timing.takeover;
+}
+
+void Storage::CancelBackfill() {
+  backfill_cancelled_ = true;
+  if (backfill_) backfill_->Cancel();
+  backfill_ended_->NotifyAll();
+}
+
+void Storage::StopBackfill() {
+  {
+    const std::lock_guard lock(mutex_);
+    CancelBackfill();
+  }
+  backfill_thread_.reset();
+}
+
+}  // namespace tallyfold::replica

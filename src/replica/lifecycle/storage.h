@@ -1,0 +1,138 @@
+#pragma once
+
+// The engine, and the slow jobs that bring it to a state in which it can commit.
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/fence.h"
+#include "protocol/holdings.h"
+#include "replica/context.h"
+#include "replica/custody/holder_poll.h"
+#include "sync/server.h"
+#include "sync/session.h"
+
+namespace tallyfold::replica {
+
+class Storage {
+ public:
+  explicit Storage(Context& context);
+  ~Storage();
+
+  // Any thread may call these.
+
+  // Null until Open has succeeded, and then never changes.
+  Engine* engine() const { return engine_.load(); }
+  // The highest commit point that was given up for a snapshot, or 0. Open reads it.
+  Version given_up() const { return given_up_.load(); }
+  Result<std::string> Serve(NodeId from, std::string_view request);
+  // Serve refuses until this allows it, which must be after Open has succeeded.
+  void SetSharing(bool sharing) { sharing_ = sharing; }
+  // Slows the serving of peers while this node's own commits fall behind.
+  void SetLate(bool late) { late_ = late; }
+  // SyncSnapshot neither takes nor resumes a version that either voids (A11). Says whether they are
+  // new.
+  bool SetFences(const Fence& known, const Fence& expected);
+  SyncProgress sync_progress() const;
+  SyncProgress backfill_progress() const;
+  // Why it is not fetching the history below its floor. Empty while it is, or is about to.
+  std::string backfill_obstacle() const;
+  // True once for each time that filling in waits for a poll, which EndPoll then gives it.
+  bool TakePollRequest() { return wants_poll_.exchange(false); }
+  void EndPoll(const HolderPoll::Answers& answers);
+  // Whether SyncSnapshot has refused to delete an archive, which no resync has given up since.
+  bool keeps_archive() const { return keeps_archive_.load(); }
+  // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
+  // once.
+  void Cancel(bool for_good = false);
+
+  // These block, and one thread at a time may call them.
+
+  // Succeeds if the data directory may be written: its volumes are there, and it is the one that
+  // this node first found at its path (H7).
+  Status CheckDirectory();
+  // The same for an operator's command. Stores that never opened may have been given another disk.
+  Status CheckDirectoryForCommand();
+  // A stray store is kMismatch, and so is a whole directory that is another ledger's.
+  Status Open();
+  bool HoldsAnotherLedger();
+  Status BuildGenesis();
+  Status RollBack();
+  // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.
+  Status Repair(const std::vector<NodeId>& peers, Version newest);
+  // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.
+  Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
+  // Carries out a resync request. If the stores are not open, the request stands until they are.
+  Status Discard();
+  // For a resync whose vote log has no room for the commit point: empties the stores' files, and
+  // leaves that commit point in the marker. Only Discard may follow.
+  Status EmptyStores();
+  // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
+  void Settle(std::vector<NodeId> peers);
+  struct HeldElsewhere {
+    std::vector<VersionRange> ranges;
+    std::optional<Header> header;  // One that such a member has shown.
+  };
+  struct Yielded {
+    bool kept = false;           // Because no other member is known to hold it (H1).
+    std::optional<Header> last;  // Of what was kept, if a member must show that.
+  };
+  // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
+  Yielded YieldSpace(const HeldElsewhere& elsewhere);
+
+ private:
+  using Session = std::shared_ptr<SyncSession>;
+  // Whether the ledger has had permits, so that one number may have named two versions.
+  bool HasFence() const;
+
+  // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
+  // silent peers counts takeover times.
+  Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
+                     std::size_t requests, int patience);
+  Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
+  Status CheckSnapshot(const Committed& committed) const;
+  Status GiveUpLedger();
+  Status CheckNoArchiveIsLost();
+  bool HasSoundHolder(Version first, Version last);
+  void RunBackfill();
+  Status TryBackfill(const std::vector<NodeId>& peers);
+  void NoteDeletedBackfill();
+  void CancelBackfill();  // Needs mutex_.
+  void StopBackfill();
+
+  Context& context_;
+  std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
+  const EngineOptions options_;
+  std::unique_ptr<DirectoryLock> directory_watch_;
+  std::unique_ptr<Engine> owned_engine_;
+  std::unique_ptr<SyncServer> server_;
+  std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
+  std::atomic<Version> given_up_ = Version{0};
+  std::atomic<bool> keeps_archive_ = false;
+  std::atomic<bool> wants_poll_ = false;
+  std::atomic<bool> sharing_ = false;
+  std::atomic<bool> late_ = false;
+
+  mutable std::mutex mutex_;  // Guards the next seven.
+  std::pair<Fence, Fence> fences_;
+  Session sync_;
+  Session backfill_;
+  std::string backfill_obstacle_;
+  std::vector<NodeId> backfill_peers_;
+  bool backfill_cancelled_ = false;
+  std::optional<HolderPoll::Answers> polled_;
+  const std::unique_ptr<Condition> backfill_ended_;
+  std::unique_ptr<Thread> backfill_thread_;
+  // Only that thread may use these, if it runs.
+  std::uint64_t outgrown_bytes_ = 0;  // As for Backfill.
+  int deleted_backfills_ = 0;
+  Time backfill_at_ = Time::min();
+};
+
+}  // namespace tallyfold::replica

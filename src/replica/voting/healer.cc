@@ -1,0 +1,276 @@
+#include "replica/voting/healer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+using Answers = std::map<NodeId, wire::Answer>;
+
+template <typename T>
+T Highest(const Answers& answers, T wire::Answer::* field) {
+  T highest{};
+  for (const auto& [validator, answer] : answers) highest = std::max(highest, answer.*field);
+  return highest;
+}
+
+}  // namespace
+
+Healer::Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target)
+    : context_(context), committer_(committer), voter_(voter), target_(target) {
+  Begin();
+}
+
+void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
+  if (step_ != Step::kRounds) return;
+  if (context_.genesis.IsValidator(from)) {
+    rounds_->Add(from, answer);
+  } else if (answer.nonce == first_ask_.nonce) {
+    followers_.insert_or_assign(from, answer);
+  }
+}
+
+void Healer::OnSupply(const wire::Supply& supply) {
+  if (adoption_) adoption_->OnSupply(supply);
+}
+
+void Healer::Drive(Time now) {
+  if (voter_.superseded()) return;
+  if (target_.DropIfVoid() || voter_.outranked() || voter_.boot() != boot_ ||
+      (SeeksPermittedVersion() && step_ != Step::kRounds)) {
+    Begin();
+  }
+  if (step_ == Step::kRounds) DriveRounds(now);
+  if (step_ == Step::kCatchingUp && target_.reached()) {
+    adoption_.emplace(context_, committer_, voter_,
+                      LatestVotes(*rounds_->second(), committer_.fence()));
+    step_ = Step::kAdopting;
+  }
+  if (step_ == Step::kAdopting) DriveAdoption(now);
+  if (step_ == Step::kSyncing) AskThoseBehind(now);
+}
+
+std::string Healer::obstacle() const {
+  if (voter_.superseded()) {
+    return "another process has the same key and has taken over. Stop one of the two, and restart "
+           "this one if it is the one to keep";
+  }
+  switch (step_) {
+    case Step::kRounds:
+      break;
+    case Step::kCatchingUp:
+      return fmt::format("healing: it must reach version {}", Number(*target_.version()));
+    case Step::kAdopting:
+      return fmt::format("healing: fetching {} blocks that others voted for", adoption_->missing());
+    case Step::kSyncing:
+      return "healing: syncing its vote log";
+  }
+  const Headcount first(context_.genesis, rounds_->first());
+  if (voter_.lacks_permitted_version()) {
+    const std::string others = first.suffices() ? "start a member that does" : first.Describe();
+    return fmt::format("its permit needs version {}, which it does not hold; {}",
+                       Number(voter_.permit()->version), others);
+  }
+  if (first.suffices() && rounds_->second() != nullptr) {
+    return "healing, in round two: " + Headcount(context_.genesis, *rounds_->second()).Describe();
+  }
+  const Version reached = Highest(rounds_->first(), &wire::Answer::reached);
+  if (voter_.permit() && reached > voter_.held()) {
+    return fmt::format(
+        "a validator was restored from backups that reached version {}, so the ledger cannot go on "
+        "from {}: restore that version, or go back",
+        Number(reached), Number(voter_.held()));
+  }
+  if (voter_.permit_failure().ok()) return first.Describe();
+  return fmt::format("{}; {}", voter_.permit_failure().message(), first.Describe());
+}
+
+void Healer::Begin() {
+  voter_.BeginHealing();
+  step_ = Step::kRounds;
+  boot_ = voter_.boot();
+  adoption_.reset();
+  followers_.clear();
+  earlier_followers_.clear();
+  first_ask_ = target_.NewAsk();
+  first_ask_.of_unhealed_too = true;
+  const Timing& timing = context_.timing;
+  const NodeId self = context_.options.self;
+  // It outwaits the answerers' rest, since a second round that is put afresh may close a newer
+  // term.
+  rounds_.emplace(
+      context_.genesis, timing,
+      Canvass<wire::Answer>(context_.genesis, self, first_ask_, 2 * timing.retry,
+                            timing.takeover / 2),
+      [this](const Answers& first) { return AskAgain(first); }, timing.takeover,
+      context_.runtime.Now());
+  rounds_->Add(self, voter_.AnswerOf(first_ask_));
+}
+
+Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
+  const Term highest = Highest(first, &wire::Answer::term);
+  second_ask_ = target_.NewAsk();
+  second_ask_.of_unhealed_too = true;
+  // Nobody votes in term 0, so it needs no closing.
+  second_ask_.raise_to = highest == Term{0} ? highest : Next(highest);
+  // The fence of a node that goes back is true only of terms that a quorum has closed.
+  second_ask_.raise_to = std::max(*second_ask_.raise_to, committer_.fence().term);
+  second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to);
+  Announce(*second_ask_.seating);
+  answered_itself_ = false;
+  return {context_.genesis, context_.options.self, second_ask_, context_.timing.retry,
+          context_.timing.heartbeat};
+}
+
+// Those outside its quorum may be the ones that hear another process with its key.
+void Healer::Announce(const wire::Seating& seating) {
+  const wire::Bytes bytes = wire::Encode(wire::Seated{seating});
+  for (NodeId member{0}; !context_.genesis.IsFollower(member);
+       member = NodeId{Number(member) + 1}) {
+    if (member != context_.options.self) context_.messenger.Send(member, bytes);
+  }
+}
+
+void Healer::DriveRounds(Time now) {
+  const auto is_void = [this](NodeId from, const wire::Answer& answer) {
+    return wire::IsGivenUp(answer, committer_.fence()) ||
+           voter_.seats().IsSuperseded(from, answer.seat);
+  };
+  rounds_->RejectIf(is_void);
+  FollowFirstRound();
+  FollowFollowers();
+  AskFollowers(now);
+  if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
+  if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
+  AnswerItself();
+  rounds_->RejectIf(is_void);
+  UsePermit();
+  if (!rounds_->done()) return;
+
+  const Answers& second = *rounds_->second();
+  if (const std::optional<NodeId> liar = target_.Raise(second_ask_, second)) {
+    return rounds_->RejectSecond(*liar);
+  }
+  voter_.RaiseTerm(Highest(second, &wire::Answer::term));
+  voter_.fences().Confirm();
+  step_ = Step::kCatchingUp;
+}
+
+// The node need not wait for round two to begin catching up. Among too many blank disks it follows
+// every report, but only once it has a permit, which says what was given up before. Even then it
+// follows none below the permit's version, which may be of a history that no known fence voids.
+void Healer::FollowFirstRound() {
+  const Answers& first = rounds_->first();
+  const Headcount count(context_.genesis, first);
+  if (count.too_blank() && !std::exchange(said_too_blank_, true)) {
+    context_.Log(Severity::kWarning, "it cannot heal: {}", count.Describe());
+  }
+  const CommitPoint highest = Highest(first, &wire::Answer::committed);
+  if (!count.suffices() && FallsShortOfPermit(highest)) return;
+  const bool hears_more = highest > std::max(target_.version(), CommitPoint(Version{0}));
+  if (!(count.suffices() && !target_.version()) && !(NeedsPermit() && hears_more)) return;
+  if (const std::optional<NodeId> liar = target_.Raise(first_ask_, first)) {
+    rounds_->RejectFirst(*liar);
+  }
+}
+
+// If the validators suffice, they have gone on, and a follower that is ahead was left out. They may
+// have done so since they answered, so they are asked afresh once such a follower has been heard.
+void Healer::FollowFollowers() {
+  if (!NeedsPermit()) return;
+  const auto is_ahead = [this](const Answers::value_type& report) {
+    const CommitPoint committed = report.second.committed;
+    return committed > target_.version() && !FallsShortOfPermit(committed);
+  };
+  const auto follow_earlier = [&] {
+    for (const auto& report : std::exchange(earlier_followers_, {})) {
+      if (is_ahead(report)) target_.Raise(earlier_ask_, {report});
+    }
+  };
+  follow_earlier();
+  Answers reports = std::exchange(followers_, {});
+  if (std::ranges::none_of(reports, is_ahead)) return;
+  earlier_ask_ = first_ask_;
+  Begin();
+  earlier_followers_ = std::move(reports);
+  if (NeedsPermit()) follow_earlier();  // It is a quorum by itself.
+}
+
+bool Healer::NeedsPermit() const {
+  const Headcount count(context_.genesis, rounds_->first());
+  return voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
+}
+
+bool Healer::MayNeedPermit() const {
+  return step_ == Step::kRounds && voter_.permit() && !voter_.permit()->founds() &&
+         !Headcount(context_.genesis, rounds_->first()).suffices();
+}
+
+bool Healer::FallsShortOfPermit(CommitPoint version) const {
+  return voter_.lacks_permitted_version() && voter_.permit()->version > version;
+}
+
+// Only where the rules would have it wait for ever, and only once it holds every version that it
+// has heard of.
+void Healer::UsePermit() {
+  if (!voter_.blank() || !voter_.permit() || voter_.founding()) return;
+  const Answers* const second = rounds_->second();
+  const Answers& answers = second != nullptr ? *second : rounds_->first();
+  if (!Headcount(context_.genesis, answers).too_blank() ||
+      std::max(target_.version(), Highest(answers, &wire::Answer::committed)) > voter_.held()) {
+    return;
+  }
+  if (Highest(rounds_->first(), &wire::Answer::reached) > voter_.held()) return;
+  voter_.UsePermit(Highest(answers, &wire::Answer::term));
+  context_.loop.Post([] {});  // Its own answers have changed.
+}
+
+// It moves past H last, since its own refusal would end the stub's term before the others choose
+// to.
+void Healer::AnswerItself() {
+  const NodeId self = context_.options.self;
+  const auto is_outdated = [&](const Answers& answers) {
+    const auto own = answers.find(self);
+    return own != answers.end() &&
+           (own->second.blank != voter_.blank() || own->second.founding != voter_.founding());
+  };
+  if (is_outdated(rounds_->first())) rounds_->Add(self, voter_.AnswerOf(first_ask_));
+
+  const Answers* const second = rounds_->second();
+  if (second == nullptr || second->size() + 1 < context_.genesis.quorum()) return;
+  if (std::exchange(answered_itself_, true) && !is_outdated(*second)) return;
+  voter_.RaiseTerm(*second_ask_.raise_to);
+  rounds_->Add(self, voter_.AnswerOf(second_ask_));
+}
+
+// A follower may be the only node that still holds the version that a permit names, or a later one.
+void Healer::AskFollowers(Time now) {
+  if (!voter_.permit() || voter_.founding() || now < ask_followers_at_) return;
+  ask_followers_at_ = now + context_.timing.takeover;
+  for (const auto& [member, peer] : context_.peers) {
+    if (context_.genesis.IsFollower(member)) context_.messenger.Send(member, first_ask_);
+  }
+}
+
+// Those that seemed to be going on without its versions may have been only catching up.
+void Healer::AskThoseBehind(Time now) {
+  if (!committer_.is_passed_over() || now < ask_behind_at_) return;
+  ask_behind_at_ = now + context_.timing.heartbeat;
+  if (const std::optional<NodeId> peer = context_.RandomValidator()) {
+    context_.messenger.Send(*peer,
+                            wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true});
+  }
+}
+
+void Healer::DriveAdoption(Time now) {
+  adoption_->Drive(now);
+  if (adoption_->IsStuck(now)) return Begin();
+  if (adoption_->missing() > 0 || !target_.reached()) return;
+  voter_.FinishHealing(adoption_->blocks());
+  adoption_.reset();
+  rounds_.reset();
+  step_ = Step::kSyncing;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,81 @@
+#pragma once
+
+// Rule A8. A validator cannot know what its disk has forgotten, so at every start it closes the
+// terms in which it may have made promises, and takes over what a quorum promised in them.
+//
+//   step         it waits for
+//   round one    a quorum's boot ids and highest term, H, and the version that any permit names
+//   round two    a quorum of the same processes to move past H, note its seat, and give their vote
+//   logs catching up  its own commit point to reach the highest of theirs adopting     the block of
+//   the highest term at each later version syncing      the vote log to hold those blocks and the
+//   highest term
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/two_rounds.h"
+#include "replica/voting/adoption.h"
+#include "replica/voting/commit_target.h"
+#include "replica/voting/voter.h"
+
+namespace tallyfold::replica {
+
+// Runs on a validator's loop, once the vote log is open.
+class Healer {
+ public:
+  Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target);
+
+  void OnAnswer(NodeId from, const wire::Answer& answer);
+  void OnSupply(const wire::Supply& supply);
+  void Drive(Time now);
+
+  // Why the validator has not healed.
+  std::string obstacle() const;
+  // Whether it has a permit to go on from an earlier era, and has heard no quorum that spares it
+  // that.
+  bool MayNeedPermit() const;
+
+ private:
+  enum class Step : std::uint8_t { kRounds, kCatchingUp, kAdopting, kSyncing };
+
+  void Begin();
+  Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
+  void Announce(const wire::Seating& seating);
+  void DriveRounds(Time now);
+  void FollowFirstRound();
+  void FollowFollowers();
+  // Whether a quorum has answered, and that alone does not let it heal.
+  bool NeedsPermit() const;
+  // Whether its permit names a version that it has heard of from nobody.
+  bool SeeksPermittedVersion() const { return FallsShortOfPermit(target_.version()); }
+  bool FallsShortOfPermit(CommitPoint version) const;
+  void UsePermit();
+  void AnswerItself();
+  void AskFollowers(Time now);
+  void AskThoseBehind(Time now);
+  void DriveAdoption(Time now);
+
+  Context& context_;
+  const Committer& committer_;
+  Voter& voter_;
+  CommitTarget& target_;
+
+  Step step_ = Step::kRounds;
+  wire::BootId boot_{};  // The one that the rounds began under.
+  wire::Ask first_ask_;
+  wire::Ask second_ask_;
+  bool answered_itself_ = false;  // In the second round.
+  bool said_too_blank_ = false;
+  std::optional<TwoRounds<wire::Answer>> rounds_;
+  std::map<NodeId, wire::Answer> followers_;  // Their answers that have not been weighed yet.
+  // Those that came before the present rounds began, and their question.
+  std::map<NodeId, wire::Answer> earlier_followers_;
+  wire::Ask earlier_ask_;
+  std::optional<Adoption> adoption_;
+  Time ask_followers_at_ = Time::min();
+  Time ask_behind_at_ = Time::min();
+};
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,88 @@
+#include "replica/voting/permit.h"
+
+#include <cstdint>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "disk/files.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// Both files hold a version, and in format 2 a term and a fence after it.
+constexpr std::uint8_t kFormatWithoutTerm = 1;
+constexpr std::uint8_t kFormatWithTerm = 2;
+
+std::string PathOf(const std::string& directory) { return JoinPath(directory, "permit"); }
+std::string PathOfReached(const std::string& directory) { return JoinPath(directory, "reached"); }
+
+Status Write(Disk& disk, const std::string& path, const Permit& permit) {
+  const bool has_term = permit != Permit{permit.version};
+  std::string contents;
+  PutByte(contents, has_term ? kFormatWithTerm : kFormatWithoutTerm);
+  PutVarint(contents, Number(permit.version));
+  if (has_term) {
+    PutVarint(contents, Number(permit.term));
+    PutVarint(contents, Number(permit.fence.term));
+    PutVarint(contents, Number(permit.fence.version));
+  }
+  return WriteCheckedFile(disk, path, contents);
+}
+
+Result<std::optional<Permit>> Read(Disk& disk, const std::string& path) {
+  const Result<std::string> contents = ReadCheckedFile(disk, path);
+  if (contents.status().code() == Code::kNotFound) return std::nullopt;
+  TF_TRY(contents.status());
+  Reader reader(*contents);
+  const std::uint8_t format = reader.ReadByte();
+  if (format != kFormatWithoutTerm && format != kFormatWithTerm) reader.Fail();
+  Permit permit{Version{reader.ReadVarint()}};
+  if (format == kFormatWithTerm) {
+    permit.term = Term{reader.ReadVarint()};
+    permit.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
+  }
+  TF_TRY(reader.Finish(path));
+  return permit;
+}
+
+Status CheckPermit(Disk& disk, const std::string& directory, Version version) {
+  TF_ASSIGN(const Version reached, ReadReached(disk, directory));
+  if (reached <= version) return {};
+  return Error(Code::kDenied,
+               "{} was restored from backups that reached version {}, so the ledger cannot go on "
+               "from {}. To give up the later versions, restore every node with --go-back",
+               directory, Number(reached), Number(version));
+}
+
+}  // namespace
+
+Status NoteReached(Disk& disk, const std::string& directory, Version version) {
+  const Result<Version> noted = ReadReached(disk, directory);
+  if (noted.ok() && *noted >= version) return {};
+  return Write(disk, PathOfReached(directory), {version});
+}
+
+Result<Version> ReadReached(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::optional<Permit> note, Read(disk, PathOfReached(directory)));
+  return note ? note->version : Version{0};
+}
+
+Status ForgetReached(Disk& disk, const std::string& directory) {
+  return RemoveFile(disk, PathOfReached(directory));
+}
+
+Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term,
+                   const Fence& fence) {
+  TF_TRY(CheckPermit(disk, directory, version));
+  return Write(disk, PathOf(directory), {version, term, fence});
+}
+
+Result<std::optional<Permit>> ReadPermit(Disk& disk, const std::string& directory) {
+  return Read(disk, PathOf(directory));
+}
+
+Status ClearPermit(Disk& disk, const std::string& directory) {
+  return RemoveFile(disk, PathOf(directory));
+}
+
+}  // namespace tallyfold::replica

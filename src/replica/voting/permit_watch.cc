@@ -1,0 +1,95 @@
+#include "replica/voting/permit_watch.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// What should become of a permit.
+std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::Standing& standing) {
+  if (!permit) return permit;
+  if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
+  if (standing.known <= permit->version) return permit;
+  if (permit->founds()) return std::nullopt;
+  return Permit{standing.known, permit->term, permit->fence};
+}
+
+}  // namespace
+
+PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.runtime) {
+  if (context.is_validator()) StartLooker();
+}
+
+void PermitWatch::StartLooker() {
+  if (!std::exchange(started_, true)) looker_.Start("permit");
+}
+
+Status PermitWatch::Load() {
+  if (context_.is_validator()) {
+    TF_ASSIGN(loaded_permit_, Look({}));
+  }
+  // `permit` refuses to pass over a damaged note, so the node need not.
+  const Result<Version> reached = ReadReached(context_.disk, context_.options.engine.directory);
+  if (reached.status().code() != Code::kCorrupt) {
+    TF_ASSIGN(loaded_reached_, reached);
+  }
+  return {};
+}
+
+void PermitWatch::Open() {
+  permit_ = loaded_permit_;
+  reached_ = loaded_reached_;
+}
+
+void PermitWatch::Drive(Time now, const Standing& standing) {
+  const std::optional<Permit> revised = Revise(permit_, standing);
+  if (std::exchange(permit_, revised) != revised) look_at_ = now;
+  if (looking_ || now < look_at_) return;
+  looking_ = true;
+  look_at_ = now + context_.timing.takeover / (standing.blank ? 4 : 1);
+  looker_.Post([this, standing] {
+    context_.loop.Post([this, found = Look(standing)] {
+      looking_ = false;
+      if (found.ok()) permit_ = *found;
+      const Status failure = found.status().During("looking for a permit");
+      if (!failure.ok() && failure_.ok()) context_.Log(Severity::kWarning, "{}", failure.message());
+      failure_ = failure;
+    });
+  });
+}
+
+void PermitWatch::DropReached(Time now) {
+  if (reached_ == Version{0} || now < drop_at_) return;
+  StartLooker();
+  drop_at_ = Time::max();
+  looker_.Post([this] {
+    const Status status = ForgetReached(context_.disk, context_.options.engine.directory);
+    context_.loop.Post([this, status] {
+      drop_at_ = context_.runtime.Now() + context_.timing.takeover;
+      if (status.ok()) {
+        reached_ = Version{0};
+        return;
+      }
+      context_.Log(Severity::kWarning, "removing a restore's note: {}", status.message());
+    });
+  });
+}
+
+Result<std::optional<Permit>> PermitWatch::Look(const Standing& standing) const {
+  const std::string& directory = context_.options.engine.directory;
+  const Result<std::optional<Permit>> found = ReadPermit(context_.disk, directory);
+  std::optional<Permit> revised;
+  if (found.status().code() == Code::kCorrupt) {
+    context_.Log(Severity::kWarning, "removing a damaged permit: {}", found.status().message());
+  } else {
+    TF_TRY(found.status());
+    revised = Revise(*found, standing);
+    if (revised == *found) return revised;
+  }
+  if (revised) {
+    TF_TRY(WritePermit(context_.disk, directory, revised->version, revised->term, revised->fence));
+  } else {
+    TF_TRY(ClearPermit(context_.disk, directory));
+  }
+  return revised;
+}
+
+}  // namespace tallyfold::replica

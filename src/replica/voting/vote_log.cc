@@ -1,0 +1,249 @@
+#include "replica/voting/vote_log.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "disk/salvaging_disk.h"
+#include "log/log_files.h"
+#include "protocol/window.h"
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr std::uint64_t kSegmentBytes = std::uint64_t{64} << 20;
+// A record's copies share one sync, unless it is so large that they should not share memory.
+constexpr std::uint64_t kSharedSyncBytes = std::uint64_t{2} << 20;
+
+// A record opens with a zero and its format. Format 1 had neither, and opened with the term and a
+// byte of 0 or 1, so no record of it starts as a later one does. It had no origins, and it
+// wrote each record once.
+constexpr std::uint8_t kFormat = 2;
+
+std::uint8_t ReadFormat(Reader& reader) {
+  Reader ahead = reader;
+  const bool marked = ahead.ReadByte() == 0;
+  const std::uint8_t format = ahead.ReadByte();
+  if (!marked || format < 2) return 1;
+  reader = ahead;
+  return format;
+}
+
+// Merges the records of one generation, stepping over the frames that it cannot read.
+class GenerationReader {
+ public:
+  explicit GenerationReader(CommitPoint marked) : marked_(marked) {}
+
+  // kCorrupt if a record is missing that must have been synced.
+  Status Read(Log& log) {
+    for (std::optional<Progress> after;;) {
+      TF_ASSIGN(const std::optional<Progress> end, log.FindEnd(after));
+      TF_ASSIGN(const std::optional<FrameInfo> later, log.FramePastEnd());
+      if (end != after) TF_TRY(ReadFrom(log, after ? after->end_position : 0));
+      if (!later) return {};
+      // Each record is synced before the next is written, so only the last can be torn.
+      if (RecordOf(*later) > records_) return Error(Code::kCorrupt, "a record is damaged");
+      after = later->previous();
+    }
+  }
+
+  // Empty if not even the first record is whole.
+  std::optional<VoteRecord>& merged() { return merged_; }
+
+ private:
+  std::uint64_t RecordOf(const FrameInfo& frame) const { return Number(frame.version()) / copies_; }
+
+  Status ReadFrom(const Log& log, std::uint64_t position) {
+    for (LogScanner scanner(log, position);;) {
+      TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
+      if (!frame) return {};
+      if (RecordOf(frame->info) < records_) continue;
+      if (Reader reader(frame->payload); ReadFormat(reader) == 1) copies_ = 1;
+      if (RecordOf(frame->info) > records_) return Error(Code::kCorrupt, "a record is damaged");
+      TF_ASSIGN(const VoteRecord addition, DecodeVoteRecord(frame->payload));
+      ++records_;
+      if (!merged_) merged_.emplace();
+      merged_->Merge(addition);
+      std::map<Version, VoteRecord::Voted>& voted = merged_->voted;
+      if (marked_) voted.erase(voted.begin(), voted.upper_bound(*marked_));
+    }
+  }
+
+  const CommitPoint marked_;
+  std::uint64_t copies_ = kVoteRecordCopies;
+  std::uint64_t records_ = 0;
+  std::optional<VoteRecord> merged_;
+};
+
+bool IsDamage(Code code) {
+  return code == Code::kCorrupt || code == Code::kPruned || code == Code::kMismatch;
+}
+
+}  // namespace
+
+void VoteRecord::Commit(const Committed& newer) {
+  if (committed && committed->header.version >= newer.header.version) return;
+  committed = newer;
+  voted.erase(voted.begin(), voted.upper_bound(newer.header.version));
+}
+
+void VoteRecord::Merge(const VoteRecord& later) {
+  term = std::max(term, later.term);
+  blank = later.blank;
+  for (const auto& [version, vote] : later.voted) voted[version] = vote;
+  if (later.committed) Commit(*later.committed);
+  origins.Merge(later.origins);
+}
+
+std::string EncodeVoteRecord(const VoteRecord& record) {
+  // A string that grew past a large block would be held twice while it moved.
+  std::size_t block_bytes = 0;
+  for (const auto& [version, vote] : record.voted) block_bytes += BlockBytes(*vote.block);
+  std::string out;
+  out.reserve(block_bytes + block_bytes / 16);
+  PutByte(out, 0);
+  PutByte(out, kFormat);
+  PutVarint(out, Number(record.term));
+  PutByte(out, record.blank);
+  PutByte(out, record.committed.has_value());
+  if (record.committed) {
+    PutHeader(out, record.committed->header);
+    PutBytes(out, record.committed->certificate);
+  }
+  PutVarint(out, record.voted.size());
+  for (const auto& [version, vote] : record.voted) {
+    PutVarint(out, Number(vote.term));
+    PutBlock(out, *vote.block);
+  }
+  PutOriginFacts(out, record.origins);
+  return out;
+}
+
+Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
+  Reader reader(bytes);
+  const std::uint8_t format = ReadFormat(reader);
+  if (format > kFormat) {
+    return Error(Code::kNewerFormat, "the vote log has format {}, and this release reads up to {}",
+                 format, kFormat);
+  }
+  VoteRecord record{Term{reader.ReadVarint()}, reader.ReadBool()};
+  if (reader.ReadBool()) record.committed = {ReadHeader(reader), std::string(reader.ReadBytes())};
+  for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
+    const VoteRecord::Voted vote{Term{reader.ReadVarint()}, ReadBlock(reader)};
+    if (!record.voted.empty() && record.voted.rbegin()->first >= vote.block->version) reader.Fail();
+    record.voted[vote.block->version] = vote;
+  }
+  if (format > 1) record.origins = ReadOriginFacts(reader);
+  TF_TRY(reader.Finish("a vote log's frame"));
+  return record;
+}
+
+VoteLog::VoteLog(Disk& disk, const std::string& data_directory, const Hash& ledger)
+    : disk_(disk), directory_(JoinPath(data_directory, "votes")), ledger_(ledger) {}
+
+Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
+  TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
+  if (!generations.empty()) highest_ = generations.back();
+  if (const auto data = disk_.Stat(ParentOf(directory_)); data.ok()) data_directory_ = data->id;
+  bool damaged = false;
+  // One bad patch of the device may hold both copies of the last record.
+  SalvagingDisk salvaging(disk_, [&](const Location& /*bad*/) { damaged = true; });
+  for (std::size_t i = generations.size(); i-- > 0;) {
+    Log log(salvaging, OptionsOf(generations[i]));
+    GenerationReader reader(marked);
+    const Status read = reader.Read(log);
+    if (!IsDamage(read.code())) TF_TRY(read);
+    damaged = damaged || !read.ok();
+    std::optional<VoteRecord>& record = reader.merged();
+    if (!record) continue;
+    current_ = generations[i];
+    record->blank = record->blank || damaged;
+    return *std::move(record);
+  }
+  return VoteRecord{.blank = true};
+}
+
+Status VoteLog::Replace(const VoteRecord& everything) {
+  // No restart would look for promises under the bare mount point of a volume that has gone.
+  if (data_directory_) TF_TRY(CheckStillAtPath(disk_, ParentOf(directory_), *data_directory_));
+  TF_TRY(CreateDirectories(disk_, directory_));
+  // The directory may have been swapped for another, whose generations must not outrank this one.
+  TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
+  if (!generations.empty()) highest_ = std::max(highest_, generations.back());
+  // Attempts that failed would otherwise pile up on a full disk.
+  if (highest_ > current_) TF_TRY(RemoveAllBut(0, current_));
+  log_ = std::make_unique<Log>(disk_, OptionsOf(++highest_));
+  next_frame_ = Version{0};
+  TF_TRY(log_->Cut(std::nullopt));
+  TF_TRY(Write(everything));
+  current_ = highest_;
+  appended_bytes_ = 0;
+  return {};
+}
+
+Status VoteLog::Append(const VoteRecord& addition) {
+  const std::uint64_t before = log_->flushed_position();
+  TF_TRY(Write(addition));
+  appended_bytes_ += log_->flushed_position() - before;
+  return {};
+}
+
+bool VoteLog::TakeLoss() {
+  if (current_ == 0) return false;
+  const Result<std::vector<std::string>> files = ListFiles(disk_, OptionsOf(current_).directory);
+  if (!files.ok() || !files->empty()) return false;
+  current_ = 0;
+  return true;
+}
+
+Status VoteLog::RemoveBelow(std::uint64_t generation) const {
+  return RemoveAllBut(generation, std::numeric_limits<std::uint64_t>::max());
+}
+
+LogOptions VoteLog::OptionsOf(std::uint64_t generation) const {
+  // The store's name is in every checksum, so no generation can read another's old sectors.
+  return {.directory = JoinPath(directory_, std::to_string(generation)),
+          .ledger = ledger_,
+          .store = fmt::format("votes-{}", generation),
+          .segment_bytes = kSegmentBytes,
+          .open_files = 2};
+}
+
+Result<std::vector<std::uint64_t>> VoteLog::ListGenerations() const {
+  std::vector<std::uint64_t> generations;
+  const Result<std::vector<std::string>> names = disk_.List(directory_);
+  if (names.status().code() == Code::kNotFound) return generations;
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    if (std::uint64_t number = 0; absl::SimpleAtoi(name, &number)) generations.push_back(number);
+  }
+  std::ranges::sort(generations);
+  return generations;
+}
+
+Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_kept) const {
+  TF_ASSIGN(const std::vector<std::uint64_t> generations, ListGenerations());
+  for (const std::uint64_t generation : generations) {
+    if (generation < lowest_kept || generation > highest_kept) {
+      TF_TRY(RemoveLog(disk_, OptionsOf(generation).directory));
+    }
+  }
+  return {};
+}
+
+Status VoteLog::Write(const VoteRecord& record) {
+  for (std::uint64_t copy = 1; copy <= kVoteRecordCopies; ++copy) {
+    const Version frame = std::exchange(next_frame_, Next(next_frame_));
+    const FrameInfo staged = log_->Stage(frame, EncodeVoteRecord(record));
+    if (copy < kVoteRecordCopies && staged.payload_bytes <= kSharedSyncBytes) continue;
+    TF_TRY(log_->Flush(frame));
+    log_->Release(frame);
+  }
+  return {};
+}
+
+}  // namespace tallyfold::replica

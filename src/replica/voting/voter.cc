@@ -1,0 +1,476 @@
+#include "replica/voting/voter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/era.h"
+
+namespace tallyfold::replica {
+namespace {
+
+CommitPoint VersionOf(const std::optional<Committed>& committed) {
+  return committed ? CommitPoint(committed->header.version) : std::nullopt;
+}
+
+// Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
+// healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
+// its time. The rest is this many times as long as the stub took from the grant to its bulletin.
+// Until that bulletin it rests for as long as it hears a stub, which may be several trips away.
+constexpr int kRestPerCampaign = 8;
+Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
+Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
+Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
+
+}  // namespace
+
+Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
+    : context_(context),
+      committer_(committer),
+      fences_(fences),
+      log_(context.disk, context.options.engine.directory, context.genesis.LedgerHash()),
+      boot_(wire::BootId{context.runtime.Random()}),
+      permit_(context),
+      writer_(context.runtime) {
+  if (context.is_validator()) writer_.Start("vote-log");
+}
+
+Result<VoteRecord> Voter::Recover(CommitPoint marked) {
+  TF_TRY(fences_.Load());
+  TF_TRY(permit_.Load());
+  if (!context_.is_validator()) return VoteRecord{};
+  return log_.Recover(marked);
+}
+
+void Voter::Stop() {
+  permit_.Stop();
+  writer_.Stop();
+  remover_.reset();
+}
+
+void Voter::Open(VoteRecord recovered) {
+  recovered.term = std::max(recovered.term, record_.term);
+  context_.origins.Learn(std::exchange(recovered.origins, {}));
+  record_ = std::move(recovered);
+  permit_.Open();
+  if (blank() && !permit()) {
+    // An operator who has emptied the whole disk needs no warning.
+    context_.Log(committer_.committed() ? Severity::kWarning : Severity::kInfo,
+                 "its vote log is missing or damaged, so its disk is blank until it has healed");
+  }
+  open_ = true;
+  must_write_ = context_.is_validator();
+  rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
+  TrackCommitPoint();
+  fences_.Open(&record_.committed);
+}
+
+BlockPointer Voter::Find(const BlockId& id) const {
+  const auto vote = record_.voted.find(id.version);
+  if (vote == record_.voted.end() || vote->second.block->hash != id.hash) return nullptr;
+  return vote->second.block;
+}
+
+std::vector<BlockPointer> Voter::LoggedBlocks() const {
+  std::vector<BlockPointer> blocks;
+  blocks.reserve(record_.voted.size());
+  for (const auto& [version, vote] : record_.voted) blocks.push_back(vote.block);
+  return blocks;
+}
+
+void Voter::RaiseTerm(Term term) {
+  if (term <= record_.term) return;
+  record_.term = term;
+  raised_at_ = context_.runtime.Now();
+  rest_until_ = raised_at_ + LeastRest(context_.timing);
+}
+
+// A stub that keeps claiming in vain shuts no healer out, since each claim closes a term too.
+bool Voter::IsResting(Time now) const {
+  const Timing& timing = context_.timing;
+  const bool awaits_stub = heard_term_ != record_.term && now < raised_at_ + LongestRest(timing) &&
+                           now < stub_heard_at_ + StubSilence(timing);
+  return now < rest_until_ || awaits_stub;
+}
+
+void Voter::BeginHealing() {
+  health_ = Health::kUnhealed;
+  seat_.reset();
+}
+
+// Terms outlast a restart of every validator, which seats do not.
+wire::Seating Voter::TakeSeat(Term term) {
+  const NodeId self = context_.options.self;
+  const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
+  if (seat_ == last.seat) return last;
+  seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
+  const wire::Seating taken{self, *seat_, last.seat.boot};
+  seats_.Learn({&taken, 1});
+  return taken;
+}
+
+// A higher seat may be a dead process's, which the first round missed. One that names this process
+// was taken while this one ran.
+void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
+  seats_.Learn(seatings);
+  if (!outranked() || seats_.Of(context_.options.self)->displaced != boot_) return;
+  context_.Log(
+      Severity::kError,
+      "another process has the same key and has taken over, so this one takes no further part");
+  superseded_ = true;
+  context_.messenger.transport().Withdraw();
+  BeginHealing();
+}
+
+void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
+  TrackCommitPoint();
+  for (const auto& [version, vote] : adopted) {
+    const auto own = record_.voted.find(version);
+    if (version <= VersionOf(record_.committed)) continue;
+    if (own != record_.voted.end() && own->second.term >= vote.term) continue;
+    record_.voted[version] = vote;
+    // Only a generation's first record may hold blocks of older terms.
+    must_replace_ = true;
+  }
+  record_.blank = false;
+  must_write_ = true;
+  health_ = Health::kSyncing;
+  healing_write_ = writes_started_ + 1;
+}
+
+void Voter::OnLogLost() {
+  context_.Log(Severity::kWarning, "its vote log has gone, so its disk is blank until it heals");
+  BecomeBlank();
+}
+
+// Once its stores no longer hold a version that was given up, nothing binds it to reach that. The
+// commit point stood for its votes, so without it the disk is blank.
+void Voter::ForgetGivenUp() {
+  const auto is_void = [this](const std::optional<Committed>& committed) {
+    return committed && fences_.agreed().Voids(*committed);
+  };
+  if (!is_void(record_.committed) || is_void(committer_.committed())) return;
+  context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
+               Number(record_.committed->header.version));
+  record_.committed.reset();
+  record_.voted.clear();
+  unwritten_ = {};
+  if (context_.is_validator()) BecomeBlank();
+}
+
+void Voter::BecomeBlank() {
+  BeginHealing();
+  boot_ = wire::BootId{context_.runtime.Random()};
+  promise_.reset();
+  secured_.reset();
+  record_.blank = blank_on_disk_ = must_write_ = must_replace_ = true;
+}
+
+bool Voter::SecureCommitPoint() {
+  if (!context_.is_validator()) return true;
+  TrackCommitPoint();
+  if (secured_ < VersionOf(record_.committed) && !writing_) must_write_ = must_replace_ = true;
+  return !must_write_ && !writing_;
+}
+
+void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
+  if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
+  NoteStub();
+  // A stub would not know to leave out the grants of those that have not gone back.
+  if (fences_.goes_back()) return;
+  if (superseded_ || lacks_permitted_version()) return;
+  const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
+  const Time now = context_.runtime.Now();
+  if (!claim.again && claim.term > record_.term) {
+    if (promise_ && promise_->stub == stub && heard_term_ < promise_->claim.term) {
+      repeat_claimant_ = stub;
+    }
+    RaiseTerm(claim.term);
+    promise_ = {stub, claim, writes_started_ + 1, false, now};
+    NoteClaimant(stub, now);
+    must_write_ = true;
+    ++context_.counters.terms_granted;
+  } else if (promised &&
+             (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
+    // The stub's second question, or else its first once more, because the grant went astray.
+    NoteClaimant(stub, now);
+    if (promise_->durable) SendGrant(claim.nonce);
+  } else {
+    context_.messenger.Send(stub,
+                            wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
+  }
+}
+
+void Voter::NoteClaimant(NodeId stub, Time now) {
+  if (stub != repeat_claimant_) {
+    claimant_ = stub;
+    claimed_at_ = now;
+  } else if (stub == claimant_) {
+    claimant_.reset();
+  }
+}
+
+std::optional<NodeId> Voter::Claimant(Time now) const {
+  const bool is_under_way = promise_ && promise_->claim.term == record_.term &&
+                            heard_term_ != record_.term &&
+                            now < claimed_at_ + StubSilence(context_.timing);
+  return is_under_way ? claimant_ : std::nullopt;
+}
+
+std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
+  if (!open_ || superseded_) return std::nullopt;
+  // A follower's answer counts towards nothing, but a healer may need its evidence.
+  if (!context_.is_validator())
+    return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
+  if (!healed() && !ask.of_unhealed_too) return std::nullopt;
+  // One that has not gone back must not heal before it can be told of the fence.
+  if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
+    return std::nullopt;
+  if (ask.raise_to > record_.term) {
+    if (IsResting(context_.runtime.Now())) return std::nullopt;
+    // This need not be synced. A restart changes the boot id, and then heals past the term.
+    RaiseTerm(*ask.raise_to);
+  }
+  return AnswerOf(ask);
+}
+
+wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
+  TrackCommitPoint();
+  wire::Answer answer{.nonce = ask.nonce,
+                      .term = record_.term,
+                      .boot = boot_,
+                      .blank = blank(),
+                      .founding = founding(),
+                      .fence = fences_.told(),
+                      .seat = seat_};
+  answer.can_vote = CanVote();
+  answer.reached = permit_.reached();
+  if (ask.raise_to) {
+    answer.voted = ListVotes();
+    answer.seatings = seats_.List();
+  }
+  if (!record_.committed) return answer;
+  const Header& header = record_.committed->header;
+  answer.committed = header.version;
+  answer.certified_in = TermOf(*record_.committed);
+  if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
+    answer.evidence = record_.committed;
+  }
+  return answer;
+}
+
+void Voter::OnBulletin(const wire::Bulletin& bulletin) {
+  if (!open_ || !context_.is_validator()) return;
+  NoteStub();
+  if (bulletin.term >= committer_.order().term) stub_ = bulletin.stub;
+  if (bulletin.term == record_.term) repeat_claimant_.reset();
+  if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
+      promise_ && promise_->claim.term == bulletin.term) {
+    const Time now = context_.runtime.Now();
+    rest_until_ = now + std::clamp(kRestPerCampaign * (now - promise_->made_at),
+                                   LeastRest(context_.timing), LongestRest(context_.timing));
+  }
+
+  const bool reminded = bulletin.route.empty();
+  const bool refused = bulletin.term < record_.term;
+  if (!reminded && !refused && context_.runtime.Now() < told_at_ + context_.timing.heartbeat / 2) {
+    return;
+  }
+  // No ballot may report more than a later answer will.
+  TrackCommitPoint();
+  wire::Ballot ballot;
+  if (reminded && !refused && healed() && voting_term_ == record_.term) ballot.votes = votes_;
+  if (committer_.certified() > bulletin.certified) ballot.certificate = *committer_.newest();
+  SendBallot(bulletin.stub, std::move(ballot));
+}
+
+void Voter::Drive(bool may_vote, Version known) {
+  may_vote_ = may_vote;
+  if (!open_) return;
+  ForgetGivenUp();
+  TrackCommitPoint();
+  const bool is_level =
+      may_vote && (!context_.is_validator() || (!blank_on_disk_ && record_.voted.empty()));
+  if (is_level || held() >= permit_.reached()) permit_.DropReached(context_.runtime.Now());
+  if (!context_.is_validator()) return;
+
+  permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
+
+  wire::Ballot ballot;
+  if (may_vote && healed() && committer_.order().term == record_.term) {
+    QueueBlocks();
+    ballot.votes = SignVotes();
+  }
+  if (must_write_ && !writing_ && context_.runtime.Now() >= write_at_) StartWrite();
+  if (stub_ && (!ballot.votes.empty() || told_committed_ != Report())) {
+    SendBallot(*stub_, std::move(ballot));
+  }
+}
+
+void Voter::TrackCommitPoint() {
+  if (!committer_.committed()) return;
+  record_.Commit(*committer_.committed());
+  // A restored backup brings a certificate and no vote log. Blocks of an older term than that
+  // certificate's are never followed, so a stub must not be left to hold one.
+  if (committer_.newest()) RaiseTerm(committer_.newest()->term);
+  std::erase_if(votes_, [this](const wire::Ballot::Signed& vote) {
+    return vote.header.version <= record_.committed->header.version;
+  });
+}
+
+void Voter::QueueBlocks() {
+  if (voting_term_ != record_.term) {
+    voting_term_ = record_.term;
+    queued_ = logged_ = signed_ = Version{0};
+    votes_.clear();
+  }
+  const Chain& chain = committer_.chain();
+  for (Version* const mark : {&queued_, &logged_, &signed_}) {
+    *mark = std::max(*mark, chain.base().version);
+  }
+  while (queued_ < committer_.order().followed) {
+    const BlockPointer& block = chain.At(Next(queued_))->block;
+    VoteRecord::Voted& vote = record_.voted[block->version];
+    if (vote.term == voting_term_ && vote.block->hash != block->hash) return;
+    unwritten_.voted[block->version] = vote = {voting_term_, block};
+    queued_ = block->version;
+    must_write_ = true;
+  }
+}
+
+void Voter::StartWrite() {
+  const bool replace = std::exchange(must_replace_, false);
+  VoteRecord frame = std::exchange(unwritten_, {});
+  frame.term = record_.term;
+  frame.blank = record_.blank;
+  if (replace) frame = record_;
+  frame.origins = context_.origins.TakeUnlogged(replace);
+  must_write_ = false;
+  writing_ = true;
+
+  const auto finish = [this, write = ++writes_started_, term = voting_term_, through = queued_,
+                       holds = VersionOf(frame.committed),
+                       blank = frame.blank](const Status& status, bool is_long) {
+    writing_ = false;
+    failure_ = status;
+    must_replace_ = must_replace_ || is_long || !status.ok();
+    if (!status.ok()) {
+      must_write_ = true;
+      const Timing& timing = context_.timing;
+      write_at_ = context_.runtime.Now() +
+                  (status.code() == Code::kDiskFull || status.code() == Code::kOverloaded
+                       ? 2 * timing.heartbeat
+                       : timing.Backoff(++failures_in_a_row_));
+      return;
+    }
+    failures_in_a_row_ = 0;
+    secured_ = std::max(secured_, holds);
+    blank_on_disk_ = blank;
+    if (health_ == Health::kSyncing && healing_write_ <= write) health_ = Health::kHealed;
+    if (term == voting_term_) logged_ = std::max(logged_, through);
+    if (promise_ && !promise_->durable && promise_->write <= write) {
+      promise_->durable = true;
+      SendGrant(promise_->claim.nonce);
+    }
+  };
+  // Validators trim at different times, so that a quorum never pauses for it together.
+  const std::uint64_t usual_bytes =
+      context_.options.vote_log_bytes.value_or(context_.MemoryShare(16, 1 << 20, 256 << 20));
+  const std::uint64_t limit_bytes = usual_bytes - context_.runtime.Random() % (usual_bytes / 2 + 1);
+  writer_.Post([this, replace, limit_bytes, finish, frame = std::move(frame)] {
+    const Status status =
+        (replace ? log_.Replace(frame) : log_.Append(frame)).During("writing the vote log");
+    const bool is_long = log_.appended_bytes() > limit_bytes;
+    const bool is_gone = !status.ok() && log_.TakeLoss();
+    context_.loop.Post([this, finish, status, is_long, is_gone] {
+      if (is_gone) OnLogLost();
+      finish(status, is_long);
+    });
+    if (replace && status.ok()) RemoveOldGenerations();
+  });
+}
+
+// Removing a large file can take tens of milliseconds, which no vote should wait for.
+void Voter::RemoveOldGenerations() {
+  remover_.reset();
+  remover_ = context_.runtime.Spawn("vote-log-trim", [this, current = log_.generation()] {
+    if (const Status removed = log_.RemoveBelow(current); !removed.ok()) {
+      context_.Log(Severity::kWarning, "trimming the vote log: {}", removed.message());
+    }
+  });
+}
+
+void Voter::LearnFenceOfPermit() {
+  if (permit()) fences_.Learn(permit()->fence);
+}
+
+void Voter::UsePermit(Term highest) {
+  context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(held()));
+  RaiseTerm(permit()->FirstTerm(highest));
+  record_.blank = false;
+  must_write_ = true;
+}
+
+void Voter::SendGrant(std::uint64_t nonce) {
+  if (superseded_) return;
+  wire::Grant grant{.nonce = nonce,
+                    .granted = true,
+                    .term = record_.term,
+                    .voted = ListVotes(),
+                    .boot = boot_,
+                    .blank = blank(),
+                    .founding = founding(),
+                    .fence = fences_.told(),
+                    .seat = seat_,
+                    .seatings = seats_.List()};
+  if (record_.committed && record_.committed->header.version != Version{0}) {
+    Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
+    // Without its certificate the commit point cannot be reported, and a grant must not hide it.
+    if (!confirmation.ok()) return;
+    grant.certificate = std::move(confirmation->certificate);
+  }
+  context_.messenger.Send(promise_->stub, grant);
+}
+
+std::vector<wire::Voted> Voter::ListVotes() const {
+  std::vector<wire::Voted> votes;
+  votes.reserve(record_.voted.size());
+  for (const auto& [version, vote] : record_.voted) {
+    votes.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
+  }
+  return votes;
+}
+
+CommitPoint Voter::Report() const {
+  if (!healed() || heard_term_ != record_.term) return std::nullopt;
+  // What is acknowledged in a new era must not be open to the return of an old one.
+  if (!fences_.durable()) return std::nullopt;
+  return VersionOf(committer_.committed());
+}
+
+std::vector<wire::Ballot::Signed> Voter::SignVotes() {
+  std::vector<wire::Ballot::Signed> fresh;
+  while (signed_ < std::min(logged_, committer_.order().followed)) {
+    const std::optional<Header>& header = committer_.chain().At(Next(signed_))->header;
+    if (!header) break;
+    signed_ = header->version;
+    fresh.push_back({*header, context_.options.key->Sign(VoteMessage(*header, voting_term_))});
+    votes_.push_back(fresh.back());
+    ++context_.counters.votes_cast;
+  }
+  return fresh;
+}
+
+void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
+  if (superseded_) return;
+  ballot.seat = seat_;
+  ballot.term = record_.term;
+  ballot.committed = Report();
+  ballot.can_vote = CanVote();
+  if (stub == stub_) {
+    told_committed_ = ballot.committed;
+    told_at_ = context_.runtime.Now();
+  }
+  context_.messenger.Send(stub, std::move(ballot));
+}
+
+}  // namespace tallyfold::replica

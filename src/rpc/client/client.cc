@@ -1,0 +1,298 @@
+#include "rpc/client/client.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "replica/replica.h"
+#include "rpc/client/attempts.h"
+#include "rpc/client/channel.h"
+#include "rpc/errors.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kRestartAllowance = 2s;
+
+// An answer is late after twice the usual time, within these bounds, and more for a large request.
+constexpr Duration kLeastLateness = 100ms;
+constexpr Duration kFirstLateness = 500ms;
+constexpr Duration kLatenessPerByte = 250ns;
+// More would only add to the load of a network that is slow everywhere.
+constexpr std::size_t kMostAttemptsAtOnce = 4;
+// After this many attempts in a row have run out of time, they may be crowding one thin link.
+constexpr std::size_t kSilencesOfACrowd = 2;
+// A copy of so large a request fills such a link long after it is given up. So it gets one second
+// copy at most, and none once an attempt is lost.
+constexpr std::size_t kLargeRequestBytes = 1 << 20;
+
+enum class Prospect : std::uint8_t {
+  kFinal,      // Every honest node would say the same, so a second node's word is enough.
+  kElsewhere,  // Another node may do better, but this one will not.
+  kLater,      // This node or another may do better in a moment.
+};
+
+Prospect ProspectOf(Code code) {
+  switch (code) {
+    case Code::kOk:
+    case Code::kInvalid:
+    case Code::kNotFound:
+    case Code::kExists:
+      return Prospect::kFinal;
+    case Code::kNotReady:
+    case Code::kUnavailable:
+    case Code::kOverloaded:
+    case Code::kCancelled:
+    case Code::kDiskFull:
+    case Code::kIo:
+      return Prospect::kLater;
+    default:
+      return Prospect::kElsewhere;
+  }
+}
+
+// These are no sign that a node is unwell.
+bool IsAboutTheLedger(Code code) {
+  return code == Code::kNotYetCommitted || code == Code::kPruned ||
+         ProspectOf(code) == Prospect::kFinal;
+}
+
+// These say nothing of any other node, and asking again would not change them.
+bool IsOwnRefusal(Code code) { return code == Code::kPruned || code == Code::kDenied; }
+
+// Whatever kept a reply from being proved, it is no refusal of the request.
+Status AsFailedCheck(const Status& error) {
+  if (error.code() == Code::kNotYetCommitted) return {Code::kUnavailable, error.message()};
+  return ProspectOf(error.code()) == Prospect::kFinal ? Status(Code::kCorrupt, error.message())
+                                                      : error;
+}
+
+struct Answer {
+  Status status;
+  bool connected = false;
+  bool had_no_effect = false;
+  Clock::time_point at{};
+};
+
+Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
+  const Status status = FromGrpc(reported);
+  if (!status.message().starts_with("failed to connect")) {
+    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code())};
+  }
+  if (const Result<Validity> validity = ValidityOf(node.certificate); validity.ok()) {
+    const Status dates = validity->Check().During("cannot reach " + node.name);
+    if (!dates.ok()) return {Status(Code::kUnavailable, dates.message()), false, true};
+  }
+  // gRPC's account is a chain of causes, of which only the last is of use.
+  const std::size_t last = status.message().rfind(": ");
+  return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, node.address,
+                last == std::string::npos ? "" : status.message().substr(last)),
+          false, true};
+}
+
+}  // namespace
+
+// One request's way round the nodes.
+class Client::Tour {
+ public:
+  Tour(Client& client, const Errand& errand)
+      : client_(client), options_(client.options_), errand_(errand), channels_(client.channels_) {
+    BeginRound();
+  }
+
+  Verdict Run() {
+    for (;;) {
+      if (Clock::now() >= start_at_) StartNext();
+      if (start_at_ == kNever && attempts_.size() == 0) return {Conclusion(), in_doubt_};
+      const std::optional<Attempts::Ended> ended = attempts_.Await(start_at_);
+      if (!ended) continue;
+      Answer answer = AnswerOf(options_.nodes[ended->node], ended->status);
+      if (answer.status.ok() && Accept(*ended, answer))
+        return {{}, in_doubt_ || attempts_.size() > 0};
+      in_doubt_ = in_doubt_ || !answer.had_no_effect;
+      NoteFailure(*ended, std::move(answer));
+      if (Count(IsFinal) > 1) return {Conclusion(), in_doubt_ || attempts_.size() > 0};
+    }
+  }
+
+ private:
+  static constexpr Clock::time_point kNever = Clock::time_point::max();
+
+  void BeginRound() {
+    round_ = options_.ranking->Order(options_.nodes, client_.current_, Clock::now());
+    std::ranges::reverse(round_);
+    std::erase_if(round_, [this](std::size_t node) {
+      const auto failure = failures_.find(node);
+      return attempts_.contains(node) ||
+             (failure != failures_.end() && IsOwnRefusal(failure->second.status.code()));
+    });
+  }
+
+  void StartNext() {
+    const Clock::time_point now = Clock::now();
+    const bool patient = options_.patience > 0s;
+    start_at_ = kNever;
+    if ((started_ && patient && now > give_up_at_) || attempts_.size() >= MostAtOnce()) return;
+    if (round_.empty()) {
+      if (!IsWorthAnotherRound(now)) return;
+      start_at_ = now + pause_;
+      pause_ = std::min<Duration>(2 * pause_, 250ms);
+      return BeginRound();
+    }
+
+    const std::size_t node = round_.back();
+    round_.pop_back();
+    Channel& channel = channels_[node];
+    if (!channel) channel = OpenChannel(options_.nodes[node], options_.identity);
+    if (std::exchange(started_, true)) ++client_.retries_;
+    const Duration left = std::max<Duration>(give_up_at_ - now, options_.attempt_timeout / 4);
+    attempts_.Start(node, patient ? std::min(timeout_, left) : timeout_,
+                    [this, node, channel](grpc::ClientContext& context) {
+                      return errand_.send(node, channel, context);
+                    });
+    if (errand_.hedge) start_at_ = now + Lateness();
+  }
+
+  std::size_t MostAtOnce() const {
+    if (errand_.bytes >= kLargeRequestBytes) return in_doubt_ ? 1 : 2;
+    return silences_ >= kSilencesOfACrowd ? 1 : kMostAttemptsAtOnce;
+  }
+
+  Duration Lateness() const {
+    Duration late = client_.usual_ ? std::max(2 * *client_.usual_, kLeastLateness) : kFirstLateness;
+    if (options_.patience > 0s) late = std::min<Duration>(late, options_.patience / 4);
+    return late + kLatenessPerByte * errand_.bytes;
+  }
+
+  // How many nodes last failed in such a way.
+  template <typename Predicate>
+  std::size_t Count(Predicate is_such) const {
+    return std::ranges::count_if(failures_, [&](const auto& each) { return is_such(each.second); });
+  }
+
+  std::size_t CountOf(Code code) const {
+    return Count([code](const Answer& answer) { return answer.status.code() == code; });
+  }
+
+  static bool IsFinal(const Answer& answer) {
+    return ProspectOf(answer.status.code()) == Prospect::kFinal;
+  }
+
+  // A few nodes may only be behind, and so is one that lacks what another has pruned.
+  bool IsBeyondTheLedger() const {
+    const std::size_t willing = options_.nodes.size() - CountOf(Code::kDenied);
+    return CountOf(Code::kPruned) == 0 && 3 * CountOf(Code::kNotYetCommitted) > 2 * willing;
+  }
+
+  bool IsWorthAnotherRound(Clock::time_point now) const {
+    if (Count(IsFinal) > 0 || IsBeyondTheLedger() || now + pause_ > give_up_at_) return false;
+    const bool all_down = Count([](const Answer& answer) { return answer.connected; }) == 0;
+    if (all_down && now - began_ > kRestartAllowance && !options_.outlast_outages) return false;
+    return Count([](const Answer& answer) {
+             const Code code = answer.status.code();
+             return ProspectOf(code) == Prospect::kLater || code == Code::kNotYetCommitted;
+           }) > 0;
+  }
+
+  bool Accept(const Attempts::Ended& ended, Answer& answer) {
+    const Clock::time_point now = Clock::now();
+    client_.current_ = ended.node;
+    if (const Status checked = errand_.check(ended.node); !checked.ok()) {
+      answer.status = AsFailedCheck(checked)
+                          .During("checking its reply")
+                          .During(options_.nodes[ended.node].name);
+      return false;
+    }
+    options_.ranking->NoteAnswered(options_.nodes[ended.node]);
+    for (const std::size_t outrun : attempts_.BeganBefore(ended.began)) {
+      options_.ranking->NoteSlow(options_.nodes[outrun], now);
+    }
+    const Duration took = now - ended.began;
+    client_.usual_ = client_.usual_ ? *client_.usual_ + (took - *client_.usual_) / 8 : took;
+    return true;
+  }
+
+  void NoteFailure(const Attempts::Ended& ended, Answer answer) {
+    const Clock::time_point now = Clock::now();
+    const Code code = answer.status.code();
+    if (!IsAboutTheLedger(code)) {
+      options_.ranking->NoteSlow(options_.nodes[ended.node], now);
+      // A new connection is tried at once, where an old one would wait before it reconnects.
+      channels_.erase(ended.node);
+    }
+    const bool ran_out = now - ended.began > timeout_ * 3 / 4;
+    if (ran_out) timeout_ = std::min(2 * timeout_, std::max<Duration>(options_.patience, 30s));
+    silences_ = ended.status.error_code() == grpc::DEADLINE_EXCEEDED ? silences_ + 1 : 0;
+    answer.at = now;
+    failures_[ended.node] = std::move(answer);
+    start_at_ = now;
+  }
+
+  // How much an error says.
+  int Weight(const Answer& answer) const {
+    const Code code = answer.status.code();
+    if (IsFinal(answer)) return 6;
+    if (code == Code::kNotYetCommitted) return IsBeyondTheLedger() ? 5 : 2;
+    if (IsOwnRefusal(code)) return code == Code::kPruned ? 1 : 0;
+    return answer.connected ? 4 : 3;
+  }
+
+  // The error that says the most.
+  Status Conclusion() const {
+    const Answer& most = std::ranges::max_element(failures_, {}, [this](const auto& each) {
+                           return std::pair(Weight(each.second), each.second.at);
+                         })->second;
+    const Code code = most.status.code();
+    const bool is_unfounded = code == Code::kNotYetCommitted
+                                  ? !IsBeyondTheLedger()
+                                  : IsOwnRefusal(code) && failures_.size() < options_.nodes.size();
+    if (is_unfounded)
+      return Error(Code::kUnavailable, "not every node answered: {}", most.status.message());
+    if (IsOwnRefusal(code) || IsAboutTheLedger(code)) return most.status;
+    for (const auto& [node, other] : failures_) {
+      if (!IsOwnRefusal(other.status.code())) continue;
+      return Error(code, "{}, and it may have what others refuse ({})", most.status.message(),
+                   other.status.ToString());
+    }
+    return most.status;
+  }
+
+  Client& client_;
+  const ClientOptions& options_;
+  const Errand& errand_;
+  std::map<std::size_t, Channel>& channels_;
+  const Clock::time_point began_ = Clock::now();
+  const Clock::time_point give_up_at_ = began_ + options_.patience;
+  Clock::time_point start_at_ = began_;  // Of the next attempt.
+  Duration timeout_ = options_.attempt_timeout;
+  Duration pause_ = 10ms;
+  bool started_ = false;
+  bool in_doubt_ = false;
+  std::size_t silences_ = 0;                // Attempts in a row that ran out of time.
+  std::vector<std::size_t> round_;          // The nodes still to ask, with the next at the back.
+  std::map<std::size_t, Answer> failures_;  // Each node's last.
+
+  Attempts attempts_;
+};
+
+Client::Client(ClientOptions options) : options_(std::move(options)) {
+  TF_CHECK(!options_.nodes.empty());
+  current_ = options_.first_node % options_.nodes.size();
+}
+
+void Client::MoveTo(std::size_t node) { current_ = node; }
+
+Client::Verdict Client::FailOver(const Errand& errand) {
+  Verdict verdict = Tour(*this, errand).Run();
+  // That took every node's word, and a caller that is walking old history will need it again.
+  if (verdict.status.code() == Code::kPruned) return verdict;
+  for (auto next = channels_.begin(); channels_.size() > kMostAttemptsAtOnce;) {
+    next = next->first == current_ ? std::next(next) : channels_.erase(next);
+  }
+  return verdict;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "rpc/client/node_ranking.h"
+#include "rpc/endpoint.h"
+#include "rpc/identity.h"
+#include "tallyfold/runtime.h"
+#include "tallyfold/status.h"
+
+namespace grpc {
+class ChannelInterface;
+class ClientContext;
+class Status;
+}  // namespace grpc
+
+namespace tallyfold {
+
+struct ClientOptions {
+  std::vector<Endpoint> nodes;
+  TlsIdentity identity;
+  std::size_t first_node = 0;
+  // How long one node may take. It doubles each time that a request runs out of it.
+  Duration attempt_timeout = std::chrono::seconds(5);
+  // How long to keep going round the nodes. With zero, each is asked once.
+  Duration patience = std::chrono::seconds(15);
+  // When false, it gives up after two seconds if it cannot connect to any node.
+  bool outlast_outages = false;
+  // Sends a request to a second node as well, once its answer is later than usual.
+  bool hedge = false;
+  // Copies of these options share it.
+  std::shared_ptr<NodeRanking> ranking = std::make_shared<NodeRanking>();
+};
+
+// Sends each request to the node that answered last, and fails over to the others. So a request may
+// be delivered more than once: give it only reads, numbered transactions, and blocks with an
+// `after_version`. One thread at a time may call it.
+//
+// One node alone may keep old history, or list this client. So the error is kPruned or kDenied only
+// if every node gave one of those, and until then the others are waited for.
+class Client {
+ public:
+  explicit Client(ClientOptions options);
+
+  template <typename Stub, typename Request, typename Reply>
+  using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Reply*);
+  // Judges a reply on the caller's thread. If it gives an error, another node is asked.
+  template <typename Reply>
+  using Check = std::type_identity_t<std::function<Status(const Reply&)>>;
+
+  // For example: client.Call(&v1::Ledger::Stub::GetBatch, request).
+  template <typename Stub, typename Request, typename Reply>
+  Result<Reply> Call(Method<Stub, Request, Reply> method, const Request& request,
+                     const Check<Reply>& check = {}) {
+    return Deliver(method, request, check, /*may_hedge=*/true).reply;
+  }
+
+  template <typename Reply>
+  struct Delivery {
+    Result<Reply> reply;
+    // Some attempt, other than one that gave the reply, may have taken effect or may yet.
+    bool in_doubt = false;
+  };
+  // The same, for a request that changes something.
+  template <typename Stub, typename Request, typename Reply>
+  Delivery<Reply> Deliver(Method<Stub, Request, Reply> method, const Request& request,
+                          const Check<Reply>& check, bool may_hedge) {
+    std::vector<std::optional<Reply>> replies(options_.nodes.size());
+    const Verdict verdict = FailOver(
+        {.send =
+             [&](std::size_t node, const Channel& channel, grpc::ClientContext& context) {
+               return (Stub(channel).*method)(&context, request, &replies[node].emplace());
+             },
+         .check = [&](std::size_t node) { return check ? check(*replies[node]) : Status(); },
+         .bytes = request.ByteSizeLong() + expected_reply_bytes_,
+         .hedge = may_hedge && options_.hedge});
+    if (!verdict.status.ok()) return {verdict.status, verdict.in_doubt};
+    return {*std::move(replies[current_]), verdict.in_doubt};
+  }
+
+  // The node that gave the last reply, or whose reply is being checked. It is asked first.
+  std::size_t current() const { return current_; }
+  void MoveTo(std::size_t node);
+  // A large reply takes as long as a large request, and its copies crowd a link as much.
+  void ExpectRepliesOf(std::size_t bytes) { expected_reply_bytes_ = bytes; }
+  // Attempts beyond each request's first.
+  std::uint64_t retries() const { return retries_; }
+
+ private:
+  using Channel = std::shared_ptr<grpc::ChannelInterface>;
+  struct Errand {
+    // Several threads may call it at once, each for another node.
+    std::function<grpc::Status(std::size_t node, const Channel&, grpc::ClientContext&)> send;
+    std::function<Status(std::size_t node)> check;
+    std::size_t bytes = 0;
+    bool hedge = false;
+  };
+  struct Verdict {
+    Status status;
+    bool in_doubt = false;
+  };
+  class Tour;
+
+  Verdict FailOver(const Errand& errand);
+
+  const ClientOptions options_;
+  std::size_t current_;
+  // To the current node and a few others. A handshake costs more than hundreds of requests, so a
+  // client that is late because its machine is busy must not make one for each second attempt.
+  std::map<std::size_t, Channel> channels_;
+  std::optional<Duration> usual_;  // How long answers take, smoothed.
+  std::size_t expected_reply_bytes_ = 0;
+  std::uint64_t retries_ = 0;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,145 @@
+#include "rpc/client/verifier.h"
+
+#include "base/check.h"
+#include "base/text.h"
+#include "merkle/accumulator.h"
+#include "merkle/ics23.h"
+#include "merkle/verify.h"
+#include "rpc/messages.h"
+
+namespace tallyfold {
+namespace {
+
+Status CheckVersion(const Header& header, std::uint64_t version) {
+  if (Number(header.version) == version) return {};
+  return Error(Code::kCorrupt, "the proof is for version {}, not {}", Number(header.version),
+               version);
+}
+
+Status CheckEntry(const Hash& state_root, const v1::Key& key, const v1::Entry& entry) {
+  TF_ASSIGN(const std::string state_key, StateKeyOf(key));
+  TF_ASSIGN(const StateProof proof, DecodeIcs23(state_key, entry.proof()));
+  TF_ASSIGN(const Value stored, VerifyStateProof(state_root, state_key, proof));
+  v1::Entry proved;
+  TF_TRY(ToEntry(key, stored, proved));
+  if (SameContent(entry, proved)) return {};
+  return Error(Code::kCorrupt, "the answer for {} is not what its proof shows", Quote(state_key));
+}
+
+Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
+  Reader reader(leaf.substr(std::min<std::size_t>(1, leaf.size())));
+  const TransactionRecords records{reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes(),
+                                   reader.ReadBytes()};
+  if (TransactionLeaf(records) != leaf) return Error(Code::kCorrupt, "a malformed leaf");
+  return records;
+}
+
+}  // namespace
+
+TreeHead HeadOf(const Header& header) { return {header.accumulator_size, header.accumulator_root}; }
+
+bool SameContent(const v1::Entry& a, const v1::Entry& b) {
+  return a.found() == b.found() && a.content_case() == b.content_case() &&
+         a.balance() == b.balance() && a.value() == b.value() && a.sequence() == b.sequence();
+}
+
+Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
+  TF_ASSIGN(const Header header, FromMessage(confirmation.header()));
+  if (!confirmation.has_certificate()) {
+    TF_TRY(CheckVersion(header, 0));
+    TF_ASSIGN(const Header expected, GenesisHeader());
+    if (header != expected) return Error(Code::kCorrupt, "version 0 is not the genesis file's");
+    return header;
+  }
+  TF_ASSIGN(const Certificate certificate, FromMessage(confirmation.certificate()));
+  if (certificate.header != certified_) {
+    TF_TRY(CheckCertificate(genesis_, certificate));
+    certified_ = certificate.header;
+  }
+  if (header == certificate.header) return header;
+  TF_ASSIGN(const std::vector<Hash> path, FromMessage(confirmation.path()));
+  TF_TRY(VerifyInclusion(HeadOf(certificate.header), header.accumulator_size,
+                         HeaderLeafHash(header), path));
+  return header;
+}
+
+Status Verifier::Check(const v1::GetBatchRequest& request, const v1::GetBatchReply& reply) {
+  TF_ASSIGN(const Header header, Check(reply.confirmation()));
+  TF_TRY(CheckVersion(header, reply.version()));
+  if (request.has_version()) TF_TRY(CheckVersion(header, request.version()));
+  if (reply.entries_size() != request.keys_size()) {
+    return Error(Code::kCorrupt, "{} keys got {} answers", request.keys_size(),
+                 reply.entries_size());
+  }
+  for (int index = 0; index < request.keys_size(); ++index) {
+    TF_TRY(CheckEntry(header.state_root, request.keys(index), reply.entries(index)));
+  }
+  return {};
+}
+
+Status Verifier::Check(const v1::GetTransactionRequest& request,
+                       const v1::GetTransactionReply& reply) {
+  TF_ASSIGN(const Header header, Check(reply.confirmation()));
+  TF_TRY(CheckVersion(header, request.version()));
+  TF_TRY(CheckVersion(header, reply.version()));
+  TF_ASSIGN(const Header parent, FromMessage(reply.parent()));
+  const std::uint64_t first_leaf = parent.accumulator_size + 1;
+  if (HeaderHash(parent) != header.parent || reply.index() != request.index() ||
+      reply.leaf_index() != first_leaf + request.index() ||
+      reply.transaction_count() != header.accumulator_size - first_leaf) {
+    return Error(Code::kCorrupt, "the proof is for another transaction");
+  }
+  TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+  TF_TRY(
+      VerifyInclusion(HeadOf(header), reply.leaf_index(), AccumulatorLeafHash(reply.leaf()), path));
+  TF_ASSIGN(const TransactionRecords records, ReadLeaf(reply.leaf()));
+  v1::ExecutedTransaction proved;
+  TF_TRY(ToMessage(records, proved));
+  if (proved.SerializeAsString() != reply.executed().SerializeAsString()) {
+    return Error(Code::kCorrupt, "the transaction is not what its proof shows");
+  }
+  return {};
+}
+
+Result<Verifier::Leaves> Verifier::Check(const v1::GetLeavesRequest& request,
+                                         const v1::GetLeavesReply& reply) {
+  TF_ASSIGN(const Header header, Check(reply.confirmation()));
+  TF_TRY(CheckVersion(header, request.version()));
+  TF_ASSIGN(const Header parent, FromMessage(reply.parent()));
+  if (HeaderHash(parent) != header.parent || reply.leaves().empty() != (request.count() == 0)) {
+    return Error(Code::kCorrupt, "the proof is for other transactions");
+  }
+  const std::uint64_t first_leaf = parent.accumulator_size + 1;
+  Leaves leaves{header.accumulator_size - first_leaf};
+  if (request.count() == 0) return leaves;
+
+  std::vector<Hash> hashes;
+  for (const std::string& leaf : reply.leaves()) {
+    TF_ASSIGN(leaves.records.emplace_back(), ReadLeaf(leaf));
+    hashes.push_back(AccumulatorLeafHash(leaf));
+  }
+  TF_ASSIGN(std::vector<Hash> peaks, FromMessage(reply.frontier()));
+  TF_ASSIGN(Frontier tree,
+            Frontier::FromPeaks(first_leaf + request.first_index(), std::move(peaks)));
+  tree.Append(hashes);
+  TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+  TF_TRY(VerifyConsistency({tree.size(), tree.Root()}, HeadOf(header), path));
+  return leaves;
+}
+
+Result<Header> Verifier::GenesisHeader() {
+  if (genesis_header_) return *genesis_header_;
+  const std::size_t length = genesis_.state.prefix_length;
+  std::vector<Subtree> level;
+  for (std::uint64_t index = 0; index < std::uint64_t{1} << length; ++index) {
+    TF_ASSIGN(const EntryList entries, genesis_.state.read(Prefix::Nth(index, length)));
+    level.push_back(RootOf(entries, length));
+  }
+  genesis_header_ = Header{.ledger = genesis_.LedgerHash(),
+                           .validators = genesis_.ValidatorsHash(),
+                           .state_root = JoinLevel(level).hash,
+                           .accumulator_root = Frontier().Root()};
+  return *genesis_header_;
+}
+
+}  // namespace tallyfold

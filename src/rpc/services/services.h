@@ -1,0 +1,36 @@
+#pragma once
+
+// The gRPC services of a member. Whatever they are given must outlive them.
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "replica/replica.h"
+#include "rpc/calls/service.h"
+#include "rpc/memory/headroom.h"
+#include "tallyfold/v1/status.pb.h"
+
+namespace tallyfold {
+
+struct ServiceContext {
+  Replica* replica = nullptr;      // Null on an ordering stub, which has no ledger to answer from.
+  std::uint64_t memory_bytes = 0;  // The bound on the whole process.
+  BlockLimit block_limit;
+  Headroom* headroom = nullptr;
+  std::function<v1::NodeStatus()> status;
+  std::function<bool()> ready;
+  // Empty unless the operator has allowed faults.
+  std::function<Result<std::string>(std::string_view command)> inject_fault;
+};
+
+std::unique_ptr<Service> NewLedgerService(const ServiceContext& context);
+std::unique_ptr<Service> NewAdminService(const ServiceContext& context);
+std::unique_ptr<Service> NewHealthService(const ServiceContext& context);
+std::unique_ptr<Service> NewReflectionService();
+// Refuses members of the release before links, and names them in the log.
+std::unique_ptr<Service> NewOlderPeerService(std::span<const Endpoint> members, Runtime& runtime);
+
+}  // namespace tallyfold
