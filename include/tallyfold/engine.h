@@ -74,7 +74,7 @@ struct EngineOptions {
   // Makes a new directory in the draft of the next data format. One that exists keeps its format.
   // The draft nearly doubles the rate of a state that is larger than memory, with a quarter of the
   // writes. It is off because no later release need open it, so turn it on only for benchmarks and
-  // trials. See journal/deltas-and-hot-keys.md.
+  // trials. See journal/decisions/deltas-and-hot-keys.md.
   bool draft_format = false;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;

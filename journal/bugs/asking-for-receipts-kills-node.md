@@ -9,7 +9,7 @@ node. Each reply was a dozen bytes.
 parent of the floor, a submission's search for its own receipts, and history for a peer. A stream claimed only after it had
 read.
 
-**Fix.** A snapshot tells what reading it will take, and each of these claims that first ([the design](headroom.md)). A run
+**Fix.** A snapshot tells what reading it will take, and each of these claims that first ([the design](../decisions/headroom.md)). A run
 of versions ends before a large one.
 
 **Test.** `test_small_answers_from_a_large_version_stay_within_the_bound` in `tests/e2e/test_large_work.py`.

@@ -7,7 +7,7 @@
 
 **Cause.** Going back left no trace, and the highest certificate always won.
 
-**Fix.** The restore leaves a [fence](fences.md) in the data directory. The node ignores what lies beyond it,
+**Fix.** The restore leaves a [fence](../decisions/fences.md) in the data directory. The node ignores what lies beyond it,
 and spreads it once a quorum has gone back. The forgotten member then halts.
 
 **Test.** `test_a_forgotten_validator_does_not_undo_going_back` in `tests/e2e/test_given_up_history.py`.

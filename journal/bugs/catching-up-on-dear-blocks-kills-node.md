@@ -10,7 +10,7 @@ only once such a batch had come, and by then all eight were on their way.
 
 **Fix.** A request that reads ahead says that it wants only small versions, and gets an empty batch if the first is large.
 That range is asked for again when it is next. A large version always begins its own batch, so the node that serves it can
-borrow the memory first ([the design](headroom.md)). A backup does not set the flag, so that it still works against an older
+borrow the memory first ([the design](../decisions/headroom.md)). A backup does not set the flag, so that it still works against an older
 node.
 
 **Test.** `test_a_node_that_is_far_behind_fetches_one_dear_block_at_a_time` in `tests/e2e/test_block_limit.py`.

@@ -7,6 +7,6 @@ several nodes ran, and was reported as another request's.
 
 **Cause.** That log still said which requests had made the given-up versions, and the earliest term's word counted.
 
-**Fix.** What the [fence](fences.md) voids counts as never certified when a transaction is traced to its request.
+**Fix.** What the [fence](../decisions/fences.md) voids counts as never certified when a transaction is traced to its request.
 
 **Test.** `Origins.AHistoryThatWasGivenUpHasNoSay`.

@@ -1,6 +1,6 @@
 # Slow clients held the budget for large work
 
-**Found by.** An independent model tester of the gRPC port, soon after [the budget](headroom.md) came in. No release had it.
+**Found by.** An independent model tester of the gRPC port, soon after [the budget](../decisions/headroom.md) came in. No release had it.
 
 **How it showed.** Two subscribers took a 60 MiB version at 1 MB/s. A validator could not fetch that version from their
 nodes, and nothing committed for two minutes. One such subscriber shut out retries, large submissions and backups. Receipts

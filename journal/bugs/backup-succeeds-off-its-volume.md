@@ -7,6 +7,6 @@ exited 0, and left a lone incremental under the mount point.
 
 **Cause.** It made the whole path again, and vouched for files that it had read in another directory.
 
-**Fix.** It writes through [the guard](guarded-directories.md), and checks the directory before it claims success.
+**Fix.** It writes through [the guard](../decisions/guarded-directories.md), and checks the directory before it claims success.
 
 **Test.** `ChangedVolume.ABackupWritesNothingUnderABareMountPoint` in `tests/sync`.

@@ -8,7 +8,7 @@ there unasked, and exited 0.
 **Cause.** It took the engine's "replaced while in use" for damage to its own work, and discarded whatever was at the
 path.
 
-**Fix.** The restore holds its folders through [the guard](guarded-directories.md) from start to end, and fails as
+**Fix.** The restore holds its folders through [the guard](../decisions/guarded-directories.md) from start to end, and fails as
 `not_found`.
 
 **Test.** `ChangedVolume.ARestoreSparesTheLedgerThatIsMountedOverIt` in `tests/sync`, and `GuardedDisk.*`.

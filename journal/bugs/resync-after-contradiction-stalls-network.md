@@ -7,7 +7,7 @@ After `resync --last-copy` and `halt clear`, all waited for a version that only 
 
 **Cause.** Members compared version numbers, and a resync never lowers the vote log's commit point.
 
-**Fix.** With the [fence](fences.md) only the returning validator halts. Once its stores are discarded it
+**Fix.** With the [fence](../decisions/fences.md) only the returning validator halts. Once its stores are discarded it
 drops the void commit point, and heals as a blank disk. Where there is no fence, the runbook now says to empty
 the directory.
 

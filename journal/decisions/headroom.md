@@ -18,4 +18,4 @@ a stub's processor time while large blocks arrived, and four of them at once the
 would make a node whose state nearly fills its memory lose its cache again and again.
 
 **What it does not count.** Values of unknown size, which are bounded by number. The links' large messages have
-[rules of their own](dear-blocks-that-arrive-pass-memory-bound.md).
+[rules of their own](../bugs/dear-blocks-that-arrive-pass-memory-bound.md).

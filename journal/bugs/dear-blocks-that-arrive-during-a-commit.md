@@ -12,7 +12,7 @@ the messages that it passes on, the next blocks in its chain, and one more twice
 node also read whole earlier versions, to look for its own block.
 
 **What was fixed.** Those reads, parsing and serving history now take turns with the commit, and freed pages go back sooner
-([the design](headroom.md)). The three nodes then peaked between 402 and 489 MiB in four runs on a busy machine, which is no
+([the design](../decisions/headroom.md)). The three nodes then peaked between 402 and 489 MiB in four runs on a busy machine, which is no
 clear margin. So that test is not in the suite.
 
 **What is left.** Blocks from peers do not borrow. Throwing them away during a dear commit was considered and not built: each

@@ -7,6 +7,6 @@ exited 0.
 
 **Cause.** The same as for [a volume that is mounted meanwhile](restore-wipes-volume-mounted-meanwhile.md).
 
-**Fix.** The same too: [the guard](guarded-directories.md) does not care which way the directory changed.
+**Fix.** The same too: [the guard](../decisions/guarded-directories.md) does not care which way the directory changed.
 
 **Test.** `ChangedVolume.ARestoreSparesTheLedgerThatIsMountedOverIt` in `tests/sync`.

@@ -3,7 +3,7 @@
 ## The problem
 
 The goal is twice the speed of the best authenticated store, and a ratio is only worth as much as
-the care given to the other side. [bench/README.md](../bench/README.md) says what each system does.
+the care given to the other side. [bench/README.md](../../bench/README.md) says what each system does.
 
 ## Setting up the peers
 
@@ -132,7 +132,7 @@ the builds, took 189 s.
 
 ## Long runs, at bcb5eb4
 
-The medians are in [docs/performance.md](../docs/performance.md). Both machines turned out to be Zen 3,
+The medians are in [docs/performance.md](../../docs/performance.md). Both machines turned out to be Zen 3,
 and a large transfer took 84 µs of processor at 150,000 tx/s, against 48 µs in a trial on the development
 machine, which has AVX-512. That may be why 150,000 missed its p99, but no quiet machine with AVX-512 was
 measured. The virtual processors waited for their host for 49 s in all during the main number's runs, 384 s
@@ -193,7 +193,7 @@ node as much to check as any.
 | Opening after a clean stop, large | | 1.1 (1.3) s | |
 | Peak memory, large, the worst of these runs | 1,024 MiB | 962 MiB | met |
 
-The goals through gRPC are in [network-runs.md](../docs/network-runs.md#four-validators).
+The goals through gRPC are in [network-runs.md](../../docs/network-runs.md#four-validators).
 
 | Miss | What limits it |
 |---|---|
@@ -201,14 +201,14 @@ The goals through gRPC are in [network-runs.md](../docs/network-runs.md#four-val
 | Uniform traffic's p99 | The median block already takes 87 ms. It and its proofs need 3,300 reads, which all come at once |
 | Blocks of 150 | The cost of each block: checking 81 signatures is 23% of the processor's time, and the 22 syncs are 20% |
 
-The large case depends on how well [pages pack](../docs/state-layout.md), and the benchmark's numbered account
+The large case depends on how well [pages pack](../../docs/state-layout.md), and the benchmark's numbered account
 names pack well. Random names need more reads.
 
 ### Against other stores
 
 `bench/compare`, with the systems taking turns, on a disk that gave 127,000 to 154,000 reads a second.
 The peers do less: they keep only the state, and no old versions. In the large case they get more
-memory, 7 GiB for Commonware and 1.75 GiB for NOMT. [bench/README.md](../bench/README.md) lists the
+memory, 7 GiB for Commonware and 1.75 GiB for NOMT. [bench/README.md](../../bench/README.md) lists the
 differences. Flat out:
 
 | System | Cached tx/s | p99 ms | Ours ÷ it | Large tx/s | p99 ms | Ours ÷ it | Goal |

@@ -7,7 +7,7 @@
 
 **Cause.** A node that was ahead of the quorum compared nothing.
 
-**Fix.** Every answer and bulletin carries the network's [fence](fences.md), which voids the follower's commit
+**Fix.** Every answer and bulletin carries the network's [fence](../decisions/fences.md), which voids the follower's commit
 point, so it halts before it serves or shares anything more. Where there is no fence, as after old images, a
 node that is ahead is sent the quorum's certificate, and does not serve until it has compared that with the
 header in its stores.

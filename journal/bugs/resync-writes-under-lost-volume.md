@@ -7,7 +7,7 @@ under the bare mount point.
 
 **Cause.** The replica wrote its own small files by path, and only the engine knew which directory had been opened.
 
-**Fix.** All of the replica's writes go through [the guard](guarded-directories.md), and both commands fail as
+**Fix.** All of the replica's writes go through [the guard](../decisions/guarded-directories.md), and both commands fail as
 `not_found`.
 
 **Test.** `test_a_running_node_obeys_no_command_under_a_bare_mount_point` in `tests/e2e/test_volumes.py`.

@@ -9,7 +9,7 @@
 was.
 
 **Fix.** Recovery and `restore` lock such folders and check their owner before any change: see [the
-guard](guarded-directories.md). An operator who copies a data directory and keeps the old one must now delete the
+guard](../decisions/guarded-directories.md). An operator who copies a data directory and keeps the old one must now delete the
 folder's `owner`.
 
 **Test.** `test_a_restore_drill_spares_the_store_of_the_real_node` in `tests/e2e/test_volumes.py`.

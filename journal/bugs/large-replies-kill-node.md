@@ -7,7 +7,7 @@
 **Cause.** A reply that was larger than its part ran alone, but beside the whole cache, and beside the freed pages of the
 replies before it.
 
-**Fix.** It borrows its memory, and the cache and the allocator give way ([the design](headroom.md)).
+**Fix.** It borrows its memory, and the cache and the allocator give way ([the design](../decisions/headroom.md)).
 
 **Test.** `test_the_cache_gives_way_to_the_largest_replies` in `tests/e2e/test_large_work.py`. An older test of readers,
 which had been cut to three values of 4 MiB to pass, asks for seven again.
