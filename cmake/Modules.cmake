@@ -13,6 +13,10 @@ function(tallyfold_module name)
   tallyfold_tests(${name} tallyfold_${name})
 endfunction()
 
+# ctest begins with these, so that none is left running alone at the end.
+string(JOIN ":" tallyfold_long_tests "*NeverHasTimeForAPass*" "*Restarts.*" "*ReachesTheRarePaths"
+       "*RepairSweep.*" "*BackfillSweep.*" "*Soak.*" "*Thread*" "PeerTransportTest.*")
+
 # tallyfold_tests(NAME [libraries...]) builds the current folder's *_test.cc files as NAME_test.
 function(tallyfold_tests name)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
@@ -22,7 +26,11 @@ function(tallyfold_tests name)
   add_executable(${name}_test ${tests})
   target_link_libraries(${name}_test PRIVATE ${ARGN} tallyfold_test_support GTest::gmock_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       TEST_PREFIX ${name}/ PROPERTIES TIMEOUT 1800)
+                       TEST_PREFIX ${name}/ TEST_FILTER ${tallyfold_long_tests}
+                       PROPERTIES TIMEOUT 1800 COST 1000)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       TEST_PREFIX ${name}/ TEST_FILTER -${tallyfold_long_tests}
+                       PROPERTIES TIMEOUT 1800)
 endfunction()
 
 # tallyfold_draft_tests(NAME FILTER) lists those of NAME_test's tests again, in the draft format.

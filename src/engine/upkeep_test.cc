@@ -165,29 +165,30 @@ TEST_F(Pruning, DropsTheArchiveOnceTheWindowHasPassedIt) {
   EXPECT_TRUE(HasCode(node->ReadAt(Version{10}), Code::kPruned));
 }
 
-TEST(Scrub, ReachesTheLastStoresThoughItNeverHasTimeForAPass) {
-  for (const std::string store : {"metadata", "state_15"}) {
-    const auto runtime = SimRuntime::Create({.seed = 1, .time_limit = std::chrono::years(1)});
-    runtime->Run([&] {
-      CrashRig rig(*runtime, {.damages_files = true});
-      ASSERT_OK(rig.Boot(20));
-      rig.Stop();
-      // The label of a store's first segment is read by nothing but the scrub.
-      DiskImage files = rig.Image(JoinPath(CrashRig::kDirectory, store));
-      auto& [path, bytes] = *files.begin();
-      bytes[3000] ^= 1;
-      ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+class ScrubInShortLives : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(LastStores, ScrubInShortLives, testing::Values("metadata", "state_15"));
 
-      // Each life has time for the wait before the scrub, and then for 64 KiB of it.
-      rig.engine_options().scrub_bytes_per_second = 1024;
-      for (int lives = 0; !rig.is_open() || rig.engine().statistics().damage.empty(); ++lives) {
-        ASSERT_LT(lives, 1000) << store;
-        if (rig.is_open()) rig.Stop();
-        ASSERT_OK(rig.Open());
-        rig.runtime().Sleep(std::chrono::seconds(16 * 1024 + 65));
-      }
-    });
-  }
+TEST_P(ScrubInShortLives, ReachesTheStoreThoughItNeverHasTimeForAPass) {
+  const auto runtime = SimRuntime::Create({.seed = 1, .time_limit = std::chrono::years(1)});
+  runtime->Run([&] {
+    CrashRig rig(*runtime, {.damages_files = true});
+    ASSERT_OK(rig.Boot(20));
+    rig.Stop();
+    // The label of a store's first segment is read by nothing but the scrub.
+    DiskImage files = rig.Image(JoinPath(CrashRig::kDirectory, GetParam()));
+    auto& [path, bytes] = *files.begin();
+    bytes[3000] ^= 1;
+    ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+
+    // Each life has time for the wait before the scrub, and then for 64 KiB of it.
+    rig.engine_options().scrub_bytes_per_second = 1024;
+    for (int lives = 0; !rig.is_open() || rig.engine().statistics().damage.empty(); ++lives) {
+      ASSERT_LT(lives, 1000);
+      if (rig.is_open()) rig.Stop();
+      ASSERT_OK(rig.Open());
+      rig.runtime().Sleep(std::chrono::seconds(16 * 1024 + 65));
+    }
+  });
 }
 
 TEST(Scrub, ReadsEveryStoreAndFindsNothingInAWholeLedger) {

@@ -11,6 +11,14 @@ from harness import Cluster, open_account, reserved_ports  # noqa: E402
 # What a member prints when an assertion or a sanitizer ends it.
 CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called")
 
+# Tests whose file or name holds one of these words take half a minute or so. They begin first, so
+# that no worker is left alone with one at the end. A word that matches nothing does no harm.
+LONG = ("filling_in", "block_limit", "TestMemory", "takes_slowly", "freeing_space", "test_model")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not any(word in item.nodeid for word in LONG))
+
 
 def retire(cluster):
     cluster.manage("down", code=None)

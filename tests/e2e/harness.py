@@ -82,7 +82,8 @@ def block_lines(blocks):
 @contextlib.contextmanager
 def reserved_ports():
     """Gives the first of 100 free ports. A lock file keeps other tests off them meanwhile."""
-    for base in range(30000, 32700, 100):
+    # Above these lie the ports that `cluster up` picks for itself, and then the kernel's own.
+    for base in range(10_000, 20_000, 100):
         with open(Path(tempfile.gettempdir(), f"tallyfold-ports-{base}.lock"), "a") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

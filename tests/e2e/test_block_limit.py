@@ -128,6 +128,7 @@ def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_clus
     check()
 
 
+@pytest.mark.quiet
 def test_dear_blocks_that_arrive_during_a_slow_commit_stay_within_the_bound(make_cluster, cleanup):
     cluster = make_cluster("--memory", BOUND, "--allow-faults")
     entry = tomllib.loads((cluster.directory / "genesis.toml").read_text())["validator"][1]
@@ -269,6 +270,7 @@ def test_a_long_list_in_the_genesis_is_parsed_only_by_those_who_need_it(tmp_path
 
 
 @pytest.mark.parametrize("digits", [0, 64])
+@pytest.mark.quiet
 def test_the_most_transfers_commit_within_the_bound_over_a_large_state(
     make_cluster, confine, digits
 ):

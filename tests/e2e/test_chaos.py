@@ -166,6 +166,7 @@ def test_each_host_strikes_its_own_members_and_all_lose_power_together(
     assert summary["checks"]["quorum-durable"] >= 2
 
 
+@pytest.mark.quiet
 def test_a_run_ends_and_says_why_when_the_ledger_was_pruned_before_it(make_cluster, record):
     cluster = make_cluster(*SHAPE, "--retain", 5, validators=1)
     wait_for(

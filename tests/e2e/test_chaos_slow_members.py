@@ -2,10 +2,12 @@
 
 import time
 
+import pytest
 from harness import wait_for
 from test_chaos import SHAPE, check, finish, record, start  # noqa: F401
 
 
+@pytest.mark.quiet
 def test_the_promises_hold_with_long_names_beside_slow_members(make_cluster, record, cleanup):  # noqa: F811
     cluster = make_cluster(*SHAPE, "--name-digits", 64, followers=1)
     run = start("observe", cluster, record)

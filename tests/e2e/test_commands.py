@@ -236,6 +236,7 @@ def test_a_retention_window_frees_the_disk(make_cluster):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer adds memory")
+@pytest.mark.quiet
 def test_memory_bounds_the_whole_process(make_cluster):
     # The state alone would not fit.
     cluster = make_cluster("--accounts", 3_000_000, "--memory", "192MiB", validators=1)

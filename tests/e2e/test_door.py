@@ -102,6 +102,7 @@ def test_the_port_accepts_again_after_a_shortage_of_files(node, dial):
     assert Connection(cluster).call("GetRecord", key="before").entry.found
 
 
+@pytest.mark.quiet
 def test_idle_connections_do_not_hold_up_the_status_port(node, dial):
     v0 = node.cluster.nodes()["v0"]
     crowd = [dial(v0["monitor"]) for _ in range(1_000)]

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 
+import pytest
 from harness import BINARY, wait_for
 from test_history import await_pruning, edit
 from test_readers import MIB, SANITIZED
@@ -59,6 +60,7 @@ def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_clus
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
 
 
+@pytest.mark.quiet
 def test_the_cache_gives_way_to_a_large_block_of_older_history(make_cluster):
     options = ("--memory", "256MiB", "--accounts", 3_000_000, "--name-digits", 64, "--allow-faults")
     cluster = make_cluster(*options, validators=1, followers=1)

@@ -40,9 +40,14 @@ def test_disks_lost_in_turn_keep_a_version_that_only_a_follower_committed(cluste
     # All four vote for version 2, but none can write its marker.
     for name in VALIDATORS:
         cluster.fault(name, "hold path=/data/marker op=write")
-    payment = harness.block_lines([[transfer("alice", "bob", 100)]])
-    cluster.run("submit", "-", "--timeout", "1s", input=payment, code=None)
-    wait_for(lambda: cluster.nodes()["f0"]["version"] == 2, "the follower to commit")
+    (tmp_path / "payment").write_text(harness.block_lines([[transfer("alice", "bob", 100)]]))
+    target = ("--cluster", cluster.directory, "--node", "v0")
+    patience = ("--timeout", f"{harness.PATIENCE_SECONDS}s")
+    with harness.spawn("submit", tmp_path / "payment", *target, *patience) as payer:
+        try:
+            wait_for(lambda: cluster.nodes()["f0"]["version"] == 2, "the follower to commit")
+        finally:
+            payer.kill()
     root = cluster.nodes()["f0"]["state_root"]
     cluster.kill(*STUBS, *VALIDATORS, "f0")
     for name in VALIDATORS:

@@ -57,6 +57,7 @@ def test_a_full_disk_takes_the_record(cluster, ending):
 
 @ENDINGS
 @pytest.mark.parametrize("fault", ["hold", "fail error=full times=forever"], ids=["held", "full"])
+@pytest.mark.quiet
 def test_a_disk_that_takes_no_data_still_keeps_the_halt(cluster, fault, ending):
     go_wrong(cluster, f"{fault} op=write path=/halted")
     wait_for(lambda: "still halting" in cluster.log("v2"), "the warning")

@@ -54,6 +54,7 @@ def warm(make_cluster):
     return node
 
 
+@pytest.mark.quiet
 def test_a_crowd_of_small_batches_stays_within_the_bound(warm):
     keys = [{"account": f"n{n:010}"} for n in random.Random(1).sample(range(2_000_000), 4_000)]
     for _ in range(5):
@@ -62,12 +63,14 @@ def test_a_crowd_of_small_batches_stays_within_the_bound(warm):
     warm.check_peak()
 
 
+@pytest.mark.quiet
 def test_the_cache_gives_way_to_the_largest_replies(warm):
     for reply in ask_at_once(warm, 8, "GetBatch", keys=[{"record": "big"}] * 15):
         assert reply.entries[14].value == value_at(1)
     warm.check_peak()
 
 
+@pytest.mark.quiet
 def test_small_answers_from_a_large_version_stay_within_the_bound(make_cluster):
     cluster = make_cluster("--memory", BOUND, "--accounts", 2, validators=1)
     payment = transfer("n0000000000", "n0000000001", 1) | {"client": "bank", "sequence": 1}
@@ -85,6 +88,7 @@ def test_small_answers_from_a_large_version_stay_within_the_bound(make_cluster):
     assert SANITIZED or node.call("GetStatus").process.peak_resident_bytes < BOUND * 0.6
 
 
+@pytest.mark.quiet
 def test_proofs_at_an_earlier_version_stay_within_the_bound(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, "--accounts", 1_000, validators=1))
     for value in (b"a" * 1_000, b"b" * 1_000):
@@ -97,6 +101,7 @@ def test_proofs_at_an_earlier_version_stay_within_the_bound(make_cluster):
     node.check_peak()
 
 
+@pytest.mark.quiet
 def test_a_dear_block_does_not_wait_long_for_a_reader_that_takes_nothing(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, validators=1))
     node.put("big", value_at(1))

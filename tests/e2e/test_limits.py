@@ -115,6 +115,7 @@ def bench(data, accounts, *options):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer's allocator")
+@pytest.mark.quiet
 class TestMemory:
     def test_a_state_larger_than_memory_stays_within_it(self, tmp_path):
         rng = random.Random(1)

@@ -102,6 +102,7 @@ def test_a_link_waits_for_a_connection_that_is_far_behind_another(make_cluster):
         assert struct.pack(">Q", 7) in answering.recv(1024)
 
 
+@pytest.mark.quiet
 def test_replies_that_a_follower_takes_slowly_do_not_pile_up(make_cluster):
     cluster = make_cluster("--memory", BOUND, validators=1, followers=1)
     cluster.stop("f0")

@@ -41,6 +41,7 @@ def links_of(end, name):
     return {peer["name"]: peer for peer in status["peers"]}
 
 
+@pytest.mark.quiet
 def test_a_lossy_link_is_widened_and_shown(link, ends):
     site, cluster = ends[1]
     link.loss = 0.005

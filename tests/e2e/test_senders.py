@@ -163,6 +163,7 @@ class Bottleneck:
         return started
 
 
+@pytest.mark.quiet
 def test_the_largest_batches_take_turns_on_one_slow_connection(node):
     channel = Bottleneck(node, bytes_per_second=32 * MIB).client.channel
     batch = pb.GetBatchRequest(keys=[{"account": "a" * 4096}] * 10_000).SerializeToString()
@@ -192,6 +193,7 @@ def test_a_large_submission_gets_in_while_others_are_under_way(node):
     assert [len(call.result().receipts) for call in calls] == [1, 5]
 
 
+@pytest.mark.quiet
 def test_a_sender_that_pauses_holds_up_nobody_and_loses_nothing(node):
     link = Bottleneck(node, allowed=20 * MIB)
     paused = link.stall(submission(24))

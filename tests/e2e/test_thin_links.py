@@ -1,6 +1,7 @@
 """Clients that take a large version or reply slowly, beside other work that needs the memory."""
 
 import grpc
+import pytest
 from harness import transfer
 from known_issues import known_issue, promised
 from tallyfold.v1 import ledger_pb2 as pb
@@ -36,6 +37,7 @@ def values_in(reply):
         return error.code()
 
 
+@pytest.mark.quiet
 def test_a_subscriber_in_a_large_version_gives_way_and_goes_on(make_cluster, tmp_path):
     cluster = make_cluster("--memory", BOUND, "--accounts", 2, validators=1)
     node = Connection(cluster)
@@ -60,6 +62,7 @@ def test_a_subscriber_in_a_large_version_gives_way_and_goes_on(make_cluster, tmp
     node.check_peak()
 
 
+@pytest.mark.quiet
 def test_small_answers_do_not_wait_behind_a_large_reply(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, "--accounts", 2, validators=1))
     node.call("Submit", transactions=[payment(n + 1) for n in range(1_000)])
@@ -70,6 +73,7 @@ def test_small_answers_do_not_wait_behind_a_large_reply(make_cluster):
     assert values_in(unread) == [value_at(1)] * 15
 
 
+@pytest.mark.quiet
 def test_a_large_reply_outlasts_a_dear_block_that_fits_beside_it(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, validators=1))
     unread = unread_reply(node, 15)
@@ -79,6 +83,7 @@ def test_a_large_reply_outlasts_a_dear_block_that_fits_beside_it(make_cluster):
 
 
 @known_issue("A block near the limit cancels a very large reply")
+@pytest.mark.quiet
 def test_a_large_reply_outlasts_a_block_near_the_limit(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, validators=1))
     unread = unread_reply(node, 15)

@@ -5,6 +5,7 @@ import resource
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account
 from known_issues import known_issue, promised
 from test_access import edit
@@ -18,6 +19,7 @@ def peak_bytes(cluster, name):
 
 
 @known_issue("A member with little memory passes its bound")
+@pytest.mark.quiet
 def test_the_smallest_member_stays_within_its_bound(make_cluster):
     cluster = make_cluster("--memory", "48MiB", validators=1)
     node = Connection(cluster)
@@ -30,6 +32,7 @@ def test_the_smallest_member_stays_within_its_bound(make_cluster):
 
 
 @known_issue("A member with little memory passes its bound")
+@pytest.mark.quiet
 def test_a_small_member_of_a_genesis_that_names_no_memory_stays_within_it(make_cluster):
     cluster = make_cluster(validators=1, followers=1)
     cluster.stop("f0")

@@ -67,6 +67,7 @@ def test_a_stranger_that_takes_no_replies_shuts_nobody_out(node, cleanup):
             assert b"GetAccountRequest" in call(channel, REFLECTION, QUESTION)
 
 
+@pytest.mark.quiet
 def test_a_flood_of_reflection_does_not_hold_up_payments(node, cleanup):
     node.put("before", b"")
     strangers = [cleanup.enter_context(RawClient(node.cluster)) for _ in range(200)]
@@ -78,6 +79,7 @@ def test_a_flood_of_reflection_does_not_hold_up_payments(node, cleanup):
     assert SANITIZED or time.monotonic() - start < 10
 
 
+@pytest.mark.quiet
 def test_strangers_that_call_on_without_reading_take_little_memory(node, cleanup):
     before = node.call("GetStatus").process.peak_resident_bytes
     strangers = [cleanup.enter_context(RawClient(node.cluster)) for _ in range(150)]
@@ -101,6 +103,7 @@ def test_a_stranger_sees_version_0_and_nothing_newer(node):
     assert reply == pb.GetHeaderReply(confirmation={"header": header})
 
 
+@pytest.mark.quiet
 def test_a_stream_ends_when_its_readers_certificate_expires(node):
     cluster, seconds = node.cluster, 15
     node.put("early", b"")
