@@ -1,0 +1,78 @@
+# The journal
+
+[`bugs/`](bugs/) has a file for each bug: how it showed, its cause, the fix and the test. `decisions/` has one for
+each design decision, with the options that lost and their figures. Both record what was true when they were written.
+
+## Commits and the stores
+
+- [The overall marker, rounds and rollback](decisions/overall-marker.md)
+- [The log](decisions/log.md)
+- [The five ledger stores](decisions/ledger-stores.md)
+- [The paged state layout](decisions/state-layout.md)
+- [Packing pages, in memory and on disk](decisions/packed-pages.md)
+- [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
+- [Hashing](decisions/hashing.md)
+- [Executing a block](decisions/execution.md)
+- [The fixed cost of a small commit](decisions/small-commits.md)
+- [Reads without io_uring](decisions/reads-without-io-uring.md)
+- [The RocksDB layout](decisions/rocksdb-layout.md)
+- [Known issues of the stores, and why they are open](decisions/open-limits-of-the-stores.md)
+
+## Directories, damage and repair
+
+- [Knowing which files are the node's](decisions/own-files.md)
+- [One guard for every writer](decisions/guarded-directories.md)
+- [Sectors that cannot be read](decisions/bad-sectors.md)
+- [Mending a page](decisions/page-repair.md)
+- [Repairing the ledger stores](decisions/ledger-repair.md)
+- [Healing](decisions/healing.md)
+- [The halt record](decisions/halt-record.md)
+
+## Agreement and the network
+
+- [Agreement: terms, the vote log and retries](decisions/agreement.md)
+- [Fences](decisions/fences.md)
+- [When a slow stub gives way](decisions/stub-handover.md)
+- [Spreading blocks to 300 nodes](decisions/dissemination.md)
+- [The transport between members, and the gRPC server](decisions/peer-transport.md)
+- [Links over long paths that lose packets](decisions/long-links.md)
+- [Who is on the other end of a connection](decisions/identities.md)
+
+## History, syncing and backups
+
+- [Keeping history](decisions/keeping-history.md)
+- [Reading history: verification, statements and old proofs](decisions/reading-history.md)
+- [How a snapshot is cut, fetched and trusted](decisions/sync-protocol.md)
+- [How fast a node syncs](decisions/sync-speed.md)
+- [What a backup or a restore may claim](decisions/backup-claims.md)
+- [Restoring over data](decisions/restoring-over-data.md)
+
+## Clients
+
+- [A front door that needs no socket meter](decisions/front-door.md)
+- [What the Python client checks, and how](decisions/client-verification.md)
+- [Exact answers about ranges, and streams that cannot mislead](decisions/exact-answers.md)
+- [Whose payment it was](decisions/whose-payment.md)
+
+## Memory and overload
+
+- [Making `--memory` bound a node](decisions/process-memory.md)
+- [One budget for large work](decisions/headroom.md)
+- [Limiting a block by what it costs](decisions/block-limit.md)
+- [Overload that feeds itself](decisions/overload.md)
+- [The largest inputs, and the work beside the main job](decisions/limits-and-other-work.md)
+
+## Measurements
+
+- [Where a transfer's processor time goes](decisions/processor-time.md)
+- [Comparing with the peers and the RocksDB layout](decisions/comparison.md)
+- [The first cluster](decisions/first-cluster.md)
+- [Running on separate machines](decisions/network-runs.md)
+
+## Testing
+
+- [Fault testing](decisions/fault-testing.md)
+- [Simulating whole clusters](decisions/simulation.md)
+- [Checking a real network against its promises](decisions/chaos.md)
+- [Checking what the commands claim](decisions/model-test.md)
+- [The schedule of CI](decisions/ci-schedule.md)
