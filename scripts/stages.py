@@ -20,6 +20,7 @@ from typing import NoReturn
 
 import tomllib
 
+LOGS = Path("build-logs")
 MEMORY_PER_CORE_BYTES = 3 << 30
 # With fewer cores, a stage at idle priority would get next to nothing.
 LEAST_CORES_FOR_SIDE_BY_SIDE = 8
@@ -45,6 +46,10 @@ class Stage:
     priority: Priority = Priority.NORMAL
     # The commands get this share of the cores as $JOBS, rounded to one or more.
     share: float = 1
+
+    @property
+    def log(self) -> Path:
+        return LOGS / f"{self.name}.log"
 
 
 @dataclass(frozen=True)
@@ -107,7 +112,7 @@ def may_start(stage: Stage, waiting: list[Stage], running: list[Stage], cores: i
     return True
 
 
-def become_stage(stage: Stage, cores: int, log: Path) -> NoReturn:
+def become_stage(stage: Stage, cores: int) -> NoReturn:
     """Runs in a child. It adopts the members that tests detach, so that their time is counted."""
     failed = False
     try:
@@ -116,7 +121,7 @@ def become_stage(stage: Stage, cores: int, log: Path) -> NoReturn:
         if stage.priority is Priority.IDLE and cores >= LEAST_CORES_FOR_SIDE_BY_SIDE:
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         environment = os.environ | {"JOBS": str(max(1, round(cores * stage.share)))}
-        with log.open("w") as output:
+        with stage.log.open("w") as output:
             for command in stage.run:
                 shell = subprocess.Popen(
                     ["bash", "-euo", "pipefail", "-c", command],
@@ -140,14 +145,14 @@ def minutes(seconds: float) -> str:
     return f"{int(seconds) // 60}:{int(seconds) % 60:02}"
 
 
-def show_ending(name: str, outcome: Outcome, log: Path) -> None:
-    lines = log.read_text(errors="replace").splitlines() if log.exists() else []
-    print(f"== {name} {outcome.verdict} after {minutes(outcome.seconds)}")
+def show_ending(stage: Stage, outcome: Outcome) -> None:
+    lines = stage.log.read_text(errors="replace").splitlines() if stage.log.exists() else []
+    print(f"== {stage.name} {outcome.verdict} after {minutes(outcome.seconds)}")
     for line in lines[-LAST_LINES_OF_A_PASS:] if outcome.passed else lines:
         print(line)
 
 
-def run(stages: list[Stage], cores: int, logs: Path) -> dict[str, Outcome]:
+def run(stages: list[Stage], cores: int) -> dict[str, Outcome]:
     """Of the stages that may start, the first in the list does."""
     origin = time.monotonic()
     waiting = list(stages)
@@ -162,7 +167,7 @@ def run(stages: list[Stage], cores: int, logs: Path) -> dict[str, Outcome]:
         stage, began = running.pop(pid)
         verdict, seconds = "FAILED" if status else "passed", time.monotonic() - origin - began
         outcomes[stage.name] = Outcome(verdict, began, seconds, usage.ru_utime + usage.ru_stime)
-        show_ending(stage.name, outcomes[stage.name], logs / f"{stage.name}.log")
+        show_ending(stage, outcomes[stage.name])
 
     while waiting or running:
         stage = next_stage()
@@ -173,15 +178,15 @@ def run(stages: list[Stage], cores: int, logs: Path) -> dict[str, Outcome]:
         if not all(outcomes[name].passed for name in stage.needs):
             outcomes[stage.name] = Outcome("NOT RUN")
             continue
-        print(f"== {stage.name} began", flush=True)
+        print(f"== {stage.name} began, and writes to {stage.log}", flush=True)
         pid = os.fork()
         if pid == 0:
-            become_stage(stage, cores, logs / f"{stage.name}.log")
+            become_stage(stage, cores)
         running[pid] = (stage, time.monotonic() - origin)
     return outcomes
 
 
-def show_summary(outcomes: dict[str, Outcome], logs: Path) -> None:
+def show_summary(outcomes: dict[str, Outcome]) -> None:
     row = "{:20} {:8} {:>6} {:>6} {:>10}".format
     print("\n" + row("STAGE", "RESULT", "BEGAN", "TOOK", "PROCESSOR"))
     for name, each in sorted(outcomes.items(), key=lambda item: item[1].began_seconds):
@@ -191,22 +196,20 @@ def show_summary(outcomes: dict[str, Outcome], logs: Path) -> None:
     processor = sum(each.processor_seconds for each in outcomes.values())
     print(row("all", "", "", minutes(end), minutes(processor)))
     passed = sum(each.passed for each in outcomes.values())
-    print(f"Each stage's log is in {logs}.")
     print(f"stages: {passed} passed, {len(outcomes) - passed} failed")
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/test")
     parser.add_argument("--stages", type=Path, action="append", required=True, metavar="TABLE")
-    parser.add_argument("--logs", type=Path, default=Path("build-logs"), metavar="DIRECTORY")
     parser.add_argument("names", nargs="*", metavar="STAGE", help="all, if none is named")
     options = parser.parse_args()
     stages = select(read_stages(options.stages), options.names)
-    options.logs.mkdir(exist_ok=True)
+    LOGS.mkdir(exist_ok=True)
     for stage in stages:
-        (options.logs / f"{stage.name}.log").unlink(missing_ok=True)
-    outcomes = run(stages, usable_cores(), options.logs)
-    show_summary(outcomes, options.logs)
+        stage.log.unlink(missing_ok=True)
+    outcomes = run(stages, usable_cores())
+    show_summary(outcomes)
     return 0 if all(each.passed for each in outcomes.values()) else 1
 
 
