@@ -37,7 +37,7 @@ A core counts only if it has 3 GiB of memory. Below 8 cores the stages run one a
 |---|---|
 | Tune ASan | It gained little in the prototype |
 | Every stage at once | Not run. Six stages of 32 jobs could mean 192 compilers, and each long test would get a sixth of a core and near its limit of 30 minutes |
-| 14 to 16 end-to-end workers | Not needed. The first 40% of the suite took 22 minutes of one worker, so ten finish well before the idle stages do, and fewer clusters disturb each other less |
+| 14 to 16 end-to-end workers | Not needed. On a heavily loaded machine the suite took 91 minutes of one worker, 9 of them in the quiet tests. So ten should finish well before the idle stages do, and fewer clusters disturb each other less |
 | A session of its own for idle work | Wrong on a kernel with autogroups, which shares time between sessions before it looks at priorities. A new session would weigh as much as a member, which `cluster up` detaches into its own. So idle stages stay in the runner's session |
 | `nice 19` | It works. On one core for 3 s, a spinner at nice 19 got 0.04 s beside one of its own session, and 0.01 s beside a detached one. `SCHED_IDLE` was chosen since the kernel also treats such a core as free when it places a thread that wakes |
 | `make -k -j` as the runner | It has no priorities or last phase, and cannot count the time of detached members. The runner adopts them, and so can |
