@@ -12,6 +12,7 @@ from test_access import entry_of
 DATA, HEADERS, RESET, SETTINGS, PING, GOAWAY, WINDOW = 0, 1, 3, 4, 6, 7, 8
 END_STREAM, END_HEADERS = 1, 4
 CANCEL = 8
+GRPC_TYPE = b"\x0f\x10\x10application/grpc"
 
 
 def frame(kind, flags, stream, body=b""):
@@ -19,8 +20,8 @@ def frame(kind, flags, stream, body=b""):
 
 
 def opening(stream, path):
-    """POST, https, an authority and the path."""
-    fields = b"\x83\x87\x01\x01t\x04%c%s" % (len(path), path.encode())
+    """POST, https, an authority, the path and the content type."""
+    fields = b"\x83\x87\x01\x01t\x04%c%s" % (len(path), path.encode()) + GRPC_TYPE
     return frame(HEADERS, END_HEADERS, stream, fields)
 
 

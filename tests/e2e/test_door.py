@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import harness
 import pytest
+import raw_http2
 from harness import BINARY, PATIENCE_SECONDS, open_account, wait_for
 from test_access import call, connect, entry_of, refusal
 from test_monitoring import fetch
@@ -130,8 +131,8 @@ def test_calls_that_wait_are_bounded_and_the_oldest_make_way(node, dial, cleanup
         return struct.pack(">IBI", len(body) << 8 | kind, flags, stream) + body
 
     path = (HEALTH + "Check").encode()
-    # POST, https, the path and an authority, with no request to follow.
-    headers = b"\x83\x87\x04" + bytes([len(path)]) + path + b"\x01\x01x"
+    # POST, https, the path, an authority and the content type, with no request to follow.
+    headers = b"\x83\x87\x04" + bytes([len(path)]) + path + b"\x01\x01x" + raw_http2.GRPC_TYPE
     calls = b"".join(frame(1, 4, 2 * n + 1, headers) for n in range(1_000))
     with connect(node.cluster) as channel:
         oldest = channel.unary_stream(HEALTH + "Watch")(b"", timeout=PATIENCE_SECONDS)
@@ -142,6 +143,25 @@ def test_calls_that_wait_are_bounded_and_the_oldest_make_way(node, dial, cleanup
         assert oldest.code() == grpc.StatusCode.CANCELLED
         assert call(channel, HEALTH + "Check") == SERVING
     node.put("k", b"")
+
+
+def test_a_request_that_is_not_grpc_gets_an_http_error(node):
+    get, post, path = b"\x82", b"\x83", (HEALTH + "Check").encode()
+
+    def reply_to(method, content_type=b""):
+        """The reply's fields. The first is its status, which is 0x88 for 200."""
+        fields = method + b"\x87\x01\x01t\x04%c%s" % (len(path), path)
+        if content_type:
+            fields += b"\x0f\x10%c%s" % (len(content_type), content_type)
+        with raw_http2.RawClient(node.cluster) as client:
+            flags = raw_http2.END_HEADERS | raw_http2.END_STREAM
+            client.send(raw_http2.frame(raw_http2.HEADERS, flags, 1, fields))
+            return next(body for _, stream, body in client.frames() if stream == 1)
+
+    for request in [(get,), (post,), (post, b"text/plain"), (post, b"application/grpc-web")]:
+        assert reply_to(*request)[2:5] == b"415"
+    assert reply_to(get, b"application/grpc")[2:5] == b"405"
+    assert reply_to(post, b"application/grpc+proto")[0] == 0x88
 
 
 def test_a_service_is_described_by_reflection(node):

@@ -252,6 +252,10 @@ void CallConnection::OnHeader(Stream& stream, const CallContext& context, std::s
   if (name == ":path") {
     const auto found = context.routes.find(value);
     if (found != context.routes.end()) stream.route = found->second;
+  } else if (name == ":method") {
+    stream.is_post = value == "POST";
+  } else if (name == "content-type") {
+    stream.has_grpc_type = value.substr(0, value.find_first_of("+;")) == "application/grpc";
   } else if (name == "grpc-timeout") {
     const std::optional<Duration> timeout = ParseGrpcTimeout(value);
     if (timeout) stream.deadline = ServerCall::Deadline::clock::now() + *timeout;
@@ -262,10 +266,25 @@ void CallConnection::OnHeaders(Stream& stream) {
   stream.call = std::make_shared<ServerCall>(
       loop(), std::static_pointer_cast<CallConnection>(shared_from_this()), stream.id, caller_,
       stream.route == nullptr ? Right::kNone : stream.route->method.right, stream.deadline);
+  if (!stream.has_grpc_type) return RefuseAsHttp(stream, "415");
+  if (!stream.is_post) return RefuseAsHttp(stream, "405");
   if (stream.route == nullptr) return Finish(stream.id, {grpc::UNIMPLEMENTED, "no such method"});
   const Status allowed = stream.call->CheckRight();
   if (!allowed.ok()) return Refuse(stream, allowed);
   if (stream.route->manner == Service::Manner::kUnread) OnRequest(stream);
+}
+
+// gRPC sends its errors under status 200, which any other client would take for success.
+void CallConnection::RefuseAsHttp(Stream& stream, std::string_view status) {
+  if (stream.ending) return;
+  StopReading(stream);
+  stream.ending = {grpc::INVALID_ARGUMENT, "this port takes only gRPC calls"};
+  stream.responding = true;
+  const Headers headers =
+      Closing(*stream.ending, {{":status", std::string(status)}, {"allow", "POST"}});
+  const std::vector<nghttp2_nv> fields = FieldsOf(headers);
+  nghttp2_submit_response(session_, stream.id, fields.data(), fields.size(), nullptr);
+  Flush();
 }
 
 void CallConnection::OnData(Stream& stream, std::string_view bytes) {

@@ -41,6 +41,8 @@ class CallConnection final : public Connection {
 
   struct Stream {
     std::int32_t id = 0;
+    bool is_post = false;
+    bool has_grpc_type = false;
     const Service::Route* route = nullptr;
     ServerCall::Deadline deadline = ServerCall::Deadline::max();
     std::shared_ptr<ServerCall> call;
@@ -73,6 +75,7 @@ class CallConnection final : public Connection {
   static void OnHeader(Stream& stream, const CallContext& context, std::string_view name,
                        std::string_view value);
   void OnHeaders(Stream& stream);
+  void RefuseAsHttp(Stream& stream, std::string_view status);
   void OnData(Stream& stream, std::string_view bytes);
   void OnPrefix(Stream& stream);
   void OnRequest(Stream& stream);
