@@ -1,6 +1,7 @@
 #include "rpc/identity.h"
 
 #include <absl/time/time.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
@@ -56,6 +57,17 @@ Result<Certificate> ParseCertificate(std::string_view pem) {
   Certificate certificate(PEM_read_bio_X509(BufferOver(pem).get(), nullptr, NoPassword, nullptr));
   if (!certificate) return Error(Code::kInvalid, "this is not a PEM certificate");
   return certificate;
+}
+
+// A self-signed certificate has no other issuer, even if its renewal has the same key.
+bool HasIssued(std::string_view issuer_pem, std::string_view subject_pem) {
+  const Result<Certificate> issuer = ParseCertificate(issuer_pem);
+  const Result<Certificate> subject = ParseCertificate(subject_pem);
+  if (!issuer.ok() || !subject.ok()) return false;
+  const auto is_signed_by = [&](const Certificate& signer) {
+    return X509_verify(subject->get(), X509_get0_pubkey(signer.get())) == 1;
+  };
+  return is_signed_by(*issuer) && !is_signed_by(*subject);
 }
 
 bool AddExtension(X509* certificate, int kind, const std::string& value) {
@@ -129,17 +141,34 @@ Result<TlsIdentity> GenerateTlsIdentity(std::string_view name) {
   return TlsIdentity{.certificate = ToPem(*certificate), .private_key = ToPem(key)};
 }
 
-Result<std::string> CanonicalCertificate(std::string_view pem) {
+Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem) {
+  const Buffer text = BufferOver(pem);
+  std::vector<std::string> certificates;
+  std::string previous;
   unsigned char* der = nullptr;
   long size = 0;
-  if (PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_X509, BufferOver(pem).get(), NoPassword,
-                         nullptr) != 1) {
-    return Error(Code::kInvalid, "this is not a PEM certificate");
+  while (PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_X509, text.get(), NoPassword,
+                            nullptr) == 1) {
+    const Buffer buffer(BIO_new(BIO_s_mem()));
+    const bool written = PEM_write_bio(buffer.get(), PEM_STRING_X509, "", der, size) > 0;
+    OPENSSL_free(der);
+    if (!written) return Error(Code::kInvalid, "a PEM certificate is empty");
+    std::string certificate = Contents(buffer);
+    if (previous.empty() || !HasIssued(certificate, previous)) certificates.push_back(certificate);
+    previous = std::move(certificate);
   }
-  const Buffer buffer(BIO_new(BIO_s_mem()));
-  TF_CHECK(PEM_write_bio(buffer.get(), PEM_STRING_X509, "", der, size) > 0);
-  OPENSSL_free(der);
-  return Contents(buffer);
+  const bool is_whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  ERR_clear_error();
+  if (certificates.empty()) return Error(Code::kInvalid, "this is not a PEM certificate");
+  if (!is_whole) return Error(Code::kInvalid, "a PEM certificate after the first is malformed");
+  return certificates;
+}
+
+Result<std::string> CanonicalCertificate(std::string_view pem) {
+  TF_ASSIGN(std::vector<std::string> certificates, CanonicalCertificates(pem));
+  if (certificates.size() == 1) return std::move(certificates.front());
+  return Error(Code::kInvalid, "this holds {} certificates, where only one can be used",
+               certificates.size());
 }
 
 Result<Validity> ValidityOf(std::string_view pem) {

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tallyfold/status.h"
 
@@ -42,8 +43,11 @@ ShownCertificate Describe(const X509& certificate);
 // withdrawn by taking it off the list that names it.
 Result<TlsIdentity> GenerateTlsIdentity(std::string_view name);
 
-// The certificate in the one form that a TLS handshake reports, whatever its line endings. It does
-// not look inside, which is slow for a list of hundreds.
+// Each certificate in the text, in the one form that a TLS handshake reports, whatever its line
+// endings. An issuer that follows what it signed is only part of a chain, and is left out. It does
+// not look inside a lone certificate, which is slow for a list of hundreds.
+Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem);
+// The same, where only one can be meant.
 Result<std::string> CanonicalCertificate(std::string_view pem);
 Result<Validity> ValidityOf(std::string_view pem);
 

@@ -16,7 +16,9 @@ from test_access import edit
 PEM = serialization.Encoding.PEM
 
 
-def reissue(cluster, holder, *, days_left=30, key=None, host="tallyfold", issuer="own"):
+def reissue(
+    cluster, holder, *, days_left=30, key=None, host="tallyfold", issuer="own", signer=None
+):
     """Gives a member or the client a new identity, and lists it wherever the old one was."""
     key = key or ec.generate_private_key(ec.SECP256R1())
     now = datetime.datetime.now(datetime.UTC)
@@ -29,7 +31,9 @@ def reissue(cluster, holder, *, days_left=30, key=None, host="tallyfold", issuer
         .not_valid_before(now - datetime.timedelta(days=60))
         .not_valid_after(now + datetime.timedelta(days=days_left))
         .add_extension(x509.SubjectAlternativeName([x509.DNSName(host)]), critical=False)
-        .sign(key, None if isinstance(key, ed25519.Ed25519PrivateKey) else hashes.SHA256())
+        .sign(
+            signer or key, None if isinstance(key, ed25519.Ed25519PrivateKey) else hashes.SHA256()
+        )
     )
     directory, text = cluster.directory / holder, certificate.public_bytes(PEM).decode()
     if holder != "client":
@@ -116,3 +120,40 @@ def test_a_member_loses_its_links_when_its_certificate_expires(make_cluster):
     cluster.submit([[open_account("after", 1)]], "--node", "v0")
     peers = json.loads(cluster.run("status", "--node", "v0", "--json").stdout)["peers"]
     assert [peer["linked"] for peer in peers if peer["name"] == "f0"] == [False]
+
+
+def test_every_certificate_in_an_access_file_counts(stopped, tmp_path):
+    tallyfold("keygen", "--role", "client", "--dir", tmp_path / "old", "--name", "old")
+    old, listed = (tmp_path / "old/tls.crt").read_text(), stopped.directory / "client/tls.crt"
+    both = tmp_path / "both.crt"
+    config = stopped.directory / "v0/node.toml"
+    config.write_text(re.sub(r'"[^"]*client/tls.crt"', f'"{both}"', config.read_text()))
+
+    both.write_text(old + listed.read_text()[:200])
+    assert "malformed" in check(stopped, code=harness.INVALID).stderr
+    reissue(stopped, "client", days_left=-1)
+    both.write_text(old + listed.read_text())
+    assert "both.crt: the certificate expired" in check(stopped, code=harness.INVALID).stderr
+
+    reissue(stopped, "client")
+    both.write_text(old + listed.read_text())
+    stopped.up()
+    stopped.submit([[open_account("a", 1)]])
+    assert stopped.balance("a", "--identity", tmp_path / "old") == 1
+
+
+def test_an_issuer_in_an_access_file_gets_no_rights(stopped, tmp_path):
+    tallyfold("keygen", "--role", "client", "--dir", tmp_path / "ca", "--name", "ca")
+    signer = serialization.load_pem_private_key((tmp_path / "ca/tls.key").read_bytes(), None)
+    reissue(stopped, "client", issuer="ca", signer=signer)
+    with (stopped.directory / "client/tls.crt").open("a") as chain:
+        chain.write((tmp_path / "ca/tls.crt").read_text())
+    stopped.up()
+    stopped.submit([[open_account("a", 1)]])
+    stopped.run("get", "account", "a", "--identity", tmp_path / "ca", code=harness.DENIED)
+
+
+def test_a_member_has_one_certificate(stopped):
+    own, other = ((stopped.directory / name / "tls.crt").read_text() for name in ("v0", "client"))
+    edit(stopped.directory / "genesis.toml", own, own + other)
+    assert "holds 2 certificates" in check(stopped, code=harness.INVALID).stderr

@@ -114,8 +114,10 @@ Status CheckConfig(const Path& path) {
   for (const auto* list :
        {&config.read_certificates, &config.submit_certificates, &config.admin_certificates}) {
     for (const Path& client : *list) {
-      TF_ASSIGN(const std::string certificate, LoadCertificate(client));
-      TF_TRY(CheckClientCertificate(certificate).During(client.string()));
+      TF_ASSIGN(const std::vector<std::string> certificates, LoadCertificates(client));
+      for (const std::string& certificate : certificates) {
+        TF_TRY(CheckClientCertificate(certificate).During(client.string()));
+      }
     }
   }
   PrintLine(fmt::format("{} is good: {} {}, among {} validators and {} followers", path.string(),

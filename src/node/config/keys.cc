@@ -47,16 +47,21 @@ Result<SigningKey> LoadSigningKey(const Path& path) {
 
 Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key) {
   TlsIdentity identity;
-  TF_ASSIGN(identity.certificate, LoadCertificate(certificate));
+  TF_ASSIGN(const std::vector<std::string> certificates, LoadCertificates(certificate));
+  identity.certificate = certificates.front();
   TF_ASSIGN(identity.private_key, ReadLocalFile(key, Secrecy::kPrivate));
   TF_TRY(CheckTlsIdentity(identity).During(key.string()));
   return identity;
 }
 
-Result<std::string> LoadCertificate(const Path& path) {
+Result<std::vector<std::string>> LoadCertificates(const Path& path) {
   TF_ASSIGN(const std::string pem, ReadLocalFile(path));
-  TF_TRY(ValidityOf(pem).status().During(path.string()));
-  return CanonicalCertificate(pem);
+  Result<std::vector<std::string>> certificates = CanonicalCertificates(pem);
+  TF_TRY(certificates.status().During(path.string()));
+  for (const std::string& certificate : *certificates) {
+    TF_TRY(ValidityOf(certificate).status().During(path.string()));
+  }
+  return certificates;
 }
 
 }  // namespace tallyfold

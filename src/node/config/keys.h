@@ -30,8 +30,8 @@ Status SaveMemberKeys(const Path& directory, const MemberKeys& keys);
 Status SaveTlsIdentity(const Path& directory, const TlsIdentity& identity);
 
 Result<SigningKey> LoadSigningKey(const Path& path);
-// Both give the certificate in its canonical form.
+// Both give certificates in their canonical form. An identity shows the first in its file.
 Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key);
-Result<std::string> LoadCertificate(const Path& path);
+Result<std::vector<std::string>> LoadCertificates(const Path& path);
 
 }  // namespace tallyfold

@@ -17,19 +17,20 @@ constexpr std::uint64_t kServerBytes = 48 << 20;
 constexpr std::uint64_t kBytesPerPeer = 160 << 10;
 constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
 
-Result<std::vector<std::string>> LoadCertificates(const std::vector<Path>& paths) {
+Result<std::vector<std::string>> LoadAccessList(const std::vector<Path>& paths) {
   std::vector<std::string> certificates;
   for (const Path& path : paths) {
-    TF_ASSIGN(certificates.emplace_back(), LoadCertificate(path));
+    TF_ASSIGN(const std::vector<std::string> more, LoadCertificates(path));
+    certificates.insert(certificates.end(), more.begin(), more.end());
   }
   return certificates;
 }
 
 Result<Membership> LoadMembership(const NodeConfig& config, const Network& network) {
   Membership membership{.members = network.members, .anyone_reads = config.anyone_reads};
-  TF_ASSIGN(membership.submitters, LoadCertificates(config.submit_certificates));
-  TF_ASSIGN(membership.admins, LoadCertificates(config.admin_certificates));
-  TF_ASSIGN(membership.readers, LoadCertificates(config.read_certificates));
+  TF_ASSIGN(membership.submitters, LoadAccessList(config.submit_certificates));
+  TF_ASSIGN(membership.admins, LoadAccessList(config.admin_certificates));
+  TF_ASSIGN(membership.readers, LoadAccessList(config.read_certificates));
   return membership;
 }
 
