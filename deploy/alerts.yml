@@ -31,6 +31,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can commit nothing, and its status says why"
 
+      - alert: TallyfoldStubBlocked
+        expr: tallyfold_blocked_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sees no stub that a quorum can vote for"
+
+      - alert: TallyfoldStubUnlisted
+        expr: tallyfold_unlisted_by_validators > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a key that some validators do not list"
+
       - alert: TallyfoldStranded
         expr: tallyfold_state{state="stranded"} == 1
         for: 1m

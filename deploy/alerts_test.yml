@@ -13,6 +13,11 @@ tests:
       - {series: 'tallyfold_stalled{instance="idle",cause="no_stub"}', values: 0+0x5}
       - {series: 'tallyfold_stalled{instance="stubless",cause="no_stub"}', values: 1+0x5}
       - {series: 'tallyfold_stalled{instance="stubless",cause="no_quorum"}', values: 0+0x5}
+      - {series: 'tallyfold_stalled{instance="outdated",cause="unlisted_stub"}', values: 1+0x5}
+      - {series: 'tallyfold_blocked_seconds{instance="rekeyed"}', values: 0+60x15}
+      - {series: 'tallyfold_unlisted_by_validators{instance="rekeyed"}', values: 2+0x15}
+      - {series: 'tallyfold_blocked_seconds{instance="standby"}', values: 0+0x15}
+      - {series: 'tallyfold_unlisted_by_validators{instance="standby"}', values: 0+0x15}
       - {series: 'tallyfold_history_missing_versions{instance="synced"}', values: 500+0x70}
       - {series: 'tallyfold_history_missing_versions{instance="filled"}', values: 500+0x9 0+0x60}
       - {series: 'tallyfold_history_fewest_holders{instance="synced"}', values: 1+0x9}
@@ -27,6 +32,18 @@ tests:
             exp_annotations: {summary: "stalled can commit nothing, and its status says why"}
           - exp_labels: {instance: stubless, severity: page}
             exp_annotations: {summary: "stubless can commit nothing, and its status says why"}
+          - exp_labels: {instance: outdated, severity: page}
+            exp_annotations: {summary: "outdated can commit nothing, and its status says why"}
+      - eval_time: 4m
+        alertname: TallyfoldStubBlocked
+        exp_alerts:
+          - exp_labels: {instance: rekeyed, severity: page}
+            exp_annotations: {summary: rekeyed sees no stub that a quorum can vote for}
+      - eval_time: 12m
+        alertname: TallyfoldStubUnlisted
+        exp_alerts:
+          - exp_labels: {instance: rekeyed, severity: ticket}
+            exp_annotations: {summary: rekeyed has a key that some validators do not list}
       - eval_time: 65m
         alertname: TallyfoldHistoryMissing
         exp_alerts:

@@ -66,7 +66,7 @@ void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (hearing_ && !answer.can_vote) hearing_->canvass.Reject(from);
   if (!asking_ || !asking_->Add(from, answer)) return;
   highest_ = std::max(highest_, answer.term);
-  if (answer.live_stub && answer.live_stub != context_.options.self) asking_->Reject(from);
+  if (answer.live_stub && answer.live_stub != context_.badge.key) asking_->Reject(from);
 }
 
 void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
@@ -99,9 +99,8 @@ void Campaign::Postpone(Time now) {
 }
 
 Canvass<wire::Answer> Campaign::NewQuestion() {
-  return {context_.genesis, context_.options.self,
-          wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true},
-          context_.timing.retry, context_.timing.heartbeat};
+  return {context_.genesis, context_.options.self, context_.NewAsk(), context_.timing.retry,
+          context_.timing.heartbeat};
 }
 
 void Campaign::DriveAsking(Time now) {
@@ -125,7 +124,8 @@ void Campaign::NoteObstacle(std::string obstacle) {
 
 void Campaign::Claim(Time now) {
   const Timing& timing = context_.timing;
-  // Each stub has its own terms, so of two that claim at once, one wins everywhere.
+  // While their lists agree each stub has its own terms, so of two that claim at once, one wins
+  // everywhere. Otherwise they may split a term's grants, and both back off.
   claimed_ = Next(highest_);
   while ((Number(claimed_) - 1) % context_.genesis.stubs.size() != context_.rank()) {
     claimed_ = Next(claimed_);
@@ -142,8 +142,8 @@ void Campaign::Claim(Time now) {
 
 Canvass<wire::Grant> Campaign::NewClaim(bool again) {
   return {context_.genesis, context_.options.self,
-          wire::Claim{claimed_, context_.runtime.Random(), again}, context_.timing.retry,
-          context_.timing.heartbeat};
+          wire::Claim{claimed_, context_.runtime.Random(), again, context_.badge},
+          context_.timing.retry, context_.timing.heartbeat};
 }
 
 std::optional<Inheritance> Campaign::DriveClaiming(Time now) {

@@ -4,7 +4,8 @@
 //
 // It asks before it claims, and goes on only if a quorum hears no other stub. So a standby that is
 // merely cut off from the first disturbs nobody, and terms do not climb while there is no quorum.
-// Neither step is needed for safety, which rests on the grants alone.
+// Nor does a stub that no quorum lists, since only those that list it answer. Neither step is
+// needed for safety, which rests on the grants alone.
 //
 // Once a quorum has granted, it asks them again, and inherits from those second grants. See
 // two_rounds.h for why. Any quorum of them will do. So if the last term ended because a block was

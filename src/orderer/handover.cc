@@ -112,9 +112,7 @@ void Handover::TimeDraining(Time now) {
   const Duration gap = timing.takeover / 2;
   if (!question_) {
     if (now < answered_at_ + gap) return;
-    question_.emplace(context_.genesis, context_.options.self,
-                      wire::Ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true}, gap,
-                      gap);
+    question_.emplace(context_.genesis, context_.options.self, context_.NewAsk(), gap, gap);
   }
   if (question_->replies().size() < context_.genesis.quorum()) {
     return question_->Drive(context_.messenger, now);
@@ -128,8 +126,8 @@ bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {
   const Duration gap = kProbeGap * context_.timing.heartbeat;
   if (!probe_) {
     if (genesis.stubs.size() == 1 || now < probed_at_ + gap) return false;
-    probe_.emplace(genesis, context_.options.self, wire::Probe{context_.runtime.Random()}, gap,
-                   gap);
+    probe_.emplace(genesis, context_.options.self,
+                   wire::Probe{context_.runtime.Random(), context_.badge}, gap, gap);
     probed_at_ = now;
   }
   // In a large network a quorum can answer over links that carry no blocks.

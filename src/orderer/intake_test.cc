@@ -22,7 +22,7 @@ class LastMessage final : public Transport {
 TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
   const auto runtime = NewRealRuntime();
   LastMessage sent;
-  OrdererOptions options;
+  OrdererOptions options{.genesis = {.stubs = {SigningKey::Insecure("stub").public_key()}}};
   options.queue_bytes = 1;
   StubContext context(std::move(options), *runtime, sent);
   Intake intake(context, Term{1});

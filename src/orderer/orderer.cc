@@ -1,5 +1,6 @@
 #include "orderer/orderer.h"
 
+#include <map>
 #include <mutex>
 #include <utility>
 
@@ -12,6 +13,11 @@
 
 namespace tallyfold {
 namespace {
+
+// How many takeover times a validator's word that it does not list this stub stands for.
+constexpr int kUnlistedMemory = 3;
+// After how many it says that nothing can commit. Nodes wait as long.
+constexpr int kLongestBlock = 10;
 
 Status CheckOptions(const OrdererOptions& options) {
   const Genesis& genesis = options.genesis;
@@ -58,6 +64,8 @@ class ThreadedOrderer final : public Orderer {
         OnBulletin(*bulletin);
       } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
         handover_.OnEcho(from, *echo);
+      } else if (std::holds_alternative<wire::Unlisted>(message)) {
+        if (context_.genesis.IsValidator(from)) unlisted_by_[from] = context_.runtime.Now();
       } else if (const auto* pace = std::get_if<wire::Pace>(&message)) {
         handover_.OnPace(from, *pace, context_.runtime.Now());
       } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
@@ -92,6 +100,7 @@ class ThreadedOrderer final : public Orderer {
       return;
     }
     heard_ = id;
+    if (bulletin.ready) ready_at_ = context_.runtime.Now();
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
     retriever_.ForgetThrough(bulletin.certified);
@@ -121,6 +130,11 @@ class ThreadedOrderer final : public Orderer {
 
   void PassToCampaign(NodeId from, const wire::Message& message) {
     if (const auto* answer = std::get_if<wire::Answer>(&message)) {
+      // A validator that serves under another stub watches that one itself.
+      if (answer->can_vote &&
+          answer->live_stub.value_or(context_.badge.key) != context_.badge.key) {
+        ready_at_ = context_.runtime.Now();
+      }
       campaign_->OnAnswer(from, *answer);
       handover_.OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
@@ -146,10 +160,31 @@ class ThreadedOrderer final : public Orderer {
     } else {
       handover_.DriveStandingBy(now);
     }
-
-    const std::lock_guard lock(mutex_);
-    published_ = context_.status;
+    Publish(now);
     return next;
+  }
+
+  void Publish(Time now) {
+    if (sequencer_ && sequencer_->ready()) ready_at_ = now;
+    std::erase_if(unlisted_by_, [&](const auto& entry) {
+      return now > entry.second + kUnlistedMemory * context_.timing.takeover;
+    });
+    OrdererStatus status = context_.status;
+    status.blocked_for = now - ready_at_;
+    status.unlisted_by = unlisted_by_.size();
+    if (status.obstacle.empty() && !unlisted_by_.empty()) {
+      status.obstacle = fmt::format(
+          "the genesis files of {} of the {} validators, such as {}, do not list this stub's key "
+          "for this ledger, and a term needs {} that do",
+          unlisted_by_.size(), context_.genesis.validators.size(),
+          context_.genesis.Describe(unlisted_by_.begin()->first), context_.genesis.quorum());
+    }
+    if (status.obstacle.empty() && status.blocked_for > kLongestBlock * context_.timing.takeover) {
+      status.obstacle =
+          "it sees no stub that a quorum can vote for, and nothing commits without one";
+    }
+    const std::lock_guard lock(mutex_);
+    published_ = std::move(status);
   }
 
   void BeginTerm(orderer::Inheritance inheritance) {
@@ -183,6 +218,8 @@ class ThreadedOrderer final : public Orderer {
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
+  Time ready_at_ = context_.runtime.Now();
+  std::map<NodeId, Time> unlisted_by_;
 
   mutable std::mutex mutex_;
   OrdererStatus published_;  // Guarded by mutex_.

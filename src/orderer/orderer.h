@@ -41,8 +41,10 @@ struct OrdererOptions {
 };
 
 struct OrdererStatus {
-  bool ordering = false;  // Otherwise it stands by, or is taking a term.
-  std::string obstacle;   // Set while too many blank disks keep it from taking one (A9).
+  bool ordering = false;        // Otherwise it stands by, or is taking a term.
+  std::string obstacle;         // Why it cannot take a term, or nothing can commit.
+  std::size_t unlisted_by = 0;  // Validators that have said so lately.
+  Duration blocked_for{};       // Since it last had a sign that the ledger can commit.
   Term term{};
   Version ordered{};
   Version certified{};

@@ -26,6 +26,7 @@ void Roster::NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, 
   member.heard = now;
   member.can_vote = can_vote;
   if (committed) member.committed = *committed;
+  if (committed && can_vote) member.ready_at = now;
 }
 
 void Roster::NoteVote(NodeId validator, Version version, Duration delay) {
@@ -71,6 +72,11 @@ std::size_t Roster::HeardSince(Time time) const {
 std::size_t Roster::VotersSince(Time time) const {
   return std::ranges::count_if(
       members_, [&](const Member& member) { return member.can_vote && member.heard >= time; });
+}
+
+std::size_t Roster::ReadySince(Time time) const {
+  return std::ranges::count_if(members_,
+                               [&](const Member& member) { return member.ready_at >= time; });
 }
 
 void Roster::ReplaceSlowRelays() {

@@ -43,10 +43,13 @@ class Roster {
   std::size_t HeardSince(Time time) const;
   // The same, without those that last said that they cannot vote.
   std::size_t VotersSince(Time time) const;
+  // Those that have heard this term's bulletins, and said that they can vote in it.
+  std::size_t ReadySince(Time time) const;
 
  private:
   struct Member {
     Time heard;
+    Time ready_at = Time::min();
     Version voted{};
     Version committed{};
     Duration delay{};  // Smoothed.

@@ -371,6 +371,8 @@ void Sequencer::Review(Time now) {
     return;
   }
   AskIfSilent(now);
+  ready_ = inherited_.empty() &&
+           roster_.ReadySince(now - 2 * timing.takeover - transfer) >= context_.genesis.quorum();
 
   Roster::Due due{.patience = timing.retry + time_to_certify_ + transfer};
   const Time long_ago = now - due.patience;
@@ -412,7 +414,7 @@ void Sequencer::AskIfSilent(Time now) {
     return;
   }
   ask_at_ = now + timing.heartbeat;
-  const wire::Bytes ask = wire::Encode(wire::Ask{});
+  const wire::Bytes ask = wire::Encode(wire::Ask{.badge = context_.badge});
   for (const NodeId validator : roster_.route()) context_.messenger.Send(validator, ask);
 }
 
@@ -428,6 +430,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.certified = certified();
   bulletin.acknowledged = acknowledged_;
   bulletin.fence = fence_;
+  bulletin.ready = ready_;
   return wire::SignBulletin(bulletin, *context_.options.key);
 }
 

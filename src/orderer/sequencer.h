@@ -46,6 +46,8 @@ class Sequencer {
   Time Drive(Time now);
 
   Term term() const { return term_; }
+  // Whether a block that it ordered now could commit.
+  bool ready() const { return ready_; }
   // Why the term has ended, if it has.
   const std::optional<std::string>& ended() const { return ended_; }
   // The inherited block that it ended so as to do without, if any.
@@ -106,6 +108,7 @@ class Sequencer {
   Fence fence_;
   Roster roster_;
   Intake intake_;
+  bool ready_ = false;
   std::optional<std::string> ended_;
   std::optional<wire::BlockId> avoided_;
 

@@ -17,6 +17,7 @@ struct StubContext {
       : options(std::move(stub_options)),
         genesis(options.genesis),
         timing(options.timing),
+        badge(wire::BadgeOf(genesis, options.self)),
         runtime(runtime),
         messenger(transport),
         workers(runtime, "votes", options.threads) {}
@@ -25,12 +26,17 @@ struct StubContext {
   void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
-  // Its place among the genesis's stubs.
+  // A question that every validator answers, whether or not it has healed.
+  wire::Ask NewAsk() {
+    return {.nonce = runtime.Random(), .of_unhealed_too = true, .badge = badge};
+  }
+  // Its place in its own list of stubs. Another stub's list may give that one the same.
   std::size_t rank() const { return Number(options.self) - Number(genesis.Stub(0)); }
 
   const OrdererOptions options;
   const Genesis& genesis;
   const Timing& timing;
+  const wire::Badge badge;
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;

@@ -1,5 +1,6 @@
 #include "protocol/genesis.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/check.h"
@@ -13,6 +14,19 @@ Hash Genesis::ValidatorsHash() const {
   Sha256Stream stream;
   for (const PublicKey& key : validators) stream.Add(key.view());
   return stream.Finish();
+}
+
+Hash Genesis::Identity() const {
+  Sha256Stream stream;
+  stream.Add(LedgerHash().view());
+  stream.Add(ValidatorsHash().view());
+  return stream.Finish();
+}
+
+std::optional<NodeId> Genesis::FindStub(const PublicKey& key) const {
+  const auto found = std::ranges::find(stubs, key);
+  if (found == stubs.end()) return std::nullopt;
+  return Stub(static_cast<std::size_t>(found - stubs.begin()));
 }
 
 const PublicKey& Genesis::KeyOf(NodeId node) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ inline constexpr std::size_t kMaxValidators = 1024;
 struct Genesis {
   std::string ledger_id;
   std::vector<PublicKey> validators;
-  std::vector<PublicKey> stubs;  // The first is the one that orders, while it can.
+  // The first orders while it can. Members' lists may differ, so only a key names a stub to others.
+  std::vector<PublicKey> stubs;
   // Read only by a node that builds version 0. See MakeGenesisState.
   GenesisState state;
   // Checked before ordering. It is no part of version 0.
@@ -29,6 +31,8 @@ struct Genesis {
   Hash LedgerHash() const;
   // SHA-256 of the validators' public keys, end to end.
   Hash ValidatorsHash() const;
+  // Of those two, on which all members must agree.
+  Hash Identity() const;
 
   // More than two thirds of the validators.
   std::size_t quorum() const { return validators.size() * 2 / 3 + 1; }
@@ -44,6 +48,7 @@ struct Genesis {
   bool IsFollower(NodeId node) const { return node >= Follower(0); }
   // Of a validator or a stub.
   const PublicKey& KeyOf(NodeId node) const;
+  std::optional<NodeId> FindStub(const PublicKey& key) const;
 
   // Such as "validator 3", for messages.
   std::string Describe(NodeId node) const;

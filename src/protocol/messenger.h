@@ -3,7 +3,9 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <set>
+#include <string>
 #include <utility>
 
 #include "base/transport.h"
@@ -29,11 +31,30 @@ class Messenger {
     ++messages_received;
     bytes_received += bytes.size();
     Result<wire::Message> message = wire::Decode(genesis, bytes);
-    if (message.status().code() == Code::kMismatch && IsNewStranger(from)) {
+    if (message.status().code() == Code::kMismatch && IsNewStranger(from, Code::kMismatch)) {
       runtime.Log(Severity::kWarning,
                   message.status().During("ignoring " + genesis.Describe(from)).message());
     }
+    if (message.status().code() == Code::kDenied) {
+      NoteUnlistedStub(runtime, from, message.status().message());
+    }
     return message;
+  }
+
+  // The latest sign of a stub that this member cannot believe.
+  struct UnlistedStub {
+    Time heard;
+    std::string description;
+  };
+  void NoteUnlistedStub(Runtime& runtime, NodeId from, std::string description) {
+    if (IsNewStranger(from, Code::kDenied)) runtime.Log(Severity::kWarning, description);
+    const Time now = runtime.Now();
+    const std::lock_guard lock(mutex_);
+    unlisted_stub_ = {now, std::move(description)};
+  }
+  std::optional<UnlistedStub> unlisted_stub() const {
+    const std::lock_guard lock(mutex_);
+    return unlisted_stub_;
   }
 
   Transport& transport() const { return transport_; }
@@ -44,14 +65,15 @@ class Messenger {
   std::atomic<std::uint64_t> bytes_received = 0;
 
  private:
-  bool IsNewStranger(NodeId member) {
+  bool IsNewStranger(NodeId member, Code why) {
     const std::lock_guard lock(mutex_);
-    return strangers_.insert(member).second;
+    return strangers_.emplace(member, why).second;
   }
 
   Transport& transport_;
-  std::mutex mutex_;
-  std::set<NodeId> strangers_;  // Guarded by mutex_.
+  mutable std::mutex mutex_;
+  std::set<std::pair<NodeId, Code>> strangers_;  // Guarded by mutex_.
+  std::optional<UnlistedStub> unlisted_stub_;    // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

@@ -39,6 +39,8 @@ std::string_view CauseName(Stall::Cause cause) {
   switch (cause) {
     case Stall::Cause::kNoStub:
       return "no_stub";
+    case Stall::Cause::kUnlistedStub:
+      return "unlisted_stub";
     case Stall::Cause::kNoQuorum:
       return "no_quorum";
     case Stall::Cause::kNoCommits:

@@ -81,7 +81,7 @@ struct PeerStatus {
 
 // Why nothing can commit, as a node that serves sees it. It still answers what reads it can.
 struct Stall {
-  enum class Cause : std::uint8_t { kNoStub, kNoQuorum, kNoCommits };
+  enum class Cause : std::uint8_t { kNoStub, kUnlistedStub, kNoQuorum, kNoCommits };
   Cause cause = Cause::kNoStub;
   std::string message;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/text.h"
 
 namespace tallyfold::wire {
 namespace {
@@ -18,13 +19,15 @@ void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
 void Fields(auto& f, Is<Fence> auto& m) { f(m.term, m.version); }
 void Fields(auto& f, Is<Seat> auto& m) { f(m.number, m.boot); }
 void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced); }
+void Fields(auto& f, Is<Badge> auto& m) { f(m.key, m.identity); }
+void Fields(auto& /*f*/, Is<Unlisted> auto& /*m*/) {}
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
-void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating); }
-void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again); }
+void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge); }
+void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge); }
 void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
@@ -35,10 +38,10 @@ void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
-void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.member, m.age_ms, m.holding); }
+void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.replica, m.age_ms, m.holding); }
 void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
 void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
-void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce); }
+void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
 void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
 // clang-format on
@@ -56,10 +59,10 @@ void Fields(auto& f, Is<Inventory> auto& m) {
 void Fields(auto& f, Is<Placements> auto& m) {
   f(m.term, m.stream_id, m.acknowledged, m.resend_from, m.placements);
 }
-// What the stub signs. The signature follows, and then the block, which `head` binds.
+// The stub signs these and its key. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
-  f(m.stub, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
-    m.certificate, m.dissent, m.origins, m.fence, m.seatings);
+  f(m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route, m.certificate,
+    m.dissent, m.origins, m.fence, m.seatings, m.ready);
 }
 
 template <typename T>
@@ -74,6 +77,7 @@ class Writer {
  private:
   void Put(const Hash& hash) { PutHash(out_, hash); }
   void Put(const Header& header) { PutHeader(out_, header); }
+  void Put(const PublicKey& key) { out_ += key.view(); }
   void Put(const Signature& signature) { out_ += signature.view(); }
   void Put(const Certificate& certificate) { PutCertificate(out_, certificate); }
   void Put(const BlockPointer& block) { PutBlock(out_, *block); }
@@ -111,6 +115,7 @@ class Parser {
  private:
   void Read(Hash& hash) { hash = reader_.ReadHash(); }
   void Read(Header& header) { header = ReadHeader(reader_); }
+  void Read(PublicKey& key) { key.bytes = reader_.ReadHash().bytes; }
   void Read(Signature& signature) { signature = ReadSignature(reader_); }
   void Read(Certificate& certificate) { certificate = ReadCertificate(reader_); }
   void Read(BlockPointer& block) { block = ReadBlock(reader_); }
@@ -142,7 +147,6 @@ class Parser {
 };
 
 // A message's first byte is this plus its protocol, and the second is its index in Message.
-// Protocol 1 opened with the index, which is always lower.
 constexpr std::uint8_t kProtocolMark = 0x80;
 constexpr std::uint8_t kBulletinKind = 0;
 
@@ -164,10 +168,9 @@ std::string Opening(std::size_t kind) {
 Result<std::uint8_t> ReadKind(Reader& reader) {
   const std::uint8_t first = reader.ReadByte();
   if (reader.ok() && first != kProtocolMark + kProtocol) {
-    const std::string_view older =
-        first < kProtocolMark ? "a release before 0.3.0" : "release 0.3.0";
-    return Error(Code::kMismatch, "it runs {}, which speaks another protocol",
-                 first < kProtocolMark + kProtocol ? older : "a later release");
+    return Error(Code::kMismatch,
+                 "it runs {} release, which speaks another protocol: upgrade every member",
+                 first < kProtocolMark + kProtocol ? "an earlier" : "a later");
   }
   const std::uint8_t kind = reader.ReadByte();
   if (kind >= std::variant_size_v<Message>) reader.Fail();
@@ -179,10 +182,9 @@ std::string BulletinMessage(std::string_view fields) {
   return std::string("tallyfold-bulletin-1").append(fields);
 }
 
-Status CheckBulletin(const Genesis& genesis, const Bulletin& bulletin, std::string_view fields,
+Status CheckBulletin(const PublicKey& key, const Bulletin& bulletin, std::string_view fields,
                      const Signature& signature) {
-  if (!genesis.IsStub(bulletin.stub) ||
-      !IsSignedBy(genesis.KeyOf(bulletin.stub), BulletinMessage(fields), signature)) {
+  if (!IsSignedBy(key, BulletinMessage(fields), signature)) {
     return Error(Code::kCorrupt, "a bulletin is not signed by a stub");
   }
   if (bulletin.block != nullptr && IdOf(*bulletin.block) != bulletin.head) {
@@ -203,7 +205,7 @@ Bytes Encode(const Message& message) {
 Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
   std::string out = Opening(kBulletinKind);
   Writer write(out);
-  write(bulletin);
+  write(bulletin, stub_key.public_key());
   write(stub_key.Sign(BulletinMessage(out)), bulletin.block != nullptr);
   if (bulletin.block != nullptr) write(bulletin.block);
   return std::make_shared<const std::string>(std::move(out));
@@ -233,11 +235,20 @@ Result<Message> Decode(const Genesis& genesis, std::string_view bytes) {
     TF_TRY(reader.Finish("a member's message"));
     return message;
   }
+  PublicKey key;
+  read(key);
   const std::string_view fields = bytes.substr(0, bytes.size() - reader.rest().size());
   const Signature signature = ReadSignature(reader);
   if (reader.ReadBool()) read(bulletin->block);
   TF_TRY(reader.Finish("a bulletin"));
-  TF_TRY(CheckBulletin(genesis, *bulletin, fields, signature));
+  TF_TRY(CheckBulletin(key, *bulletin, fields, signature));
+  const std::optional<NodeId> stub = genesis.FindStub(key);
+  if (!stub) {
+    return Error(Code::kDenied,
+                 "a stub orders with the key {}, which this member's genesis file does not list",
+                 ToHex(key.view()));
+  }
+  bulletin->stub = *stub;
   return message;
 }
 

@@ -11,13 +11,14 @@
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
 //   replica -> stub          Offer       answered by Placements: transactions to order
 //   replica -> stub          Recall      answered by Placements, again
-//   stub -> standby          Appeal      it hears no quorum or is slow, so a standby should take
-//   over stub -> validator        Probe       answered by Echo: it times the way that blocks take
+//   stub -> standby          Appeal      it hears no quorum or is slow, so another should order
+//   stub -> validator        Probe       answered by Echo: it times the way that blocks take
 //   standby -> stub          Pace        how long its probes take
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
 //   replica -> validator     Trace       answered by Traced: whose requests a version holds
 //   validator -> stub        Trace       the same, for a block whose bulletin it missed
 //   validator, stub -> same  Seated      which process now speaks for a validator (A12)
+//   validator -> stub        Unlisted    in place of any answer, to a stub that it does not list
 //
 // Every message opens with the protocol's number, and members of different protocols do not work
 // together. A member drops a message of a kind that it does not know, so new kinds go at the end of
@@ -40,7 +41,7 @@
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 3;
+inline constexpr std::uint8_t kProtocol = 4;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -74,9 +75,20 @@ struct Seating {
   BootId displaced{};  // The process that held the seat before, as far as this one knew.
 };
 
+// Who a stub says that it is, in each of its questions (A3). Its link shows who sent that.
+struct Badge {
+  PublicKey key;
+  Hash identity;  // Of its genesis.
+
+  friend bool operator==(const Badge&, const Badge&) = default;
+};
+inline Badge BadgeOf(const Genesis& genesis, NodeId stub) {
+  return {genesis.KeyOf(stub), genesis.Identity()};
+}
+
 // Signed by the stub, so anyone can pass it on.
 struct Bulletin {
-  NodeId stub{};
+  NodeId stub{};  // It travels as the signer's key, which each receiver finds in its own list.
   Term term{};
   std::uint64_t serial = 0;  // Rises with each bulletin of a term, from 1.
   BlockId head;              // The term orders this block and all its ancestors.
@@ -94,6 +106,8 @@ struct Bulletin {
   OriginFacts origins;  // Of that block.
   Fence fence;
   std::vector<Seating> seatings;  // Only in a term's first.
+  // A quorum that can vote has reported lately, and the stub has every block that it inherited.
+  bool ready = false;
 };
 
 struct Ballot {
@@ -127,12 +141,13 @@ struct Ask {
   // lists its vote log.
   std::optional<Term> raise_to;
   std::optional<Seating> seating;  // The one that the healer takes, in that round.
+  std::optional<Badge> badge;      // If a stub asks.
 };
 
 struct Answer {
   std::uint64_t nonce = 0;
   Term term{};
-  std::optional<NodeId> live_stub;  // One that it has heard from lately.
+  std::optional<PublicKey> live_stub;  // One that it has heard from lately.
   CommitPoint committed;
   std::optional<Committed> evidence;
   BootId boot{};
@@ -151,6 +166,7 @@ struct Claim {
   Term term{};
   std::uint64_t nonce = 0;
   bool again = false;  // It asks whether the term that was granted is still the validator's.
+  Badge badge;
 };
 
 struct Grant {
@@ -239,7 +255,7 @@ struct Appeal {
 struct Inventory {
   // What the sender has heard of another member.
   struct Rumour {
-    NodeId member{};
+    std::uint32_t replica = 0;  // Its place among the validators and then the followers.
     std::uint64_t age_ms = 0;
     Holding holding;
   };
@@ -261,6 +277,7 @@ struct Traced {
 
 struct Probe {
   std::uint64_t nonce = 0;
+  Badge badge;
 };
 
 struct Echo {
@@ -275,9 +292,11 @@ struct Seated {
   Seating seating;
 };
 
-using Message =
-    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
-                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated>;
+struct Unlisted {};
+
+using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
+                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
+                             Echo, Pace, Seated, Unlisted>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.
@@ -288,7 +307,8 @@ Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
 bool IsPrompt(std::string_view bytes);
 
 // Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
-// A message of another protocol is kMismatch, which says what its sender runs.
+// A message of another protocol is kMismatch, which says what its sender runs. A bulletin of a stub
+// that the genesis does not list is kDenied.
 // Certificates and votes inside are not checked.
 Result<Message> Decode(const Genesis& genesis, std::string_view bytes);
 

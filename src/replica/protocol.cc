@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
 #include "protocol/window.h"
 #include "sync/throttle.h"
 
@@ -52,7 +53,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
   } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
     OnAnswer(from, *answer);
   } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
-    voter_.OnClaim(from, *claim);
+    if (Believes(from, claim->badge)) voter_.OnClaim(from, *claim);
   } else if (const auto* want = std::get_if<wire::Want>(&message)) {
     OnWant(from, *want);
   } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
@@ -67,7 +68,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
   } else if (const auto* traced = std::get_if<wire::Traced>(&message)) {
     submitter_.OnTraced(from, *traced);
   } else if (const auto* probe = std::get_if<wire::Probe>(&message)) {
-    context_.messenger.Send(from, wire::Echo{probe->nonce});
+    if (Believes(from, probe->badge)) context_.messenger.Send(from, wire::Echo{probe->nonce});
   } else if (std::holds_alternative<wire::Subscribe>(message)) {
     relay_.OnSubscribe(from);
   } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
@@ -99,7 +100,7 @@ Time Protocol::Drive() {
                  standing.reason);
   }
   standing_ = std::move(standing);
-  stall_watch_.Drive(now, standing_.state == ReplicaState::kServing);
+  stall_watch_.Drive(now, standing_.state == ReplicaState::kServing, submitter_.awaits_placement());
 
   const Time clients_at = DriveClients(now);
   if (committer_.attached() && !was_attached) return now;
@@ -164,8 +165,24 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
   if (voter_.open()) submitter_.OnBulletin(bulletin);
 }
 
+bool Protocol::Believes(NodeId from, const std::optional<wire::Badge>& badge) {
+  const Genesis& genesis = context_.genesis;
+  if (!genesis.IsStub(from) || !badge) return false;
+  if (*badge == wire::BadgeOf(genesis, from)) return true;
+  context_.messenger.NoteUnlistedStub(
+      context_.runtime, from,
+      badge->key == genesis.KeyOf(from)
+          ? fmt::format("the genesis file of {} has another ledger id or other validators",
+                        genesis.Describe(from))
+          : fmt::format("{} has the key {}, which this member's genesis file does not list for it",
+                        genesis.Describe(from), ToHex(badge->key.view())));
+  context_.messenger.Send(from, wire::Unlisted{});
+  return false;
+}
+
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   if (context_.genesis.IsStub(from)) {
+    if (!Believes(from, ask.badge)) return;
     voter_.NoteStub();
     // Only a stub that orders asks in this way, while its bulletins are held up.
     if (!ask.of_unhealed_too) relay_.NoteOrdering(from);
@@ -178,8 +195,9 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   }
   // A distant stub takes longer to win a term than a standby waits before it asks.
   const Time now = context_.runtime.Now();
-  answer->live_stub = relay_.LiveStub(now);
-  if (!answer->live_stub) answer->live_stub = voter_.Claimant(now);
+  std::optional<NodeId> live_stub = relay_.LiveStub(now);
+  if (!live_stub) live_stub = voter_.Claimant(now);
+  if (live_stub) answer->live_stub = context_.genesis.KeyOf(*live_stub);
   context_.messenger.Send(from, *std::move(answer));
 }
 

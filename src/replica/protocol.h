@@ -46,6 +46,8 @@ class Protocol {
 
  private:
   void OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  // Whether a question is from a stub that the genesis lists as it shows itself (A3).
+  bool Believes(NodeId from, const std::optional<wire::Badge>& badge);
   void OnAsk(NodeId from, const wire::Ask& ask);
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnWant(NodeId from, const wire::Want& want);

@@ -13,7 +13,8 @@
 namespace tallyfold::agreement_model {
 
 enum class RivalClause : std::uint8_t {
-  kListedAnswers,  // A validator answers only a stub that it lists, which claims after a quorum has.
+  kListedAnswers,  // A validator answers only a stub that it lists, which claims after a quorum
+                   // has.
   kListedGrants,   // It grants only such a stub, too.
   kHigherTerm,     // It grants only a strictly higher term.
   kSecondGrants,   // A stub asks twice,

@@ -295,7 +295,7 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
 void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
   Validator& known = validators_.at(Number(from));
   if (!grant.granted || grant.nonce == known.granted_nonce) return;
-  const auto [term, nonce, again] = claims_.at(grant.nonce);
+  const auto [term, nonce, again, badge] = claims_.at(grant.nonce);
   if (again) {
     if (grant.term == term) return;
     return Violate(fmt::format("A3: {} granted term {} again while at term {}",

@@ -99,7 +99,8 @@ Version Scenario::CommittedAt(NodeId member) const {
 }
 
 void Scenario::Claim(NodeId stub, Term term, const std::vector<NodeId>& validators) {
-  const wire::Claim claim{term, ++serial_};
+  const wire::Claim claim{
+      .term = term, .nonce = ++serial_, .badge = wire::BadgeOf(genesis(), stub)};
   oracle().Observe(stub, claim);
   for (const NodeId validator : validators) network().Inject(stub, validator, wire::Encode(claim));
   Sleep(std::chrono::milliseconds(20));

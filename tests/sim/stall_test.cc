@@ -58,6 +58,37 @@ TEST(Stall, WithHalfTheValidatorsDownOrCutOffThereIsNoQuorum) {
   });
 }
 
+// The stub goes on sending bulletins, since the others answer it.
+TEST(Stall, AnIdleLedgerWithTooFewValidatorsThatCanVoteIsOne) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    s.network().SetFilter([](NodeId from, NodeId /*to*/, const wire::Message* message) {
+      return !((from == kC || from == kD) && Is<wire::Ballot>(message));
+    });
+    AwaitStall(s, s.replicas(), Cause::kNoCommits);
+    EXPECT_THAT(s.StatusOf(kA).stall->message, testing::HasSubstr("too few validators"));
+    EXPECT_GT(s.StubStatusOf(kStub).blocked_for, seconds(5));
+    s.Heal();
+    AwaitStall(s, s.replicas(), std::nullopt);
+  });
+}
+
+TEST(Stall, SubmissionsThatNeverReachTheStubAreOne) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    s.network().SetFilter([](NodeId /*from*/, NodeId /*to*/, const wire::Message* message) {
+      return !Is<wire::Offer>(message);
+    });
+    s.PayLater(kA);
+    AwaitStall(s, {kA}, Cause::kNoCommits);
+    EXPECT_THAT(s.StatusOf(kA).stall->message, testing::HasSubstr("this node's submissions"));
+    s.Heal();
+    AwaitStall(s, s.replicas(), std::nullopt);
+  });
+}
+
 TEST(Stall, ABlockThatNeverCommitsIsOneThoughEveryoneAnswers) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

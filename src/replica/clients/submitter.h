@@ -60,6 +60,7 @@ class Submitter {
 
   Version acknowledged() const { return acknowledged_; }
   std::size_t pending() const { return live_.size(); }
+  bool awaits_placement() const { return !offered_.empty(); }
 
  private:
   struct Entry {

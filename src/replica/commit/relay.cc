@@ -31,6 +31,7 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
   if (!news_ || id > std::pair{news_->term, news_->serial}) {
     news_ = {bulletin.term, bulletin.serial, bulletin.stub, from, now, bulletin.certified};
     parent_heard_ = now;
+    if (bulletin.ready) ready_at_ = now;
   }
   return true;
 }

@@ -39,6 +39,8 @@ class Relay {
   };
   const std::optional<News>& news() const { return news_; }
   std::optional<NodeId> LiveStub(Time now) const;
+  // When a stub last said that it could commit a block.
+  Time ready_at() const { return ready_at_; }
 
  private:
   void PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes);
@@ -48,6 +50,7 @@ class Relay {
   Context& context_;
   std::set<std::pair<Term, std::uint64_t>> seen_;
   std::optional<News> news_;
+  Time ready_at_ = Time::min();
   std::map<NodeId, Time> subscribers_;  // When each last renewed.
 
   // Only for a follower.

@@ -22,12 +22,12 @@ StallWatch::StallWatch(Context& context, Census& census, const Committer& commit
       began_(context.runtime.Now()),
       moved_at_(began_) {}
 
-void StallWatch::Drive(Time now, bool serving) {
+void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
   const Duration takeover = context_.timing.takeover;
   const Version committed = committer_.chain().base().version;
-  if (std::exchange(committed_, committed) != committed ||
-      committer_.order().head.version <= committed || !serving) {
-    moved_at_ = now;
+  if (std::exchange(committed_, committed) != committed || !serving) moved_at_ = now;
+  if (committer_.order().head.version <= committed && !awaits_placement) {
+    moved_at_ = std::max(moved_at_, relay_.ready_at());
   }
   const Time silent_from = (relay_.news() ? relay_.news()->heard : began_) + kSilence * takeover;
   const Time stalled_from = std::min(silent_from, moved_at_ + kStandstill * takeover);
@@ -44,7 +44,7 @@ void StallWatch::Drive(Time now, bool serving) {
     stall_.reset();
   } else if (!stall_ || now >= diagnose_at_) {
     diagnose_at_ = now + context_.timing.heartbeat;
-    Stall stall = Diagnose(now, /*hears_stub=*/now < silent_from);
+    Stall stall = Diagnose(now, /*hears_stub=*/now < silent_from, awaits_placement);
     if (!stall_ || stall_->cause != stall.cause) {
       context_.Log(Severity::kWarning, "stalled: {}", stall.message);
     }
@@ -52,7 +52,7 @@ void StallWatch::Drive(Time now, bool serving) {
   }
 }
 
-Stall StallWatch::Diagnose(Time now, bool hears_stub) const {
+Stall StallWatch::Diagnose(Time now, bool hears_stub, bool awaits_placement) const {
   const Genesis& genesis = context_.genesis;
   std::size_t answering = context_.is_validator() ? 1 : 0;
   std::size_t serving = answering;
@@ -69,7 +69,21 @@ Stall StallWatch::Diagnose(Time now, bool hears_stub) const {
   };
   if (answering < genesis.quorum()) return too_few(answering, "can be reached from this node");
   if (serving < genesis.quorum()) return too_few(serving, "are serving");
-  if (!hears_stub) return {Stall::Cause::kNoStub, "it hears no ordering stub"};
+  if (!hears_stub) {
+    const auto unlisted = context_.messenger.unlisted_stub();
+    if (unlisted && now < unlisted->heard + kSilence * context_.timing.takeover) {
+      return {Stall::Cause::kUnlistedStub, unlisted->description};
+    }
+    return {Stall::Cause::kNoStub, "it hears no ordering stub"};
+  }
+  if (committer_.order().head.version <= committed_) {
+    if (awaits_placement && relay_.ready_at() > now - kSilence * context_.timing.takeover) {
+      return {Stall::Cause::kNoCommits, "the ordering stub does not order this node's submissions"};
+    }
+    return {Stall::Cause::kNoCommits,
+            "the ordering stub hears too few validators that can vote, or lacks a block that it "
+            "must order again"};
+  }
   return {Stall::Cause::kNoCommits,
           fmt::format("version {} is ordered, and has not committed", Number(Next(committed_)))};
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-// Notices that the ledger cannot go on, as seen from this node, and finds out why. An idle stub
-// still sends bulletins, and one that hears no quorum stops, so silence means a stall even when
-// nobody submits anything.
+// Notices that the ledger cannot go on, as seen from this node, and finds out why. It looks for
+// proof of health, and not for known faults: a commit, or on an idle ledger a bulletin that says
+// that the stub is ready. So a stall shows whatever its cause, even when nobody submits anything.
 
 #include <optional>
 
@@ -18,11 +18,11 @@ class StallWatch {
   StallWatch(Context& context, Census& census, const Committer& committer, const Relay& relay);
 
   // Only a node that serves can be stalled. Any other says why it does not.
-  void Drive(Time now, bool serving);
+  void Drive(Time now, bool serving, bool awaits_placement);
   const std::optional<Stall>& stall() const { return stall_; }
 
  private:
-  Stall Diagnose(Time now, bool hears_stub) const;
+  Stall Diagnose(Time now, bool hears_stub, bool awaits_placement) const;
 
   Context& context_;
   Census& census_;
@@ -31,7 +31,7 @@ class StallWatch {
 
   const Time began_;
   Version committed_{};
-  Time moved_at_;  // When it last committed, or had nothing to commit.
+  Time moved_at_;  // When it last committed, or could have if there had been a block.
   Time ask_at_ = Time::min();
   Time diagnose_at_ = Time::min();
   std::optional<Stall> stall_;

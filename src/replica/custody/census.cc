@@ -4,8 +4,6 @@
 #include <chrono>
 #include <utility>
 
-#include "merkle/sha256.h"
-
 namespace tallyfold::replica {
 namespace {
 
@@ -16,11 +14,15 @@ constexpr int kRumourLife = 30;
 constexpr int kLongestWait = 3;
 constexpr std::size_t kMostRumours = 8192;
 
-Hash IdentityOf(const Genesis& genesis) {
-  Sha256Stream stream;
-  stream.Add(genesis.LedgerHash().view());
-  stream.Add(genesis.ValidatorsHash().view());
-  return stream.Finish();
+// A rumour numbers its member without the stubs, of which two nodes may list different numbers.
+std::uint32_t ReplicaNumber(const Genesis& genesis, NodeId member) {
+  return genesis.IsValidator(member) ? Number(member) : Number(member) - genesis.stubs.size();
+}
+
+NodeId MemberOf(const Genesis& genesis, std::uint32_t replica) {
+  const std::size_t validators = genesis.validators.size();
+  return replica < validators ? Genesis::Validator(replica)
+                              : genesis.Follower(replica - validators);
 }
 
 }  // namespace
@@ -28,7 +30,7 @@ Hash IdentityOf(const Genesis& genesis) {
 Census::Census(Context& context, std::function<Own()> describe)
     : context_(context),
       describe_(std::move(describe)),
-      identity_(IdentityOf(context.genesis)),
+      identity_(context.genesis.Identity()),
       began_(context.runtime.Now()),
       first_nonce_(context.runtime.Random()),
       swap_at_(began_ + context.timing.heartbeat) {}
@@ -54,7 +56,8 @@ void Census::OnInventory(NodeId from, const wire::Inventory& inventory) {
   if (!inventory.rumours) return;
   const auto life_ms =
       static_cast<std::uint64_t>(kRumourLife * context_.timing.takeover / milliseconds(1));
-  for (const auto& [member, age_ms, holding] : *inventory.rumours) {
+  for (const auto& [replica, age_ms, holding] : *inventory.rumours) {
+    const NodeId member = MemberOf(context_.genesis, replica);
     if (member == context_.options.self || context_.genesis.IsStub(member)) continue;
     // A rumour ages on its way too, and one that did not would circle for ever.
     const Time said = now - milliseconds(std::min(age_ms, life_ms)) - context_.timing.heartbeat;
@@ -144,7 +147,8 @@ void Census::Send(NodeId to, wire::Inventory inventory) {
     const Time now = context_.runtime.Now();
     for (const auto& [member, rumour] : rumours_) {
       const auto age_ms = static_cast<std::uint64_t>((now - rumour.time) / milliseconds(1));
-      inventory.rumours->push_back({member, age_ms, rumour.holding});
+      inventory.rumours->push_back(
+          {ReplicaNumber(context_.genesis, member), age_ms, rumour.holding});
     }
   }
   context_.messenger.Send(to, std::move(inventory));

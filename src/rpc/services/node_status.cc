@@ -231,7 +231,9 @@ void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
                                 {"retries_shared", status.retries_shared},
                                 {"reminders_sent", status.reminders_sent}});
   Add(*out.mutable_gauges(), {{"queued_transactions", status.queued_transactions},
-                              {"validators_heard", status.validators_heard}});
+                              {"validators_heard", status.validators_heard},
+                              {"unlisted_by_validators", status.unlisted_by},
+                              {"blocked_seconds", status.blocked_for / std::chrono::seconds(1)}});
   ToMessage(status.ordered_to_acknowledged, *out.mutable_commit_latency());
 }
 
