@@ -50,7 +50,8 @@ void Network::StartOrdering(const ReplicaStatus& status) {
                .term = Next(status.term),
                .head = wire::IdOf(*status.committed),
                .certified = status.committed->version,
-               .route = {kSelf}};
+               .route = {kSelf},
+               .ready = true};
 }
 
 void Network::Order(const BlockPointer& block) { Announce(block, std::nullopt); }
