@@ -8,6 +8,7 @@
 #include <openssl/x509.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <memory>
@@ -59,15 +60,32 @@ Result<Certificate> ParseCertificate(std::string_view pem) {
   return certificate;
 }
 
-// A self-signed certificate has no other issuer, even if its renewal has the same key.
-bool HasIssued(std::string_view issuer_pem, std::string_view subject_pem) {
-  const Result<Certificate> issuer = ParseCertificate(issuer_pem);
-  const Result<Certificate> subject = ParseCertificate(subject_pem);
-  if (!issuer.ok() || !subject.ok()) return false;
-  const auto is_signed_by = [&](const Certificate& signer) {
-    return X509_verify(subject->get(), X509_get0_pubkey(signer.get())) == 1;
-  };
-  return is_signed_by(*issuer) && !is_signed_by(*subject);
+bool IsSignedBy(const Certificate& subject, const Certificate& signer) {
+  return X509_verify(subject.get(), X509_get0_pubkey(signer.get())) == 1;
+}
+
+// Bundles come in any order. The first is what the file is named for, so it always stays.
+Result<std::vector<std::string>> WithoutIssuers(std::vector<std::string> pems) {
+  if (pems.size() == 1) return pems;
+  std::vector<Certificate> all;
+  std::vector<std::size_t> issued;
+  for (const std::string& pem : pems) {
+    TF_ASSIGN(all.emplace_back(), ParseCertificate(pem));
+    // A self-signed certificate has no other issuer, even if its renewal has the same key.
+    if (!IsSignedBy(all.back(), all.back())) issued.push_back(all.size() - 1);
+  }
+  std::vector<std::string> holders;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    // Names are compared first, since a signature check for each pair would be slow.
+    const auto has_issued = [&](std::size_t subject) {
+      return X509_NAME_cmp(X509_get_issuer_name(all[subject].get()),
+                           X509_get_subject_name(all[i].get())) == 0 &&
+             IsSignedBy(all[subject], all[i]);
+    };
+    if (i == 0 || std::ranges::none_of(issued, has_issued)) holders.push_back(std::move(pems[i]));
+  }
+  ERR_clear_error();
+  return holders;
 }
 
 bool AddExtension(X509* certificate, int kind, const std::string& value) {
@@ -144,7 +162,6 @@ Result<TlsIdentity> GenerateTlsIdentity(std::string_view name) {
 Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem) {
   const Buffer text = BufferOver(pem);
   std::vector<std::string> certificates;
-  std::string previous;
   unsigned char* der = nullptr;
   long size = 0;
   while (PEM_bytes_read_bio(&der, &size, nullptr, PEM_STRING_X509, text.get(), NoPassword,
@@ -153,15 +170,13 @@ Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem) {
     const bool written = PEM_write_bio(buffer.get(), PEM_STRING_X509, "", der, size) > 0;
     OPENSSL_free(der);
     if (!written) return Error(Code::kInvalid, "a PEM certificate is empty");
-    std::string certificate = Contents(buffer);
-    if (previous.empty() || !HasIssued(certificate, previous)) certificates.push_back(certificate);
-    previous = std::move(certificate);
+    certificates.push_back(Contents(buffer));
   }
   const bool is_whole = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
   ERR_clear_error();
   if (certificates.empty()) return Error(Code::kInvalid, "this is not a PEM certificate");
   if (!is_whole) return Error(Code::kInvalid, "a PEM certificate after the first is malformed");
-  return certificates;
+  return WithoutIssuers(std::move(certificates));
 }
 
 Result<std::string> CanonicalCertificate(std::string_view pem) {

@@ -44,8 +44,8 @@ ShownCertificate Describe(const X509& certificate);
 Result<TlsIdentity> GenerateTlsIdentity(std::string_view name);
 
 // Each certificate in the text, in the one form that a TLS handshake reports, whatever its line
-// endings. An issuer that follows what it signed is only part of a chain, and is left out. It does
-// not look inside a lone certificate, which is slow for a list of hundreds.
+// endings. After the first, one that signed another is only part of a chain, and is left out.
+// It does not look inside a lone certificate, which is slow for a list of hundreds.
 Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem);
 // The same, where only one can be meant.
 Result<std::string> CanonicalCertificate(std::string_view pem);

@@ -142,12 +142,17 @@ def test_every_certificate_in_an_access_file_counts(stopped, tmp_path):
     assert stopped.balance("a", "--identity", tmp_path / "old") == 1
 
 
-def test_an_issuer_in_an_access_file_gets_no_rights(stopped, tmp_path):
-    tallyfold("keygen", "--role", "client", "--dir", tmp_path / "ca", "--name", "ca")
+@pytest.mark.parametrize("order", ["client ca", "client other ca", "other ca client"])
+def test_an_issuer_in_an_access_file_gets_no_rights(stopped, tmp_path, order):
+    for name in ("ca", "other"):
+        tallyfold("keygen", "--role", "client", "--dir", tmp_path / name, "--name", name)
     signer = serialization.load_pem_private_key((tmp_path / "ca/tls.key").read_bytes(), None)
     reissue(stopped, "client", issuer="ca", signer=signer)
-    with (stopped.directory / "client/tls.crt").open("a") as chain:
-        chain.write((tmp_path / "ca/tls.crt").read_text())
+    holders = {"client": stopped.directory, "ca": tmp_path, "other": tmp_path}
+    bundle = tmp_path / "bundle.crt"
+    bundle.write_text("".join((holders[n] / n / "tls.crt").read_text() for n in order.split()))
+    config = stopped.directory / "v0/node.toml"
+    config.write_text(re.sub(r'"[^"]*client/tls.crt"', f'"{bundle}"', config.read_text()))
     stopped.up()
     stopped.submit([[open_account("a", 1)]])
     stopped.run("get", "account", "a", "--identity", tmp_path / "ca", code=harness.DENIED)
