@@ -6,4 +6,6 @@
 
 **Fix.** A validator answers and grants only a stub that shows the listed key, for the same ledger and validators. Both sides say so in `status`. See [the decision](../decisions/stubs-by-key.md).
 
-**Tests.** `StubLists.*` and `test_a_stub_with_a_new_key_orders_only_once_it_is_listed`.
+A model review followed the runbook, where `keygen` also makes a new certificate. Validators then refuse the link itself, so the stub gave no reason and its gauge stayed at 0. Refused links now count too.
+
+**Tests.** `StubLists.*`, `test_a_stub_says_which_validators_lack_its_new_certificate` and `test_a_stub_with_a_new_key_orders_only_once_it_is_listed`.

@@ -5,6 +5,7 @@ import shutil
 
 from harness import open_account, tallyfold, wait_for
 from test_access import edit
+from test_certificates import reissue
 from test_monitoring import fetch
 from test_stalls import await_stall
 
@@ -42,6 +43,23 @@ def test_a_stub_with_a_new_key_orders_only_once_it_is_listed(make_cluster, tmp_p
     edit(cluster.directory / "genesis.toml", old_key, new_key)
     cluster.start("v0")
     cluster.submit([[open_account("b", 1)]], "--client", "second")
+
+
+def test_a_stub_says_which_validators_lack_its_new_certificate(make_cluster):
+    cluster = make_cluster(validators=1)
+    cluster.stop("stub0")
+    reissue(cluster, "stub0")
+    cluster.start("stub0")
+
+    def await_unlisted_by(count):
+        stub, wanted = cluster.status()["stubs"][0], f"\ntallyfold_unlisted_by_validators {count}\n"
+        wait_for(lambda: wanted in fetch(stub, "/metrics")[1], f"{count} to refuse the stub")
+
+    await_unlisted_by(1)
+    assert "refuse this stub's certificate" in cluster.run("status", "--node", "stub0").stdout
+    cluster.stop("v0")
+    cluster.start("v0")
+    await_unlisted_by(0)
 
 
 def test_members_drop_a_retired_stub_one_at_a_time(cluster):

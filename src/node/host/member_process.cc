@@ -224,7 +224,8 @@ class MemberProcess {
       DescribeReplica(*replica_, members, status);
       DescribeDisk(disk(), setup_.config.data_dir, status);
     } else {
-      DescribeOrderer(*orderer_, status);
+      const std::size_t validators = setup_.network.Count(Role::kValidator);
+      DescribeOrderer(*orderer_, std::span(members).first(validators), status);
     }
     (*status.mutable_gauges())["certificate_expiry_timestamp_seconds"] =
         validity_.until.time_since_epoch().count();

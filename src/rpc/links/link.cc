@@ -142,7 +142,7 @@ Status Link::OnFrame(Strand& strand, FrameKind kind, std::string_view body) {
   LaneState& state = lanes_[Index(lane)];
   if (Holds(state.joining, strand)) {
     if (kind != FrameKind::kWelcome) {
-      return Error(Code::kDenied, "it refuses this node: {}", Escape(body.substr(0, 200)));
+      return Error(Code::kDenied, "{}: {}", kRefused, Escape(body.substr(0, 200)));
     }
     Remove(state.joining, strand);
     Enlist(strand, lane);

@@ -19,6 +19,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "rpc/links/lane.h"
@@ -26,6 +27,9 @@
 #include "rpc/memory/link_memory.h"
 
 namespace tallyfold::links {
+
+// How a link's failure begins if the other end will not have this member's certificate.
+inline constexpr std::string_view kRefused = "it refuses this node";
 
 enum class Lane : std::uint8_t { kVotes, kBlocks, kCalls };
 

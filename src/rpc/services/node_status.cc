@@ -217,8 +217,22 @@ void DescribeLineage(const Replica& replica, v1::Lineage& out) {
   if (confirmation.ok()) ToMessage(confirmation->certificate, *out.mutable_certificate());
 }
 
-void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out) {
-  const OrdererStatus status = orderer.status();
+void DescribeOrderer(const Orderer& orderer, std::span<const Endpoint> validators,
+                     v1::NodeStatus& out) {
+  OrdererStatus status = orderer.status();
+  // A validator that lacks the certificate too refuses the link, so the orderer hears nothing of
+  // it.
+  for (const v1::PeerStatus& peer : out.peers()) {
+    if (!peer.problem().starts_with(links::kRefused) ||
+        std::ranges::count(validators, peer.name(), &Endpoint::name) == 0) {
+      continue;
+    }
+    ++status.unlisted_by;
+    if (status.obstacle.empty()) {
+      status.obstacle =
+          fmt::format("some validators, such as {}, refuse this stub's certificate", peer.name());
+    }
+  }
   out.set_state(status.ordering ? "ordering" : "standby");
   out.set_reason(status.obstacle);
   out.set_ordered(Number(status.ordered));

@@ -20,7 +20,8 @@ void DescribePeers(PeerTransport& transport, std::span<const Endpoint> members,
 void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
                      v1::NodeStatus& out);
 void DescribeLineage(const Replica& replica, v1::Lineage& out);
-void DescribeOrderer(const Orderer& orderer, v1::NodeStatus& out);
+void DescribeOrderer(const Orderer& orderer, std::span<const Endpoint> validators,
+                     v1::NodeStatus& out);
 // Tells a directory from every other, on this machine or not. Empty if it is missing.
 std::string DirectoryIdOf(Disk& disk, const std::string& directory);
 void DescribeDisk(Disk& disk, const std::string& directory, v1::NodeStatus& out);
