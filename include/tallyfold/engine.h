@@ -171,7 +171,9 @@ class Snapshot {
   // The roots of the accumulator's complete subtrees, largest first.
   virtual Result<std::vector<Hash>> Frontier() const = 0;
 
-  // Keeps this version retained and cheap to export, across rollbacks too.
+  // Keeps this version retained and cheap to export, across rollbacks too. An engine that runs
+  // short of disk space breaks the leases below its retention window, and their versions become
+  // kPruned.
   virtual Result<std::unique_ptr<Pin>> Lease() const = 0;
   // Gives nothing if two or more entries together pass `limit_bytes`: ask for the two halves.
   virtual Result<std::optional<Chunk>> Export(const Prefix& prefix,

@@ -114,8 +114,8 @@ Status Gate::PinInState(const View& view, std::uint64_t id, Version version) {
 
 void Gate::EndLease(std::uint64_t id) {
   std::unique_lock lock(mutex_);
-  std::unique_ptr<Pin> state_pin = std::move(leases_.at(id).state_pin);
-  leases_.erase(id);
+  const auto lease = leases_.extract(id);
+  std::unique_ptr<Pin> state_pin = lease ? std::move(lease.mapped().state_pin) : nullptr;
   if (state_pin == nullptr) return;
   const Pass keeps_the_state(*this);
   lock.unlock();
@@ -205,6 +205,16 @@ Version Gate::ClaimFloor(Version wanted) {
   }
   claimed_floor_ = wanted;
   return wanted;
+}
+
+void Gate::BreakLeasesBelow(Version floor) {
+  std::vector<std::unique_ptr<Pin>> state_pins;  // Released outside the lock.
+  const std::lock_guard lock(mutex_);
+  claimed_floor_ = floor;
+  for (auto& [id, lease] : leases_) {
+    if (lease.version < floor) state_pins.push_back(std::move(lease.state_pin));
+  }
+  std::erase_if(leases_, [floor](const auto& lease) { return lease.second.version < floor; });
 }
 
 void Gate::WaitForEarlierPasses() {

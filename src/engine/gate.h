@@ -105,6 +105,8 @@ class Gate : public std::enable_shared_from_this<Gate> {
   // Gives the highest floor up to `wanted` that spares every lease, and refuses new leases below
   // it until the next call.
   Version ClaimFloor(Version wanted);
+  // Claims `floor` itself, and ends the leases below it. Their pins then hold nothing.
+  void BreakLeasesBelow(Version floor);
   // Waits for the passes that were given before the call.
   void WaitForEarlierPasses();
 

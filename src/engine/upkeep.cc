@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "engine/directory/folders.h"
 #include "engine/history/archive.h"
 #include "engine/history/opening_proof.h"
@@ -28,6 +29,13 @@ Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
   const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
                                               static_cast<double>(options.scrub_bytes_per_second));
   return std::chrono::ceil<Duration>(seconds);
+}
+
+// The free space at which leases must end, on the volume of a store of this size. A shard frees
+// nothing until it has written a checkpoint and a new base, and neither is larger than the shard.
+// The rest is for the commits that go on meanwhile.
+std::uint64_t RoomToPrune(std::uint64_t store_bytes, bool is_shard, const Tuning& tuning) {
+  return (is_shard ? 3 * store_bytes : store_bytes / 4) + 2 * tuning.segment_bytes;
 }
 
 // No commit touches an archive, so nothing else would make its volume's errors count.
@@ -178,9 +186,39 @@ Status Upkeep::RaiseFloor(Version wanted) {
     freeing_space_ = freeing_space_ || std::exchange(in_a_hurry_, false);
     return {};
   };
-  Status raised = raise(gate_.ClaimFloor(wanted));
+  Status raised = raise(ClaimFloor(wanted));
   gate_.ClaimFloor(Version{0});
   return raised;
+}
+
+Version Upkeep::ClaimFloor(Version wanted) {
+  const Version spared = gate_.ClaimFloor(wanted);
+  if (spared == wanted) return wanted;
+  const Status room = CheckRoomForLeases();
+  if (room.ok()) return spared;
+  gate_.BreakLeasesBelow(wanted);
+  freeing_space_ = true;
+  site_.runtime.Log(Severity::kWarning, fmt::format("breaking the leases below version {}: {}",
+                                                    Number(wanted), room.message()));
+  return wanted;
+}
+
+// Any store's folder may be a volume of its own, so each is measured.
+Status Upkeep::CheckRoomForLeases() const {
+  // A quota, or a lack of inodes, does not show in the free space.
+  if (in_a_hurry_) return Error(Code::kDiskFull, "the disk has been full");
+  const std::span<Store* const> stores = stores_.stores();
+  for (std::size_t i = 0; i < stores.size(); ++i) {
+    const std::string folder = site_.DirectoryOf(StoreNames()[i]);
+    TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
+    const bool is_shard = i >= stores.size() - kShardCount;
+    const std::uint64_t needed_bytes =
+        RoomToPrune(stores[i]->disk_bytes(), is_shard, site_.options.tuning);
+    if (free_bytes >= needed_bytes) continue;
+    return Error(Code::kDiskFull, "{} has {} free, and pruning may need {}", folder,
+                 FormatSize(free_bytes), FormatSize(needed_bytes));
+  }
+  return {};
 }
 
 // The file changes only when the accumulator has doubled.

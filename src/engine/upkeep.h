@@ -9,6 +9,8 @@
 //   the state makes its new base durable          the old floor stands
 //   the overall marker takes the new floor        either floor, with all its files
 //   once earlier readers have left, files go      the next start drops them
+//
+// A lease holds the floor only while every volume has room to spare (S5).
 
 #include <atomic>
 #include <functional>
@@ -53,6 +55,9 @@ class Upkeep {
   void RewindScrub();
   bool KnowsOfDamage() const;
   Status RaiseFloor(Version wanted);
+  Version ClaimFloor(Version wanted);
+  // Why the disk cannot afford leases, or success if it can.
+  Status CheckRoomForLeases() const;
   Status KeepOpening();
   Status DropFiles();
   bool MendArchiveMarkers();  // Whether they are all whole now.
@@ -68,7 +73,7 @@ class Upkeep {
 
   // For the thread.
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
-  bool freeing_space_ = false;  // That has raised the floor, and its files go without a rest.
+  bool freeing_space_ = false;  // Lack of space has raised the floor, so files go without a rest.
   bool files_to_drop_;
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   std::optional<OpeningProof> unwritten_opening_;

@@ -132,6 +132,30 @@ TEST_F(Pruning, GetsAFullDiskCommittingAgain) {
   ExpectWholeAfterRestart();
 }
 
+TEST_F(Pruning, ADiskThatIsFullBreaksLeasesThoughItReportsRoom) {
+  ledger.options.retained_versions = 4;
+  ledger.Start();
+  const std::shared_ptr<const Snapshot> leased = *ledger.engine->ReadAt(Version{0});
+  const std::unique_ptr<Pin> lease = *leased->Lease();
+  ledger.CommitBlocks(60);
+  ASSERT_EQ(ledger.engine->floor(), Version{0});
+  ASSERT_OK(ledger.disk->SetQuota({.inodes = ledger.disk->Usage()->inodes}));
+  for (int count = 0; count < 40; ++count) {
+    const TestBlock block = ledger.history.NextBlock();
+    const Header header = ledger.model.Apply(block);
+    ASSERT_TRUE(ledger.Eventually([&] {
+      if (ledger.engine->Prepare(block.Executed()).ok() && ledger.engine->Commit(header, {}).ok()) {
+        return true;
+      }
+      static_cast<void>(ledger.engine->Abort());
+      return ledger.engine->committed()->header == header;
+    }));
+  }
+  EXPECT_TRUE(HasCode(leased->Export({}, 1 << 20), Code::kPruned));
+  ASSERT_OK(ledger.disk->SetQuota({}));
+  ExpectWholeAfterRestart();
+}
+
 TEST_F(Pruning, BeginsOnADiskWithNoByteFreeAndStillKeepsTheProofOfVersionZero) {
   ledger.Start();
   ledger.CommitBlocks(60);

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -96,6 +97,7 @@ struct HistoryStatus {
   // From version 0 on, among the members that it has heard of lately, itself included.
   std::vector<HeldRange> ranges;
   std::size_t members = 0;
+  std::map<NodeId, Version> leases;  // Who holds its floor. One that is no member is a command.
 };
 
 struct ReplicaStatus {

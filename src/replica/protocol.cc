@@ -138,7 +138,8 @@ HistoryStatus Protocol::DescribeHistory() const {
   const Version newest = std::max(committer_.certified(), committer_.chain().base().version);
   HistoryStatus history{.own = holdings.front(),
                         .ranges = CountHolders(holdings, newest),
-                        .members = holdings.size()};
+                        .members = holdings.size(),
+                        .leases = storage_.lease_holders()};
   const std::optional<VersionRange>& own = history.own.versions;
   if (own && own->first > Version{0} && !context_.options.engine.retained_versions) {
     history.missing = {Version{0}, Previous(own->first)};

@@ -84,13 +84,17 @@ Status EngineSource::CheckRoomFor(const Snapshot& version) const {
 }
 
 Result<Chunk> EngineSource::ReadChunk(const ChunkRequest& request, Duration) {
+  return ReadNarrowChunk(request, 0);
+}
+
+Result<Chunk> EngineSource::ReadNarrowChunk(const ChunkRequest& request, std::size_t least_length) {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   const auto export_at = [&](std::size_t length) {
     return snapshot->Export(Prefix::Of(request.prefix.bits, length), request.limit_bytes);
   };
 
   const std::size_t asked = request.prefix.length;
-  std::size_t length = std::max(asked, LikelyLength(request.limit_bytes));
+  std::size_t length = std::max({asked, least_length, LikelyLength(request.limit_bytes)});
   std::optional<Chunk> chunk;
   for (; !chunk; ++length) {
     TF_CHECK(length <= kMaxTreeDepth);

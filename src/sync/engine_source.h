@@ -26,6 +26,8 @@ class EngineSource final : public Source {
   Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override;
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override;
 
+  // As ReadChunk, but for a prefix of `least_length` or longer, where the tree is that deep.
+  Result<Chunk> ReadNarrowChunk(const ChunkRequest& request, std::size_t least_length);
   // As ReadHistory, but the batch also ends once `out_of_time` says so.
   Result<HistoryBatch> ReadHistoryUntil(const HistoryRequest& request,
                                         const std::function<bool()>& out_of_time);

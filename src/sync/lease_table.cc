@@ -7,6 +7,12 @@
 #include "base/check.h"
 
 namespace tallyfold {
+namespace {
+
+// Several times as many as a member has in flight.
+constexpr std::size_t kRememberedChunks = 256;
+
+}  // namespace
 
 LeaseTable::LeaseTable(const Engine& engine, Runtime& runtime, LeaseOptions options)
     : engine_(engine),
@@ -30,6 +36,22 @@ Status LeaseTable::Renew(NodeId holder, Version version) {
   const std::lock_guard granting(granting_);
   if (RenewIfLeased(holder, version)) return {};
   return Grant(holder, version);
+}
+
+Status LeaseTable::RenewForChunk(NodeId holder, const ChunkRequest& request) {
+  // A command that cannot store a chunk ends.
+  if (IsCommand(holder)) return Renew(holder, request.version);
+  const std::pair chunk(request.version, request.prefix);
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::count(asked_[holder], chunk) > 0) return {};
+  }
+  TF_TRY(Renew(holder, request.version));
+  const std::lock_guard lock(mutex_);
+  auto& asked = asked_[holder];
+  asked.push_back(chunk);
+  if (asked.size() > kRememberedChunks) asked.pop_front();
+  return {};
 }
 
 bool LeaseTable::RenewIfLeased(NodeId holder, Version version) {
@@ -84,12 +106,26 @@ void LeaseTable::Release(NodeId holder, Version version) {
   if (const auto lease = leases_.find(version); lease != leases_.end()) {
     lease->second.renewed.erase(holder);
   }
+  asked_.erase(holder);
   Sweep(dropped);
 }
 
 std::size_t LeaseTable::size() const {
   const std::lock_guard lock(mutex_);
   return leases_.size();
+}
+
+LeaseHolders LeaseTable::holders() const {
+  const CommitPoint floor = engine_.floor();
+  LeaseHolders holders;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [version, lease] : leases_) {
+    if (!lease.pin || version < floor) continue;
+    for (const NodeId holder : lease.renewed | std::views::keys) {
+      holders.emplace(IsCommand(holder) ? CommandHolder(0) : holder, version);
+    }
+  }
+  return holders;
 }
 
 void LeaseTable::MakeRoomFor(NodeId holder, Version version) {
@@ -107,8 +143,10 @@ void LeaseTable::MakeRoomFor(NodeId holder, Version version) {
 
 void LeaseTable::Sweep(Pins& dropped) {
   const Time now = runtime_.Now();
+  const CommitPoint floor = engine_.floor();
   for (auto next = leases_.begin(); next != leases_.end();) {
     Lease& lease = next->second;
+    if (next->first < floor) lease.renewed.clear();  // The engine has broken it.
     std::erase_if(lease.renewed,
                   [&](const auto& renewal) { return now >= renewal.second + options_.term; });
     if (lease.pin && (lease.renewed.empty() || now >= lease.granted + options_.longest)) {

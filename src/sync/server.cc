@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sync/chunk_server.h"
 #include "sync/engine_source.h"
 #include "sync/lease_table.h"
 #include "sync/throttle.h"
@@ -35,7 +36,8 @@ class SyncServer::Parts {
         reply_bytes_(options.reply_bytes),
         source_("this node", engine),
         leases_(engine, runtime, options.leases),
-        throttle_(runtime, std::move(options.throttle)) {}
+        throttle_(runtime, std::move(options.throttle)),
+        chunks_(engine, source_, throttle_, runtime) {}
 
   Result<std::string> OnCall(NodeId from, std::string_view bytes) {
     const Result<wire::Request> request = wire::DecodeRequest(bytes);
@@ -50,6 +52,7 @@ class SyncServer::Parts {
   }
 
   Counters counters() const { return {.served_bytes = served_bytes_, .leases = leases_.size()}; }
+  LeaseHolders lease_holders() const { return leases_.holders(); }
 
  private:
   Result<std::string> Answer(NodeId, const wire::DescribeRequest&) {
@@ -67,9 +70,9 @@ class SyncServer::Parts {
   }
 
   Result<std::string> Answer(NodeId from, ChunkRequest request) {
-    TF_TRY(leases_.Renew(from, request.version));
+    TF_TRY(leases_.RenewForChunk(from, request));
     request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
-    return throttle_.Run([&] { return Encoded(source_.ReadChunk(request, kNoTimeout)); });
+    return chunks_.Serve(request);
   }
 
   Result<std::string> Answer(NodeId, HistoryRequest request) {
@@ -121,6 +124,7 @@ class SyncServer::Parts {
   EngineSource source_;
   LeaseTable leases_;
   Throttle throttle_;
+  ChunkServer chunks_;
   std::atomic<std::uint64_t> served_bytes_ = 0;
 };
 
@@ -134,5 +138,7 @@ Result<std::string> SyncServer::OnCall(NodeId from, std::string_view request) {
 }
 
 SyncServer::Counters SyncServer::counters() const { return parts_->counters(); }
+
+LeaseHolders SyncServer::lease_holders() const { return parts_->lease_holders(); }
 
 }  // namespace tallyfold

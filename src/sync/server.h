@@ -1,11 +1,12 @@
 #pragma once
 
 // Serves snapshots and history straight from the live engine: no copy is prepared, and commits do
-// not pause. Rule S5: a snapshot is read under a lease, which each request for a chunk renews.
+// not pause. Rule S5: a snapshot is read under a lease, which a request for a new chunk renews.
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -26,6 +27,9 @@ constexpr NodeId CommandHolder(std::uint32_t name) { return NodeId{name | std::u
 constexpr bool IsCommand(NodeId holder) {
   return holder == CommandHolder(static_cast<std::uint32_t>(holder));
 }
+
+// The oldest version that each holder keeps from being pruned. All commands are CommandHolder(0).
+using LeaseHolders = std::map<NodeId, Version>;
 
 struct LeaseOptions {
   // Long enough for the holder to restart.
@@ -70,6 +74,7 @@ class SyncServer {
     std::size_t leases = 0;
   };
   Counters counters() const;
+  LeaseHolders lease_holders() const;  // Never blocks.
 
  private:
   class Parts;

@@ -23,8 +23,8 @@ std::size_t RequestsThatFit(const SyncOptions& options, std::uint64_t piece_byte
 
 SyncSession::SyncSession(Runtime& runtime, Sources sources, SyncOptions options)
     : runtime_(runtime),
-      options_(options),
-      pool_(runtime, std::move(sources), options.pool),
+      options_(std::move(options)),
+      pool_(runtime, std::move(sources), options_.pool),
       meter_(runtime),
       lease_ended_(runtime.NewCondition()) {
   TF_CHECK(options_.requests > 0 && options_.piece_bytes > 0);
@@ -62,6 +62,7 @@ void SyncSession::RenewUntilStopped(Version version) {
     return lease_ended_->WaitUntil(lock, deadline, [this] { return !renewing_; });
   };
   while (!stopped_by(runtime_.Now() + options_.renew_every)) {
+    if (pool_.cancelled() || (options_.may_renew && !options_.may_renew())) continue;
     for (Source* source : pool_.InUse()) {
       std::ignore = source->Lease({.version = version, .anchor = version}, kLeaseTimeout);
       if (stopped_by(runtime_.Now())) return;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -20,6 +21,8 @@ struct SyncOptions {
   // The most that one request asks for.
   std::size_t piece_bytes = std::size_t{4} << 20;
   Duration renew_every = std::chrono::seconds(20);
+  // If set, the lease is renewed only while it is true. Any thread may call it.
+  std::function<bool()> may_renew;
   PoolOptions pool;
 };
 
@@ -35,7 +38,7 @@ class SyncSession {
   ~SyncSession();
 
   // Any thread may call these two. After Cancel, the running step and all later ones end with
-  // kCancelled as soon as their requests in flight have.
+  // kCancelled as soon as their requests in flight have, and the lease is no longer renewed.
   void Cancel() { pool_.Cancel(); }
   SyncProgress progress() const { return meter_.Read(); }
 

@@ -34,9 +34,7 @@ Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions op
                 {.committed = std::move(newest), .frontier = std::move(head.frontier)});
 }
 
-}  // namespace
-
-Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options) {
+Status ResumeOrBegin(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options) {
   const std::optional<Engine::RestoreTarget> begun = engine.restore_target();
   if (begun && begun->committed.header.version >= options.minimum_version &&
       options.check_certificate(begun->committed).ok()) {
@@ -47,6 +45,15 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
   }
   Status status = SyncToNewest(session, engine, options);
   if (status.code() == Code::kPruned) return {Code::kUnavailable, status.message()};
+  return status;
+}
+
+}  // namespace
+
+Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options) {
+  Status status = ResumeOrBegin(session, engine, options);
+  // What this attempt stored must not pass for a sign that the disk has room again.
+  if (status.code() == Code::kDiskFull) session.meter().Begin(SyncPhase::kIdle, std::nullopt);
   return status;
 }
 

@@ -27,8 +27,9 @@ Throttle::Throttle(Runtime& runtime, ThrottleOptions options)
   TF_CHECK(options_.readers > 0 && options_.bytes_per_second > 0);
 }
 
-Result<std::string> Throttle::Run(const std::function<Result<std::string>()>& read) {
-  TF_TRY(Enter());
+Result<std::string> Throttle::Run(const std::function<Result<std::string>()>& read,
+                                  std::optional<Time> start_by) {
+  TF_TRY(Enter(start_by));
   const Time started = runtime_.Now();
   Result<std::string> reply = read();
   const Duration rest = Charge(reply.ok() ? reply->size() : 0, runtime_.Now() - started);
@@ -37,14 +38,20 @@ Result<std::string> Throttle::Run(const std::function<Result<std::string>()>& re
   return reply;
 }
 
-Status Throttle::Enter() {
+Status Throttle::Enter(std::optional<Time> start_by) {
   std::unique_lock lock(mutex_);
   if (waiting_ >= kWaitingPerReader * options_.readers) {
     return Error(Code::kOverloaded, "{} sync requests are already waiting", waiting_);
   }
   ++waiting_;
-  turn_freed_->Wait(lock, [this] { return running_ < allowed_; });
+  const auto has_turn = [this] { return running_ < allowed_; };
+  if (start_by) {
+    turn_freed_->WaitUntil(lock, *start_by, has_turn);
+  } else {
+    turn_freed_->Wait(lock, has_turn);
+  }
   --waiting_;
+  if (!has_turn()) return Error(Code::kOverloaded, "earlier sync requests keep its disk busy");
   ++running_;
   return {};
 }

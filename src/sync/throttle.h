@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "sync/server.h"
@@ -26,11 +27,12 @@ class Throttle {
   Throttle(Runtime& runtime, ThrottleOptions options);
 
   // Waits for a turn and runs `read`. It keeps the turn until the reply fits the byte rate.
-  // kOverloaded if too many are waiting.
-  Result<std::string> Run(const std::function<Result<std::string>()>& read);
+  // kOverloaded if too many are waiting, or if no turn has come by `start_by`.
+  Result<std::string> Run(const std::function<Result<std::string>()>& read,
+                          std::optional<Time> start_by = std::nullopt);
 
  private:
-  Status Enter();
+  Status Enter(std::optional<Time> start_by);
   // Adapts to what a read cost, and returns how long its reader must rest.
   Duration Charge(std::size_t bytes, Duration worked);
   void Leave();

@@ -5,8 +5,9 @@ import os
 import subprocess
 
 import harness
-from harness import tallyfold
+from harness import tallyfold, wait_for
 from test_backups_of_pruning_nodes import commit, prune_past
+from test_monitoring import fetch
 
 
 def test_a_backup_that_ends_leaves_another_its_lease(make_cluster, tmp_path):
@@ -25,6 +26,10 @@ def test_a_backup_that_ends_leaves_another_its_lease(make_cluster, tmp_path):
     # The follower has the same window, and no leases.
     prune_past(cluster, first + 1, "f0")
     prune_past(cluster, commit(cluster), "f0")
+    status = ("status", "--cluster", cluster.directory, "--node", "v0")
+    wait_for(lambda: "(commands): from version" in tallyfold(*status).stdout, "the lease's holder")
+    metrics = fetch(cluster.nodes()["v0"], "/metrics")[1]
+    assert '\ntallyfold_leased_version{holder="(commands)"} ' in metrics
 
     tallyfold(*create, tmp_path / "slow")
     restore = ("restore", "--from", tmp_path / "slow", "--data", tmp_path / "restored")

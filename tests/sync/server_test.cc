@@ -1,5 +1,7 @@
 // Rule S5 and the throttle, at the serving end.
 
+#include <algorithm>
+
 #include "base/worker_pool.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -105,6 +107,144 @@ TEST(Leases, OneIsReleasedAtASourceThatHasSinceLackedAnotherVersion) {
     ASSERT_TRUE(HasCode(LeaseSnapshot(session, Version{1}, ledger.newest()), Code::kPruned));
     session.ReleaseLease();
     EXPECT_EQ(ledger.server().counters().leases, 0);
+  });
+}
+
+Result<std::string> AskForChunk(ServingLedger& ledger, Version version, const Prefix& prefix) {
+  const ChunkRequest request{.version = version, .prefix = prefix, .limit_bytes = 1 << 20};
+  return ledger.server().OnCall(NodeId{1}, wire::Encode(request));
+}
+
+TEST(Leases, OnlyRequestsForNewChunksRenewOne) {
+  for (const bool advances : {false, true}) {
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, Pruning());
+      const Version version = ledger.model().tip();
+      for (std::size_t minute = 0; minute < 12; ++minute) {
+        const Prefix prefix = Prefix::Nth(advances ? minute : minute % 3, kShardBits);
+        ASSERT_OK(AskForChunk(ledger, version, prefix));
+        runtime.Sleep(minutes(1));
+      }
+      EXPECT_EQ(ledger.server().lease_holders(),
+                (advances ? LeaseHolders{{NodeId{1}, version}} : LeaseHolders{}));
+      EXPECT_EQ(PrunesPast(ledger, version), !advances);
+    });
+  }
+}
+
+TEST(Leases, ACancelledSessionStopsRenewing) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, Pruning());
+    const Version version = ledger.model().tip();
+    SyncSession session(runtime, ledger.Peers(1), {});
+    ASSERT_OK(LeaseSnapshot(session, version, ledger.newest()));
+    session.Cancel();
+    runtime.Sleep(minutes(6));
+    EXPECT_TRUE(PrunesPast(ledger, version));
+  });
+}
+
+// Leaves the source too little room to afford a lease, but enough to commit.
+void RunShortOfSpace(ServingLedger& ledger) {
+  FaultDisk& disk = ledger.node().disk();
+  ledger.Grow(50);
+  ASSERT_OK(disk.SetQuota({.bytes = *disk.Usage()->bytes + (16 << 10)}));
+  ledger.node().runtime().Sleep(seconds(10));
+  ASSERT_OK(disk.SetQuota({}));
+}
+
+TEST(Leases, ExportsUnderWayDoNotKeepOneThatIsBroken) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, Pruning());
+    const Version version = ledger.model().tip();
+    ASSERT_OK(Lease(ledger, 1, Number(version)));
+    ledger.Grow(50);
+    ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
+    runtime.Sleep(seconds(10));                 // Pruning does what the lease allows.
+    FaultDisk& disk = ledger.node().disk();
+    disk.Inject({.kind = Fault::Kind::kHold, .operations = Operations::kRead, .path = "/state_"});
+    const auto reader = runtime.Spawn("reader", [&] {
+      std::ignore = (*ledger.node().engine().ReadAt(version))->Export({}, 1 << 20);
+    });
+    ASSERT_TRUE(Eventually(runtime, [&] { return disk.tally().held > 0; }));
+    ASSERT_OK(disk.SetQuota({.bytes = *disk.Usage()->bytes + (16 << 10)}));
+    EXPECT_TRUE(Eventually(runtime, [&] { return ledger.node().engine().floor() > version; }));
+    disk.Release();
+  });
+}
+
+TEST(Leases, ASyncWhoseLeaseIsBrokenStartsOver) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, Pruning());
+    const Version first_target = ledger.model().tip();
+    std::size_t chunks = 0;
+    const auto intercept = [&](const wire::Request& request, const Forward& forward) {
+      if (std::holds_alternative<ChunkRequest>(request) && ++chunks == 5) RunShortOfSpace(ledger);
+      return forward(request);
+    };
+    TestNode node(runtime, 2);
+    ASSERT_OK(node.Open());
+    SyncSession session(runtime, ledger.Peers(1, intercept), {.requests = 1});
+    EXPECT_TRUE(
+        HasCode(SyncSnapshot(session, node.engine(), TestSnapshotOptions()), Code::kUnavailable));
+    EXPECT_GT(ledger.node().engine().floor(), first_target);
+    EXPECT_EQ(ledger.server().lease_holders(), LeaseHolders{});
+    ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), ledger.model().tip()));
+  });
+}
+
+void SlowReads(ServingLedger& ledger, Duration delay) {
+  ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
+  ledger.node().disk().Inject({.kind = Fault::Kind::kSlow,
+                               .operations = Operations::kRead,
+                               .times = Fault::kForever,
+                               .delay = delay});
+}
+
+TEST(Server, ASlowDiskGivesSmallerChunksInTime) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20'000, .versions = 0});
+    SlowReads(ledger, milliseconds(200));
+    Duration longest{};
+    const auto time = [&](const wire::Request& request, const Forward& forward) {
+      const Time asked = runtime.Now();
+      Result<std::string> reply = forward(request);
+      longest = std::max(longest, runtime.Now() - asked);
+      return reply;
+    };
+    SyncSession session(runtime, ledger.Peers(1, time), {});
+    std::size_t keys = 0;
+    ASSERT_OK(FetchChunks(session, ledger.newest(), {}, [&](const Chunk& chunk) {
+      keys += chunk.entries.size();
+      return Status();
+    }));
+    EXPECT_EQ(keys, ledger.model().Keys().size());
+    EXPECT_LT(longest, PoolOptions().first_timeout);
+  });
+}
+
+TEST(Server, ALateChunkIsKeptAndWhatWaitedBehindItIsNotRead) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.server = {.throttle = {.readers = 1}}});
+    const Version version = ledger.model().tip();
+    SlowReads(ledger, seconds(5));
+    std::vector<Code> codes(2);
+    std::optional<std::pair<Prefix, std::string>> late;
+    WorkerPool(runtime, "askers", 2).ForEach(2, [&](std::size_t asker) {
+      const Prefix prefix = Prefix::Nth(asker, kShardBits);
+      const Result<std::string> reply = AskForChunk(ledger, version, prefix);
+      codes[asker] = reply.status().code();
+      if (reply.ok()) late = {prefix, *reply};
+    });
+    std::ranges::sort(codes);
+    ASSERT_EQ(codes, (std::vector{Code::kOk, Code::kOverloaded}));
+
+    ASSERT_OK(ledger.node().engine().Abort());
+    ASSERT_OK(ledger.node().engine().HeaderAt(version));
+    const std::uint64_t reads = ledger.node().disk().tally().reads;
+    EXPECT_EQ(*AskForChunk(ledger, version, late->first), late->second);
+    EXPECT_EQ(ledger.node().disk().tally().reads, reads);
   });
 }
 

@@ -164,6 +164,9 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                   growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) : ""));
   if (storage.has_floor()) add("history", fmt::format("from version {}", storage.floor()));
   const v1::HistoryStatus& history = status.history();
+  for (const auto& [holder, version] : std::map(history.leases().begin(), history.leases().end())) {
+    add("leased by", fmt::format("{}: from version {}", holder, version));
+  }
   if (history.has_missing()) {
     const std::string why =
         status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();

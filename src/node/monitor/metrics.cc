@@ -149,6 +149,10 @@ void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
   metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
                 history.has_missing() ? missing.last() - missing.first() + 1 : 0);
   metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
+  for (const auto& [holder, version] : history.leases()) {
+    metrics.Gauge("leased_version", "The oldest version that the holder keeps from being pruned.",
+                  version, {{"holder", holder}});
+  }
   // A damaged node reports that in place of its window, but misses nothing below its floor.
   const bool prunes = history.custody() == v1::HistoryStatus::PRUNES ||
                       (history.custody() == v1::HistoryStatus::DAMAGED && !history.has_missing());

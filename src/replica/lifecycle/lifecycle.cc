@@ -11,6 +11,7 @@ using Outcome = event::OpenEnded::Outcome;
 
 // In takeover times.
 constexpr int kSettleRest = 10;
+constexpr int kProgressLasts = 60;
 
 // Whether the process was started wrongly, so that it had better exit than wait for an operator.
 bool IsFatalAtOpen(Code code) {
@@ -71,6 +72,7 @@ void Lifecycle::Drive(Time now) {
   const Fence expected = startup_ ? startup_->ExpectedFence() : Fence{};
   if (storage_.SetFences(committer_.fence(), expected) && Is<state::Syncing>()) storage_.Cancel();
   if (IsRunning(state_)) Watch(now);
+  WatchProgress(now);
   DriveResync(now);
   WatchSpace(now);
   PollForBackfill(now);
@@ -143,10 +145,7 @@ void Lifecycle::Watch(Time now) {
   const Chain& chain = committer_.chain();
   if (committer_.has_synced() || chain.tip() == chain.base() ||
       chain.base().version > setbacks_.failed_at()) {
-    if (setbacks_.trouble().code() == Code::kDiskFull) {
-      context_.Log(Severity::kInfo, "the disk has space again");
-    }
-    setbacks_.NoteProgress();
+    NoteProgress();
   }
 
   Status failure = committer_.failure();
@@ -171,6 +170,27 @@ void Lifecycle::Watch(Time now) {
   }
   if (fetcher_.TakePruned()) Apply(event::PeersPruned{});
   if (committer_.outdated()) Apply(event::BlocksReplaced{});
+}
+
+void Lifecycle::WatchProgress(Time now) {
+  const bool fetches = Is<state::Syncing>() && jobs_under_way_ > 0;
+  const SyncProgress sync = fetches ? storage_.sync_progress() : SyncProgress{};
+  if (sync.done > 0 && setbacks_.trouble().code() == Code::kDiskFull) NoteProgress();
+
+  const std::pair reached(committer_.chain().base().version, sync.done);
+  if (std::exchange(reached_, reached) != reached) {
+    advancing_until_ = now + kProgressLasts * context_.timing.takeover;
+  }
+  // Reading a snapshot back shows no progress, and may take long.
+  storage_.SetAdvancing(sync.phase == SyncPhase::kVerifying ||
+                        (now < advancing_until_ && DiskFull().ok()));
+}
+
+void Lifecycle::NoteProgress() {
+  if (setbacks_.trouble().code() == Code::kDiskFull) {
+    context_.Log(Severity::kInfo, "the disk has space again");
+  }
+  setbacks_.NoteProgress();
 }
 
 void Lifecycle::DriveResync(Time now) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "replica/commit/committer.h"
@@ -70,6 +71,8 @@ class Lifecycle {
   void Apply(const Event& event);
   Facts Gather() const;
   void Watch(Time now);
+  void WatchProgress(Time now);
+  void NoteProgress();
   void DriveResync(Time now);
   void WatchSpace(Time now);
   void Halt(HaltRecord halt, HaltKeeper::Record record = HaltKeeper::Record::kDue);
@@ -130,6 +133,9 @@ class Lifecycle {
   std::optional<Status> opening_;
 
   std::size_t jobs_under_way_ = 0;
+  // Its commit point and the bytes of its snapshot, and until when they count as progress.
+  std::pair<Version, std::uint64_t> reached_;
+  Time advancing_until_ = Time::min();
   Time inspect_at_ = Time::min();
   Time make_room_at_ = Time::min();
   Time settle_at_ = Time::min();

@@ -276,6 +276,7 @@ Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& p
                                      std::uint64_t memory_bytes, std::size_t requests,
                                      int patience) {
   SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
+  if (&slot == &sync_) options.may_renew = [this] { return advancing_.load(); };
   options.pool.first_timeout = 4 * context_.timing.takeover;
   options.pool.patience = patience * context_.timing.takeover;
   Session session = std::make_shared<SyncSession>(

@@ -36,6 +36,11 @@ class Storage {
   void SetSharing(bool sharing) { sharing_ = sharing; }
   // Slows the serving of peers while this node's own commits fall behind.
   void SetLate(bool late) { late_ = late; }
+  // The lease of its snapshot is renewed only while it gets on (S5).
+  void SetAdvancing(bool advancing) { advancing_ = advancing; }
+  LeaseHolders lease_holders() const {
+    return engine() ? server_->lease_holders() : LeaseHolders();
+  }
   // SyncSnapshot neither takes nor resumes a version that either voids (A11). Says whether they are
   // new.
   bool SetFences(const Fence& known, const Fence& expected);
@@ -118,6 +123,7 @@ class Storage {
   std::atomic<bool> wants_poll_ = false;
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
+  std::atomic<bool> advancing_ = false;
 
   mutable std::mutex mutex_;  // Guards the next seven.
   std::pair<Fence, Fence> fences_;

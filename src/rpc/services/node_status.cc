@@ -170,6 +170,11 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
     out.set_reason("stalled: " + status.stall->message);
   }
   ToMessage(status.history, *out.mutable_history());
+  for (const auto& [holder, version] : status.history.leases) {
+    const bool is_member = Number(holder) < members.size();
+    auto& leases = *out.mutable_history()->mutable_leases();
+    leases[is_member ? members[Number(holder)].name : "(commands)"] = Number(version);
+  }
   if (status.halt) ToMessage(*status.halt, *out.mutable_halt());
   if (status.committed) DescribeCommitPoint(*status.committed, out);
   out.set_ordered(Number(status.ordered));

@@ -42,8 +42,13 @@ struct PrefetchPin final : Pin {
 };
 
 // Shares nothing with the state, so it may outlive a rollback.
-struct LeasePin final : Pin {
+// Exports share the memo, but only pins share this, so a lease ends however many are under way.
+struct Leased {
   std::shared_ptr<TierMemo> memo;
+};
+
+struct LeasePin final : Pin {
+  std::shared_ptr<Leased> leased;
 };
 
 class PagedState final : public State {
@@ -280,10 +285,11 @@ class PagedState final : public State {
       return Error(Code::kPruned, "version {} is being pruned", Number(version));
     }
     std::erase_if(leases_, [](const auto& lease) { return lease.second.expired(); });
-    pin->memo = leases_[version].lock();
-    if (pin->memo == nullptr) {
-      pin->memo = std::make_shared<TierMemo>(options_.memory_bytes / kMemoryPerMemoByte);
-      leases_[version] = pin->memo;
+    pin->leased = leases_[version].lock();
+    if (pin->leased == nullptr) {
+      pin->leased = std::make_shared<Leased>(
+          std::make_shared<TierMemo>(options_.memory_bytes / kMemoryPerMemoByte));
+      leases_[version] = pin->leased;
     }
     return pin;
   }
@@ -293,7 +299,8 @@ class PagedState final : public State {
     std::shared_ptr<TierMemo> memo;
     {
       const std::lock_guard lock(mutex_);
-      if (leases_.contains(version)) memo = leases_[version].lock();
+      const auto leased = leases_.contains(version) ? leases_[version].lock() : nullptr;
+      if (leased) memo = leased->memo;
     }
     return Read(
         version, [&](StateView& view) { return view.Export(prefix, limit_bytes); }, memo.get());
@@ -600,8 +607,8 @@ class PagedState final : public State {
   std::deque<std::shared_ptr<const Crown>> crowns_;  // Guarded by mutex_. The last is the tip's.
   // Guarded by mutex_. The old versions that were read last, by the low bits of their numbers.
   std::array<std::pair<Version, std::shared_ptr<const Crown>>, kRecentCrowns> old_crowns_;
-  std::map<Version, std::weak_ptr<TierMemo>> leases_;  // Guarded by mutex_.
-  Version promised_floor_{};                           // Guarded by mutex_.
+  std::map<Version, std::weak_ptr<Leased>> leases_;  // Guarded by mutex_.
+  Version promised_floor_{};                         // Guarded by mutex_.
 
   // Last, so that they stop first.
   std::unique_ptr<Checkpointer> checkpointer_;
