@@ -14,4 +14,5 @@ nothing, and neither does a node that is halted, full or stuck. See [the decisio
 **Also.** The state took a lease to stand while any export used its memo, so overlapping requests could have held the floor with no lease at all.
 
 **Tests.** `tests/sim/leases_test.cc`, the `Leases` tests of `tests/sync/server_test.cc`, and
-`Pruning.ADiskThatIsFullBreaksLeasesThoughItReportsRoom`. Four mutants take out one rule each.
+`Pruning.ADiskThatIsFullBreaksLeasesThoughItReportsRoom`. Four mutants take out one rule each. `tests/e2e/test_leases.py` has a real volume and a backup that died.
+A model's review also ran killed, paused and halted followers, and a suspended backup, against real volumes. Each lease was broken in time, and each holder recovered.
