@@ -28,6 +28,7 @@ So half of the time went on idle cores: the end-to-end tests mostly wait, and ea
 | Normal | C++ tests on the real clock, fuzzing, embedding | 5 for each stage |
 | Idle, two stages at a time | The other builds, sweeps and simulations, clang-tidy, clippy | 32 for each stage |
 | Quiet: last and alone | End-to-end tests marked `quiet` | 6 |
+| Quiet | End-to-end tests marked `alone` | 1 |
 
 A core counts only if it has 3 GiB of memory. Below 8 cores the stages run one at a time, all at normal priority.
 
@@ -55,6 +56,8 @@ A core counts only if it has 3 GiB of memory. Below 8 cores the stages run one a
 - **That bounds on time can be turned into events.** "A flood does not hold up payments" and "a block does not wait 33 s for
   a reader" are claims about time. They keep their bounds, and run in the quiet phase with as many workers as the whole suite had before. So do
   the tightest bounds on memory. One test used a timeout of 1 s only to leave a payment behind, and now waits for the commit.
+- **That the quiet phase is quiet.** Its tests of memory are the heaviest of all on the disk. The test of a statement's deadline has
+  about half a second to spare, and failed among them on a busy machine. It keeps its bound, and runs with nothing beside it.
 - **That 27 ranges of ports are enough.** A test may hold several. There are now 100.
 
 Running side by side also needed the Go message types to be replaced whole. Each test of chaos generated them again in

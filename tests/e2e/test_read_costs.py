@@ -87,7 +87,7 @@ def test_the_old_values_of_a_batch_share_the_reads_that_check_them(node):
     assert reads_of(node, lambda: old_values(2000)) < 8 * reads_of(node, lambda: old_values(100))
 
 
-@pytest.mark.quiet
+@pytest.mark.alone
 def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
     request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
     send = node.channel.unary_unary(SERVICE + "GetStatement")
