@@ -113,6 +113,22 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
   return marker;
 }
 
+// Formats 1 to 3 have no feature bits, and gave the draft layout two numbers of its own.
+Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
+  if (format <= 3) return 0;
+  if (format == 3001 || format == 3002) return kDraftLayoutFeature;
+  if (format > kDataFormat) {
+    return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
+                 format, kDataFormat);
+  }
+  const std::uint64_t features = contents.ReadFixed64();
+  if (const std::uint64_t unknown = features & ~kKnownFeatures; unknown != 0) {
+    return Error(Code::kNewerFormat, "the data needs features {:#x}, which this release lacks",
+                 unknown);
+  }
+  return features;
+}
+
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
   TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
   TF_ASSIGN(const std::uint64_t size, file->Size());
@@ -131,15 +147,15 @@ Status WriteAndSync(File& file, std::string_view pages) {
 
 }  // namespace
 
-std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
-                             std::optional<std::uint32_t> format) {
+std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence) {
   std::string contents;
   PutFixed64(contents, sequence);
+  PutFixed64(contents, marker.draft_format ? kDraftLayoutFeature : 0);
   PutBytes(contents, EncodeBody(marker));
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
-  PutFixed32(out, format.value_or(marker.draft_format ? kDraftDataFormat : kDataFormat));
+  PutFixed32(out, kDataFormat);
   PutFixed32(out, static_cast<std::uint32_t>(length));
   out += contents;
   out.resize(length - kChecksumBytes);
@@ -159,14 +175,10 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
       checksum != Checksum(bytes.substr(0, length - kChecksumBytes))) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
-  const bool draft = format >= kFirstDraftDataFormat && format <= kDraftDataFormat;
-  if (format > kDataFormat && !draft) {
-    return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
-                 format, kDataFormat);
-  }
   MarkerCopy copy{.sequence = contents.ReadFixed64()};
+  TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
-  copy.marker.draft_format = draft;
+  copy.marker.draft_format = (features & kDraftLayoutFeature) != 0;
   return copy;
 }
 

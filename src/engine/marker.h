@@ -30,11 +30,10 @@ namespace tallyfold {
 
 // The marker's format stands for every file in the directory, a node's vote log included, since it
 // is all that an earlier release looks at before it writes. So a release that changes any of those
-// files must raise both numbers.
-inline constexpr std::uint32_t kDataFormat = 3;
-// The draft formats count from the first. Only a new directory that asks for it is a draft.
-inline constexpr std::uint32_t kFirstDraftDataFormat = 3001;
-inline constexpr std::uint32_t kDraftDataFormat = 3002;
+// files must raise it, or set a feature bit. A release refuses any bit that it does not know.
+inline constexpr std::uint32_t kDataFormat = 4;
+inline constexpr std::uint64_t kDraftLayoutFeature = 1;
+inline constexpr std::uint64_t kKnownFeatures = kDraftLayoutFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -71,7 +70,7 @@ struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
   std::map<std::string, std::string> store_directories;
-  bool draft_format = false;
+  bool draft_format = false;  // Written as kDraftLayoutFeature.
 
   // The commit point when live, and the target when restoring.
   Committed committed;
@@ -103,8 +102,7 @@ struct MarkerCopy {
 };
 
 // The result is a whole number of pages.
-std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence,
-                             std::optional<std::uint32_t> format = std::nullopt);
+std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence);
 // Ignores whatever follows the copy, which may be the end of a longer one.
 Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes);
 
@@ -114,7 +112,8 @@ bool IsMarkerFileName(std::string_view name);
 // One thread at a time may call it.
 class MarkerFiles {
  public:
-  // Writes nothing. Fails if either copy is of a newer format, or if no copy can be read.
+  // Writes nothing. Fails if either copy is of a newer format or has an unknown feature, or if no
+  // copy can be read.
   static Result<MarkerFiles> Read(Disk& disk, const std::string& directory);
 
   // The higher valid copy at the time of Read.

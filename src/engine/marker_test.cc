@@ -6,6 +6,7 @@
 #include "disk/files.h"
 #include "disk/memory_disk.h"
 #include "support/expect.h"
+#include "support/marker_formats.h"
 
 namespace tallyfold {
 namespace {
@@ -51,10 +52,28 @@ TEST(Marker, NoFlippedByteIsTakenForAnotherMarkerOrFormat) {
     ASSERT_TRUE(HasCode(DecodeMarkerCopy(bytes), Code::kCorrupt));
     byte ^= 2;
   }
-  EXPECT_TRUE(
-      HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDataFormat + 1)), Code::kNewerFormat));
-  EXPECT_TRUE(
-      HasCode(DecodeMarkerCopy(EncodeMarkerCopy({}, 1, kDraftDataFormat + 1)), Code::kNewerFormat));
+}
+
+TEST(Marker, ALaterFormatOrAnUnknownFeatureIsRefused) {
+  const std::string bytes = EncodeMarkerCopy(LiveAt(9), 1);
+  for (const std::uint32_t format : {kDataFormat + 1, 3000U, 3003U}) {
+    EXPECT_TRUE(HasCode(DecodeMarkerCopy(InFormat(bytes, format, 0)), Code::kNewerFormat));
+  }
+  for (std::uint64_t bit = 1; bit != 0; bit <<= 1) {
+    EXPECT_EQ(DecodeMarkerCopy(InFormat(bytes, kDataFormat, bit)).status().code(),
+              (bit & kKnownFeatures) != 0 ? Status().code() : Code::kNewerFormat);
+  }
+}
+
+TEST(Marker, EachEarlierFormatIsReadAsItsFeatures) {
+  for (const std::uint32_t format : {1, 2, 3, 3001, 3002}) {
+    OverallMarker marker = LiveAt(9);
+    marker.draft_format = format > 3;
+    const std::string bytes = EncodeMarkerCopy(marker, 42);
+    const Result<MarkerCopy> copy = DecodeMarkerCopy(InFormat(bytes, format));
+    ASSERT_OK(copy);
+    EXPECT_EQ(EncodeMarkerCopy(copy->marker, copy->sequence), bytes);
+  }
 }
 
 // A rewrite takes this many changes at least, and at most.

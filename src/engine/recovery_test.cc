@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "support/marker_formats.h"
 #include "support/test_ledger.h"
 
 namespace tallyfold {
@@ -104,8 +105,8 @@ TEST_F(Opening, GivesAnUnfinishedGenesisToAnotherLedger) {
 TEST_F(Opening, RefusesANewerFormatInEitherCopy) {
   StartAndClose();
   ASSERT_OK(WriteRawFile(*ledger.base_disk, ledger.PathOf("marker.1"),
-                         EncodeMarkerCopy({}, 1, kDataFormat + 1)));
-  ExpectRefused(Code::kNewerFormat, "format 3");
+                         InFormat(EncodeMarkerCopy({}, 1), kDataFormat, ~kKnownFeatures)));
+  ExpectRefused(Code::kNewerFormat, "needs features");
   EXPECT_TRUE(
       HasCode(DiscardDirectory(ledger.options, *ledger.disk, *ledger.runtime), Code::kNewerFormat));
 }

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness import block_lines, json_lines, open_account, tallyfold
-from saved_data import formats_of, inspect, unpack
+from saved_data import DRAFT_LAYOUT, features_of, formats_of, inspect, unpack
 
 
 @pytest.fixture(params=[1, 2], ids="format-{}".format)
@@ -56,7 +56,7 @@ def test_a_validators_vote_log_and_checkpoints_open(saved, data_format):
     assert formats_of(data) == [data_format] * 2
     command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
     assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
-    assert formats_of(data) == [3, 3]
+    assert formats_of(data) == [4, 4]
     tallyfold("verify", "--data", data)
 
 
@@ -77,12 +77,12 @@ def test_only_a_new_directory_that_asks_is_in_the_draft_format(tmp_path):
         size = ("--accounts", 5000, "--name-digits", 64, "--block", 100, "--seconds", 0.1)
         tallyfold("bench", "--data", data, *size, *options)
         tallyfold("verify", "--data", data)
-        return formats_of(data)
+        return features_of(data)
 
-    assert bench(tmp_path / "released") == [3, 3]
-    assert bench(tmp_path / "released", "--draft-format") == [3, 3]
-    assert bench(tmp_path / "draft", "--draft-format") == [3002, 3002]
-    assert bench(tmp_path / "draft") == [3002, 3002]
+    assert bench(tmp_path / "released") == [0, 0]
+    assert bench(tmp_path / "released", "--draft-format") == [0, 0]
+    assert bench(tmp_path / "draft", "--draft-format") == [DRAFT_LAYOUT] * 2
+    assert bench(tmp_path / "draft") == [DRAFT_LAYOUT] * 2
 
 
 def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
@@ -91,5 +91,5 @@ def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
     cluster.run("get", "--prove", "account", "nobody")
     data = cluster.directory / "v0/data"
     cluster.down()
-    assert formats_of(data) == [3002, 3002]
+    assert features_of(data) == [DRAFT_LAYOUT] * 2
     tallyfold("verify", "--data", data)

@@ -12,6 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   std::string contents;
   PutFixed64(contents, 1);
+  PutFixed64(contents, kKnownFeatures);
   PutBytes(contents, input);
   std::string sealed = "TFMARKER";
   PutFixed32(sealed, kDataFormat);
