@@ -5,6 +5,7 @@
 // overall marker, so the options need only `directory`.
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -54,5 +55,12 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
 // Leaves the directory of an empty engine with the options' identity, even if no engine can open
 // it. It takes the lock, and keeps every file that is not the engine's.
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
+
+// Gives a directory the stores' folders that it was refused as kLocked, and says how many needed
+// that. It first passes `confirm` the versions at risk, and changes nothing if that fails. Only the
+// directory's next recovery cuts them.
+Result<std::size_t> AdoptFolders(const std::string& directory,
+                                 const std::vector<std::string>& folders, Disk& disk,
+                                 const std::function<Status(const std::string&)>& confirm);
 
 }  // namespace tallyfold

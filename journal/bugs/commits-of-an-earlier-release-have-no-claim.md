@@ -8,7 +8,7 @@ started on the original. The copy's node cuts the stores in `storage.paths` back
 **Cause.** Earlier releases do not raise a [claim](an-older-copy-cuts-an-outside-store.md). Without one, the later frames look just
 like those that a crash leaves beyond the marker.
 
-**Not fixed.** Nothing on the disk tells the two apart, and refusing both would lock out every node that is upgraded after a crash.
-The first start of 0.3.2 on the original claims all that it holds.
+**Fix.** Nothing on the disk tells the two apart, so 0.3.2 let both pass. With [stamps](../decisions/stamps.md) both are refused, and `adopt` settles it.
+Only a claim that 0.3.2 wrote from the very same directory still lets a tail be cut, once.
 
-**Test.** `test_an_older_copy_leaves_the_commits_of_an_earlier_release` is expected to fail.
+**Test.** `test_a_tail_that_0_3_1_may_have_committed_is_not_cut`.

@@ -62,6 +62,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddSetupCommands(program, context);
     AddStatusCommand(program);
     AddAdminCommands(program);
+    AddAdoptCommand(program);
     AddDiffCommand(program);
     AddBackupCommands(program, context);
     AddReplayCommand(program, context);

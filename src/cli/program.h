@@ -24,6 +24,7 @@ void AddLoadCommand(Command program);
 void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
 void AddAdminCommands(Command program);
+void AddAdoptCommand(Command program);
 void AddBackupCommands(Command program, const ProgramContext& context);
 void AddReplayCommand(Command program, const ProgramContext& context);
 void AddInspectCommands(Command program, const ProgramContext& context);

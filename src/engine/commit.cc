@@ -49,7 +49,7 @@ Status CheckBlock(const ExecutedBlock& block) {
 }  // namespace
 
 Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
-                     MarkerFiles marker_files, Claims claims, OverallMarker marker,
+                     MarkerFiles marker_files, Stamper stamper, OverallMarker marker,
                      Frontier frontier)
     : site_(site),
       stores_(stores),
@@ -58,7 +58,7 @@ Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCount
       frontier_(std::move(frontier)),
       marker_mutex_(site.runtime),
       marker_files_(std::move(marker_files)),
-      claims_(std::move(claims)),
+      stamper_(std::move(stamper)),
       marker_(std::move(marker)),
       staged_or_stopping_(site.runtime.NewCondition()),
       staged_or_failed_(site.runtime.NewCondition()),
@@ -185,11 +185,12 @@ void Committer::Stage(std::vector<LedgerVersion> versions,
 
 void Committer::RunRounds() {
   std::unique_lock lock(mutex_);
-  while (true) {
+  for (bool stamped = stamper_.raised();; stamped = true) {
     staged_or_stopping_->Wait(lock, [this] { return stopping_ || staged_ > synced_; });
     if (stopping_ || !error_.ok()) return;
     const Version version = *staged_;
     lock.unlock();
+    if (!stamped && !StampBeforeFirstRound().ok()) return;
     const Result<StoresSynced> round =
         stores_.Flush(version, [this](const Status& error) { static_cast<void>(Latch(error)); });
     if (!round.ok()) return;
@@ -199,6 +200,12 @@ void Committer::RunRounds() {
     synced_ = version;
     synced_or_failed_->NotifyAll();
   }
+}
+
+// Recovery found no room for a stamp, and a tail in a folder with none would lock its owner out.
+Status Committer::StampBeforeFirstRound() {
+  const std::lock_guard marker_lock(marker_mutex_);
+  return Latch(stamper_.Raise(marker_));
 }
 
 Result<Version> Committer::WaitSynced(Version version) {
@@ -230,6 +237,7 @@ Status Committer::Commit(const Header& header, std::string_view certificate) {
   marker.committed = {.header = header, .certificate = std::string(certificate)};
   marker.progress = stores_.ProgressAt(synced, header.version);
   TF_TRY(WriteMarker(marker));
+  TF_TRY(Latch(stamper_.Raise(marker)));
 
   stores_.OnCommitted(header.version);
   Publish(std::move(marker));
@@ -277,8 +285,7 @@ Status Committer::MendMarker() {
 
 Status Committer::WriteMarker(const OverallMarker& marker) {
   ++counters_.marker_writes;
-  TF_TRY(Latch(marker_files_.Write(marker)));
-  return Latch(claims_.Raise(site_, marker, marker_files_.sequence()));
+  return Latch(marker_files_.Write(marker));
 }
 
 void Committer::Publish(OverallMarker marker) {

@@ -7,8 +7,9 @@
 //             backlog one call covers a run of versions
 //   a round   writes and syncs, in parallel, all that the 22 have staged; under backlog one round
 //             covers many versions
-//   Commit    once the caller has a certificate, writes the overall marker, and only then lets
-//             readers see the version; one marker covers every version up to its own
+//   Commit    once the caller has a certificate, writes the overall marker and any stamps
+//             (stamper.h), and only then lets readers see the version; one marker covers every
+//             version up to its own
 //
 // C1  A store's progress marker lies in its last frame, so it is never durable before its data.
 // C2  The overall marker is written last. It needs a StoresSynced and the header that was prepared.
@@ -31,7 +32,7 @@
 #include <vector>
 
 #include "base/blocking_mutex.h"
-#include "engine/directory/claims.h"
+#include "engine/directory/stamper.h"
 #include "engine/gate.h"
 #include "engine/store_set.h"
 
@@ -48,7 +49,7 @@ class Committer {
  public:
   // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
   Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
-            MarkerFiles marker_files, Claims claims, OverallMarker marker, Frontier frontier);
+            MarkerFiles marker_files, Stamper stamper, OverallMarker marker, Frontier frontier);
   // Waits for the round that is under way, so that no write can land after a rollback.
   ~Committer();
 
@@ -80,6 +81,7 @@ class Committer {
   // `packed` has an item for each version, which is set if that holds its records.
   void Stage(std::vector<LedgerVersion> versions, std::vector<std::optional<RecordFrames>> packed);
   void RunRounds();
+  Status StampBeforeFirstRound();
   // Forgets the prepared headers up to this one, and gives the proof that the stores have it.
   Result<StoresSynced> TakePrepared(const Header& header);
   Status WriteMarker(const OverallMarker& marker);
@@ -97,7 +99,7 @@ class Committer {
 
   BlockingMutex marker_mutex_;  // Guards these three, and is taken before mutex_.
   MarkerFiles marker_files_;
-  Claims claims_;
+  Stamper stamper_;
   OverallMarker marker_;
 
   mutable std::mutex mutex_;  // Guards everything below but the thread.

@@ -172,7 +172,7 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   StoreSet& stores = *session->stores;
   session->committer = std::make_unique<Committer>(
       *site_, stores, *gate_, commit_counters_, std::move(recovered.marker_files),
-      std::move(recovered.claims), std::move(recovered.marker), std::move(recovered.frontier));
+      *std::move(recovered.stamper), std::move(recovered.marker), std::move(recovered.frontier));
   session->loader =
       std::make_unique<Loader>(*site_, stores, *session->committer, recovered.loaded_chunks);
   {

@@ -118,9 +118,6 @@ class MarkerFiles {
 
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
-  // That of the last copy written, or else of the one found. It goes on through a discard, in every
-  // release, and is 0 if the count has been lost with the copies that held it.
-  std::uint64_t sequence() const { return sequence_; }
   bool copy_lost() const { return copy_lost_; }
   // Whether Read found this marker in both copies. It is then durable, since no copy is written
   // until the other has been synced.

@@ -24,6 +24,11 @@ OverallMarker EmptyMarker(const Site& site) {
           .draft_format = site.options.draft_format};
 }
 
+// A stamp that finds no room must not stop the steps that free some.
+Status UnlessFull(const Status& stamped) {
+  return stamped.code() == Code::kDiskFull ? Status() : stamped;
+}
+
 // Runs one recovery. Each method is a step of Run.
 class Recovery {
  public:
@@ -35,15 +40,18 @@ class Recovery {
     TF_TRY(CheckStoreFolders(site_.options, site_.disk, result_.marker_files.found()));
     const bool was_live = request_.last_durable && request_.last_durable->phase == Phase::kLive;
     const FolderUse use = was_live ? FolderUse::kGoingOn : FolderUse::kBeginning;
-    TF_ASSIGN(result_.folder_locks,
-              HoldPlacedFolders(site_.options, site_.disk, result_.marker_files.found(), use));
+    const Result<OverallMarker> chosen = ChooseMarker();
+    const Code code = chosen.status().code();
+    if (code == Code::kIo || code == Code::kOverloaded) return chosen.status();
+    const auto judged = chosen.ok() ? std::optional(*chosen) : std::nullopt;
+    TF_ASSIGN(result_.folder_locks, HoldPlacedFolders(site_.options, site_.disk, judged, use));
     if (request_.discard) {
       // Data with no marker is what a discard is for. Anything else in the way stops it too.
       const Status adopted = AdoptMarker(site_, result_.marker_files).status();
       if (adopted.code() != Code::kCorrupt) TF_TRY(adopted);
       TF_TRY(DiscardEverything(WithArchive::kYes));
     } else {
-      TF_ASSIGN(marker(), ChooseMarker());
+      TF_ASSIGN(marker(), chosen);
     }
     TF_TRY(CheckIdentity(site_.options.directory, marker(), site_.identity()));
     const Status recovered = marker().phase == Phase::kLive ? RecoverLive() : RecoverUncommitted();
@@ -176,24 +184,32 @@ class Recovery {
     return {};
   }
 
+  // Once a marker names a store's directory, a missing folder there means a missing volume.
+  Status MakeFolders() {
+    if (result_.stamper) return {};
+    TF_ASSIGN(result_.stamper, Stamper::Begin(site_, result_.folder_locks));
+    return {};
+  }
+
   Status WriteMarker() {
-    // Once a marker names a store's directory, a missing folder there means a missing volume.
-    if (!std::exchange(folders_made_, true)) {
-      TF_ASSIGN(result_.claims,
-                SignPlacedFolders(site_, marker(), result_.marker_files, result_.folder_locks));
-    }
+    TF_TRY(MakeFolders());
     marker().store_directories = site_.options.store_directories;
     TF_TRY(result_.marker_files.Write(marker()));
-    return result_.claims.Raise(site_, marker(), result_.marker_files.sequence());
+    return UnlessFull(result_.stamper->Raise(marker()));
   }
 
   Status CutStores() {
+    TF_TRY(MakeFolders());
     TF_TRY(result_.stores->Claim());
-    return site_.writers->TryEach(kStoreCount, [&](std::size_t index) -> Status {
+    TF_TRY(site_.writers->TryEach(kStoreCount, [&](std::size_t index) -> Status {
       if (plan_.stores[index].action != Action::kCut) return {};
       Store& store = *result_.stores->stores()[index];
       return store.Cut(plan_.stores[index].keep).During("cutting " + store.name());
-    });
+    }));
+    // The cut may have made room. If not, reads need not wait (C6), though commits do.
+    Status raised = result_.stamper->Raise(marker());
+    if (raised.code() != Code::kDiskFull || marker().phase != Phase::kLive) return raised;
+    return result_.stamper->WithdrawLowerStamps(marker());
   }
 
   Status CutAndResume() {
@@ -232,6 +248,8 @@ class Recovery {
   }
 
   Result<Repaired> RepairKnown(const KnownDamage& known) {
+    TF_TRY(MakeFolders());
+    TF_TRY(result_.stamper->Raise(marker()));
     TF_TRY(result_.stores->Claim());
     if (!known.empty()) {
       marker().damage = known.Notes();
@@ -274,6 +292,8 @@ class Recovery {
     if (found) empty.draft_format = empty.draft_format && found->draft_format;
     marker() = empty;
     if (found) marker().identity = found->identity;
+    TF_TRY(MakeFolders());
+    TF_TRY(UnlessFull(result_.stamper->Release()));
     TF_TRY(WriteMarker());
     if (with_archive == WithArchive::kYes) {
       TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));
@@ -288,7 +308,6 @@ class Recovery {
   const RecoveryRequest request_;
   Recovered result_;
   RecoveryPlan plan_;
-  bool folders_made_ = false;
 };
 
 }  // namespace

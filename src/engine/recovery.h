@@ -12,7 +12,7 @@
 //   marker      a store is          recovery
 //   none        missing or empty    write an Empty marker
 //   none        not empty           fail, and write nothing
-//   any         another's           fail, and write nothing (placed_folders.h, claims.h)
+//   any         another's           fail, and write nothing (placed_folders.h)
 //   any         on a lost volume    fail, and write nothing (folders.h)
 //   Empty       anything            cut it to nothing
 //   Restoring   a ledger store      cut it to nothing
@@ -28,7 +28,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/directory/placed_folders.h"
+#include "engine/directory/stamper.h"
 #include "engine/store_set.h"
 
 namespace tallyfold {
@@ -72,8 +72,8 @@ struct RecoveryRequest {
 
 struct Recovered {
   MarkerFiles marker_files;
-  Claims claims;
-  OverallMarker marker;  // Durable.
+  std::optional<Stamper> stamper;  // Set if there are stores.
+  OverallMarker marker;            // Durable.
   RecoveryReport report;
   bool repaired = false;
   // Why there are no stores, when the commit point is known but could not be reached.

@@ -1,5 +1,6 @@
 """Unpacks the data that earlier releases wrote, and puts it into clusters."""
 
+import ctypes
 import json
 import re
 import shutil
@@ -36,6 +37,12 @@ def install(source, cluster, name):
 
 def inspect(data):
     return json.loads(tallyfold("inspect", "--data", data, "--json").stdout)
+
+
+def checksum(data):
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
+    return xxh3(data, len(data)).to_bytes(8, "big")
 
 
 def formats_of(data):

@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 from harness import BINARY, LOCKED, NOT_FOUND, block_lines, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from machine import mount_until
 
 
@@ -27,6 +26,23 @@ def with_outside_store(make_cluster, tmp_path):
     cluster.run("backup", "create", "--to", tmp_path / "backups")
     cluster.stop("f0")
     return cluster
+
+
+def adopt_as_told(cluster):
+    """Runs the command that the refusal of f0 names, and returns what that said."""
+    refused = tallyfold("node", "--config", cluster.directory / "f0/node.toml", code=LOCKED)
+    command = refused.stderr.split("run: tallyfold ")[1].split()
+    assert command[0] == "adopt"
+    asked = tallyfold(*command, code=None)
+    assert asked.returncode != 0
+    tallyfold("config", "check", cluster.directory / "f0/node.toml", code=LOCKED)
+    tallyfold(*command, "--yes")
+    return asked.stdout + asked.stderr
+
+
+def lose_stamp(folder):
+    for name in ("stamp.0", "stamp.1"):
+        (folder / name).unlink()
 
 
 def one_block(tmp_path):
@@ -49,16 +65,6 @@ def test_a_directory_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
     shutil.copytree(tmp_path / "aside", data, dirs_exist_ok=True)
     cluster.start("f0")
     cluster.converge()
-
-
-def test_a_directory_of_an_earlier_release_that_lost_its_markers_resyncs(make_cluster, tmp_path):
-    cluster = with_outside_store(make_cluster, tmp_path)
-    for path in (tmp_path / "volume/events/owner", *cluster.directory.glob("f0/data/marker.*")):
-        path.unlink()
-    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
-    cluster.start("f0")
-    cluster.converge()
-    assert cluster.balance("alice", "--node", "f0") == 100
 
 
 def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
@@ -86,8 +92,7 @@ def test_a_volume_that_is_set_aside_keeps_its_store(make_cluster, tmp_path):
         restore = ("restore", "--from", tmp_path / "backups", "--node", "f0")
         for command in (restore, ("resync", "--node", "f0")):
             cluster.run(*command, "--yes", "--last-copy", code=LOCKED)
-        # Nor does a folder of an earlier release, which has no claim, go by the inode alone.
-        (tmp_path / "volume/events/claim").unlink()
+        lose_stamp(tmp_path / "volume/events")
         cluster.run(*restore, "--yes", "--last-copy", code=LOCKED)
 
 
@@ -125,11 +130,7 @@ def test_an_image_of_a_running_node_needs_the_operators_word_to_catch_up(make_cl
     shutil.copytree(tmp_path / "image", data, dirs_exist_ok=True)
     for command in (("restore", "--from", tmp_path / "backups"), ("resync",)):
         cluster.run(*command, "--node", "f0", "--yes", "--last-copy", code=LOCKED)
-    refused = tallyfold("node", "--config", cluster.directory / "f0/node.toml", code=LOCKED)
-    owner = tmp_path / "volume/events/owner"
-    assert f"delete {owner}" in refused.stderr
-
-    owner.unlink()
+    assert "versions 2 to 2" in adopt_as_told(cluster)
     cluster.start("f0")
     cluster.converge()
     assert cluster.balance("bob", "--node", "f0") == 100
@@ -151,16 +152,14 @@ def test_a_copy_from_before_a_restore_leaves_the_restored_store(make_cluster, tm
     tallyfold("verify", "--data", tmp_path / "aside")
 
 
-@pytest.mark.parametrize("lost", ["marker.*", "claim.*"])
-def test_a_directory_keeps_its_store_without_its_markers_or_its_token(make_cluster, tmp_path, lost):
+def test_a_store_with_no_stamp_must_end_at_the_marker(make_cluster, tmp_path):
     cluster = with_outside_store(make_cluster, tmp_path)
-    paths = list(cluster.directory.glob(f"f0/data/{lost}"))
-    assert paths
-    for path in paths:
-        path.unlink()
-    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
-    cluster.start("f0")
-    cluster.converge()
+    lose_stamp(tmp_path / "volume/events")
+    commit_and_stop(cluster, "bob")
+    lose_stamp(tmp_path / "volume/events")
+    leave_unfinished_write(tmp_path)
+    assert "any later version" in adopt_as_told(cluster)
+    commit_and_stop(cluster, "carol")
 
 
 def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cluster, tmp_path):
@@ -176,7 +175,7 @@ def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cl
     config = cluster.directory / "f0/node.toml"
     placed = "[storage.paths]" + "".join(f'\n{store} = "{volume}"' for store in stores)
     config.write_text(config.read_text().replace("[storage.paths]", placed))
-    # The folders have no `owner`, as an earlier release leaves them.
+    # The folders have no stamp yet.
     for path in data.glob("marker.*"):
         path.unlink()
     resync = ("resync", "--node", "f0", "--yes", "--last-copy")
@@ -184,6 +183,8 @@ def test_a_directory_without_markers_resyncs_with_all_its_stores_outside(make_cl
     data.mkdir()
     cluster.run(*resync, code=LOCKED)
     (tmp_path / "aside").rename(data)
+    cluster.run(*resync, code=LOCKED)
+    adopt_as_told(cluster)
     cluster.run(*resync)
     cluster.start("f0")
     cluster.converge()
@@ -214,28 +215,20 @@ def test_an_older_copy_without_markers_leaves_the_newer_store(make_cluster, tmp_
         cluster.run(*command, "--node", "f0", "--yes", "--last-copy", code=LOCKED)
     tallyfold("verify", "--data", tmp_path / "aside")
 
-    (tmp_path / "volume/events/owner").unlink()
+    tallyfold("adopt", tmp_path / "volume/events", "--yes")
     cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
     commit_and_stop(cluster, "carol")
 
 
 @pytest.mark.parametrize("command", ["resync", "restore"])
-@pytest.mark.parametrize("harm", ["copied", "one store cut", "all stores lost"])
-def test_the_newest_directory_keeps_its_store_without_markers(
-    make_cluster, tmp_path, harm, command
-):
+def test_a_directory_that_lost_its_markers_must_adopt_its_store(make_cluster, tmp_path, command):
     cluster = with_outside_store(make_cluster, tmp_path)
-    data = cluster.directory / "f0/data"
-    commit_and_stop(cluster, "bob")
-    lose_markers(data, and_stores=harm == "all stores lost")
-    if harm != "all stores lost":
-        data.rename(tmp_path / "failing")
-        shutil.copytree(tmp_path / "failing", data)
-    if harm == "one store cut":
-        segment = max(data.glob("transactions/*.log"))
-        os.truncate(segment, segment.stat().st_size - 1)
+    lose_markers(cluster.directory / "f0/data")
     source = ("--from", tmp_path / "backups") if command == "restore" else ()
-    cluster.run(command, *source, "--node", "f0", "--yes", "--last-copy")
+    discard = (command, *source, "--node", "f0", "--yes", "--last-copy")
+    cluster.run(*discard, code=LOCKED)
+    assert "every version" in adopt_as_told(cluster)
+    cluster.run(*discard)
     commit_and_stop(cluster, "carol")
 
 
@@ -247,19 +240,6 @@ def stand_in(tmp_path):
     yield
     shutil.rmtree(folder)
     (tmp_path / "first").rename(folder)
-
-
-@contextlib.contextmanager
-def earlier_release(cluster, tmp_path):
-    """Leaves the claim and the tokens as they were, like a release that does not know them."""
-    data, claim = cluster.directory / "f0/data", tmp_path / "volume/events/claim"
-    tokens, claimed = list(data.glob("claim.*")), claim.read_bytes()
-    yield
-    claim.write_bytes(claimed)
-    for path in list(data.glob("claim.*")):
-        path.unlink()
-    for path in tokens:
-        path.touch()
 
 
 def restore_backup(cluster, tmp_path):
@@ -274,6 +254,7 @@ def test_a_stores_volume_comes_back_after_a_stand_in(make_cluster, tmp_path, res
         commit_and_stop(cluster, "carol")
         if restored:
             restore_backup(cluster, tmp_path)
+    adopt_as_told(cluster)
     commit_and_stop(cluster, "dave")
     tallyfold("verify", "--data", cluster.directory / "f0/data")
 
@@ -298,57 +279,6 @@ def leave_unfinished_write(tmp_path):
         segment.write(b"x" * 4096)
 
 
-@pytest.mark.parametrize("crashed", [False, True])
-def test_a_restore_by_an_earlier_release_locks_nobody_out(make_cluster, tmp_path, crashed):
-    cluster = with_outside_store(make_cluster, tmp_path)
-    commit_and_stop(cluster, "bob")
-    with earlier_release(cluster, tmp_path):
-        restore_backup(cluster, tmp_path)
-    if crashed:
-        leave_unfinished_write(tmp_path)
-    commit_and_stop(cluster, "carol")
-    tallyfold("verify", "--data", cluster.directory / "f0/data")
-
-
-@pytest.mark.parametrize("crashed", [False, True])
-def test_an_upgrade_that_was_undone_with_a_copy_can_be_done_again(make_cluster, tmp_path, crashed):
-    cluster = with_outside_store(make_cluster, tmp_path)
-    data = cluster.directory / "f0/data"
-    # A copy from before the upgrade has no token.
-    for path in data.glob("claim.*"):
-        path.unlink()
-    with earlier_release(cluster, tmp_path):
-        commit_and_stop(cluster, "bob")
-    if crashed:
-        leave_unfinished_write(tmp_path)
-    commit_and_stop(cluster, "carol")
-    tallyfold("verify", "--data", data)
-
-
-@known_issue("An older copy cuts what an earlier release committed to an outside store")
-def test_an_older_copy_leaves_the_commits_of_an_earlier_release(make_cluster, tmp_path):
-    cluster = with_outside_store(make_cluster, tmp_path)
-    data = cluster.directory / "f0/data"
-    shutil.copytree(data, tmp_path / "copy")
-    with earlier_release(cluster, tmp_path):
-        commit_and_stop(cluster, "bob")
-    data.rename(tmp_path / "aside")
-    (tmp_path / "copy").rename(data)
-    with promised():
-        cluster.run("resync", "--node", "f0", "--yes", "--last-copy", code=LOCKED)
-
-
-def test_a_directory_keeps_only_its_latest_retired_tokens(tmp_path):
-    data = tmp_path / "data"
-    replay = ("replay", "--data", data, one_block(tmp_path))
-    tallyfold(*replay)
-    names = [f"claim.{number:016x}.{number:016x}" for number in range(70)] + ["claim.notes"]
-    for name in names:
-        (data / name).touch()
-    tallyfold(*replay)
-    assert sorted(path.name for path in data.glob("claim.*")) == names[6:]
-
-
 def test_a_store_moves_in_and_out_again_while_another_moves_out(make_cluster, tmp_path):
     cluster = with_outside_store(make_cluster, tmp_path)
     data, config = cluster.directory / "f0/data", cluster.directory / "f0/node.toml"
@@ -357,15 +287,14 @@ def test_a_store_moves_in_and_out_again_while_another_moves_out(make_cluster, tm
         (data / outward).rename(tmp_path / "volume" / outward)
         config.write_text(config.read_text().replace(f"\n{inward} = ", f"\n{outward} = "))
         commit_and_stop(cluster, outward)
+        assert not list((data / inward).glob("stamp.*"))
     tallyfold("verify", "--data", data)
 
 
-@pytest.mark.parametrize("unwritten", [["claim"], ["claim", "owner"]])
-def test_a_volume_that_was_full_at_the_start_is_claimed_later(make_cluster, tmp_path, unwritten):
+def test_a_volume_that_was_full_at_the_start_is_stamped_later(make_cluster, tmp_path):
     cluster = with_outside_store(make_cluster, tmp_path)
     data, volume = cluster.directory / "f0/data", tmp_path / "volume"
-    for name in unwritten:
-        (volume / "events" / name).unlink()
+    lose_stamp(volume / "events")
     (volume / "events").rename(tmp_path / "events")
     with contextlib.ExitStack() as stack:
         mount_until(stack, "-t", "tmpfs", "-o", "size=64m", "none", volume)
@@ -374,6 +303,7 @@ def test_a_volume_that_was_full_at_the_start_is_claimed_later(make_cluster, tmp_
             (volume / "other").write_bytes(bytes(64 << 20))
         cluster.start("f0")
         cluster.converge()
+        assert cluster.balance("alice", "--node", "f0") == 100
         cluster.pause("f0")
         shutil.copytree(data, tmp_path / "image")
         cluster.resume("f0")
@@ -402,42 +332,6 @@ def test_a_self_contained_copy_does_not_give_its_originals_store_away(make_clust
     tallyfold("verify", "--data", tmp_path / "aside")
 
 
-def test_the_saved_bytes_of_an_owner_and_a_claim_are_read(make_cluster, tmp_path):
-    """A sign that cannot be read counts as absent, so a change of format would go unnoticed."""
-    saved_owner = bytes.fromhex(
-        "1c251082c3b06fce 00000001 0b2f73617665642f64617461 0000000000000007 00"
-    )
-    at_version_1000 = bytes.fromhex(
-        "00000001 0123456789abcdef 01"
-        "00000000000003e8 0000000000020000 1122334455667788 00000000000007d1 90bbe65d8af71388"
-    )
-    with_no_commit = bytes.fromhex(
-        "00000001 0123456789abcdef 00"
-        "0000000000000000 0000000000000000 0000000000000000 0000000000000001 ca0bc183c37559fb"
-    )
-    cluster = with_outside_store(make_cluster, tmp_path)
-    folder = tmp_path / "volume/events"
-    check = ("config", "check", "--config", cluster.directory / "f0/node.toml")
-    # No claim holds back a directory whose marker the store matches.
-    segment = max(folder.glob("*.log"))
-    os.truncate(segment, segment.stat().st_size - 1)
-    (folder / "owner").write_bytes(saved_owner)
-    (folder / "claim").write_bytes(at_version_1000.ljust(4096, b"\0"))
-    refused = tallyfold(*check, code=LOCKED)
-    assert "at version 1000, by a data directory at /saved/data," in refused.stderr
-
-    (folder / "claim").write_bytes(with_no_commit.ljust(4096, b"\0"))
-    tallyfold(*check, code=LOCKED)
-    for retired_at, code in (("0000000000000000", LOCKED), ("0000000000000001", 0)):
-        (cluster.directory / f"f0/data/claim.0123456789abcdef.{retired_at}").touch()
-        tallyfold(*check, code=code)
-    (cluster.directory / "f0/data/claim.0123456789abcdef").touch()
-    cluster.start("f0")
-    cluster.converge()
-    cluster.stop("f0")
-    assert (folder / "claim").read_bytes()[:13] == at_version_1000[:13]
-
-
 def test_a_relative_path_does_not_make_a_copy_the_owner(tmp_path):
     for folder in ("original/data", "volume"):
         (tmp_path / folder).mkdir(parents=True)
@@ -457,7 +351,7 @@ def test_a_sandboxs_bind_mount_does_not_pass_for_a_stores_volume(tmp_path):
     with contextlib.ExitStack() as stack:
         mount_until(stack, "--bind", volume, point)
         tallyfold(*replay)
-        (volume / "owner").unlink()
+        lose_stamp(volume)
         tallyfold(*replay)
     with contextlib.ExitStack() as stack:
         mount_until(stack, "--bind", point, point)

@@ -1,7 +1,6 @@
 """Where a node's data is: links, mounts, lost volumes, and files that are not its own."""
 
 import contextlib
-import ctypes
 import functools
 import json
 import os
@@ -13,6 +12,7 @@ import harness
 import pytest
 from harness import block_lines, open_account, tallyfold, wait_for
 from machine import mount_until
+from saved_data import checksum
 
 
 def system(*command):
@@ -248,6 +248,8 @@ def test_two_nodes_cannot_share_a_stores_folder_but_one_may_move(make_cluster, t
 
     (cluster.directory / "v0/data").rename(tmp_path / "moved")
     set_data_dir(cluster.directory / "v0/node.toml", tmp_path / "moved")
+    tallyfold("config", "check", cluster.directory / "v0/node.toml", code=harness.LOCKED)
+    tallyfold("adopt", tmp_path / "volume/events", "--data", tmp_path / "moved", "--yes")
     for name in ("v0", "stub0"):
         cluster.start(name)
     cluster.wait_for_state("v0", "serving")
@@ -287,12 +289,10 @@ def test_another_ledgers_directory_is_not_blamed_on_an_outside_store(make_cluste
 
 
 def raise_format(marker):
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
     saved = marker.read_bytes()
     length = int.from_bytes(saved[12:16], "big")
     newer = saved[:8] + (1000).to_bytes(4, "big") + saved[12 : length - 8]
-    marker.write_bytes(newer + xxh3(newer, len(newer)).to_bytes(8, "big") + saved[length:])
+    marker.write_bytes(newer + checksum(newer) + saved[length:])
 
 
 def test_no_command_writes_into_a_directory_of_a_newer_format(make_cluster):
@@ -345,7 +345,31 @@ def test_a_running_node_obeys_no_command_under_a_bare_mount_point(
     system("umount", data)
 
 
-def test_a_store_is_not_rebuilt_under_its_own_mount_point(mount, tmp_path):
+# Answers as a kernel before Linux 5.8 does, which knows neither mount ids nor mount roots.
+OLD_STATX = """
+#define _GNU_SOURCE
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int statx(int at, const char* path, int flags, unsigned mask, struct statx* facts) {
+  if (syscall(SYS_statx, at, path, flags, mask, facts) != 0) return -1;
+  facts->stx_mask &= ~STATX_MNT_ID;
+  facts->stx_mnt_id = 0;
+  facts->stx_attributes &= ~STATX_ATTR_MOUNT_ROOT;
+  facts->stx_attributes_mask &= ~STATX_ATTR_MOUNT_ROOT;
+  return 0;
+}
+"""
+
+
+@pytest.mark.parametrize("kernel", ["this", "old"])
+def test_a_store_is_not_rebuilt_under_its_own_mount_point(mount, tmp_path, monkeypatch, kernel):
+    if kernel == "old":
+        build = ["cc", "-shared", "-fPIC", "-o", tmp_path / "old.so", "-x", "c", "-"]
+        subprocess.run(build, input=OLD_STATX, text=True, check=True)
+        monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "old.so"))
+        options = os.environ.get("ASAN_OPTIONS", "")
+        monkeypatch.setenv("ASAN_OPTIONS", f"{options}:verify_asan_link_order=0")
     data, volume, blocks = tmp_path / "data", tmp_path / "volume", tmp_path / "blocks.jsonl"
     blocks.write_text(block_lines([[open_account("alice", 100)]]))
     folder = data / "metadata"

@@ -74,7 +74,7 @@ struct OwnFiles : SweepTest {
                   }});
   }
 
-  // The discard replaces the token, and lowers the claims.
+  // The discard releases the stamps, and then lowers them.
   static void SweepDiscardOfPlacedStores(Kind kind) {
     RunSweep({.rig = {.history = {.key_count = 6, .genesis_keys = 6}},
               .fault = {.kind = kind, .operations = Operations::kChanges},

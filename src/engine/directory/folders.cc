@@ -111,14 +111,18 @@ Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
                ToHex(same_ledger ? found.validators : found.ledger));
 }
 
+Result<bool> HoldsStoreFiles(Disk& disk, const std::string& folder) {
+  TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+  if (!exists) return false;
+  TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, IsStoreFileName));
+  return !files.empty();
+}
+
 Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk) {
   std::vector<std::string> stores;
   for (const std::string& name : StoreNames()) {
-    const std::string folder = StoreFolderOf(options, name);
-    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-    if (!exists) continue;
-    TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, IsStoreFileName));
-    if (!files.empty()) stores.push_back(name);
+    TF_ASSIGN(const bool has_data, HoldsStoreFiles(disk, StoreFolderOf(options, name)));
+    if (has_data) stores.push_back(name);
   }
   return stores;
 }

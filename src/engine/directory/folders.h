@@ -32,6 +32,7 @@ Status CheckStoreFolders(const EngineOptions& options, Disk& disk,
 // kMismatch if the directory with this marker holds data of another identity.
 Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
                      const Identity& expected);
+Result<bool> HoldsStoreFiles(Disk& disk, const std::string& folder);
 // The names of the stores that have files.
 Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk);
 // For a directory with no marker and no data, where the engine has written nothing yet. kInvalid if

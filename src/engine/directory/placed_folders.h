@@ -4,32 +4,30 @@
 //
 // A folder is *placed* if it is configured to be elsewhere, or is a link or a mount point. The data
 // directory's lock does not cover it, two directories may name it, and its volume may be away. So
-// a writer locks it too, and leaves two signs and a claim (claims.h). An archive that is placed
-// gets the first:
+// a writer locks it too, and keeps a stamp in it (stamp.h). `DIR/STORE.mounted` is there if a
+// volume was mounted on the folder itself.
 //
-//   FOLDER/owner         the path and the inode of the data directory that uses it
-//   DIR/STORE.mounted    empty, and there if a volume was mounted on the folder itself
+// A copy of a directory can share every sign of identity, so only progress is compared. A writer
+// may use a folder that holds data if the stamp names its own path, and one of these holds:
 //
-//   the folder's owner is                       a writer
-//   this directory                              goes on
-//   another, whose marker leads to the folder   fails as kLocked
-//   another, whose marker leads elsewhere       takes it over
-//   unknown, or has no marker                   takes it over if it holds no data, or if its own
-//                                               marker leads there, and otherwise fails as kLocked
+//   the stamp                        since
+//   has the marker's progress        all that lies beyond it is uncommitted
+//   is no later than the marker,     a crash came between the marker and the stamp
+//     whose last frame the store has
+//   is released                      a discard has begun
 //
-// A directory that holds no ledger is the owner only if it has the claim's token, or, where there
-// is no claim, if it has the owner's inode and is not new. Unless the owner has given the folder
-// up, a writer that is not the claim's fails as kLocked too, if it could cut a committed version.
-// One that has lost its markers is the claim's if a ledger store inside it reaches the claim's
-// version, or, where none can be read, if it has the owner's inode.
+// A folder with no stamp must end exactly at the marker. All else is kLocked, until the operator
+// has the directory adopt the folder (adoption.cc). An archive's own marker lies beside its stores,
+// so of a placed archive only the path is compared.
 
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "disk/guarded_disk.h"
-#include "engine/directory/claims.h"
+#include "engine/directory/stamp.h"
 #include "engine/marker.h"
 
 namespace tallyfold {
@@ -40,7 +38,34 @@ using FolderLocks = std::vector<std::unique_ptr<DirectoryLock>>;
 // A reader cuts nothing, so it may be an older copy.
 enum class FolderUse : std::uint8_t { kReading, kBeginning, kGoingOn };
 
+struct Folder {
+  std::string directory;  // Of the engine that uses it.
+  std::string store;      // Or `archive`.
+  std::string path;
+  PathFacts facts;
+  bool placed = false;
+  bool was_mounted = false;
+
+  std::string mount_note() const;
+  bool is_store() const;
+  // What the marker, if there is one, says of this store.
+  std::optional<Progress> ProgressIn(const OverallMarker* marker) const;
+};
+
 // `found` is the directory's marker, if it has one. None of these writes.
+
+// The stores' folders that exist.
+Result<std::vector<Folder>> ListStoreFolders(const EngineOptions& options, Disk& disk);
+// The placed folders among the directory's archives and their stores.
+Result<std::vector<Folder>> ListPlacedArchiveFolders(const EngineOptions& options, Disk& disk);
+
+// The stamp that the folder's directory gives it, at this marker.
+Result<Stamp> StampFor(Disk& disk, const Folder& folder, const OverallMarker* marker);
+// The rule above, for one folder.
+Result<bool> MayWrite(Disk& disk, const Folder& folder, const std::optional<Stamp>& stamp,
+                      const std::optional<OverallMarker>& found);
+// Says which directory a stamp names, and how far that had committed.
+std::string DescribeUser(const std::optional<Stamp>& stamp);
 
 // What every reader and writer checks after CheckStoreFolders. It is kNotFound for a bare mount
 // point.
@@ -55,10 +80,5 @@ bool HoldsCopyOfPlacedFolder(const std::string& directory, Disk& disk, const std
 Result<FolderLocks> HoldPlacedFolders(const EngineOptions& options, GuardedDisk& disk,
                                       const std::optional<OverallMarker>& found,
                                       FolderUse use = FolderUse::kBeginning);
-
-// Makes and holds the configured folders that are missing, and brings the signs up to date. `next`
-// is the marker that is about to be written, after the one that `files` found.
-Result<Claims> SignPlacedFolders(const Site& site, const OverallMarker& next,
-                                 const MarkerFiles& files, FolderLocks& locks);
 
 }  // namespace tallyfold
