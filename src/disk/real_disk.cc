@@ -23,6 +23,7 @@
 #include "disk/batch_reader.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
+#include "disk/mount_id.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
@@ -61,8 +62,26 @@ FileId IdOf(const struct statx& facts) {
   return id;
 }
 
-PathFacts FactsOf(PathFacts::Kind kind, const struct statx& facts) {
-  return {kind, IdOf(facts), (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0};
+Result<bool> IsMountPoint(const std::string& path, const struct statx& facts) {
+  if ((facts.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0 || !S_ISDIR(facts.stx_mode)) {
+    return (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  }
+  std::error_code failed;
+  const std::filesystem::path real = std::filesystem::canonical(path, failed);
+  if (failed) return SystemError("examine", path, failed.value());
+  const std::optional<std::uint64_t> own = MountIdOf(real);
+  const std::optional<std::uint64_t> outer = own ? MountIdOf(real.parent_path()) : std::nullopt;
+  if (outer) return own != outer;
+  if (errno != ENOSYS) return SystemError("examine", path);
+  return Error(Code::kDenied,
+               "cannot tell whether {} is a mount point: a kernel before Linux 5.8 needs /proc",
+               path);
+}
+
+Result<PathFacts> FactsOf(PathFacts::Kind kind, const std::string& path,
+                          const struct statx& facts) {
+  TF_ASSIGN(const bool is_mount_point, IsMountPoint(path, facts));
+  return PathFacts{kind, IdOf(facts), is_mount_point};
 }
 
 // A file system that cannot map extents shares none that it could show.
@@ -275,9 +294,9 @@ class RealDisk final : public Disk {
       return SystemError("examine", path);
     }
     if (!S_ISLNK(facts.stx_mode)) {
-      return FactsOf(S_ISDIR(facts.stx_mode) ? Kind::kDirectory : Kind::kFile, facts);
+      return FactsOf(S_ISDIR(facts.stx_mode) ? Kind::kDirectory : Kind::kFile, path, facts);
     }
-    if (Examine(AT_FDCWD, path.c_str(), 0, facts)) return FactsOf(Kind::kLink, facts);
+    if (Examine(AT_FDCWD, path.c_str(), 0, facts)) return FactsOf(Kind::kLink, path, facts);
     if (errno == ENOMEM || errno == EIO) return SystemError("examine", path);
     return PathFacts{Kind::kLink};
   }

@@ -3,22 +3,20 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/stat.h>
 
 #include <vector>
 
 #include "base/check.h"
+#include "disk/mount_id.h"
 
 namespace tallyfold {
 namespace {
 
 // Null if the path is missing, or its mount is outside this process's root directory.
 const Mount* MountOf(const Path& path, const std::map<std::uint64_t, Mount>& mounts) {
-  struct statx facts{};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &facts) != 0) return nullptr;
-  const auto found = mounts.find(facts.stx_mnt_id);
-  return (facts.stx_mask & STATX_MNT_ID) == 0 || found == mounts.end() ? nullptr : &found->second;
+  const std::optional<std::uint64_t> id = MountIdOf(path);
+  const auto found = id ? mounts.find(*id) : mounts.end();
+  return found == mounts.end() ? nullptr : &found->second;
 }
 
 }  // namespace
