@@ -175,7 +175,7 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
       checksum != Checksum(bytes.substr(0, length - kChecksumBytes))) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
-  MarkerCopy copy{.sequence = contents.ReadFixed64()};
+  MarkerCopy copy{.format = format, .sequence = contents.ReadFixed64()};
   TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
   copy.marker.draft_format = (features & kDraftLayoutFeature) != 0;
@@ -205,6 +205,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
       if (code != Code::kNotFound && code != Code::kCorrupt) unreadable = copy.status();
       continue;
     }
+    if (copy->format != kDataFormat) files.has_earlier_format_ = true;
     if (files.found_ && EncodeBody(*files.found_) != EncodeBody(copy->marker)) {
       files.second_copy_ = Condition::kStale;
     }
@@ -222,7 +223,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
 }
 
 bool MarkerFiles::FoundInBoth(const OverallMarker& marker) const {
-  return found_ && !copy_lost_ && second_copy_ == Condition::kCurrent &&
+  return found_ && !copy_lost_ && !has_earlier_format_ && second_copy_ == Condition::kCurrent &&
          EncodeBody(*found_) == EncodeBody(marker);
 }
 

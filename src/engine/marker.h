@@ -97,6 +97,7 @@ struct OverallMarker {
 };
 
 struct MarkerCopy {
+  std::uint32_t format = kDataFormat;
   std::uint64_t sequence = 0;
   OverallMarker marker;
 };
@@ -119,8 +120,8 @@ class MarkerFiles {
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
   bool copy_lost() const { return copy_lost_; }
-  // Whether Read found this marker in both copies. It is then durable, since no copy is written
-  // until the other has been synced.
+  // Whether Read found this marker in both copies, and in this release's format. It is then
+  // durable, since no copy is written until the other has been synced.
   bool FoundInBoth(const OverallMarker& marker) const;
 
   // Durable in both copies on return. After an error the outcome is unknown, and every later
@@ -140,6 +141,7 @@ class MarkerFiles {
   std::string directory_;
   std::optional<OverallMarker> found_;
   bool copy_lost_ = false;
+  bool has_earlier_format_ = false;
   std::size_t first_copy_ = 0;
   Condition second_copy_ = Condition::kCurrent;
   std::uint64_t sequence_ = 0;

@@ -111,6 +111,7 @@ class Recovery {
     if (plan_.needs_peers && !request_.repair && !site_.options.await_repair) return plan_.damage;
     // A copy-on-write file system takes space even to overwrite the marker. Reads need not wait for
     // that (C6), and the error that stays in the marker's files holds back every commit.
+    // Under a marker of an earlier format nothing may be written, even in the background.
     const Status written = WriteMarker();
     const bool can_read = written.code() == Code::kDiskFull && request_.reserve_spent &&
                           plan_.damage.ok() && result_.marker_files.FoundInBoth(marker());

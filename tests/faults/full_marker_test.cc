@@ -3,7 +3,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
+#include "engine/marker.h"
 #include "faults/scenarios.h"
+#include "support/marker_formats.h"
 
 namespace tallyfold {
 namespace {
@@ -24,6 +26,27 @@ TEST(FullDisk, AMarkerThatCannotBeOverwrittenStopsCommitsButNotReads) {
     Inject(rig, "clear");
     rig.RecoverAndCheck();
   });
+}
+
+// An earlier release would take whatever is written under such a marker for its own.
+TEST(FullDisk, AMarkerOfAnEarlierFormatIsRewrittenBeforeTheEngineRuns) {
+  using Names = std::vector<std::string>;
+  for (const Names& names : {Names{"marker.0", "marker.1"}, Names{"marker.0"}, Names{"marker.1"}}) {
+    CrashRig::Run({}, [&](CrashRig& rig) {
+      ASSERT_OK(Booted(2)(rig));
+      rig.Stop();
+      for (const std::string& name : names) {
+        const std::string copy = *ReadRawFile(rig.files(), PathOf(name));
+        const bool draft = DecodeMarkerCopy(copy)->marker.draft_format;
+        ASSERT_OK(WriteRawFile(rig.files(), PathOf(name), InFormat(copy, draft ? 3002 : 3)));
+      }
+      Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
+      EXPECT_TRUE(HasCode(rig.Open(), Code::kDiskFull));
+
+      Inject(rig, "clear");
+      rig.RecoverAndCheck();
+    });
+  }
 }
 
 // Known issue: A full btrfs volume stops recovery if the marker's copies differ
