@@ -294,7 +294,7 @@ class Recovery {
     marker() = empty;
     if (found) marker().identity = found->identity;
     TF_TRY(MakeFolders());
-    TF_TRY(UnlessFull(result_.stamper->Release()));
+    TF_TRY(result_.stamper->Release());
     TF_TRY(WriteMarker());
     if (with_archive == WithArchive::kYes) {
       TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));

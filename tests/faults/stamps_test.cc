@@ -170,6 +170,21 @@ TEST(Stamp, AFullVolumeServesReadsAndCommitsNothing) {
   }
 }
 
+TEST(Stamp, ADiscardThatStopsOnAFullVolumeLocksNobodyOut) {
+  CrashRig::Run(kSmall, [](CrashRig& rig) {
+    ASSERT_OK(BootOutside(rig, 1));
+    rig.Stop();
+    Inject(rig, "fail op=write path=/stamp. error=full effect=none times=forever");
+    // The first store's files go just after the marker has given its commit point up.
+    Inject(rig, "fail op=remove path=/node/transactions/ effect=none times=forever");
+    ASSERT_TRUE(
+        HasCode(DiscardDirectory(rig.engine_options(), rig.disk(), rig.runtime()), Code::kIo));
+    rig.CutPower();
+    ASSERT_OK(rig.Open());
+    EXPECT_EQ(rig.engine().phase(), Phase::kEmpty);
+  });
+}
+
 TEST(Stamp, AnAdoptionAdmitsOnlyTheDirectoryThatAskedForIt) {
   CrashRig::Run(kSmall, [](CrashRig& rig) {
     ASSERT_OK(BootOutside(rig, 1));

@@ -163,11 +163,14 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
 
 Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
   for (const std::string& name : StoreNames()) {
-    const std::string folder = StoreFolderOf(options, name);
-    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-    if (exists) TF_TRY(RemoveOwnFiles(disk, folder, IsStoreFileName));
+    TF_TRY(RemoveStoreFilesIn(disk, StoreFolderOf(options, name)));
   }
   return {};
+}
+
+Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
+  TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+  return exists ? RemoveOwnFiles(disk, folder, IsStoreFileName) : Status();
 }
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash

@@ -62,7 +62,15 @@ Result<Stamper> Stamper::Begin(const Site& site, FolderLocks& locks) {
   return stamper;
 }
 
-Status Stamper::Release() { return WriteAll(Stamp::Kind::kReleased, nullptr); }
+Status Stamper::Release() {
+  Status released = WriteAll(Stamp::Kind::kReleased, nullptr);
+  if (released.code() != Code::kDiskFull) return released;
+  for (const Held& held : held_) {
+    if (held.files.stamp() == held.stamp) continue;
+    TF_TRY(RemoveStoreFilesIn(site_->watched_disk, held.folder.path));
+  }
+  return {};
+}
 
 Status Stamper::Raise(const OverallMarker& marker) {
   TF_TRY(WriteAll(Stamp::Kind::kCommitted, &marker));

@@ -24,8 +24,10 @@ class Stamper {
   // Makes and holds the configured folders that are missing. The others have been checked.
   static Result<Stamper> Begin(const Site& site, FolderLocks& locks);
 
-  // Both are durable on return, and may be tried again after kDiskFull.
+  // Durable on return. A folder that has no room for it is emptied instead, since its data would
+  // lock out a directory that has given its commit point up.
   Status Release();
+  // Durable on return, and may be tried again after kDiskFull.
   Status Raise(const OverallMarker& marker);
 
   // For a full volume, once the stores end exactly at the marker. A folder with no stamp then
