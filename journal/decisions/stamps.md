@@ -35,7 +35,7 @@ The inner stores cannot tell the two apart: one round may cover 64 versions, and
 
 ## What no stamp can do
 
-A copy at the same path with the same progress is the directory. A crash between the marker and the stamp leaves one commit unguarded until the next start, but nobody has learnt of that version from this node.
+A copy at the same path with the same progress is the directory, and its recovery cuts nothing that was served. A crash between the marker and the stamp leaves one commit unguarded until the next start, but nobody has learnt of that version from this node.
 
 ## Format 4
 

@@ -44,6 +44,15 @@ void NoteFailedVolume(const StoreSet& archive, const Status& status) {
   archive.NoteDamage(Status(Code::kCorrupt, status.message()).At(status.location()));
 }
 
+// This directory's own archive ends at or below its floor. A later one is on a volume that a newer
+// copy of the directory has used, and the window has not passed it.
+Status RemoveArchiveUpTo(const Site& site, Version floor) {
+  const Result<MarkerFiles> files =
+      MarkerFiles::Read(site.disk, ArchiveOptions(site.options).directory);
+  if (files.ok() && files->found() && files->found()->commit_point() > floor) return {};
+  return RemoveArchive(site.options, site.disk, site.options.ledger);
+}
+
 }  // namespace
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
@@ -249,7 +258,7 @@ Status Upkeep::DropFiles() {
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
   if (archive_dropped) {
-    TF_TRY(RemoveArchive(site_.options, site_.disk, site_.options.ledger));
+    TF_TRY(RemoveArchiveUpTo(site_, marker->floor));
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
