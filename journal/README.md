@@ -22,6 +22,7 @@ each design decision, with the options that lost and their figures. Both record 
 
 - [Knowing which files are the node's](decisions/own-files.md)
 - [One guard for every writer](decisions/guarded-directories.md)
+- [Stamps on outside stores](decisions/stamps.md)
 - [Sectors that cannot be read](decisions/bad-sectors.md)
 - [Mending a page](decisions/page-repair.md)
 - [Repairing the ledger stores](decisions/ledger-repair.md)
