@@ -114,3 +114,21 @@ def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(
     assert [change.version for change in rest.changes] == [
         page.next_version - n for n in range(128)
     ]
+
+
+def test_a_crowd_of_statements_is_refused_before_its_reads_and_not_after(node):
+    def ask():
+        return node.start("GetStatement", key={"client": "busy"}, limit=40)
+
+    ask().result()
+    one_page = reads_of(node, lambda: ask().result())
+    # Far more is then asked than the node can begin in the 5 s that a read waits for its turn.
+    node.cluster.fault("v0", "slow delay=5ms op=read")
+    before, pages = disk_reads(node), []
+    for call in [ask() for _ in range(200)]:
+        if refusal := call.exception():
+            assert refusal.details().startswith("overloaded: ")
+        else:
+            pages.append(len(call.result().changes) / 40)
+    assert 0 < len(pages) < 200
+    assert disk_reads(node) - before < 1.5 * sum(pages) * one_page

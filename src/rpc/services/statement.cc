@@ -57,7 +57,10 @@ class StatementPage {
 
   Status Fill(Version newest) {
     first_ = Next(newest);
-    const Status status = ReadDown();
+    // Values that may be large are read a few at a time. One turn covers the whole page, so a busy
+    // node refuses a page before it begins, and never drops one that is half read.
+    const std::size_t width = key_.has_record() ? claim_.widest_look() : 1;
+    const Status status = claim_.Look(width, [&] { return ReadDown(); });
     reply_.set_first_version(Number(first_));
     reply_.set_floor(Number(Floor()));
     // Where history ends, or retention overtakes the page, it ends with what it has covered.
@@ -73,7 +76,6 @@ class StatementPage {
   }
 
   Status ReadDown() {
-    // Values that may be large are read a few at a time.
     const bool large = key_.has_record();
     while (first_ > Version{0} && !reply_.has_next_version()) {
       TF_TRY(CheckCaller(claim_.call()));
@@ -87,8 +89,7 @@ class StatementPage {
       const std::size_t lot =
           std::clamp<std::size_t>(reply_.changes_size(), kFirstLotChanges, kLotChanges);
       const std::size_t count = std::min({wanted(), lot, large ? claim_.widest_look() : lot});
-      const auto read = [&] { return ReadLot(*source, count, floor); };
-      TF_TRY(claim_.Look(large ? count : 1, read));
+      TF_TRY(ReadLot(*source, count, floor));
       out_of_time_ = HasTakenLongEnough();
     }
     return {};
@@ -116,11 +117,7 @@ class StatementPage {
     if (!key_.has_record()) {
       // Only records are ever deleted, so any other key that is absent has no earlier history.
       const std::string_view key = state_key_;
-      std::vector<Value> held;
-      TF_TRY(claim_.Look(1, [&]() -> Status {
-        TF_ASSIGN(held, floor.Get({&key, 1}));
-        return {};
-      }));
+      TF_ASSIGN(const std::vector<Value> held, floor.Get({&key, 1}));
       if (!held[0]) return Cover(Version{0}, {});
     }
     TF_ASSIGN(const std::optional<Change> write, LastWrite(floor, state_key_));

@@ -1,0 +1,16 @@
+# Many statements starved each other
+
+**Found by** a model tester.
+
+**How it showed.** 200 readers of statements got a seventh as many lines from a node as 8 did.
+
+**Cause.** A page is read in lots, and each lot queued again for one of a few turns at the stores. All of a read's waits share 5 s. In a
+long queue a page got its first lot or two, ran out of patience before the next, and was thrown away.
+
+**Fix.** A page takes one turn, for all its lots. So it is refused before it begins or not at all. It still ends early by the clock, which
+bounds how long it keeps the turn.
+
+**Options that lost.** Returning the lots that were read gives pages of eight lines under load, each with a read that is thrown away.
+Letting a begun page go first does not help one that has used up its patience in getting there.
+
+**Test.** `test_a_crowd_of_statements_is_refused_before_its_reads_and_not_after` counts disk reads for each page delivered.
