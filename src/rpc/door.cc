@@ -36,7 +36,8 @@ class Door::Handshake final : public Connection {
  public:
   Handshake(Door& door, Socket accepted)
       : Connection(door.loop_, std::move(accepted)), door_(door) {
-    socket().DetectLoss(30s, 60s);
+    // A client may stop reading for as long as nobody needs its room.
+    socket().DetectLossWhenIdle(30s, 30s);
   }
 
  private:

@@ -148,11 +148,17 @@ ShownCertificate Socket::certificate() const {
   return certificate == nullptr ? ShownCertificate() : Describe(*certificate);
 }
 
-void Socket::DetectLoss(Duration silence, Duration patience) {
+void Socket::DetectLossWhenIdle(Duration silence, Duration patience) {
   using namespace std::chrono_literals;
   SetOption(SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(silence / 1s));
   SetOption(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  SetOption(IPPROTO_TCP, TCP_KEEPCNT, static_cast<int>(patience / 1s));
+}
+
+void Socket::DetectLoss(Duration silence, Duration patience) {
+  using namespace std::chrono_literals;
+  DetectLossWhenIdle(silence, patience);
   SetOption(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
 }
 

@@ -74,8 +74,10 @@ class Socket {
   std::string_view protocol() const;
   ShownCertificate certificate() const;
 
-  // Has the kernel probe the other end after `silence`, and end the connection once data or a probe
-  // has gone unanswered for `patience`.
+  // Has the kernel probe the other end after `silence`, and end the connection once a probe has
+  // gone unanswered for `patience`.
+  void DetectLossWhenIdle(Duration silence, Duration patience);
+  // The same, and also once data has waited that long, even behind a window that is merely shut.
   void DetectLoss(Duration silence, Duration patience);
   // Asks for BBR, which holds its rate on a path that loses packets. Gives whether it was granted.
   bool AskForBbr();
