@@ -40,5 +40,5 @@ def test_a_reader_that_is_suspended_for_over_a_minute_reads_on(make_cluster, cle
         writer.put(str(version), os.urandom(500_000))
     time.sleep(70)
     reader.send_signal(signal.SIGCONT)
-    assert reader.communicate(timeout=PATIENCE_SECONDS)[0].split()[-1] == str(LAST)
-    assert reader.returncode == 0
+    versions = reader.communicate(timeout=PATIENCE_SECONDS)[0].split()
+    assert (reader.returncode, versions[-1:]) == (0, [str(LAST)])
