@@ -132,3 +132,16 @@ def test_a_crowd_of_statements_is_refused_before_its_reads_and_not_after(node):
             pages.append(len(call.result().changes) / 40)
     assert 0 < len(pages) < 200
     assert disk_reads(node) - before < 1.5 * sum(pages) * one_page
+
+
+def test_long_statements_make_way_for_a_proof(node):
+    # Each would keep its turn for longer than the proof waits, and there are four turns.
+    node.cluster.fault("v0", "slow delay=5ms op=read")
+    before = disk_reads(node)
+    calls = [node.start("GetStatement", key={"client": "busy"}, limit=128) for _ in range(6)]
+    wait_for(lambda: disk_reads(node) > before + 50, "the statements to begin")
+    node.call("GetBatch", keys=[{"account": account(1)}], prove=True)
+    node.cluster.fault("v0", "clear")
+    for page in (call.result() for call in calls):
+        versions = [change.version for change in page.changes]
+        assert versions and versions == list(range(VERSIONS, page.next_version, -1))

@@ -72,6 +72,7 @@ class ReadRoom {
     // For `build`: runs `read`, which reads `count` things of unknown size, up to widest_look().
     Status Look(std::size_t count, const std::function<Status()>& read);
     std::size_t widest_look() const;
+    bool OthersWaitToLook() const { return room_.looks_.waiting().has_value(); }
 
     // Gives back all but `bytes`.
     void Keep(std::size_t bytes);

@@ -25,12 +25,14 @@ using Change = Snapshot::Change;
 constexpr std::uint32_t kDefaultChanges = 100;
 constexpr std::size_t kMostRecordChanges = 32;
 // Each change costs as much as a proof, so they are read in lots, between which the work can stop.
-// No later lot is larger than those before it together. So a page that ends after a third of its
-// caller's time has left room for the lot under way.
+// No later lot is larger than those before it together. So a page that ends after a quarter of its
+// caller's time has left room for the lot under way, though older changes cost more.
 constexpr std::size_t kFirstLotChanges = 8;
 constexpr std::size_t kLotChanges = 128;
 // A page that holds a full lot also ends once it has taken this long.
 constexpr Duration kLongPage = std::chrono::seconds(2);
+// Any page ends once it has kept its turn for this long, if another read waits for one.
+constexpr Duration kFairTurn = std::chrono::milliseconds(250);
 
 // The last write to the key in a version, if there is one.
 Result<std::optional<Change>> LastWrite(const Snapshot& snapshot, std::string_view key) {
@@ -59,7 +61,7 @@ class StatementPage {
     first_ = Next(newest);
     // Values that may be large are read a few at a time. One turn covers the whole page, so a busy
     // node refuses a page before it begins, and never drops one that is half read.
-    const std::size_t width = key_.has_record() ? claim_.widest_look() : 1;
+    const std::size_t width = key_.has_record() ? std::min(claim_.widest_look(), wanted()) : 1;
     const Status status = claim_.Look(width, [&] { return ReadDown(); });
     reply_.set_first_version(Number(first_));
     reply_.set_floor(Number(Floor()));
@@ -76,6 +78,7 @@ class StatementPage {
   }
 
   Status ReadDown() {
+    const Budget::Clock::time_point turn_ends_at = Budget::Clock::now() + kFairTurn;
     const bool large = key_.has_record();
     while (first_ > Version{0} && !reply_.has_next_version()) {
       TF_TRY(CheckCaller(claim_.call()));
@@ -90,16 +93,19 @@ class StatementPage {
           std::clamp<std::size_t>(reply_.changes_size(), kFirstLotChanges, kLotChanges);
       const std::size_t count = std::min({wanted(), lot, large ? claim_.widest_look() : lot});
       TF_TRY(ReadLot(*source, count, floor));
-      out_of_time_ = HasTakenLongEnough();
+      out_of_time_ = out_of_time_ || HasTakenLongEnough(turn_ends_at);
     }
     return {};
   }
 
-  bool HasTakenLongEnough() const {
-    const Duration taken = Budget::Clock::now() - began_at_;
+  bool HasTakenLongEnough(Budget::Clock::time_point turn_ends_at) const {
+    if (reply_.changes_size() == 0) return false;
+    const Budget::Clock::time_point now = Budget::Clock::now();
+    if (now >= turn_ends_at && claim_.OthersWaitToLook()) return true;
+    const Duration taken = now - began_at_;
     if (std::cmp_greater_equal(reply_.changes_size(), kLotChanges) && taken >= kLongPage)
       return true;
-    return reply_.changes_size() > 0 && taken >= allowed_;
+    return taken >= allowed_;
   }
 
   Status ReadLot(const Snapshot& source, std::size_t count, Version floor) {
@@ -155,7 +161,7 @@ class StatementPage {
   Version first_{};  // The page holds every change from this version up.
   std::size_t bytes_ = 0;
   const Budget::Clock::time_point began_at_ = Budget::Clock::now();
-  const Duration allowed_ = TimeLeft(claim_.call()) / 3;
+  const Duration allowed_ = TimeLeft(claim_.call()) / 4;
   bool out_of_time_ = false;
 };
 
