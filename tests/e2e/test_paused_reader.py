@@ -29,9 +29,9 @@ def test_a_reader_that_is_suspended_for_over_a_minute_reads_on(make_cluster, cle
     writer = Connection(cluster)
     writer.put("first", b"")
     command = [sys.executable, "-c", READER, cluster.directory]
-    reader = cleanup.enter_context(
-        subprocess.Popen(command, cwd=Path(__file__).parent, stdout=subprocess.PIPE, text=True)
-    )
+    # A stopped process gets SIGHUP if its group is orphaned, as when the tests' shell exits.
+    options = {"cwd": Path(__file__).parent, "start_new_session": True, "text": True}
+    reader = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, **options))
     cleanup.callback(reader.kill)
     assert reader.stdout.readline() == "1\n"
 
