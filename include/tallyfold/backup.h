@@ -28,6 +28,9 @@ struct Backups {
   std::function<Status(const Committed&)> check_certificate;
   // For what has been read and not yet written.
   std::uint64_t memory_bytes = std::uint64_t{64} << 20;
+  // Verifying and restoring fail with kMismatch if nothing proves which version 0 a backup began
+  // with, as after release 0.3.0 or an earlier one pruned it. This lets them go on.
+  bool accept_unproved_opening = false;
 };
 
 struct BackupSummary {
@@ -62,8 +65,9 @@ struct CreateOptions {
 // On success every file that a restore of that version needs has been read back, and any that was
 // bad has been made needless. The summary's `oldest` claims no more than those files restore.
 //
-// If the source no longer holds some versions since the last backup, it saves all the rest and then
-// fails with kPruned, which names them.
+// If the source no longer holds some versions since the last backup, nothing shows that it has the
+// same history. So the rest is saved in a new backup directory, `after-gap` inside this one, and
+// the call fails with kMismatch.
 Result<BackupSummary> CreateBackup(const Backups& backups, const Engine& source,
                                    const CreateOptions& options = {});
 
@@ -81,7 +85,7 @@ struct Restored {
   std::optional<Committed> later;
   // The same by its number alone, which is known even if that backup's manifest is lost.
   std::optional<Version> reached;
-  bool proves_genesis = false;  // Some backup shows which version 0 the history began with.
+  bool proves_genesis = false;  // The backups show which version 0 its history began with.
 };
 
 // History that a restore would delete, and that the backups do not hold.

@@ -212,6 +212,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
     if (!files.found_ || copy->sequence > files.sequence_) {
       files.found_ = std::move(copy->marker);
       files.sequence_ = copy->sequence;
+      files.format_ = copy->format;
       files.first_copy_ = index;
     }
   }

@@ -119,6 +119,7 @@ class MarkerFiles {
 
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
+  std::uint32_t format() const { return format_; }  // Of the copy that was found.
   bool copy_lost() const { return copy_lost_; }
   // Whether Read found this marker in both copies, and in this release's format. It is then
   // durable, since no copy is written until the other has been synced.
@@ -140,6 +141,7 @@ class MarkerFiles {
   Disk* disk_;
   std::string directory_;
   std::optional<OverallMarker> found_;
+  std::uint32_t format_ = 0;
   bool copy_lost_ = false;
   bool has_earlier_format_ = false;
   std::size_t first_copy_ = 0;

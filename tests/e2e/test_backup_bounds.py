@@ -41,14 +41,15 @@ def test_a_pruned_nodes_backup_is_refused_for_other_opening_balances(pruned, tmp
     tallyfold(*restore, "--genesis", other, code=MISMATCH)
 
 
-@known_issue("A ledger that an earlier release pruned cannot prove its opening state")
 def test_a_backup_with_no_proof_is_refused_for_other_opening_balances(pruned, tmp_path):
     (data, other), backups = pruned, tmp_path / "backups"
     (data / "opening-proof").unlink()
     tallyfold("backup", "create", "--data", data, "--to", backups)
-    verified = tallyfold("backup", "verify", backups, "--genesis", other, code=None)
-    with promised():
-        assert verified.returncode == MISMATCH
+    restore = ("restore", "--from", backups, "--data", tmp_path / "new")
+    for command in (("backup", "verify", backups), restore):
+        refused = tallyfold(*command, "--genesis", other, code=MISMATCH)
+        assert "--accept-unproved-opening" in refused.stderr
+    assert not (tmp_path / "new").exists()
 
 
 @pytest.fixture

@@ -5,11 +5,9 @@ import shutil
 
 import pytest
 from harness import MISMATCH, UNAVAILABLE, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from saved_data import unpack
 from test_sync import wipe
 
-PRUNED = 5
 CORRUPT = 10
 NAMES = map(str, itertools.count())
 
@@ -242,25 +240,29 @@ def test_an_interrupted_backup_that_permits_kept_is_finished(make_cluster, tmp_p
     tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", kept)
 
 
-def create_across_a_gap_of_0_3_0(name, tmp_path):
+@pytest.mark.parametrize("name", ["given-up", "kept"])
+def test_what_follows_a_gap_after_a_backup_by_0_3_0_is_saved_apart(tmp_path, name):
     """Release 0.3.0 took `data` back from version 3 to 1, and later pruned it past version 8.
 
     It made both directories of backups, which end at version 3: `given-up` before that, and `kept`
-    after.
+    after. Nothing tells them apart.
     """
     saved = unpack("gone-back-by-0.3.0", tmp_path / "saved")
-    return tallyfold("backup", "create", "--data", saved / "data", "--to", saved / name, code=None)
+    backups, before = saved / name, contents(saved / name)
+    create = ("backup", "create", "--data", saved / "data", "--to", backups)
+    assert "were saved in" in tallyfold(*create, code=MISMATCH).stderr
 
+    def restore(source, *options, code=0):
+        data = ("--data", tmp_path / next(NAMES), "--accept-unproved-opening")
+        tallyfold("restore", "--from", source, *data, *options, code=code)
 
-def test_a_backup_by_0_3_0_is_joined_across_a_gap(tmp_path):
-    created = create_across_a_gap_of_0_3_0("kept", tmp_path)
-    assert created.returncode == PRUNED
-    assert "were saved" in created.stderr
+    restore(backups, code=MISMATCH)
+    apart = (backups / "after-gap").rename(tmp_path / "apart")
+    assert contents(backups) == before
+    restore(apart)
+    restore(backups)
 
-
-@known_issue("A history that 0.3.0 or earlier gave up is joined across a gap")
-def test_a_history_that_0_3_0_gave_up_is_not_joined_across_a_gap(tmp_path):
-    created = create_across_a_gap_of_0_3_0("given-up", tmp_path)
-    assert created.returncode in (PRUNED, MISMATCH)
-    with promised():
-        assert created.returncode == MISMATCH
+    # Releases up to 0.3.2 put both in one directory.
+    shutil.copytree(apart, backups, dirs_exist_ok=True)
+    restore(backups, "--version", 3, code=MISMATCH)
+    restore(backups)

@@ -220,9 +220,10 @@ def test_an_opening_state_that_was_not_compared_is_named(tmp_path, make_cluster,
     # The restored directory begins at version 1. Earlier releases kept no proof of version 0.
     (data / "opening-proof").unlink()
     second, unproved = tmp_path / "second", "opening state was not compared"
-    tallyfold("backup", "create", "--data", data, "--to", second)
-    assert unproved in tallyfold("backup", "verify", second, *genesis).stdout
-    again = tallyfold("restore", "--from", second, "--data", tmp_path / "again", *genesis)
+    accept = "--accept-unproved-opening"
+    assert accept in tallyfold("backup", "create", "--data", data, "--to", second).stderr
+    assert unproved in tallyfold("backup", "verify", second, *genesis, accept).stdout
+    again = tallyfold("restore", "--from", second, "--data", tmp_path / "again", *genesis, accept)
     assert unproved in again.stderr
 
 

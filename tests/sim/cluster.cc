@@ -327,6 +327,7 @@ BackupContext Cluster::BackupContextOf(Disk& disk) const {
     return CheckCommitted(genesis_, committed);
   };
   context.confirm_earlier = ConfirmEarlier;
+  context.source_has_eras = [] { return true; };
   return context;
 }
 

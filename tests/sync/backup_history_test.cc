@@ -45,6 +45,53 @@ TEST(BackupHistory, AnotherOneIsRefusedWhereItBeginsJustAfterTheLastBackup) {
   });
 }
 
+BackupContext WithoutEras(TestNode& node) {
+  BackupContext context = ContextOf(node);
+  context.source_has_eras = nullptr;
+  return context;
+}
+
+TEST(BackupHistory, WhatFollowsAnUnprovedGapIsSavedApart) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger given_up(runtime, {.accounts = 40, .versions = 2});
+    ServingLedger ledger(runtime, {.seed = 2, .accounts = 40, .versions = 6});
+    TestNode node(runtime, 1);
+    ASSERT_OK(CreateBackup(WithoutEras(node), given_up.Peers(1), {}));
+    for (int run = 0; run < 2; ++run) {
+      ledger.Grow(2);
+      EXPECT_TRUE(HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{6}), {}),
+                          Code::kMismatch));
+    }
+    EXPECT_EQ(ListBackups(ContextOf(node))->size(), 1);
+    EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kMismatch));
+    EXPECT_TRUE(HasCode(Restore(node), Code::kMismatch));
+
+    BackupContext apart = ContextOf(node);
+    apart.directory = JoinPath(kBackups, "after-gap");
+    EXPECT_EQ(VerifyBackups(apart)->back().oldest, Version{6});
+    EXPECT_EQ(RestoreBackup(apart, RestoreOptionsOf(node))->header, ledger.newest());
+  });
+}
+
+TEST(BackupHistory, NothingBelowAnUnprovedGapIsRestoredUntilItIsFilled) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(CreateBackup(WithoutEras(node), ledger.Peers(1), {}));
+    // Earlier releases made such directories.
+    ledger.Grow(6);
+    TestNode other(runtime, 2);
+    ASSERT_OK(CreateBackup(WithoutEras(other), ledger.Peers(1), {}));
+    ASSERT_OK(CopyAll(other.disk(), kBackups, node.disk(), kBackups));
+
+    EXPECT_TRUE(HasCode(Restore(node, Version{2}), Code::kMismatch));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{8}));
+    ASSERT_OK(Create(node, ledger, {.since = Version{2}}));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{2}));
+    EXPECT_OK(VerifyBackups(ContextOf(node)));
+  });
+}
+
 TEST(BackupHistory, SinceFillsAGapOrFails) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});

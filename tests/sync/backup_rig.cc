@@ -6,16 +6,18 @@
 namespace tallyfold {
 
 BackupContext ContextOf(TestNode& node) {
-  return {
-      .disk = &node.disk(),
-      .runtime = &node.runtime(),
-      .directory = kBackups,
-      .sync = SmallSyncOptions(),
-      .execute = ExecuteRun,
-      .check_certificate = CheckTestCertificate,
-      .confirm_earlier = [](const Committed& anchor, const Header&, std::span<const Hash> path) {
-        return fmt::format("{} hashes below {}", path.size(), Number(anchor.header.version));
-      }};
+  return {.disk = &node.disk(),
+          .runtime = &node.runtime(),
+          .directory = kBackups,
+          .sync = SmallSyncOptions(),
+          .execute = ExecuteRun,
+          .check_certificate = CheckTestCertificate,
+          .confirm_earlier =
+              [](const Committed& anchor, const Header&, std::span<const Hash> path) {
+                return fmt::format("{} hashes below {}", path.size(),
+                                   Number(anchor.header.version));
+              },
+          .source_has_eras = [] { return true; }};
 }
 
 Status Create(TestNode& node, ServingLedger& ledger, const CreateOptions& options) {

@@ -67,8 +67,29 @@ TEST(OpeningProof, ThatIsDamagedCostsOnlyItself) {
     GrowAndPrune(ledger, 90);
     TestNode node(runtime, 1);
     ASSERT_OK(Create(node, ledger));
-    EXPECT_FALSE(VerifyBackups(ContextOf(node))->back().proves_genesis);
+    BackupContext context = ContextOf(node);
+    EXPECT_TRUE(HasCode(VerifyBackups(context), Code::kMismatch));
+    EXPECT_TRUE(HasCode(Restore(node), Code::kMismatch));
+    context.accept_unproved_opening = true;
+    EXPECT_FALSE(VerifyBackups(context)->back().proves_genesis);
+    EXPECT_FALSE(RestoreBackup(context, RestoreOptionsOf(node))->proves_genesis);
   });
+}
+
+TEST(OpeningProof, OfOneBackupCountsForThoseThatAreLinkedToItAndNoOthers) {
+  for (const bool linked : {true, false}) {
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, Pruning());
+      TestNode node(runtime, 1);
+      GrowAndPrune(ledger, 30);
+      ASSERT_OK(Create(node, ledger));
+      ASSERT_OK(ledger.node().disk().FlipStoredBit("opening-proof"));
+      GrowAndPrune(ledger, linked ? 1 : 90);
+      EXPECT_EQ(Create(node, ledger, {.full = true}).ok(), linked);
+      ASSERT_FALSE(ListBackups(ContextOf(node))->back().proves_genesis);
+      EXPECT_TRUE(HasCode(Restore(node), linked ? Code::kOk : Code::kMismatch));
+    });
+  }
 }
 
 }  // namespace

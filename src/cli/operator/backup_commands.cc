@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <random>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "cli/operator/outlook.h"
 #include "cli/operator/reach.h"
 #include "cli/program.h"
+#include "engine/marker.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
 #include "node/host/console.h"
@@ -36,7 +38,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::string_view kGenesisUnproved =
-    "no backup holds a proof of version 0, so the opening state was not compared";
+    "the backups hold no proof of version 0, so the opening state was not compared";
 
 struct Arguments {
   std::string backups;
@@ -49,6 +51,7 @@ struct Arguments {
   bool quick = false;
   bool go_back = false;
   bool last_copy = false;
+  bool accept_unproved_opening = false;
   bool yes = false;
   bool json = false;
 
@@ -156,8 +159,7 @@ class BackupCommand {
       if (!fence_) fence_ = FenceOfSource();
       return fence_->Voids(earlier) && !fence_->Voids(later);
     };
-    // Every going back, and every round of permits, begins an era (A10).
-    context_.era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); };
+    context_.source_has_eras = [this] { return SourceHasEras(); };
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
@@ -266,8 +268,23 @@ class BackupCommand {
         .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
         .confirm_earlier = ConfirmEarlier,
         .has_own_certificate = HasOwnCertificate,
-        .show_progress = [this](const SyncProgress& progress) { Show(progress); }};
+        // Every going back, and every round of permits, begins an era (A10).
+        .era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); },
+        .show_progress = [this](const SyncProgress& progress) { Show(progress); },
+        .accept_unproved_opening = arguments_.accept_unproved_opening};
     return {};
+  }
+
+  // Eras came with release 0.3.1 and its data format. Its nodes do not run beside earlier ones.
+  bool SourceHasEras() const {
+    if (!target_) {
+      const Result<MarkerFiles> marker = MarkerFiles::Read(*disk_, arguments_.data);
+      constexpr std::uint32_t kDraftOfEarlierReleases = 3001;
+      return marker.ok() && marker->format() >= 3 && marker->format() != kDraftOfEarlierReleases;
+    }
+    const Result<v1::NodeStatus> status =
+        Client(target_->client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest());
+    return status.ok() && strverscmp(status->process().release().c_str(), "0.3.1") >= 0;
   }
 
   // What the nodes that are backed up know to have been given up (A11).
@@ -409,6 +426,12 @@ void AddProvingOptions(Command& command, Arguments& arguments) {
   command.AddSize("--memory", arguments.memory_bytes, "The bound on the whole process");
 }
 
+void AddReadingOptions(Command& command, Arguments& arguments) {
+  command.AddFlag("--accept-unproved-opening", arguments.accept_unproved_opening,
+                  "Go ahead even if nothing proves the backup's opening state");
+  AddProvingOptions(command, arguments);
+}
+
 }  // namespace
 
 void AddBackupCommands(Command program, const ProgramContext& context) {
@@ -429,7 +452,7 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   Command verify = backup.Subcommand("verify", "Read and prove every file of every backup");
   Arguments& verifying = Bind(verify, context, &BackupCommand::Verify);
   verify.Add("DIR", verifying.backups, "The backups").Required();
-  AddProvingOptions(verify, verifying);
+  AddReadingOptions(verify, verifying);
 
   Command restore = program.Subcommand("restore", "Rebuild a stopped node's data from a backup");
   Arguments& restoring = Bind(restore, context, &BackupCommand::Restore);
@@ -441,7 +464,7 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   restore.AddFlag("--last-copy", restoring.last_copy,
                   "Go ahead even if no backup or peer keeps the history that this deletes");
   restore.AddFlag("--yes", restoring.yes, "Discard data, or go back, without asking");
-  AddProvingOptions(restore, restoring);
+  AddReadingOptions(restore, restoring);
 }
 
 }  // namespace tallyfold

@@ -42,11 +42,14 @@ struct BackupContext {
   // Set if that is. The era of a version's certificate, which rises whenever the ledger may have
   // gone back.
   std::function<std::uint64_t(const Committed&)> era_of;
+  // If set, whether the source's release is known to begin an era whenever it goes back.
+  std::function<bool()> source_has_eras;
   // If set, this gives what a new backup ends with. A source that offers a later version may have
   // been left with a history that was given up.
   std::function<Result<Committed>()> read_current;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
+  bool accept_unproved_opening = false;
 };
 
 // These are the calls of tallyfold/backup.h, which has their contracts, for any sources.

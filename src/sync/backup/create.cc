@@ -10,6 +10,7 @@
 //   renaming the plan       a plan or a manifest   finds nothing left to copy
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -20,6 +21,7 @@
 #include "disk/guarded_disk.h"
 #include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/lineage.h"
 #include "sync/backup/reader.h"
 #include "sync/chunk_fetch.h"
 #include "sync/chunk_plan.h"
@@ -47,6 +49,7 @@ class Writer {
       : context_(context),
         disk_(*context.disk),
         options_(options),
+        directory_(context.directory),
         session_(context, std::move(sources), context.sync) {}
 
   Result<BackupSummary> Run() {
@@ -55,16 +58,34 @@ class Writer {
       return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
                    Number(*options_.since), Number(version()));
     }
-    TF_TRY(CreateDirectories(disk_, context_.directory));
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(context_.directory));
+    source_has_eras_ = context_.source_has_eras && context_.source_has_eras();
+    return HoldAndSave();
+  }
+
+ private:
+  Result<BackupSummary> HoldAndSave() {
+    TF_TRY(CreateDirectories(disk_, directory_));
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(directory_));
     Result<BackupSummary> summary = Save();
+    if (std::exchange(met_unproved_gap_, false)) return SaveApart(summary.status());
     // Only an unfinished backup has a use for the leases.
     if (folders_.empty() || folders_.back().finished) session_->ReleaseLease();
     TF_TRY(disk_.Check());
     return summary;
   }
 
- private:
+  // What follows an unproved gap must be saved before it is pruned too, and must not be joined.
+  Status SaveApart(const Status& refusal) {
+    const std::string apart = directory_ = JoinPath(directory_, kAfterGap);
+    options_.since.reset();
+    gap_.reset();
+    TF_TRY(HoldAndSave().status().During(refusal.message()));
+    return Error(Code::kMismatch,
+                 "{}. The versions up to {} were saved in {}: move that directory out, and use it "
+                 "from now on",
+                 refusal.message(), Number(version()), apart);
+  }
+
   Result<Committed> ChooseNewest() {
     if (!context_.read_current) return NewestOffer(options_.minimum_version);
     TF_ASSIGN(Committed current, ReadCurrent());
@@ -94,8 +115,8 @@ class Writer {
 
   Result<BackupSummary> Save() {
     // After a kill, names that are only in cache must become durable before they are relied on.
-    TF_TRY(disk_.SyncDirectory(context_.directory));
-    TF_ASSIGN(folders_, ReadFolders(disk_, context_.directory));
+    TF_TRY(disk_.SyncDirectory(directory_));
+    TF_ASSIGN(folders_, ReadFolders(disk_, directory_));
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
     if (options_.since) {
@@ -109,7 +130,12 @@ class Writer {
                    "versions {} to {} are not backed up, because the source has pruned them. "
                    "Versions {} to {} were saved in {}",
                    Number(gap_->first), Number(gap_->last), Number(Next(gap_->last)),
-                   Number(version()), context_.directory);
+                   Number(version()), directory_);
+    }
+    if (FindUnprovedOpening(context_, folders_, std::array{&route.end()}) != nullptr) {
+      context_.runtime->Log(Severity::kWarning,
+                            "backup: the source gave no proof of version 0, so verifying and "
+                            "restoring this will need --accept-unproved-opening");
     }
     BackupSummary summary = Summarize(folders_)[&route.end() - folders_.data()];
     summary.oldest = std::min(route.snapshot().header.version, options_.since.value_or(version()));
@@ -135,7 +161,7 @@ class Writer {
     if (const std::optional<Manifest>& first = folders_.front().manifest;
         options_.since && first && *options_.since < first->after) {
       return Error(Code::kExists, "{} already starts at version {}: use another directory",
-                   context_.directory, Number(first->after));
+                   directory_, Number(first->after));
     }
     if (last.finished) return {};
 
@@ -242,7 +268,7 @@ class Writer {
         return Error(Code::kPruned,
                      "no backup in {} restores version {}, and the source holds only versions from "
                      "{} on. Its newest version was saved",
-                     context_.directory, Number(*missing), Number(floor));
+                     directory_, Number(*missing), Number(floor));
       }
       std::optional<Base> base;
       if (*missing > since) {
@@ -277,9 +303,8 @@ class Writer {
   // Adds a backup. Succeeds also if that fails and another plan may do better, and notes why.
   Status Attempt(const std::optional<Base>& base, int attempts, Status& failure) {
     if (attempts == kMostAttempts) {
-      return failure.ok()
-                 ? Error(Code::kIo, "{} does not keep what is written to it", context_.directory)
-                 : failure;
+      return failure.ok() ? Error(Code::kIo, "{} does not keep what is written to it", directory_)
+                          : failure;
     }
     const bool outrun = attempts + 1 == kMostAttempts && failure.code() == Code::kPruned;
     const Result<Version> floor = FloorFor(base, outrun);
@@ -343,7 +368,7 @@ class Writer {
         Code::kUnavailable,
         "the newest versions were saved in {}, but version {} was not. Only a node or an archive "
         "that is away could still hold it: once that is back, run this again with --since {}",
-        context_.directory, Number(missing), Number(missing));
+        directory_, Number(missing), Number(missing));
   }
 
   Status SourceBehind(const Folder& folder) const {
@@ -362,7 +387,7 @@ class Writer {
 
   Status OtherHistory(Version at) const {
     return Error(Code::kMismatch, "{} has another history than the source, at version {}",
-                 context_.directory, Number(at));
+                 directory_, Number(at));
   }
 
   // Succeeds if the source has the header in its history.
@@ -462,10 +487,13 @@ class Writer {
   Result<Manifest> Plan(const std::optional<Base>& base, Version floor) {
     Manifest plan{.newest = newest_,
                   .piece_bytes = session_->piece_bytes(),
-                  .with_records = !context_.execute};
+                  .with_records = !context_.execute,
+                  .source_had_eras = source_has_eras_};
     std::optional<Version> snapshot;
     if (!base) {
-      snapshot = plan.after = options_.since.value_or(version());
+      const bool follows_gap = directory_ != context_.directory;
+      snapshot = plan.after =
+          follows_gap ? std::min(floor, version()) : options_.since.value_or(version());
     } else if (floor > base->version) {
       snapshot = plan.after = std::min(floor, version());
     } else {
@@ -507,7 +535,13 @@ class Writer {
       last = &folder;
     }
     // The backups before the last were compared with it when it was made.
-    return last != nullptr && MayHaveParted(*last) ? CheckKept(*last) : Status();
+    if (last == nullptr || ErasShowKept(context_, *last->manifest, newest_)) return {};
+    if (MayHaveParted(*last) || plan.after <= Next(last->version)) return CheckKept(*last);
+    met_unproved_gap_ = true;
+    return Error(Code::kMismatch,
+                 "nothing shows that the source has the history of {}, since it has pruned the "
+                 "versions that follow",
+                 last->path);
   }
 
   Status AddBackup(const std::optional<Base>& base, Version floor) {
@@ -515,7 +549,7 @@ class Writer {
     if (!folders_.empty() && folders_.back().version == version()) {
       folder.number = folders_.back().number + 1;
     }
-    folder.path = JoinPath(context_.directory, folder.name());
+    folder.path = JoinPath(directory_, folder.name());
     TF_ASSIGN(folder.manifest, Plan(base, floor));
     TF_TRY(CreateDirectories(disk_, folder.path));
     TF_TRY(Write(folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
@@ -595,7 +629,8 @@ class Writer {
 
   const BackupContext& context_;
   GuardedDisk disk_;
-  const CreateOptions& options_;
+  CreateOptions options_;
+  std::string directory_;  // The context's, or one inside it.
   BackupSession session_;
   Committed newest_;
   std::vector<Folder> folders_;
@@ -603,8 +638,10 @@ class Writer {
   std::set<std::string> snapshots_read_;
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
   std::optional<VersionRange> gap_;
+  bool source_has_eras_ = false;
   bool holder_away_ = false;
   bool a_plan_failed_ = false;
+  bool met_unproved_gap_ = false;
 };
 
 }  // namespace

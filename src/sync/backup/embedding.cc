@@ -20,9 +20,9 @@ Result<BackupContext> ContextOf(const Backups& backups) {
       // An engine in this process that cannot answer now will be no better in a moment.
       .sync = {.memory_bytes = backups.memory_bytes, .pool = {.patience = {}}},
       .check_certificate = backups.check_certificate,
-      .confirm_earlier = [](const Committed&, const Header&, std::span<const Hash>) {
-        return std::string();
-      }};
+      .confirm_earlier = [](const Committed&, const Header&,
+                            std::span<const Hash>) { return std::string(); },
+      .accept_unproved_opening = backups.accept_unproved_opening};
 }
 
 // Keeps the engine from pruning. Null if it has no version.

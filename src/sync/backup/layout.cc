@@ -16,7 +16,8 @@ namespace {
 constexpr std::string_view kMagic = "tallyfold-backup";
 constexpr std::uint32_t kFirstFormat = 1;
 constexpr std::uint32_t kFormatWithGenesis = 2;
-constexpr std::uint32_t kNewestFormat = 3;
+constexpr std::uint32_t kFormatWithCut = 3;
+constexpr std::uint32_t kNewestFormat = 4;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
 constexpr std::string_view kHistoryStart = "history-";
@@ -24,7 +25,8 @@ constexpr std::size_t kVersionDigits = 20;
 
 // A manifest is written in the lowest format that can hold it.
 std::uint32_t FormatOf(const Manifest& manifest) {
-  if (manifest.cut_at) return kNewestFormat;
+  if (manifest.source_had_eras) return kNewestFormat;
+  if (manifest.cut_at) return kFormatWithCut;
   return manifest.genesis || manifest.with_records ? kFormatWithGenesis : kFirstFormat;
 }
 
@@ -98,6 +100,7 @@ std::string EncodeManifest(const Manifest& manifest) {
   if (FormatOf(manifest) == kFirstFormat) return out;
   PutBytes(out, manifest.genesis ? wire::Encode(*manifest.genesis) : "");
   PutByte(out, manifest.with_records);
+  if (manifest.source_had_eras) PutByte(out, manifest.cut_at.has_value());
   if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
   return out;
 }
@@ -121,7 +124,8 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
     manifest.with_records = reader.ReadBool();
   }
   if (format == kFormatWithGenesis && genesis.empty() && !manifest.with_records) reader.Fail();
-  if (format > kFormatWithGenesis) {
+  manifest.source_had_eras = format > kFormatWithCut;
+  if (manifest.source_had_eras ? reader.ReadBool() : format == kFormatWithCut) {
     manifest.cut_at = Version{reader.ReadVarint()};
     if (manifest.cut_at < manifest.after || manifest.cut_at >= manifest.version()) reader.Fail();
   }

@@ -36,6 +36,7 @@ struct Manifest {
   bool with_records = false;  // Its history has each version's records, in place of its block.
   // Set if its source pruned the rest before it was whole. Its blocks end at this version.
   std::optional<Version> cut_at;
+  bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
 
   Version version() const { return newest.header.version; }
   // The header of version 0, if the manifest has it anywhere.

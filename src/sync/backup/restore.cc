@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/check.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/lineage.h"
 #include "sync/backup/reader.h"
 #include "sync/backup/restorer.h"
 
@@ -74,9 +76,14 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   const Version saved =
       std::ranges::max(folders | std::views::transform(&backup::Folder::newest_saved));
   const Version version = options.version.value_or(saved);
-  TF_TRY(backup::FindRoute(folders, version).status());
-  Restored restored{.proves_genesis =
-                        std::ranges::any_of(folders, &backup::Folder::proves_genesis)};
+  TF_ASSIGN(const backup::Route route, backup::FindRoute(folders, version));
+  TF_TRY(backup::CheckNoUnprovedGapAbove(context, folders, version));
+  const backup::Folder* const unproved =
+      backup::FindUnprovedOpening(context, folders, std::array{&route.end()});
+  if (unproved != nullptr && !context.accept_unproved_opening) {
+    return backup::UnprovedOpening(*unproved);
+  }
+  Restored restored{.proves_genesis = unproved == nullptr};
   if (options.go_back) {
     TF_TRY(backup::CheckCanGoOnFrom(context, folders, version));
     TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, saved)));

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/lineage.h"
 #include "sync/backup/reader.h"
 
 namespace tallyfold {
@@ -22,19 +22,8 @@ std::vector<BackupSummary> SummarizeWithSizes(Disk& disk, const std::vector<Fold
 // Each backup is proved against its own newest header, so this is what makes them one history.
 Status CheckFollows(const BackupContext& context, const Folder& folder, const Folder& previous) {
   if (!previous.manifest) return {};
-  const Manifest& manifest = *folder.manifest;
-  const Header& seam = previous.manifest->newest.header;
-  TF_TRY(CheckMayPrecede(context, previous, manifest, folder.name()));
-  bool follows = true;
-  if (manifest.after <= seam.version && seam.version <= folder.history_end) {
-    TF_ASSIGN(const Header header, BackedUpHeader(context, folder, seam.version));
-    follows = header == seam;
-  } else if (manifest.after == Next(seam.version)) {
-    TF_ASSIGN(const Header header, BackedUpHeader(context, folder, manifest.after));
-    follows = header.parent == HeaderHash(seam);
-  }
-  if (follows) return {};
-  return Error(Code::kMismatch, "{} has another history than {}", folder.path, previous.name());
+  TF_TRY(CheckMayPrecede(context, previous, *folder.manifest, folder.name()));
+  return IsLinked(context, folder, previous).status();
 }
 
 Status Verdict(const std::vector<BackupSummary>& summaries,
@@ -86,6 +75,11 @@ Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   }
   auto summaries = backup::SummarizeWithSizes(*context.disk, folders);
   TF_TRY(backup::Verdict(summaries, backup::RestorableRanges(folders)));
+  TF_TRY(backup::CheckNoUnprovedGapAbove(context, folders, Version{0}));
+  const backup::Folder* const unproved = backup::FindUnprovedOpening(context, folders, earlier);
+  if (unproved != nullptr && !context.accept_unproved_opening) {
+    return backup::UnprovedOpening(*unproved);
+  }
   return summaries;
 }
 

@@ -1,0 +1,123 @@
+#include "sync/backup/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <vector>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "merkle/ledger_leaves.h"
+#include "sync/backup/reader.h"
+
+namespace tallyfold::backup {
+namespace {
+
+bool IsReadable(const Folder& folder) { return folder.finished && folder.manifest; }
+
+// Whether the folder's usable files have that version's header.
+bool HasHeader(const Folder& folder, Version version) {
+  const Manifest& manifest = *folder.manifest;
+  if (version == folder.version) return true;
+  if (manifest.snapshot && manifest.snapshot->header.version == version) return true;
+  return manifest.after <= version && version <= folder.history_end &&
+         manifest.after < folder.history_end;
+}
+
+// The last backup below the gap that the folder follows. Null if it follows none, or if a later run
+// has filled it. A folder that has lost its manifest still shows by its name that there was no gap.
+const Folder* BelowGap(std::span<const Folder> folders, const Folder& folder) {
+  const Manifest& manifest = *folder.manifest;
+  if (!manifest.snapshot || manifest.snapshot->header.version != manifest.after) return nullptr;
+  const Folder* below = nullptr;
+  for (const Folder& other : std::span(folders.data(), &folder)) {
+    if (other.finished) below = &other;
+  }
+  if (below == nullptr || manifest.after <= Next(below->version)) return nullptr;
+  const bool filled = std::ranges::any_of(folders, [&](const Folder& other) {
+    return IsReadable(other) && other.manifest->after <= Next(below->version) &&
+           other.version >= folder.version;
+  });
+  return filled ? nullptr : below;
+}
+
+Status CheckNothingLaterApart(const BackupContext& context, Version newest) {
+  const std::string apart = JoinPath(context.directory, kAfterGap);
+  const Result<std::vector<Folder>> folders = ReadFolders(*context.disk, apart);
+  if (folders.status().code() == Code::kNotFound) return {};
+  TF_TRY(folders.status());
+  if (folders->empty() || folders->back().version <= newest) return {};
+  return Error(Code::kMismatch,
+               "later versions are in {}, and nothing shows that the ledger kept those of {}. Use "
+               "that directory, or move it elsewhere to use the earlier backups",
+               apart, context.directory);
+}
+
+}  // namespace
+
+Result<bool> IsLinked(const BackupContext& context, const Folder& folder, const Folder& previous) {
+  const Header& seam = previous.manifest->newest.header;
+  const bool has_seam = HasHeader(folder, seam.version);
+  if (!has_seam && !HasHeader(folder, Next(seam.version))) return false;
+  TF_ASSIGN(const Header header,
+            BackedUpHeader(context, folder, has_seam ? seam.version : Next(seam.version)));
+  if (has_seam ? header == seam : header.parent == HeaderHash(seam)) return true;
+  return Error(Code::kMismatch, "{} has another history than {}", folder.path, previous.name());
+}
+
+bool ErasShowKept(const BackupContext& context, const Manifest& backup, const Committed& later) {
+  if (backup.version() == Version{0}) return true;
+  if (!context.era_of) return backup.source_had_eras;
+  const std::uint64_t era = context.era_of(backup.newest);
+  return era == context.era_of(later) && (backup.source_had_eras || era > 0);
+}
+
+Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Folder> folders,
+                               Version version) {
+  for (const Folder& folder : folders | std::views::filter(IsReadable) | std::views::reverse) {
+    const Folder* const below = BelowGap(folders, folder);
+    if (below == nullptr || below->version < version) continue;
+    if (below->manifest && ErasShowKept(context, *below->manifest, folder.manifest->newest))
+      continue;
+    return Error(Code::kMismatch,
+                 "a gap follows {}, and nothing shows that the ledger kept its history. To use it "
+                 "all the same, move it and the backups before it to a directory of their own",
+                 below->path);
+  }
+  return CheckNothingLaterApart(context, folders.back().version);
+}
+
+const Folder* FindUnprovedOpening(const BackupContext& context, std::span<const Folder> folders,
+                                  std::span<const Folder* const> wanted) {
+  std::set<const Folder*> proved;
+  for (const Folder& folder : folders) {
+    if (folder.proves_genesis()) proved.insert(&folder);
+  }
+  std::vector<const Folder*> to_follow(proved.begin(), proved.end());
+  for (const Folder* const target : wanted) {
+    while (!proved.contains(target)) {
+      if (to_follow.empty()) return target;
+      const Folder* const known = to_follow.back();
+      to_follow.pop_back();
+      for (const Folder& other : folders) {
+        if (!IsReadable(other) || proved.contains(&other)) continue;
+        const Result<bool> linked =
+            IsLinked(context, *std::max(known, &other), *std::min(known, &other));
+        if (!linked.ok() || !*linked) continue;
+        proved.insert(&other);
+        to_follow.push_back(&other);
+      }
+    }
+  }
+  return nullptr;
+}
+
+Status UnprovedOpening(const Folder& folder) {
+  return Error(Code::kMismatch,
+               "nothing proves which opening state {} began with, so it may be of a rehearsal with "
+               "the same keys. If you know that it is of this ledger, give "
+               "--accept-unproved-opening",
+               folder.path);
+}
+
+}  // namespace tallyfold::backup
