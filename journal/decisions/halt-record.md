@@ -109,9 +109,23 @@ Seed 1000722 first reported a halt without cause, and the check was wrong. A nod
 was `halting`. The image was put back after a `halt clear`, and rightly halted the node again, without evidence.
 The simulation now remembers which images are of such a disk, and the seed is among the fixed ones.
 
+## A second place
+
+A data volume that is read-only or hung kept nothing. All but the last option were reasoned, not built.
+
+| Option | |
+|---|---|
+| Refuse to start where a halt could not be recorded | The volume was sound at the start |
+| Mark the node as running, and halt after any unclean stop | Every power cut would need an operator |
+| Compare the vote log's last vote with the certificate at a start | Followers have no votes, nor has a validator that saw the certificate first. `halt clear` would need a record of its own |
+| Have peers remember it | One false peer could halt a node |
+| **Write it beside the key, from another thread, until the data directory has it** | Commands still know of one place, and `halted` still means that the data directory has the record |
+
+A halt for damage is not copied. The next start finds damage again, and it may be only a volume that is away.
+
 ## What cannot be closed
 
-A disk that takes no change at all, or a crash before the first rename, keeps nothing. The node has then
+When neither place takes any change, or after a crash before the first rename, nothing is kept. The disks are then those of a node that lost power a moment earlier. The node has then
 never shown `halted`, and starts under A5: it votes and serves only after it has matched a certificate.
 
 A halted node still grants terms, and hands out the blocks and certificates that it holds in memory.

@@ -80,3 +80,11 @@ def test_a_node_that_is_halting_can_be_cleared(cluster):
     cluster.run("halt", "clear", "--node", "v2", "--yes")
     cluster.converge()
     assert not halt_after_restart(cluster, "power-cut")["halted"]
+
+
+def test_a_halt_that_the_data_directory_refuses_outlasts_a_power_cut(cluster):
+    go_wrong(cluster, "fail path=/data/halt times=forever effect=none")
+    wait_for(lambda: "a restart will find the halt" in cluster.log("v2"), "the second record")
+    shown = halt(cluster)
+    assert not (cluster.directory / "v2/data/halted").exists()
+    assert halt_after_restart(cluster, "power-cut") == shown | {"halted": True, "halting": False}

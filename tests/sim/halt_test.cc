@@ -1,7 +1,6 @@
 // A halt, between its decision and its record, on disks that are full, slow, hung or failing (A4).
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/scenario.h"
@@ -116,16 +115,59 @@ TEST(Halt, Gap35_ARefusedRecordIsShownAndTriedAgain) {
   });
 }
 
-// Known issue: A halt that cannot be written is forgotten at a restart
-TEST(Halt, OneThatTheDiskRefusedOutlastsARestart) {
-  Scenario::Run([](Scenario& s) {
+ClusterOptions WithASecondPlace() {
+  return {.stubs = 2, .followers = 1, .adjust_replica = [](ReplicaOptions& options) {
+            options.second_halt_directory = "/keys/halt";
+          }};
+}
+
+Fault InTheDataDirectory(Fault::Kind kind) {
+  Fault fault = Always(kind);
+  fault.path = kDataDirectory;
+  return fault;
+}
+
+TEST(Halt, OneThatTheDataDirectoryDidNotTakeOutlastsARestart) {
+  for (const Fault::Kind kind : {Fault::Kind::kFail, Fault::Kind::kHold}) {
+    Scenario::Run(WithASecondPlace(), [&](Scenario& s) {
+      HaltWith(s, InTheDataDirectory(kind));
+      ExpectHalting(s, "not durable");
+      const HaltRecord shown = *s.StatusOf(kD).halt;
+      s.Stop(kD, Ending::kPowerCut);
+      s.disk(kD).ClearFaults();
+      EXPECT_FALSE(*ReadHaltRecord(s.disk(kD), std::string(kDataDirectory)));
+      s.Start(kD);
+      s.AwaitState(kD, ReplicaState::kHalted);
+      EXPECT_TRUE(s.StatusOf(kD).halt == shown);
+      s.Await([&] { return !*ReadHaltRecord(s.disk(kD), "/keys/halt"); });
+      ExpectTheEvidenceToLast(s);
+    });
+  }
+}
+
+TEST(Halt, ClearingItRemovesItFromTheSecondPlaceToo) {
+  Scenario::Run(WithASecondPlace(), [](Scenario& s) {
+    Fault refused = Always(Fault::Kind::kFail, Operations::kWrite);
+    refused.path = JoinPath(kDataDirectory, "halted");
+    HaltWith(s, refused);
+    ExpectHalting(s, "not durable");
+    EXPECT_TRUE(*ReadHaltRecord(s.disk(kD), "/keys/halt"));
+    ASSERT_OK(s.replica(kD)->ClearHalt());
+    s.Stop(kD, Ending::kPowerCut);
+    s.Start(kD);
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
+}
+
+// Its disks are then as if it had lost power just before it saw the cause.
+TEST(Halt, OneThatNoDiskTookLeavesTheNodeToMatchACertificateAfresh) {
+  Scenario::Run(WithASecondPlace(), [](Scenario& s) {
     HaltWith(s, Always(Fault::Kind::kFail));
     ExpectHalting(s, "injected failure");
     s.Stop(kD, Ending::kPowerCut);
     s.disk(kD).ClearFaults();
     s.Start(kD);
-    s.Await([&] { return s.StatusOf(kD).halt || s.StatusOf(kD).state == ReplicaState::kServing; });
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(s.StatusOf(kD).halt) << "forgotten", "forgotten");
+    s.AwaitServing({kD}, s.Pay(kA));
   });
 }
 

@@ -14,11 +14,21 @@ constexpr int kWarningRest = 60;
 
 HaltKeeper::HaltKeeper(Context& context) : context_(context), writer_(context.runtime) {
   writer_.Start("halt-record");
+  const std::string& second = context.options.second_halt_directory;
+  if (!second.empty()) second_.emplace(context, second);
 }
 
 void HaltKeeper::Stop() {
-  if (halt_ && !durable()) Save();
+  if (halt_ && !durable()) {
+    SaveSecond();
+    Save();
+  }
   writer_.Stop();
+  if (second_) second_->Stop();
+}
+
+Result<std::optional<HaltRecord>> HaltKeeper::ReadSecond() const {
+  return second_ ? second_->Read() : std::optional<HaltRecord>();
 }
 
 void HaltKeeper::Halt(HaltRecord halt, Record record) {
@@ -26,6 +36,8 @@ void HaltKeeper::Halt(HaltRecord halt, Record record) {
   halt_ = std::move(halt);
   record_ = record;
   retry_at_ = Time::min();
+  if (second_ && record == Record::kSaved) second_->RemoveSoon();
+  second_at_ = context_.runtime.Now() + context_.timing.takeover;
   warn_at_ = context_.runtime.Now() + kFirstWarning * context_.timing.takeover;
   context_.Log(Severity::kError, "{} ({}): {}", durable() ? "halted" : "halting",
                HaltReasonName(halt_->reason), halt_->message);
@@ -40,6 +52,10 @@ void HaltKeeper::Drive(Time now, Standing standing) {
     context_.Log(Severity::kError, "still halting, and a restart may forget it: {}",
                  refusal_.ok() ? "the disk has not finished the record" : refusal_.message());
     warn_at_ = now + kWarningRest * context_.timing.takeover;
+  }
+  if (halt_ && !durable() && now >= second_at_) {
+    SaveSecond();
+    second_at_ = now + context_.timing.takeover;
   }
   if (busy_ || now < retry_at_) return;
   if (halt_) {
@@ -60,7 +76,7 @@ void HaltKeeper::Drive(Time now, Standing standing) {
 Status HaltKeeper::Lift(const std::function<Status()>& change) {
   return Await<Status>(context_.runtime, [&](const std::function<void(Status)>& done) {
     const bool posted = writer_.Post([this, &change, done] {
-      const Status status = change();
+      const Status status = LiftBoth(change);
       if (status.ok()) {
         ++lifted_;
       } else if (const auto kept = ReadHaltRecord(context_.disk, directory());
@@ -71,6 +87,26 @@ Status HaltKeeper::Lift(const std::function<Status()>& change) {
     });
     if (!posted) done(Error(Code::kCancelled, "the node is stopping"));
   });
+}
+
+// The second record goes last, so that a change that fails leaves the halt where it was.
+Status HaltKeeper::LiftBoth(const std::function<Status()>& change) {
+  TF_TRY(change());
+  if (!second_) return {};
+  std::unique_lock lock(mutex_);
+  ++lifts_begun_;
+  lock.unlock();
+  Status removed = second_->Remove();
+  lock.lock();
+  if (!removed.ok()) --lifts_begun_;
+  return removed;
+}
+
+// Damage is found again at the next start, and may be only a volume that is away.
+void HaltKeeper::SaveSecond() {
+  if (!second_ || halt_->reason == HaltReason::kDamaged) return;
+  const std::lock_guard lock(mutex_);
+  if (lifts_begun_ == forgotten_) second_->WriteSoon(*halt_);
 }
 
 void HaltKeeper::Forget() {
@@ -102,12 +138,14 @@ void HaltKeeper::OnSaved(const Status& status, std::optional<HaltRecord> earlier
   refusal_ = status;
   if (status.ok()) {
     record_ = Record::kSaved;
+    if (second_) second_->RemoveSoon();
     if (earlier) halt_ = std::move(earlier);
     context_.Log(Severity::kError, "halted ({}): {}", HaltReasonName(halt_->reason),
                  halt_->message);
   } else {
     record_ = Record::kDue;
     retry_at_ = context_.runtime.Now() + context_.timing.takeover;
+    SaveSecond();
   }
 }
 

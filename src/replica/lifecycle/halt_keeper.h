@@ -4,7 +4,8 @@
 // is decided, but calls itself halted only once the record is durable.
 //
 //   crash                        at the next start
-//   before the record is named   checks itself afresh (A5)
+//   before any record is named   checks itself afresh (A5), as if it had crashed a moment earlier
+//   after the second place's is  halting, and writes the record again
 //   before the evidence syncs    halted, perhaps without the evidence
 //   any time later               halted, with the evidence
 //
@@ -13,10 +14,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <string>
 
 #include "replica/context.h"
+#include "replica/lifecycle/second_halt_record.h"
 
 namespace tallyfold::replica {
 
@@ -41,6 +44,10 @@ class HaltKeeper {
   const Status& refusal() const { return refusal_; }
   bool busy() const { return busy_; }
 
+  // A halt that an earlier run could save only in the second place. It blocks, so it is not for the
+  // loop.
+  Result<std::optional<HaltRecord>> ReadSecond() const;
+
   // If saving it finds an earlier halt's record, that halt takes its place.
   void Halt(HaltRecord halt, Record record);
   struct Standing {
@@ -58,6 +65,8 @@ class HaltKeeper {
  private:
   const std::string& directory() const { return context_.options.engine.directory; }
   void Save();
+  void SaveSecond();
+  Status LiftBoth(const std::function<Status()>& change);
   // For when the record may have been removed, though the halt stands.
   void SaveAgain();
   void OnSaved(const Status& status, std::optional<HaltRecord> earlier);
@@ -71,7 +80,11 @@ class HaltKeeper {
   bool busy_ = false;
   Time retry_at_ = Time::min();
   Time warn_at_ = Time::max();
+  Time second_at_ = Time::max();  // When the second place is next tried.
   std::uint64_t forgotten_ = 0;
+  std::mutex mutex_;               // Guards the next, and is held while a second record is ordered.
+  std::uint64_t lifts_begun_ = 0;  // Those that fail are taken off again.
+  std::optional<SecondHaltRecord> second_;
   // Only the writer may use these two.
   std::uint64_t lifted_ = 0;
   bool may_overwrite_ = false;  // The disk is known to hold no record from an earlier run.

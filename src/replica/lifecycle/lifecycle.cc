@@ -281,6 +281,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
   // An operator may be replacing the device, and nothing must be made under its mount point.
   if (halted && !found.halt) return Error(Code::kCancelled, "its halt record is gone");
   TF_TRY(storage_.CheckDirectory());
+  TF_ASSIGN(found.second_halt, keeper_.ReadSecond());
   TF_ASSIGN(found.ended.request, ReadResyncRequest(context_.disk, directory));
   TF_TRY(storage_.Open());
   if (!reads_votes) return {};
@@ -292,6 +293,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
 void Lifecycle::OnOpenEnded(Found found) {
   const event::OpenEnded& ended = found.ended;
   if (found.halt) Halt(*found.halt, HaltKeeper::Record::kSaved);
+  if (found.second_halt) Halt(*found.second_halt, HaltKeeper::Record::kDue);
   if (!opening_) {
     const bool resync_mends_it = ended.outcome == Outcome::kUnreadable && ended.request && !halt();
     const bool fatal = ended.outcome == Outcome::kStartedWrong ||

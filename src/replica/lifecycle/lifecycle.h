@@ -58,6 +58,7 @@ class Lifecycle {
  private:
   struct Found {
     std::optional<HaltRecord> halt;
+    std::optional<HaltRecord> second_halt;
     event::OpenEnded ended;
     VoteRecord votes;
   };

@@ -1,0 +1,57 @@
+#include "replica/lifecycle/second_halt_record.h"
+
+#include <utility>
+
+#include "disk/files.h"
+
+namespace tallyfold::replica {
+
+SecondHaltRecord::SecondHaltRecord(Context& context, std::string directory)
+    : context_(context), directory_(std::move(directory)), writer_(context.runtime) {
+  writer_.Start("second-halt");
+}
+
+Result<std::optional<HaltRecord>> SecondHaltRecord::Read() const {
+  return ReadHaltRecord(context_.disk, directory_);
+}
+
+void SecondHaltRecord::WriteSoon(HaltRecord halt) {
+  writer_.Post([this, halt = std::move(halt)] {
+    if (written_) return;
+    written_ = Write(halt).ok();
+    if (written_) context_.Log(Severity::kError, "a restart will find the halt in {}", directory_);
+  });
+}
+
+Status SecondHaltRecord::Write(const HaltRecord& halt) {
+  // An earlier run's evidence must not be torn by writing it again.
+  TF_ASSIGN(const std::optional<HaltRecord> found, RecoverHaltRecord(context_.disk, directory_));
+  if (found == halt) return {};
+  TF_TRY(CreateDirectories(context_.disk, directory_));
+  return WriteHaltRecord(context_.disk, directory_, halt);
+}
+
+void SecondHaltRecord::RemoveSoon() {
+  writer_.Post([this] {
+    if (const Status removed = RemoveNow(); !removed.ok()) {
+      context_.Log(Severity::kWarning, "{}", removed.message());
+    }
+  });
+}
+
+Status SecondHaltRecord::Remove() {
+  return Await<Status>(context_.runtime, [&](const std::function<void(Status)>& done) {
+    if (!writer_.Post([this, done] { done(RemoveNow()); })) {
+      done(Error(Code::kCancelled, "the node is stopping"));
+    }
+  });
+}
+
+// It looks first, since a read-only folder refuses even to remove what is not there.
+Status SecondHaltRecord::RemoveNow() {
+  written_ = false;
+  TF_ASSIGN(const std::optional<HaltRecord> found, Read());
+  return found ? ClearHaltRecord(context_.disk, directory_) : Status();
+}
+
+}  // namespace tallyfold::replica
