@@ -60,6 +60,10 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
   if (setup.member().role == Role::kStub) return options;
   options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
   options.peers.memory = &headroom.links();
+  // A reply is held as it came and decoded. A version's records are under half of its block's cost.
+  const std::uint64_t memory_bytes =
+      std::max(setup.config.memory_bytes, setup.network.block_limit().least_memory_bytes());
+  options.peers.max_reply_bytes = BlockLimit(memory_bytes).cost_bytes() / 2;
   return options;
 }
 
@@ -175,6 +179,8 @@ class MemberProcess {
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
     options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
+    const Path& key = config.signing_key.empty() ? config.tls_key : config.signing_key;
+    options.second_halt_directory = key.parent_path() / (config.name + ".halt");
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =

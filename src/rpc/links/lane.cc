@@ -50,6 +50,12 @@ void LaneWriter::Add(OutgoingRecord record) {
   queue_.push_back(std::move(record));
 }
 
+bool LaneWriter::HoldsLargeRecord() const {
+  return std::ranges::any_of(queue_, [](const OutgoingRecord& record) {
+    return record.body->size() > kLargeMessageBytes;
+  });
+}
+
 void LaneWriter::PopFront() {
   queued_bytes_ -= queue_.front().cost() - cut_bytes_.value_or(0);
   cut_bytes_.reset();

@@ -74,6 +74,7 @@ class LaneWriter {
 
   bool empty() const { return queue_.empty(); }
   std::size_t queued_bytes() const { return queued_bytes_; }
+  bool HoldsLargeRecord() const;
   // When the record that is next to leave was queued.
   Time oldest() const { return queue_.front().queued; }
 

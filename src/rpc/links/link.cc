@@ -357,6 +357,12 @@ bool Link::IsArriving() const {
          shared_.loop.Now() < state.heard + kLongestPause;
 }
 
+bool Link::HoldsLargeMessage(bool count_arrivals) const {
+  return std::ranges::any_of(lanes_, [&](const LaneState& state) {
+    return state.writer.HoldsLargeRecord() || (count_arrivals && state.arrival);
+  });
+}
+
 std::optional<PartialReply> Link::ArrivingReply() const {
   const LaneState& state = lanes_[Index(Lane::kCalls)];
   const std::optional<RecordHeader>& header = state.reader.partial();

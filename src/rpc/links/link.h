@@ -101,6 +101,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::optional<PartialReply> ArrivingReply() const;
   // Whether the blocks' lane is in the middle of a message, and has not paused for long.
   bool IsArriving() const;
+  bool HoldsLargeMessage(bool count_arrivals) const;
 
  private:
   struct LaneState {

@@ -150,7 +150,25 @@ void Peer::OnTimeout(std::uint64_t id, Duration timeout) {
       }
     }
   }
-  EndCall(id, Error(Code::kUnavailable, "no answer in time"));
+  const Status late = Error(Code::kUnavailable, "no answer in time");
+  // A large reply would go on filling memory after its call had given the room back.
+  const Link* const filling = call.room ? call.link : nullptr;
+  EndCall(id, late);
+  CloseIfOpen(filling, late);
+}
+
+void Peer::CloseIfOpen(const Link* link, const Status& reason) {
+  const auto open =
+      std::ranges::find_if(links_, [&](const auto& one) { return one.get() == link; });
+  if (open != links_.end()) (*open)->Close(reason);
+}
+
+void Peer::Shed(bool arrivals_too) {
+  const Status reason = Error(Code::kUnavailable, "a slow link held memory that was needed");
+  if (waiting_bytes_ > kLargeMessageBytes) GiveUpWaiting(reason);
+  for (const std::shared_ptr<Link>& link : std::vector(links_)) {
+    if (link->HoldsLargeMessage(arrivals_too)) link->Close(reason);
+  }
 }
 
 bool Peer::IsArriving() const {
@@ -163,8 +181,7 @@ void Peer::OnCrawl(const Link& link, std::size_t missing_bytes) {
   ++crawlers.count;
   crawlers.missing_bytes = std::max(crawlers.missing_bytes, missing_bytes);
   // Only the link's end stops the reply, which would take room from the next peer's.
-  const auto open = std::ranges::find(links_, link.id(), &Link::id);
-  if (open != links_.end()) (*open)->Close(Error(Code::kUnavailable, "a reply came too slowly"));
+  CloseIfOpen(&link, Error(Code::kUnavailable, "a reply came too slowly"));
 }
 
 void Peer::EndCall(std::uint64_t id, Result<std::string> result) {
@@ -198,10 +215,21 @@ bool Peer::Wants(const RecordHeader& header, std::size_t bytes) {
   if (header.kind == Kind::kRequest) return bytes <= kMaxRequestBytes;
   const auto call = calls_.find(header.call_id);
   if (call == calls_.end() || std::exchange(call->second.answering, true)) return false;
-  const bool has_room = bytes <= kLargeMessageBytes || context_.receiver == nullptr ||
-                        context_.receiver->HasRoomForLargeMessage();
-  if (!has_room) EndCall(header.call_id, Error(Code::kOverloaded, "no room for the reply now"));
-  return has_room;
+  const Status admitted = AdmitReply(call->second, bytes);
+  if (!admitted.ok()) EndCall(header.call_id, admitted);
+  return admitted.ok();
+}
+
+Status Peer::AdmitReply(PendingCall& call, std::size_t bytes) const {
+  if (bytes <= kLargeMessageBytes) return {};
+  if (bytes > context_.max_reply_bytes) {
+    return Error(Code::kUnavailable, "its reply of {} bytes is too large for this node's memory",
+                 bytes);
+  }
+  if (context_.receiver != nullptr && !context_.receiver->HasRoomForLargeMessage()) {
+    return Error(Code::kOverloaded, "no room for the reply now");
+  }
+  return call.room.emplace(context_.replies).Take(bytes);
 }
 
 bool Peer::HasRoomForLargeMessage() const {

@@ -37,6 +37,8 @@ struct PeerContext {
   Link::Shared links;
   Runtime& runtime;
   std::size_t queue_bytes = 0;
+  std::size_t max_reply_bytes = 0;
+  Turnstile& replies;                  // Room for large ones on their way in.
   std::optional<CallThreads> threads;  // For name servers and for the receiver's calls.
   Receiver* receiver = nullptr;
   // The replies that were given up as too slow, until one as large has come from any peer.
@@ -62,6 +64,8 @@ class Peer final : public Link::Peer {
   // or one reply that is ahead of that, is arriving at a fair pace. A reply that is far from its
   // end at that pace is given up too, but not a third in a row: then no peer seems to be faster.
   void OnTimeout(std::uint64_t id, Duration timeout);
+  // Ends the links that hold a large message, since only that stops one that has begun.
+  void Shed(bool arrivals_too);
   // For good.
   void Disconnect();
 
@@ -73,9 +77,10 @@ class Peer final : public Link::Peer {
 
   struct PendingCall {
     std::promise<Result<std::string>> answer;
-    const Link* link = nullptr;        // Null while it waits for one.
-    bool answering = false;            // Its answer has begun to arrive.
-    std::optional<PartialReply> seen;  // What was arriving at its last timeout.
+    const Link* link = nullptr;           // Null while it waits for one.
+    bool answering = false;               // Its answer has begun to arrive.
+    std::optional<PartialReply> seen;     // What was arriving at its last timeout.
+    std::optional<Turnstile::Pass> room;  // For a large answer.
   };
 
   Status Recognize(const Socket& socket) const override;
@@ -93,6 +98,8 @@ class Peer final : public Link::Peer {
   void DialSoon();
   void DialNext(const Status& last_failure);
   void GiveUpWaiting(const Status& reason);
+  Status AdmitReply(PendingCall& call, std::size_t bytes) const;
+  void CloseIfOpen(const Link* link, const Status& reason);
   void OnCrawl(const Link& link, std::size_t missing_bytes);
   void EndCall(std::uint64_t id, Result<std::string> result);
   void EndCallsOn(const Link* link, const Status& reason);

@@ -19,12 +19,20 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                          .arriving = &arriving_,
                          .memory = options_.memory},
                .runtime = runtime,
-               .queue_bytes = options_.queue_bytes} {
+               .queue_bytes = options_.queue_bytes,
+               .max_reply_bytes = options_.max_reply_bytes,
+               .replies = replies_} {
   context_.threads.emplace();
   for (std::uint32_t index = 0; index < options_.members.size(); ++index) {
     peers_.push_back(
         std::make_unique<links::Peer>(context_, NodeId{index}, options_.members[index]));
   }
+  if (options_.memory == nullptr) return;
+  options_.memory->SetShed([this](bool arrivals_too) {
+    loop_.Post([this, arrivals_too] {
+      for (const auto& peer : peers_) peer->Shed(arrivals_too);
+    });
+  });
 }
 
 void PeerTransport::Start(Receiver& receiver) {
@@ -44,6 +52,7 @@ void PeerTransport::Withdraw() {
 }
 
 void PeerTransport::Stop() {
+  if (options_.memory != nullptr) options_.memory->SetShed(nullptr);
   Disconnect();
   loop_.Stop();
   context_.threads.reset();

@@ -27,7 +27,9 @@ struct PeerTransportOptions {
   // What may wait for one peer in one lane. One message may always wait, whatever its size.
   std::size_t queue_bytes = std::size_t{16} << 20;
   // Large messages that are on their way in, from all peers together. One alone may be larger.
+  // Large replies have as much again.
   std::size_t arriving_bytes = std::size_t{128} << 20;
+  std::size_t max_reply_bytes = SIZE_MAX;
   // If set, it hears the size of each large message that begins to arrive, and must not block.
   std::function<void(std::uint64_t bytes)> on_arrival;
   LinkMemory* memory = nullptr;  // If set, it counts large messages. It outlives the transport.
@@ -61,6 +63,7 @@ class PeerTransport final : public Transport {
  private:
   const PeerTransportOptions options_;
   Turnstile arriving_{"bytes of large messages", options_.arriving_bytes, options_.on_arrival};
+  Turnstile replies_{"bytes of large replies", options_.arriving_bytes, options_.on_arrival};
   IoLoop loop_;
   links::PeerContext context_;
   std::vector<std::unique_ptr<links::Peer>> peers_;  // Indexed by NodeId.

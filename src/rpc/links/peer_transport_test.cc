@@ -310,6 +310,38 @@ TEST_F(PeerTransportTest, ABlockCountsAsArrivingUntilItPausesForLongOrHasCome) {
   EXPECT_FALSE(first.transport().IsArriving(kSecond));
 }
 
+TEST_F(PeerTransportTest, AReplyThatIsTooLargeIsRefusedAndTheLinkGoesOn) {
+  ServerOptions options = OptionsOf(kFirst);
+  options.peers.max_reply_bytes = Noise().size() - 1;
+  TestMember first(options, *runtime_);
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  EXPECT_THAT(first.transport().Call(kSecond, "large", kPatience).status().message(),
+              testing::HasSubstr("too large for this node's memory"));
+  EXPECT_OK(first.transport().Call(kSecond, "small", kPatience));
+}
+
+TEST_F(PeerTransportTest, ASlowLinkGivesUpItsLargeMessageForABlock) {
+  LinkMemory memory(Noise().size());
+  ServerOptions options = OptionsOf(kSecond);
+  options.peers.memory = &memory;
+  TestMember second(options, *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  first.Send(kSecond, "open the lane");
+  second.Await(1);
+
+  path.set_pause(100ms);
+  auto message = std::make_shared<const std::string>(Noise() + Noise() + Noise() + Noise());
+  const std::weak_ptr<const std::string> held = message;
+  second.transport().Send(kFirst, std::move(message));
+  memory.AwaitRoomToCommit(Noise().size(), [] { return true; });
+  // At this pace the message would need over three minutes.
+  const Time give_up = runtime_->Now() + kPatience;
+  while (!held.expired() && runtime_->Now() < give_up) runtime_->Sleep(10ms);
+  EXPECT_TRUE(held.expired());
+}
+
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
   TestMember first(OptionsOf(kFirst), *runtime_);
   TestMember second(OptionsOf(kSecond), *runtime_);

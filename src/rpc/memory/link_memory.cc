@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 // The largest block takes this long on the slowest link that a member should have.
 constexpr auto kLongestWait = 5s;
+// Links let go within this time. What is left then is held by someone else, who has counted it.
+constexpr auto kSheddingTime = 500ms;
 constexpr auto kWaitStep = 10ms;
 // A read's reply reaches its link within this time. It is a third of the read at most.
 constexpr auto kHandoverTime = 250ms;
@@ -25,6 +27,11 @@ std::shared_ptr<void> UntilDropped(void* token, std::function<void()> release) {
 void LinkMemory::Expected::Note(std::uint64_t more, Clock::duration time) {
   bytes = std::max(now(), more);
   until = std::max(until, Clock::now() + time);
+}
+
+void LinkMemory::SetShed(Shed shed) {
+  const std::lock_guard lock(mutex_);
+  shed_ = std::move(shed);
 }
 
 void LinkMemory::NoteDeparture(const std::shared_ptr<const std::string>& message) {
@@ -58,8 +65,9 @@ std::shared_ptr<void> LinkMemory::AdmitArrival(std::uint64_t bytes) {
 }
 
 std::unique_lock<std::mutex> LinkMemory::Await(std::uint64_t bytes, bool beside_arrivals,
+                                               Clock::duration time,
                                                const std::function<bool()>& patient) {
-  const Clock::time_point deadline = Clock::now() + kLongestWait;
+  const Clock::time_point deadline = Clock::now() + time;
   for (;; std::this_thread::sleep_for(kWaitStep)) {
     const bool waiting = Clock::now() < deadline && patient();
     std::unique_lock lock(mutex_);
@@ -69,21 +77,33 @@ std::unique_lock<std::mutex> LinkMemory::Await(std::uint64_t bytes, bool beside_
   }
 }
 
+std::unique_lock<std::mutex> LinkMemory::AwaitOrShed(std::uint64_t bytes, bool beside_arrivals,
+                                                     const std::function<bool()>& patient) {
+  Await(bytes, beside_arrivals, kLongestWait, patient);
+  const bool wanted = patient();
+  std::unique_lock lock(mutex_);
+  const std::uint64_t arriving_bytes = beside_arrivals ? arriving_bytes_ : 0;
+  if (!wanted || !shed_ || Fits(DepartingBytes() + arriving_bytes, bytes)) return lock;
+  shed_(/*arrivals_too=*/!Fits(arriving_bytes, bytes));
+  lock.unlock();
+  return Await(bytes, beside_arrivals, kSheddingTime, patient);
+}
+
 // A node that commits a dear block takes no large message in.
 void LinkMemory::AwaitRoomToCommit(std::uint64_t bytes, const std::function<bool()>& patient) {
-  Await(bytes, /*beside_arrivals=*/false, patient);
+  AwaitOrShed(bytes, /*beside_arrivals=*/false, patient);
 }
 
 std::shared_ptr<void> LinkMemory::AwaitRoomToRead(std::uint64_t bytes,
                                                   const std::function<bool()>& patient) {
-  const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, patient);
+  const std::unique_lock lock = AwaitOrShed(bytes, /*beside_arrivals=*/true, patient);
   return CountRead(bytes);
 }
 
 std::shared_ptr<void> LinkMemory::AwaitRoomToSend(std::uint64_t bytes,
                                                   const std::function<bool()>& patient) {
-  const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, patient);
-  return Fits(DepartingBytes(), bytes) ? CountRead(bytes) : nullptr;
+  const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, kLongestWait, patient);
+  return Fits(DepartingBytes() + arriving_bytes_, bytes) ? CountRead(bytes) : nullptr;
 }
 
 std::shared_ptr<void> LinkMemory::CountRead(std::uint64_t bytes) {

@@ -1,19 +1,38 @@
 #include "rpc/memory/link_memory.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tallyfold {
 namespace {
 
-// Known issue: Slow links or a peer's large reply can take a node past its bound
+constexpr std::uint64_t kRoomBytes = 1 << 20;
+
+bool Patient() { return true; }
+
 TEST(LinkMemory, AReadIsNotAdmittedBesideAMessageThatStillFillsTheRoom) {
-  constexpr std::uint64_t kRoomBytes = 1 << 20;
   LinkMemory memory(kRoomBytes);
-  const auto unsent = std::make_shared<const std::string>(kRoomBytes, 'x');
+  auto unsent = std::make_shared<const std::string>(kRoomBytes, 'x');
   memory.NoteDeparture(unsent);
-  const std::shared_ptr<void> read = memory.AwaitRoomToRead(kRoomBytes, [] { return true; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read == nullptr) << "admitted", "admitted");
+  std::shared_ptr<void> arrival = memory.AdmitArrival(kRoomBytes / 4);
+  bool shed_arrivals = false;
+  memory.SetShed([&](bool arrivals_too) {
+    unsent.reset();
+    shed_arrivals = arrivals_too;
+  });
+  EXPECT_NE(memory.AwaitRoomToRead(kRoomBytes, Patient), nullptr);
+  EXPECT_EQ(unsent, nullptr);
+  EXPECT_TRUE(shed_arrivals);
+}
+
+TEST(LinkMemory, NothingIsShedForWorkThatFitsOrIsGivenUpOrIsForAPeer) {
+  LinkMemory memory(kRoomBytes);
+  memory.SetShed([](bool) { ADD_FAILURE(); });
+  const auto unsent = std::make_shared<const std::string>(kRoomBytes / 4, 'x');
+  memory.NoteDeparture(unsent);
+  memory.AwaitRoomToCommit(kRoomBytes / 2, Patient);
+  memory.AwaitRoomToCommit(kRoomBytes, [] { return false; });
+  const std::shared_ptr<void> arrival = memory.AdmitArrival(kRoomBytes / 4);
+  EXPECT_EQ(memory.AwaitRoomToSend(kRoomBytes / 2, [] { return false; }), nullptr);
 }
 
 }  // namespace
