@@ -62,6 +62,20 @@ void LaneWriter::PopFront() {
   queue_.pop_front();
 }
 
+std::string LaneWriter::EmptyPiece() {
+  std::string piece;
+  PutVarint(piece, next_number_++);
+  PutByte(piece, 0);
+  return piece;
+}
+
+bool IsEmptyPiece(std::string_view piece) {
+  Reader reader(piece);
+  reader.ReadVarint();
+  reader.ReadByte();
+  return reader.done();
+}
+
 std::string LaneWriter::NextPiece(Time now, PieceCodec* codec) {
   std::string piece;
   PutVarint(piece, next_number_);

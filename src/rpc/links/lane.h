@@ -65,12 +65,17 @@ class PieceCodec {
   std::string buffer_;
 };
 
+bool IsEmptyPiece(std::string_view piece);
+
 // One thread at a time may use it.
 class LaneWriter {
  public:
   void Add(OutgoingRecord record);
   // Empty if nothing is left to send. With a null codec the piece is not compressed.
   std::string NextPiece(Time now, PieceCodec* codec);
+
+  // One that carries nothing, and only shows that its sender is there.
+  std::string EmptyPiece();
 
   bool empty() const { return queue_.empty(); }
   std::size_t queued_bytes() const { return queued_bytes_; }

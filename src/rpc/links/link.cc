@@ -28,6 +28,9 @@ constexpr Duration kLongestRefusal = 10s;
 constexpr Duration kDepartureInterval = 500ms;
 // How long a lane is left unread while its large message waits for room. The sender bears that.
 constexpr Duration kLongestUnread = kLongestRefusal - 2s;
+// An answer is due within one tick. The wait for it outlasts a lane that is left unread.
+constexpr Duration kSilenceTick = 1s;
+constexpr int kMostSilentTicks = kLongestRefusal / kSilenceTick;
 // A strand that can send no more must leave the next piece to the others.
 constexpr int kMostUnsentBytes = 8 << 10;
 // Beyond this, strands that are ahead wait in their sockets for the one that is behind.
@@ -161,6 +164,9 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
     state.arrival.reset();
   };
   TF_ASSIGN(const bool in_order, state.reader.Add(piece, shared_.codec, deliver));
+  if (IsEmptyPiece(piece) && &state == &lanes_[Index(Lane::kVotes)] && in_order) return {};
+  owes_answer_ = true;
+  WatchSilence();
   state.heard = shared_.loop.Now();
   CountArrival(state);
   WatchArrival(state);
@@ -252,6 +258,33 @@ void Link::WatchDeparture(LaneState& state) {
   });
 }
 
+void Link::OnHeard(Strand& strand) {
+  silent_ticks_.reset();
+  if (LaneOf(strand) == Lane::kVotes) return;
+  owes_answer_ = true;
+  WatchSilence();
+}
+
+void Link::WatchSilence() {
+  if (std::exchange(watches_silence_, true)) return;
+  shared_.loop.After(kSilenceTick, [link = weak_from_this()] {
+    const std::shared_ptr<Link> self = link.lock();
+    if (self && !self->closed_) self->OnSilenceTick();
+  });
+}
+
+void Link::OnSilenceTick() {
+  watches_silence_ = false;
+  if (silent_ticks_ && ++*silent_ticks_ > kMostSilentTicks) {
+    return Close(Error(Code::kUnavailable, "the other end has fallen silent"));
+  }
+  if (silent_ticks_) WatchSilence();
+  LaneState& votes = lanes_[Index(Lane::kVotes)];
+  if (!std::exchange(owes_answer_, false) || votes.strands.empty()) return;
+  const std::shared_ptr<Strand> strand = votes.strands.front();
+  strand->Send(FrameKind::kPiece, votes.writer.EmptyPiece());
+}
+
 Status Link::OnWiden(std::string_view body) {
   Reader reader(body);
   const Lane lane = ReadLane(reader);
@@ -279,7 +312,14 @@ bool Link::Produce(Strand& strand, std::string& output) {
   const bool compress = lane != Lane::kVotes && IsFar(state);
   const std::string piece =
       state.writer.NextPiece(shared_.loop.Now(), compress ? &shared_.codec : nullptr);
-  if (!piece.empty()) PutFrame(output, FrameKind::kPiece, piece);
+  if (!piece.empty()) {
+    PutFrame(output, FrameKind::kPiece, piece);
+    if (lane == Lane::kVotes) owes_answer_ = false;
+  }
+  if (!piece.empty() && !silent_ticks_) {
+    silent_ticks_ = 0;
+    WatchSilence();
+  }
   peer_.OnSent(piece.size());
   if (compress) ReviewSoon();
   if (lane != Lane::kVotes && !state.taken_at) {

@@ -11,6 +11,8 @@
 //   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
 //     long. So only a whole lane that takes nothing counts as stuck.
 //   - A strand that breaks takes pieces with it, so it ends the whole link.
+//   - A proxy may acknowledge bytes and pass none on. So an end that is sent something says
+//     something back, if only an empty piece, and one that gets no such answer ends the link.
 
 #include <array>
 #include <cstddef>
@@ -127,6 +129,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
 
   Status OnSecured(Strand& strand) override;
   Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override;
+  void OnHeard(Strand& strand) override;
   bool Produce(Strand& strand, std::string& output) override;
   void OnClosed(Strand& strand, const Status& reason) override;
 
@@ -138,6 +141,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   void LookForRoomSoon(LaneState& state);
   void WatchArrival(LaneState& state);
   void WatchDeparture(LaneState& state);
+  void WatchSilence();
+  void OnSilenceTick();
   Status OnWiden(std::string_view body);
   bool IsFar(LaneState& state);
   void Widen(Lane lane, std::size_t strands);
@@ -152,6 +157,11 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::array<LaneState, 3> lanes_;        // Indexed by Lane.
   bool has_bbr_ = false;
   bool review_due_ = false;
+  bool owes_answer_ = false;
+  // Empty unless something was sent since the other end was last heard. Counting ticks leaves out
+  // any time for which this process was stopped.
+  std::optional<int> silent_ticks_;
+  bool watches_silence_ = false;
   bool closed_ = false;
 };
 

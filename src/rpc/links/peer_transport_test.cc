@@ -342,6 +342,29 @@ TEST_F(PeerTransportTest, ASlowLinkGivesUpItsLargeMessageForABlock) {
   EXPECT_TRUE(held.expired());
 }
 
+TEST_F(PeerTransportTest, ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesNot) {
+  TestMember listener(OptionsOf(kSecond), *runtime_);
+  TestMember talker(OptionsOf(kFirst), *runtime_);
+  auto unanswered = std::async([&] { return talker.transport().Call(kSecond, "wait", kPatience); });
+
+  const std::array<ReservedPort, 2> ports;
+  members_[0].address = ports[0].address();
+  members_[1].address = ports[1].address();
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  EXPECT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
+  path.set_frozen(true);
+  EXPECT_THAT(first.transport().Call(kSecond, "", kPatience).status().message(),
+              testing::HasSubstr("fallen silent"));
+  path.set_frozen(false);
+  EXPECT_OK(first.transport().Call(kSecond, "", kPatience));
+
+  talker.Send(kSecond, "go on");
+  EXPECT_OK(unanswered.get());
+}
+
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
   TestMember first(OptionsOf(kFirst), *runtime_);
   TestMember second(OptionsOf(kSecond), *runtime_);

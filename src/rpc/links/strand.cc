@@ -49,6 +49,7 @@ void Strand::OnSecured() {
 }
 
 void Strand::OnBytes(std::string_view bytes) {
+  if (is_open()) owner_->OnHeard(*this);
   input_.append(bytes);
   std::string_view rest = input_;
   while (is_open()) {

@@ -38,6 +38,8 @@ class Strand final : public Connection {
     // An error from either of these closes the strand.
     virtual Status OnSecured(Strand& strand) = 0;
     virtual Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) = 0;
+    // Comes with any bytes, since on a thin link a whole frame may take long.
+    virtual void OnHeard(Strand& /*strand*/) {}
     // Appends frames. Gives whether there are more.
     virtual bool Produce(Strand& /*strand*/, std::string& /*output*/) { return false; }
     virtual void OnClosed(Strand& /*strand*/, const Status& /*reason*/) {}
