@@ -39,12 +39,12 @@ def test_the_data_directory_is_whole_and_goes_on(saved):
 
 
 def test_the_backup_restores_each_version(saved):
-    tallyfold("backup", "verify", saved / "backup")
+    accept = "--accept-unproved-opening"
+    tallyfold("backup", "verify", saved / "backup", accept)
     for line in json_lines((saved / "roots.jsonl").read_text())[9::5]:
         data = saved / f"restored{line['version']}"
-        tallyfold(
-            "restore", "--from", saved / "backup", "--data", data, "--version", line["version"]
-        )
+        version = ("--version", line["version"])
+        tallyfold("restore", "--from", saved / "backup", "--data", data, *version, accept)
         assert inspect(data)["state_root"] == line["state_root"]
     assert goes_on(saved, data, "later") == goes_on(saved, saved / "new", "later")
 

@@ -84,7 +84,8 @@ TEST(OpeningProof, OfOneBackupCountsForThoseThatAreLinkedToItAndNoOthers) {
       GrowAndPrune(ledger, 30);
       ASSERT_OK(Create(node, ledger));
       ASSERT_OK(ledger.node().disk().FlipStoredBit("opening-proof"));
-      GrowAndPrune(ledger, linked ? 1 : 90);
+      ledger.Grow(1);
+      if (!linked) GrowAndPrune(ledger, 90);
       EXPECT_EQ(Create(node, ledger, {.full = true}).ok(), linked);
       ASSERT_FALSE(ListBackups(ContextOf(node))->back().proves_genesis);
       EXPECT_TRUE(HasCode(Restore(node), linked ? Code::kOk : Code::kMismatch));

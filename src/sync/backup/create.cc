@@ -132,7 +132,8 @@ class Writer {
                    Number(gap_->first), Number(gap_->last), Number(Next(gap_->last)),
                    Number(version()), directory_);
     }
-    if (FindUnprovedOpening(context_, folders_, std::array{&route.end()}) != nullptr) {
+    if (FindUnprovedOpening(context_, folders_, std::array<const Folder*, 1>{route.start}) !=
+        nullptr) {
       context_.runtime->Log(Severity::kWarning,
                             "backup: the source gave no proof of version 0, so verifying and "
                             "restoring this will need --accept-unproved-opening");

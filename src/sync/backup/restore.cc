@@ -78,8 +78,9 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   const Version version = options.version.value_or(saved);
   TF_ASSIGN(const backup::Route route, backup::FindRoute(folders, version));
   TF_TRY(backup::CheckNoUnprovedGapAbove(context, folders, version));
-  const backup::Folder* const unproved =
-      backup::FindUnprovedOpening(context, folders, std::array{&route.end()});
+  // Replaying shows that the rest of the route has the history of its start.
+  const backup::Folder* const unproved = backup::FindUnprovedOpening(
+      context, folders, std::array<const backup::Folder*, 1>{route.start});
   if (unproved != nullptr && !context.accept_unproved_opening) {
     return backup::UnprovedOpening(*unproved);
   }
