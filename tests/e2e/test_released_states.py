@@ -51,7 +51,7 @@ def test_an_unfinished_restore_is_refused_and_then_goes_on_unasked(saved, networ
 
     [base] = (network.directory / "v0/data").glob("state_00/base_0*")
     written = base.stat().st_mtime_ns
-    network.run("restore", "--from", saved / "backup", "--node", "v0")
+    network.run("restore", "--from", saved / "backup", "--node", "v0", "--accept-unproved-opening")
     assert base.stat().st_mtime_ns == written
     assert "versions 60 to 70" in tallyfold("verify", "--data", base.parents[1]).stdout
 

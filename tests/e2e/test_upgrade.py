@@ -14,7 +14,7 @@ Version 1 opens alice and bob, and each later one pays bob 1. That of 0.3.1 once
 import json
 
 import pytest
-from harness import tallyfold, transfer
+from harness import MISMATCH, tallyfold, transfer
 from saved_data import formats_of, inspect, install, network_of, unpack
 
 MEMBERS = {"v0": "validator", "f0": "archived", "f1": "pruned", "f2": "draft"}
@@ -59,5 +59,9 @@ def test_the_backup_restores_and_the_killed_restore_goes_on(saved):
 
 @pytest.mark.parametrize("saved", ["format-3"], indirect=True)
 def test_a_backup_that_was_cut_short_restores_what_it_holds(saved):
-    tallyfold("restore", "--from", saved / "cut", "--data", saved / "new", "--version", 24)
+    restore = ("restore", "--from", saved / "cut", "--data", saved / "new", "--version", 24)
+    # That release added its last backup across an unproved gap.
+    tallyfold(*restore, code=MISMATCH)
+    max((saved / "cut").iterdir()).rename(saved / "later")
+    tallyfold(*restore)
     assert "versions 5 to 24" in tallyfold("verify", "--data", saved / "new").stdout
