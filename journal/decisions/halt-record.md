@@ -119,7 +119,10 @@ A data volume that is read-only or hung kept nothing. All but the last option we
 | Mark the node as running, and halt after any unclean stop | Every power cut would need an operator |
 | Compare the vote log's last vote with the certificate at a start | Followers have no votes, nor has a validator that saw the certificate first. `halt clear` would need a record of its own |
 | Have peers remember it | One false peer could halt a node |
-| **Write it beside the key, from another thread, until the data directory has it** | Commands still know of one place, and `halted` still means that the data directory has the record |
+| **Write it beside the key, from another thread, until the data directory has it** | `halted` still means that the data directory has the record |
+
+The first version left the commands with one place to know of. A review by a model found that `halt show` then called such a
+stopped node not halted, and `halt clear` and `resync` left it to come back halted. They now read and clear both.
 
 A halt for damage is not copied. The next start finds damage again, and it may be only a volume that is away.
 

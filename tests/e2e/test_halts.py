@@ -88,3 +88,16 @@ def test_a_halt_that_the_data_directory_refuses_outlasts_a_power_cut(cluster):
     shown = halt(cluster)
     assert not (cluster.directory / "v2/data/halted").exists()
     assert halt_after_restart(cluster, "power-cut") == shown | {"halted": True, "halting": False}
+
+
+@pytest.mark.parametrize("command", [("halt", "clear"), ("resync",)], ids=["clear", "resync"])
+def test_a_stopped_nodes_halt_is_shown_and_lifted_from_the_second_place(cluster, command):
+    go_wrong(cluster, "fail path=/data/halt times=forever effect=none")
+    wait_for(lambda: "a restart will find the halt" in cluster.log("v2"), "the second record")
+    cluster.fault("v2", "power-cut")
+    wait_for(lambda: not cluster.pid("v2"), "v2 to die")
+    assert halt(cluster)["halted"]
+    cluster.run(*command, "--node", "v2", "--yes")
+    assert not (cluster.directory / "v2/v2.halt/halted").exists()
+    cluster.start("v2")
+    cluster.converge()

@@ -13,6 +13,7 @@
 #include "disk/guarded_disk.h"
 #include "node/config/storage_checks.h"
 #include "node/host/fault_seams.h"
+#include "replica/lifecycle/second_halt_record.h"
 #include "rpc/services/node_status.h"
 #include "tallyfold/directory.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
@@ -55,7 +56,7 @@ class AdministeredNode {
       return status.status();
     node.stopped_ = true;
     TF_TRY(CheckStorage(config, node.network()));
-    TF_ASSIGN(const std::optional<HaltRecord> record, ReadHaltRecord(*node.disk_, node.data_dir_));
+    TF_ASSIGN(const std::optional<HaltRecord> record, node.ReadHalt());
     if (record) ToMessage(*record, node.halt_.emplace());
     // One that runs and does not answer may have halted with no record.
     if (!record)
@@ -89,9 +90,12 @@ class AdministeredNode {
       return Client(options).Call(&v1::Admin::Stub::Resync, message).status();
     }
     return ChangeFiles([&](Disk& disk, const std::string& directory) {
-      TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(disk, directory));
+      TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHalt());
       TF_TRY(CheckResyncOfHalt(halt, request));
       if (!request.last_copy) TF_TRY(CheckPeersHoldAll());
+      // A request that is withdrawn puts back only a halt that the data directory had.
+      TF_ASSIGN(const std::optional<HaltRecord> first, ReadHaltRecord(disk, directory));
+      if (halt && !first) TF_TRY(WriteHaltRecord(disk, directory, *halt));
       return RequestResync(disk, directory, request);
     });
   }
@@ -101,6 +105,10 @@ class AdministeredNode {
   Result<Reply> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
                      const Request& request) const {
     return Client(target_.client).Call(method, request);
+  }
+
+  Result<std::optional<HaltRecord>> ReadHalt() const {
+    return replica::ReadEitherHaltRecord(*disk_, data_dir_, SecondHaltDirectoryOf(config_));
   }
 
   // A copy of a configuration has the same name and address, whatever its data directory. One whose
@@ -131,9 +139,11 @@ class AdministeredNode {
     GuardedDisk disk(*disk_);
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk.Hold(data_dir_));
     TF_TRY(CheckStorage(config_, network()));
-    Status changed = change(disk, data_dir_);
+    const Status changed = change(disk, data_dir_);
     TF_TRY(disk.Check());
-    return changed;
+    TF_TRY(changed);
+    // Every such change lifts the halt.
+    return replica::ClearSecondHaltRecord(*disk_, SecondHaltDirectoryOf(config_));
   }
 
   Target target_;

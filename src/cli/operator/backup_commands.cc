@@ -26,6 +26,7 @@
 #include "replica/lifecycle/earlier_versions.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
+#include "replica/lifecycle/second_halt_record.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "settlement/block_limit.h"
@@ -307,7 +308,13 @@ class BackupCommand {
                    "{} holds another history than the backups. Back it up, and give --last-copy",
                    directory);
     }
-    TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHaltRecord(*disk_, directory));
+    std::string second;
+    if (arguments_.data.empty()) {
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      second = SecondHaltDirectoryOf(config);
+    }
+    TF_ASSIGN(const std::optional<HaltRecord> halt,
+              replica::ReadEitherHaltRecord(*disk_, directory, second));
     TF_TRY(CheckResyncOfHalt(halt, {}));
     Stake stake{Stake::Kind::kUnknown};
     if (unsaved.kind == Unsaved::Kind::kVersions) {

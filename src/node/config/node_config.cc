@@ -206,6 +206,11 @@ NodeConfig DefaultConfig(Role role, const std::string& name) {
           .data_dir = role == Role::kStub ? "" : "data"};
 }
 
+Path SecondHaltDirectoryOf(const NodeConfig& config) {
+  const Path& beside = config.signing_key.empty() ? config.tls_key : config.signing_key;
+  return beside.parent_path() / (config.name + ".halt");
+}
+
 Status CheckSegmentSize(std::uint64_t bytes) {
   if (bytes >= (64 << 10) && bytes <= (1 << 30) && bytes % kPageBytes == 0) return {};
   return Error(Code::kInvalid, "a segment is from 64KiB to 1GiB, and a multiple of 4KiB");

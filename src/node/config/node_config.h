@@ -65,6 +65,9 @@ struct NodeConfig {
 // Sets the paths that a directory made by `init` or `cluster up` uses.
 NodeConfig DefaultConfig(Role role, const std::string& name);
 
+// Where a halt waits while the data directory refuses it.
+Path SecondHaltDirectoryOf(const NodeConfig& config);
+
 Status CheckSegmentSize(std::uint64_t bytes);
 
 Result<NodeConfig> LoadNodeConfig(const Path& path);

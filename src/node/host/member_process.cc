@@ -179,8 +179,7 @@ class MemberProcess {
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
     options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
-    const Path& key = config.signing_key.empty() ? config.tls_key : config.signing_key;
-    options.second_halt_directory = key.parent_path() / (config.name + ".halt");
+    options.second_halt_directory = SecondHaltDirectoryOf(config);
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =

@@ -303,7 +303,8 @@ void Lifecycle::OnOpenEnded(Found found) {
   if (ended.error.ok()) {
     context_.workers = &storage_.engine()->workers();
     if (!voter_.open()) voter_.Open(std::move(found.votes));
-    if (found.halt) voter_.fences().GiveUpAgain(*found.halt);
+    const std::optional<HaltRecord>& recorded = found.halt ? found.halt : found.second_halt;
+    if (recorded) voter_.fences().GiveUpAgain(*recorded);
     for (BlockPointer& block : voter_.LoggedBlocks()) committer_.AddBlock(std::move(block));
   }
   Apply(ended);

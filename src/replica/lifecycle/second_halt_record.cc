@@ -6,6 +6,19 @@
 
 namespace tallyfold::replica {
 
+Result<std::optional<HaltRecord>> ReadEitherHaltRecord(Disk& disk, const std::string& directory,
+                                                       const std::string& second) {
+  TF_ASSIGN(std::optional<HaltRecord> first, ReadHaltRecord(disk, directory));
+  if (first || second.empty()) return first;
+  return ReadHaltRecord(disk, second);
+}
+
+// It looks first, since a read-only folder refuses even to remove what is not there.
+Status ClearSecondHaltRecord(Disk& disk, const std::string& second) {
+  TF_ASSIGN(const std::optional<HaltRecord> found, ReadHaltRecord(disk, second));
+  return found ? ClearHaltRecord(disk, second) : Status();
+}
+
 SecondHaltRecord::SecondHaltRecord(Context& context, std::string directory)
     : context_(context), directory_(std::move(directory)), writer_(context.runtime) {
   writer_.Start("second-halt");
@@ -47,11 +60,9 @@ Status SecondHaltRecord::Remove() {
   });
 }
 
-// It looks first, since a read-only folder refuses even to remove what is not there.
 Status SecondHaltRecord::RemoveNow() {
   written_ = false;
-  TF_ASSIGN(const std::optional<HaltRecord> found, Read());
-  return found ? ClearHaltRecord(context_.disk, directory_) : Status();
+  return ClearSecondHaltRecord(context_.disk, directory_);
 }
 
 }  // namespace tallyfold::replica

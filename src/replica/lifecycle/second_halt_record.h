@@ -3,8 +3,7 @@
 // A second place for a halt, outside the data directory, for as long as that directory refuses the
 // record or hangs on it. A node that starts and finds it is halting again.
 //
-// It only carries the halt to the next start. It is removed once the data directory has the record,
-// so commands that read or clear a stopped node's halt need to know of one place only.
+// It only carries the halt to the next start. It is removed once the data directory has the record.
 
 #include <optional>
 #include <string>
@@ -12,6 +11,12 @@
 #include "replica/context.h"
 
 namespace tallyfold::replica {
+
+// The halt that a stopped node would start with. `second` is empty if that place is not known.
+Result<std::optional<HaltRecord>> ReadEitherHaltRecord(Disk& disk, const std::string& directory,
+                                                       const std::string& second);
+// Durable on return.
+Status ClearSecondHaltRecord(Disk& disk, const std::string& second);
 
 // Any thread may call it. It works in order on a thread of its own, since the other may hang.
 class SecondHaltRecord {
