@@ -64,6 +64,7 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
   const std::uint64_t memory_bytes =
       std::max(setup.config.memory_bytes, setup.network.block_limit().least_memory_bytes());
   options.peers.max_reply_bytes = BlockLimit(memory_bytes).cost_bytes() / 2;
+  options.peers.validators = setup.network.Count(Role::kValidator);
   return options;
 }
 

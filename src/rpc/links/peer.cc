@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -25,6 +26,8 @@ constexpr std::size_t kLeastProgressBytes = 256 << 10;
 // A reply crawls if it would need more than this many further timeouts.
 constexpr std::size_t kMostTimeoutsToGo = 8;
 constexpr int kMostCrawlersGivenUp = 2;
+// Two replies with one version differ by no more than their proofs and certificates.
+constexpr std::size_t kReplySlackBytes = 1 << 20;
 // The clock may be set meanwhile.
 constexpr auto kLongestBetweenDateChecks = 60s;
 
@@ -167,7 +170,10 @@ void Peer::Shed(bool arrivals_too) {
   const Status reason = Error(Code::kUnavailable, "a slow link held memory that was needed");
   if (waiting_bytes_ > kLargeMessageBytes) GiveUpWaiting(reason);
   for (const std::shared_ptr<Link>& link : std::vector(links_)) {
-    if (link->HoldsLargeMessage(arrivals_too)) link->Close(reason);
+    const bool brings_reply = std::ranges::any_of(calls_, [&](const auto& entry) {
+      return entry.second.counted && entry.second.link == link.get();
+    });
+    if (brings_reply || link->HoldsLargeMessage(arrivals_too)) link->Close(reason);
   }
 }
 
@@ -220,16 +226,27 @@ bool Peer::Wants(const RecordHeader& header, std::size_t bytes) {
   return admitted.ok();
 }
 
-Status Peer::AdmitReply(PendingCall& call, std::size_t bytes) const {
+bool Peer::IsVouchedFor(std::size_t reply_bytes) {
+  std::vector<std::size_t>& offers = context_.largest_offers;
+  if (Number(id_) < offers.size()) offers[Number(id_)] = std::max(offers[Number(id_)], reply_bytes);
+  const auto as_large = [&](std::size_t offer) { return offer + kReplySlackBytes >= reply_bytes; };
+  return std::cmp_greater(3 * std::ranges::count_if(offers, as_large), offers.size());
+}
+
+Status Peer::AdmitReply(PendingCall& call, std::size_t bytes) {
   if (bytes <= kLargeMessageBytes) return {};
-  if (bytes > context_.max_reply_bytes) {
+  if (bytes > context_.max_reply_bytes && !IsVouchedFor(bytes)) {
     return Error(Code::kUnavailable, "its reply of {} bytes is too large for this node's memory",
                  bytes);
   }
   if (context_.receiver != nullptr && !context_.receiver->HasRoomForLargeMessage()) {
     return Error(Code::kOverloaded, "no room for the reply now");
   }
-  return call.room.emplace(context_.replies).Take(bytes);
+  TF_TRY(call.room.emplace(context_.replies).Take(bytes));
+  if (context_.links.memory == nullptr) return {};
+  call.counted = context_.links.memory->AdmitReply(bytes);
+  return call.counted ? Status()
+                      : Error(Code::kOverloaded, "a read holds the memory for the reply");
 }
 
 bool Peer::HasRoomForLargeMessage() const {

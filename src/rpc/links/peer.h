@@ -38,8 +38,9 @@ struct PeerContext {
   Runtime& runtime;
   std::size_t queue_bytes = 0;
   std::size_t max_reply_bytes = 0;
-  Turnstile& replies;                  // Room for large ones on their way in.
-  std::optional<CallThreads> threads;  // For name servers and for the receiver's calls.
+  std::vector<std::size_t> largest_offers;  // Each validator's, of a reply.
+  Turnstile& replies;                       // Room for large ones on their way in.
+  std::optional<CallThreads> threads;       // For name servers and for the receiver's calls.
   Receiver* receiver = nullptr;
   // The replies that were given up as too slow, until one as large has come from any peer.
   struct {
@@ -81,6 +82,7 @@ class Peer final : public Link::Peer {
     bool answering = false;               // Its answer has begun to arrive.
     std::optional<PartialReply> seen;     // What was arriving at its last timeout.
     std::optional<Turnstile::Pass> room;  // For a large answer.
+    std::shared_ptr<void> counted;        // The same, beside the node's other large work.
   };
 
   Status Recognize(const Socket& socket) const override;
@@ -98,7 +100,8 @@ class Peer final : public Link::Peer {
   void DialSoon();
   void DialNext(const Status& last_failure);
   void GiveUpWaiting(const Status& reason);
-  Status AdmitReply(PendingCall& call, std::size_t bytes) const;
+  Status AdmitReply(PendingCall& call, std::size_t bytes);
+  bool IsVouchedFor(std::size_t reply_bytes);
   void CloseIfOpen(const Link* link, const Status& reason);
   void OnCrawl(const Link& link, std::size_t missing_bytes);
   void EndCall(std::uint64_t id, Result<std::string> result);

@@ -21,6 +21,7 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes,
                .max_reply_bytes = options_.max_reply_bytes,
+               .largest_offers = std::vector<std::size_t>(options_.validators),
                .replies = replies_} {
   context_.threads.emplace();
   for (std::uint32_t index = 0; index < options_.members.size(); ++index) {

@@ -320,6 +320,31 @@ TEST_F(PeerTransportTest, AReplyThatIsTooLargeIsRefusedAndTheLinkGoesOn) {
   EXPECT_OK(first.transport().Call(kSecond, "small", kPatience));
 }
 
+TEST_F(PeerTransportTest, AReplyOverTheLimitIsTakenOnceOverAThirdOfTheValidatorsOfferIt) {
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  for (const std::size_t validators : {3, 2, 1}) {
+    ServerOptions options = OptionsOf(kFirst);
+    options.peers.max_reply_bytes = Noise().size() - 1;
+    options.peers.validators = validators;
+    TestMember first(options, *runtime_);
+    for (int call = 0; call < 2; ++call) {
+      EXPECT_EQ(first.transport().Call(kSecond, "large", kPatience).ok(), validators == 2);
+    }
+  }
+}
+
+TEST_F(PeerTransportTest, ALargeReplyIsRefusedBesideAReadThatFillsTheRoom) {
+  LinkMemory memory(Noise().size());
+  ServerOptions options = OptionsOf(kFirst);
+  options.peers.memory = &memory;
+  TestMember first(options, *runtime_);
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  std::shared_ptr<void> read = memory.AwaitRoomToRead(Noise().size(), [] { return true; });
+  EXPECT_TRUE(HasCode(first.transport().Call(kSecond, "large", kPatience), Code::kOverloaded));
+  read.reset();
+  EXPECT_OK(first.transport().Call(kSecond, "large", kPatience));
+}
+
 TEST_F(PeerTransportTest, ASlowLinkGivesUpItsLargeMessageForABlock) {
   LinkMemory memory(Noise().size());
   ServerOptions options = OptionsOf(kSecond);

@@ -41,12 +41,12 @@ void LinkMemory::NoteDeparture(const std::shared_ptr<const std::string>& message
   departing_.push_back(message);
 }
 
-std::uint64_t LinkMemory::DepartingBytes() {
+std::uint64_t LinkMemory::KeptBytes() {
   std::uint64_t bytes = 0;
   for (const auto& departing : departing_) {
     if (const auto message = departing.lock()) bytes += message->size();
   }
-  return std::max(bytes, reply_.now());
+  return std::max(bytes, reply_.now()) + arriving_reply_bytes_;
 }
 
 std::shared_ptr<void> LinkMemory::AdmitArrival(std::uint64_t bytes) {
@@ -64,6 +64,17 @@ std::shared_ptr<void> LinkMemory::AdmitArrival(std::uint64_t bytes) {
   });
 }
 
+std::shared_ptr<void> LinkMemory::AdmitReply(std::uint64_t bytes) {
+  bytes *= 2;
+  const std::lock_guard lock(mutex_);
+  if (!Fits(reading_bytes_, bytes)) return nullptr;
+  arriving_reply_bytes_ += bytes;
+  return UntilDropped(this, [this, bytes] {
+    const std::lock_guard relock(mutex_);
+    arriving_reply_bytes_ -= bytes;
+  });
+}
+
 std::unique_lock<std::mutex> LinkMemory::Await(std::uint64_t bytes, bool beside_arrivals,
                                                Clock::duration time,
                                                const std::function<bool()>& patient) {
@@ -72,7 +83,7 @@ std::unique_lock<std::mutex> LinkMemory::Await(std::uint64_t bytes, bool beside_
     const bool waiting = Clock::now() < deadline && patient();
     std::unique_lock lock(mutex_);
     const std::uint64_t held =
-        DepartingBytes() + (beside_arrivals ? std::max(arriving_bytes_, arrival_.now()) : 0);
+        KeptBytes() + (beside_arrivals ? std::max(arriving_bytes_, arrival_.now()) : 0);
     if (!waiting || Fits(held, bytes)) return lock;
   }
 }
@@ -83,7 +94,7 @@ std::unique_lock<std::mutex> LinkMemory::AwaitOrShed(std::uint64_t bytes, bool b
   const bool wanted = patient();
   std::unique_lock lock(mutex_);
   const std::uint64_t arriving_bytes = beside_arrivals ? arriving_bytes_ : 0;
-  if (!wanted || !shed_ || Fits(DepartingBytes() + arriving_bytes, bytes)) return lock;
+  if (!wanted || !shed_ || Fits(KeptBytes() + arriving_bytes, bytes)) return lock;
   shed_(/*arrivals_too=*/!Fits(arriving_bytes, bytes));
   lock.unlock();
   return Await(bytes, beside_arrivals, kSheddingTime, patient);
@@ -103,7 +114,7 @@ std::shared_ptr<void> LinkMemory::AwaitRoomToRead(std::uint64_t bytes,
 std::shared_ptr<void> LinkMemory::AwaitRoomToSend(std::uint64_t bytes,
                                                   const std::function<bool()>& patient) {
   const std::unique_lock lock = Await(bytes, /*beside_arrivals=*/true, kLongestWait, patient);
-  return Fits(DepartingBytes() + arriving_bytes_, bytes) ? CountRead(bytes) : nullptr;
+  return Fits(KeptBytes() + arriving_bytes_, bytes) ? CountRead(bytes) : nullptr;
 }
 
 std::shared_ptr<void> LinkMemory::CountRead(std::uint64_t bytes) {

@@ -23,8 +23,8 @@ class LinkMemory {
   // `room_bytes` is what the messages and one piece of work may take together.
   explicit LinkMemory(std::uint64_t room_bytes) : room_bytes_(room_bytes) {}
 
-  // `shed` makes the links give up their large messages soon, and must not block. It is not called
-  // once it has been replaced.
+  // `shed` makes the links give up their large messages soon, and must not block or drop what
+  // this class counts. It is not called once it has been replaced.
   using Shed = std::function<void(bool arrivals_too)>;
   void SetShed(Shed shed);
 
@@ -33,6 +33,8 @@ class LinkMemory {
   // Counts one on its way in, until the result is dropped. Null if it does not fit beside a read
   // that is under way. The next read then waits for it.
   std::shared_ptr<void> AdmitArrival(std::uint64_t bytes);
+  // The same for a reply. Unlike a message, it keeps its room when a dear block begins.
+  std::shared_ptr<void> AdmitReply(std::uint64_t bytes);
 
   // Returns once work of this size fits, or the links have shed what they held, or `patient` says
   // no.
@@ -60,7 +62,7 @@ class LinkMemory {
   std::unique_lock<std::mutex> AwaitOrShed(std::uint64_t bytes, bool beside_arrivals,
                                            const std::function<bool()>& patient);
   // These need the lock.
-  std::uint64_t DepartingBytes();
+  std::uint64_t KeptBytes();  // Of what leaves, and of replies that arrive.
   std::shared_ptr<void> CountRead(std::uint64_t bytes);
 
   // One piece of work alone may be larger than the room.
@@ -72,6 +74,7 @@ class LinkMemory {
   std::mutex mutex_;  // Guards everything below.
   std::vector<std::weak_ptr<const std::string>> departing_;
   std::uint64_t arriving_bytes_ = 0;
+  std::uint64_t arriving_reply_bytes_ = 0;
   std::uint64_t reading_bytes_ = 0;
   Shed shed_;
   Expected reply_;

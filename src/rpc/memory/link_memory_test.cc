@@ -24,6 +24,16 @@ TEST(LinkMemory, AReadIsNotAdmittedBesideAMessageThatStillFillsTheRoom) {
   EXPECT_TRUE(shed_arrivals);
 }
 
+TEST(LinkMemory, AReplyThatStillFillsTheRoomIsShedForABlock) {
+  LinkMemory memory(kRoomBytes);
+  const std::shared_ptr<void> reply = memory.AdmitReply(kRoomBytes / 2);
+  ASSERT_NE(reply, nullptr);
+  bool shed = false;
+  memory.SetShed([&](bool) { shed = true; });
+  memory.AwaitRoomToCommit(kRoomBytes, Patient);
+  EXPECT_TRUE(shed);
+}
+
 TEST(LinkMemory, NothingIsShedForWorkThatFitsOrIsGivenUpOrIsForAPeer) {
   LinkMemory memory(kRoomBytes);
   memory.SetShed([](bool) { ADD_FAILURE(); });
