@@ -31,6 +31,8 @@ struct Backups {
   // Verifying and restoring fail with kMismatch if nothing proves which version 0 a backup began
   // with, as after release 0.3.0 or an earlier one pruned it. This lets them go on.
   bool accept_unproved_opening = false;
+  // They fail so too for versions below a gap, which no hash links to the later ones.
+  bool accept_unproved_gap = false;
 };
 
 struct BackupSummary {

@@ -1,14 +1,14 @@
 # A history that 0.3.0 gave up is joined across a gap
 
-**Found by** an independent model tester of the operator's tools. It is still open.
+**Found by** an independent model tester of the operator's tools.
 
 **How it shows.** A ledger went back under 0.3.0, and pruned past the last backup of the history that it gave up. After the upgrade, `backup create`
 into that directory exits as `pruned`, not `mismatch`, and adds to it. No restore crosses the gap, but one below it gives given-up versions.
 
 **Cause.** Across a gap only eras tell that a ledger may have gone back, and they began with 0.3.1.
 
-**Why it is not fixed.** `tests/fixtures/gone-back-by-0.3.0.tar.xz` holds one such node and two directories that end at the same version, one
-of each history. A fix must join one and refuse the other, and nothing that is left tells them apart.
+**Why no evidence settles it.** `tests/fixtures/gone-back-by-0.3.0.tar.xz` holds one such node and two directories that end at the same version, one
+of each history. Nothing that is left tells them apart.
 
 | Evidence | Why it fails |
 |---|---|
@@ -20,4 +20,6 @@ of each history. A fix must join one and refuse the other, and nothing that is l
 | The state | The blocks of the gap are unknown, so a difference from the backup's state is expected |
 | Refusing whatever 0.3.0 backed up | A manifest does not name its release, and a ledger that never had permits is in era 0 under every release. So this refuses the ordinary gaps of all such ledgers, and saves nothing just when their history is being pruned |
 
-**Tests.** `test_a_history_that_0_3_0_gave_up_is_not_joined_across_a_gap` is expected to fail. `test_a_backup_by_0_3_0_is_joined_across_a_gap` holds the other side.
+**Fix.** [Both are kept apart](../decisions/unproved-gaps.md), and nothing below a gap is restored by default.
+
+**Test.** `test_what_follows_a_gap_after_a_backup_by_0_3_0_is_saved_apart`.

@@ -21,11 +21,12 @@ the data's format. An embedder has no eras in any release, so all its gaps are u
 The new directory is inside the old one, since only that is known to be on the backups' volume. While it holds later versions the old one is
 refused, or a plain `restore` would give an old version as the newest.
 
-Directories that 0.3.2 joined are judged by the same rule when they are read. A gap is told from the folders' names and from a snapshot that leads its
+A gap is told from the folders' names and from a snapshot that leads its
 backup, so a damaged manifest in an unbroken chain costs no more versions than before.
 
-**What is left.** A stopped node that holds a history which 0.3.0 gave up, and which a later release has since opened, passes for a source with eras.
-So does a rehearsal with the very same genesis. Both need an operator to put two sources into one directory.
+**Eras place a backup, and prove nothing to a reader.** At first `restore` trusted a gap within one era. But a stopped node whose history 0.3.0 gave up, and
+which a later release has since opened, passes for a source with eras. So does a rehearsal with the very same genesis. After a review by a model, `restore`
+refuses what is below any gap without `--accept-unproved-gap`. That also spares moving folders, which backups on read-only media do not allow.
 
 **Tests.** `BackupHistory.WhatFollowsAnUnprovedGapIsSavedApart`, `NothingBelowAnUnprovedGapIsRestoredUntilItIsFilled`, and
 `test_what_follows_a_gap_after_a_backup_by_0_3_0_is_saved_apart`.

@@ -265,4 +265,5 @@ def test_what_follows_a_gap_after_a_backup_by_0_3_0_is_saved_apart(tmp_path, nam
     # Releases up to 0.3.2 put both in one directory.
     shutil.copytree(apart, backups, dirs_exist_ok=True)
     restore(backups, "--version", 3, code=MISMATCH)
+    restore(backups, "--version", 3, "--accept-unproved-gap")
     restore(backups)

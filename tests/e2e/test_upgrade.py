@@ -62,6 +62,5 @@ def test_a_backup_that_was_cut_short_restores_what_it_holds(saved):
     restore = ("restore", "--from", saved / "cut", "--data", saved / "new", "--version", 24)
     # That release added its last backup across an unproved gap.
     tallyfold(*restore, code=MISMATCH)
-    max((saved / "cut").iterdir()).rename(saved / "later")
-    tallyfold(*restore)
+    tallyfold(*restore, "--accept-unproved-gap")
     assert "versions 5 to 24" in tallyfold("verify", "--data", saved / "new").stdout

@@ -140,7 +140,9 @@ TEST(BackupClaims, AfterPruningAllThatIsHeldIsSavedAndTheGapIsAnError) {
       EXPECT_TRUE(HasCode(status, Code::kPruned));
       EXPECT_THAT(status.message(), HasSubstr(gap));
     }
-    for (const Version version : {Version{6}, floor, Next(floor), ledger.model().tip()}) {
+    EXPECT_TRUE(HasCode(Restore(node, Version{6}), Code::kMismatch));
+    EXPECT_TRUE(RestoresBelowAGap(node, ledger.model(), Version{6}));
+    for (const Version version : {floor, Next(floor), ledger.model().tip()}) {
       EXPECT_TRUE(Restores(node, ledger.model(), version));
     }
     EXPECT_TRUE(HasCode(Restore(node, Previous(floor)), Code::kNotFound));

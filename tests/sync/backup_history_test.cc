@@ -347,7 +347,7 @@ TEST(BackupHistory, AnInterruptedFirstBackupKeepsWhatItsSourceThenPrunes) {
     ledger.Grow(4);
     EXPECT_TRUE(
         HasCode(CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}), Code::kPruned));
-    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+    EXPECT_TRUE(RestoresBelowAGap(node, ledger.model(), Version{4}));
   });
 }
 
@@ -364,7 +364,7 @@ TEST(BackupHistory, BlocksThatWereCopiedBeforeTheSourcePrunedThemAreKept) {
     const Status next = CreateBackup(ContextOf(node), PrunedTo(ledger, Version{8}), {}).status();
     EXPECT_THAT(next.message(), testing::HasSubstr("versions 5 to 7 are not backed up"));
     EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kPruned));
-    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+    EXPECT_TRUE(RestoresBelowAGap(node, ledger.model(), Version{4}));
     EXPECT_TRUE(Restores(node, ledger.model(), Version{10}));
   });
 }

@@ -36,14 +36,30 @@ Status Restore(TestNode& node, std::optional<Version> version, bool overwrite) {
   return RestoreBackup(ContextOf(node), RestoreOptionsOf(node, version, overwrite)).status();
 }
 
-testing::AssertionResult Restores(TestNode& node, const Model& model, Version version) {
-  if (auto done = HasCode(Restore(node, version, /*overwrite=*/true), Code::kOk); !done)
-    return done;
+namespace {
+
+testing::AssertionResult RestoresWith(const BackupContext& context, TestNode& node,
+                                      const Model& model, Version version) {
+  node.Close();
+  const RestoreOptions options = RestoreOptionsOf(node, version, /*overwrite=*/true);
+  if (auto done = HasCode(RestoreBackup(context, options), Code::kOk); !done) return done;
   if (auto opened = HasCode(node.PowerCycle(), Code::kOk); !opened) return opened;
   if (node.engine().committed()->header != model.header(version)) {
     return testing::AssertionFailure() << "the restore ended at another version";
   }
   return MatchesAt(node.engine(), model, version);
+}
+
+}  // namespace
+
+testing::AssertionResult Restores(TestNode& node, const Model& model, Version version) {
+  return RestoresWith(ContextOf(node), node, model, version);
+}
+
+testing::AssertionResult RestoresBelowAGap(TestNode& node, const Model& model, Version version) {
+  BackupContext context = ContextOf(node);
+  context.accept_unproved_gap = true;
+  return RestoresWith(context, node, model, version);
 }
 
 std::map<std::string, std::string> Contents(Disk& disk, const std::string& directory) {

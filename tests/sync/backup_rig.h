@@ -25,6 +25,7 @@ Status Restore(TestNode& node, std::optional<Version> version = {}, bool overwri
 
 // A restore over whatever the node holds leaves the model's version, through a power cut.
 testing::AssertionResult Restores(TestNode& node, const Model& model, Version version);
+testing::AssertionResult RestoresBelowAGap(TestNode& node, const Model& model, Version version);
 
 // The bytes of every file, by path.
 std::map<std::string, std::string> Contents(Disk& disk, const std::string& directory);

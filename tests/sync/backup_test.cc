@@ -83,10 +83,10 @@ TEST(Backup, ASourceThatHasPrunedSinceGetsANewSnapshot) {
     const auto backups = ListBackups(ContextOf(node));
     ASSERT_EQ(backups->size(), 3);
     for (const BackupSummary& backup : *backups) EXPECT_TRUE(backup.finished && backup.damage.ok());
-    EXPECT_TRUE(Restores(node, ledger.model(), Version{6}));
+    EXPECT_TRUE(RestoresBelowAGap(node, ledger.model(), Version{6}));
     EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
     // The run that died had copied this block, and nobody else has it now.
-    EXPECT_TRUE(Restores(node, ledger.model(), Version{7}));
+    EXPECT_TRUE(RestoresBelowAGap(node, ledger.model(), Version{7}));
     EXPECT_TRUE(HasCode(Restore(node, Version{8}), Code::kNotFound));
   });
 }

@@ -53,6 +53,7 @@ struct Arguments {
   bool go_back = false;
   bool last_copy = false;
   bool accept_unproved_opening = false;
+  bool accept_unproved_gap = false;
   bool yes = false;
   bool json = false;
 
@@ -272,7 +273,8 @@ class BackupCommand {
         // Every going back, and every round of permits, begins an era (A10).
         .era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); },
         .show_progress = [this](const SyncProgress& progress) { Show(progress); },
-        .accept_unproved_opening = arguments_.accept_unproved_opening};
+        .accept_unproved_opening = arguments_.accept_unproved_opening,
+        .accept_unproved_gap = arguments_.accept_unproved_gap};
     return {};
   }
 
@@ -436,6 +438,8 @@ void AddProvingOptions(Command& command, Arguments& arguments) {
 void AddReadingOptions(Command& command, Arguments& arguments) {
   command.AddFlag("--accept-unproved-opening", arguments.accept_unproved_opening,
                   "Go ahead even if nothing proves the backup's opening state");
+  command.AddFlag("--accept-unproved-gap", arguments.accept_unproved_gap,
+                  "Go ahead with versions below a gap, though they may be of another history");
   AddProvingOptions(command, arguments);
 }
 

@@ -50,6 +50,7 @@ struct BackupContext {
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
   bool accept_unproved_opening = false;
+  bool accept_unproved_gap = false;
 };
 
 // These are the calls of tallyfold/backup.h, which has their contracts, for any sources.

@@ -22,7 +22,8 @@ Result<BackupContext> ContextOf(const Backups& backups) {
       .check_certificate = backups.check_certificate,
       .confirm_earlier = [](const Committed&, const Header&,
                             std::span<const Hash>) { return std::string(); },
-      .accept_unproved_opening = backups.accept_unproved_opening};
+      .accept_unproved_opening = backups.accept_unproved_opening,
+      .accept_unproved_gap = backups.accept_unproved_gap};
 }
 
 // Keeps the engine from pruning. Null if it has no version.

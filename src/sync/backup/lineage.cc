@@ -49,7 +49,7 @@ Status CheckNothingLaterApart(const BackupContext& context, Version newest) {
   if (folders->empty() || folders->back().version <= newest) return {};
   return Error(Code::kMismatch,
                "later versions are in {}, and nothing shows that the ledger kept those of {}. Use "
-               "that directory, or move it elsewhere to use the earlier backups",
+               "that directory, or give --accept-unproved-gap to use the earlier backups",
                apart, context.directory);
 }
 
@@ -74,14 +74,13 @@ bool ErasShowKept(const BackupContext& context, const Manifest& backup, const Co
 
 Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Folder> folders,
                                Version version) {
+  if (context.accept_unproved_gap) return {};
   for (const Folder& folder : folders | std::views::filter(IsReadable) | std::views::reverse) {
     const Folder* const below = BelowGap(folders, folder);
     if (below == nullptr || below->version < version) continue;
-    if (below->manifest && ErasShowKept(context, *below->manifest, folder.manifest->newest))
-      continue;
     return Error(Code::kMismatch,
-                 "a gap follows {}, and nothing shows that the ledger kept its history. To use it "
-                 "all the same, move it and the backups before it to a directory of their own",
+                 "a gap follows {}, and nothing shows that the ledger kept its history. If you "
+                 "know that it did, give --accept-unproved-gap",
                  below->path);
   }
   return CheckNothingLaterApart(context, folders.back().version);

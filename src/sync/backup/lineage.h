@@ -22,8 +22,8 @@ Result<bool> IsLinked(const BackupContext& context, const Folder& folder, const 
 // Whether the eras show that the ledger of `later` never went back on the backup.
 bool ErasShowKept(const BackupContext& context, const Manifest& backup, const Committed& later);
 
-// kMismatch if later versions were saved beyond an unproved gap, so that the ledger may have given
-// this one up. Earlier releases saved those among the folders.
+// kMismatch if later versions were saved beyond a gap, among the folders or apart. Even within one
+// era those may be of another source, such as a rehearsal, so only the operator can accept that.
 Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Folder> folders,
                                Version version);
 
