@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from harness import block_lines, json_lines, open_account, tallyfold
+from harness import MISMATCH, block_lines, json_lines, open_account, tallyfold
 from saved_data import DRAFT_LAYOUT, features_of, formats_of, inspect, unpack
 
 
@@ -93,3 +93,15 @@ def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
     cluster.down()
     assert features_of(data) == [DRAFT_LAYOUT] * 2
     tallyfold("verify", "--data", data)
+
+
+def test_backups_of_format_4_restore_on_both_sides_of_their_gap(tmp_path):
+    """Release 0.4.0 took them at versions 1, 2, 162 and 163, and version 159 follows the gap."""
+    saved = unpack("backup-format-4", tmp_path / "saved")
+    restore = ("restore", "--from", saved / "backup", "--genesis", saved / "genesis.toml")
+    tallyfold(*restore, "--data", saved / "newest")
+    assert inspect(saved / "newest")["state_root"].startswith("19db7eb03c90aded2a144514ada4837b")
+    below = (*restore, "--data", saved / "below", "--version", 2)
+    tallyfold(*below, code=MISMATCH)
+    tallyfold(*below, "--accept-unproved-gap")
+    assert "versions 1 to 2" in tallyfold("verify", "--data", saved / "below").stdout
