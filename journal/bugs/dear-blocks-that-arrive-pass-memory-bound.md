@@ -21,9 +21,7 @@ ended term left behind cannot keep out the live term's.
 **Tried first.** Dropping the message at once. The followers then fetched most blocks from history, and serving those killed
 the validator in four runs of eleven.
 
-**What is left.** When one of those waits runs out, the work goes on beside the messages, unless it is [a read for a peer](slow-follower-piles-up-replies.md).
-`LinkMemory.AReadIsNotAdmittedBesideAMessageThatStillFillsTheRoom` is expected to fail, and shows this for the wait of a read.
-A reply that the node asked a peer for is bounded only by 256 MiB, which no test shows.
+**What was left.** Work went on beside the messages when a wait ran out, and replies had no bound. [Both are closed](links-took-a-node-past-its-bound.md).
 The test of three submitters is not in the suite. In twenty runs on a very busy machine no member died, and the peaks were 366 to
 481 MiB. But one submission lost the race for the stub's queue until its 27 s were over.
 
