@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lacked older history for an hour"
 
+      - alert: TallyfoldArchivePaused
+        expr: tallyfold_history_paused_bytes > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps an archive that it cannot finish"
+
       - alert: TallyfoldHistoryAtRisk
         expr: tallyfold_history_fewest_holders < 2 and tallyfold_history_members > 1
         for: 5m

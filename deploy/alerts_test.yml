@@ -20,6 +20,8 @@ tests:
       - {series: 'tallyfold_unlisted_by_validators{instance="standby"}', values: 0+0x15}
       - {series: 'tallyfold_history_missing_versions{instance="synced"}', values: 500+0x70}
       - {series: 'tallyfold_history_missing_versions{instance="filled"}', values: 500+0x9 0+0x60}
+      - {series: 'tallyfold_history_paused_bytes{instance="synced"}', values: 4096+0x15}
+      - {series: 'tallyfold_history_paused_bytes{instance="filled"}', values: 4096+0x2 0+0x12}
       - {series: 'tallyfold_history_fewest_holders{instance="synced"}', values: 1+0x9}
       - {series: 'tallyfold_history_members{instance="synced"}', values: 4+0x9}
       - {series: 'tallyfold_history_fewest_holders{instance="alone"}', values: 1+0x9}
@@ -49,6 +51,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: synced, severity: ticket}
             exp_annotations: {summary: synced has lacked older history for an hour}
+      - eval_time: 12m
+        alertname: TallyfoldArchivePaused
+        exp_alerts:
+          - exp_labels: {instance: synced, severity: ticket}
+            exp_annotations: {summary: synced keeps an archive that it cannot finish}
       - eval_time: 8m
         alertname: TallyfoldHistoryAtRisk
         exp_alerts:

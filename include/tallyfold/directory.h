@@ -27,7 +27,7 @@ struct Inspection {
   std::optional<Identity> identity;
   std::optional<Committed> committed;
   CommitPoint floor;
-  // The lowest version whose files may be there. An archive that cannot be read may hold any.
+  // The lowest version in the directory's own stores, which are all that a discard deletes.
   CommitPoint floor_on_disk;
   // What recovery would do. A store that it could not bring to the commit point without peers
   // shows its last whole version, and the phase is then kDamaged.
@@ -53,7 +53,7 @@ struct Verification {
 Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
 
 // Leaves the directory of an empty engine with the options' identity, even if no engine can open
-// it. It takes the lock, and keeps every file that is not the engine's.
+// it. It takes the lock, and keeps the archive and every file that is not the engine's.
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
 
 // Gives a directory the stores' folders that it was refused as kLocked, and says how many needed

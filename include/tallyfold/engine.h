@@ -275,12 +275,15 @@ class Engine {
   // other errors, and may then be tried again. If it is then not live, kCorrupt means that only a
   // fresh restore will do.
   virtual Status Repair(RepairSource* peers) = 0;
-  // As Abort, but drops every version and the archive, and leaves the engine empty.
+  // As Abort, but drops every version, and leaves the engine empty. Its archive stays, unattached.
   virtual Status Discard() = 0;
 
   // Serves the history below the floor from the engine that ArchiveOptions describes, which must
   // be closed, and must have committed exactly this engine's floor. Any thread may call it.
   virtual Status AttachArchive() = 0;
+  // Durably gives up the attached archives, and then deletes them in the background, with any
+  // inside them. Any thread may call it.
+  virtual Status DropArchive() = 0;
 
   // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.
 

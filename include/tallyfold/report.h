@@ -86,6 +86,7 @@ struct EngineStatistics {
   CommitPoint floor;
   // It has an archive that it cannot open, which may hold any of the versions below `floor`.
   bool archive_unopened = false;
+  CommitPoint own_floor;  // The floor without its archives.
   std::vector<StoreStatistics> stores;
   std::uint64_t disk_bytes = 0;
   std::uint64_t key_count = 0;  // An estimate.

@@ -14,3 +14,5 @@ sound member must hold all of it. Damage is reported before a window.
 **Test.** `History.ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage` and `Backfill.OneSoundMemberMustHoldAllOfAnArchiveThatGoes`.
 
 **Cost.** Such a deletion comes a takeover time later. Damage that its holder has not met by its answer is known to nobody.
+
+**Since then,** [this deletion has gone altogether](../decisions/only-one-command-deletes-an-archive.md), and tests of that rule have replaced those that expected it.

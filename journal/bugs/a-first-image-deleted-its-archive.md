@@ -16,3 +16,5 @@ files last, and recovery removes an archive only while some are left. `resync` a
 
 **Cost.** An archive that a crash left under an earlier release's discard is treated as left over. A crash while such an image builds version 0,
 or clears a damaged snapshot, leaves store files beside an empty marker, and [still looks like a discard](a-directory-with-no-version-can-lose-an-archive.md).
+
+**Since then,** [this deletion has gone altogether](../decisions/only-one-command-deletes-an-archive.md), and tests of that rule have replaced those that expected it.

@@ -16,3 +16,5 @@ that `AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached` rightly expects i
 **Test.** `History.AfterPermitsAFullDiskTakesBackOnlyAnArchiveOfTheLedgersOwnHistory`.
 
 **Cost.** After permits, commits resume one more takeover time later where an unfinished archive fills the disk.
+
+**Since then,** [this deletion has gone altogether](../decisions/only-one-command-deletes-an-archive.md), and tests of that rule have replaced those that expected it.

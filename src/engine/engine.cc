@@ -110,6 +110,7 @@ class LocalEngine final : public Engine {
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status Discard() override { return lifecycle_.Discard(); }
   Status AttachArchive() override { return lifecycle_.AttachArchive(); }
+  Status DropArchive() override { return lifecycle_.DropArchive(); }
 
   Status BeginRestore(const RestoreTarget& target) override {
     TF_TRY(CheckRestoreTarget(lifecycle_.site(), target));

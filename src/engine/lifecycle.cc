@@ -295,8 +295,22 @@ Status Lifecycle::AttachArchive() {
     marker.archive = ArchiveState::kAttached;
     gate_->SetArchives(archives);
   }));
-  if (attached.ok()) archive_site.damage.Clear();
-  return attached;
+  TF_TRY(attached);
+  archive_site.damage.Clear();
+  // One that has outlasted a discard may have archives of its own.
+  return ResumeArchives({});
+}
+
+Status Lifecycle::DropArchive() {
+  const std::lock_guard restart_lock(restart_mutex_);
+  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
+  TF_TRY(session->committer->Amend([](OverallMarker& marker) {
+    if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
+  }));
+  TF_TRY(ResumeArchives({}));
+  const std::lock_guard lock(mutex_);
+  if (session->upkeep != nullptr) session->upkeep->Wake();
+  return {};
 }
 
 // A full disk is no failure here: it only holds blocks back.
@@ -383,6 +397,7 @@ EngineStatistics Lifecycle::statistics() const {
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;
   statistics.floor = seen.floor;
+  if (seen.committed) statistics.own_floor = gate_->marker()->floor;
   statistics.archive_unopened = seen.archive_unopened;
   statistics.disk_bytes = seen.archive_bytes;
 

@@ -38,6 +38,7 @@ class Lifecycle {
   Status Repair(RepairSource* peers);
   Status Discard();
   Status AttachArchive();
+  Status DropArchive();
 
   // The session, if the engine is writable and in this phase.
   Result<Session*> Writable(Phase phase);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "disk/files.h"
 #include "engine/history/at_stake.h"
 #include "support/test_ledger.h"
@@ -42,6 +40,12 @@ class Restore : public testing::Test {
     const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
     ledger.CatchUp(*archive, last);
     EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kLocked));
+  }
+
+  CommitPoint UnattachedUpTo() {
+    const std::vector<FoundArchive> found =
+        *FindUnattachedArchives(*ledger.disk, options.directory);
+    return found.empty() ? std::nullopt : found.front().marker->commit_point();
   }
 
   TestLedger ledger;
@@ -136,23 +140,28 @@ TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
   EXPECT_EQ(verified->transactions, ledger.model.header(Version{20}).accumulator_size - 20);
 
   ASSERT_OK(node->Discard());
-  EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
+  ledger.RestoreInto(*node, Version{15});
+  EXPECT_EQ(node->floor(), Version{15});
+  EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kMismatch));
+  BuildArchive(Version{15});
+  ASSERT_OK(node->AttachArchive());
+  ledger.ExpectMatchesModel(*node);
 }
 
 TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
   ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
   Reopen();
-  EXPECT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
   ledger.RestoreInto(*node, kTarget);
   ASSERT_OK(node->AttachArchive());
   EXPECT_EQ(node->floor(), Version{0});
 }
 
-// Known issue: A directory with no version can lose an archive when it starts over
 TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
   ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
   Reopen();
-  ASSERT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  ASSERT_EQ(UnattachedUpTo(), kTarget);
   ledger.disk->Inject({.kind = Fault::Kind::kKill,
                        .operations = Operations::kWrite,
                        .path = JoinPath(options.directory, "events")});
@@ -164,30 +173,46 @@ TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
   ledger.disk->Restart();
   Reopen();
   ASSERT_EQ(node->phase(), Phase::kEmpty);
-  const bool kept = FindOlderHistory(*ledger.disk, options.directory).HasLeftOver();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
 }
 
-// Known issue: A directory with no version can lose an archive when it starts over
 TEST_F(Restore, ItKeepsThatArchiveWhenItClearsADamagedSnapshot) {
   ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
   ASSERT_OK(node->BeginRestore(Target(Version{20})));
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     ASSERT_OK(WriteChunk(Prefix::Nth(shard, kShardBits)));
   }
-  ASSERT_TRUE(FindOlderHistory(*ledger.disk, options.directory).HasLeftOver());
+  ASSERT_EQ(UnattachedUpTo(), kTarget);
   ASSERT_TRUE(HasCode(node->FinishRestore(), Code::kCorrupt));
-  const bool kept = FindOlderHistory(*ledger.disk, options.directory).HasLeftOver();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
 }
 
-TEST_F(Restore, ADiscardThatFailedAtTheArchiveEndsAtTheNextStart) {
+TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);
   ASSERT_OK(node->AttachArchive());
-  ledger.disk->Inject({.path = "/archive/events"});
-  EXPECT_FALSE(node->Discard().ok());
+  ledger.disk->Inject(
+      {.operations = Operations::kRemove, .path = "/archive/events", .times = 1'000'000});
+  ASSERT_OK(node->DropArchive());
+  EXPECT_EQ(node->floor(), kTarget);
+  node.reset();
+  const std::string archive = ArchiveOptions(options).directory;
+  ASSERT_FALSE(ListFiles(*ledger.disk, archive)->empty());
+  ledger.disk->ClearFaults();
   Reopen();
+  while (ledger.disk->Stat(archive).ok()) ledger.runtime->Sleep(std::chrono::milliseconds(1));
+  ledger.ExpectMatchesModel(*node);
+}
+
+TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));
+  options.retained_versions = 5;
+  for (const Version newest : {Version{3}, kTarget, Version{16}}) {
+    ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, newest));
+  }
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
+  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{17}));
   EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
 }
 

@@ -16,8 +16,6 @@ namespace {
 using Action = StorePlan::Action;
 using Standing = Store::Standing;
 
-enum class WithArchive : std::uint8_t { kNo, kYes };
-
 OverallMarker EmptyMarker(const Site& site) {
   return {.identity = site.identity(),
           .store_directories = site.options.store_directories,
@@ -49,7 +47,7 @@ class Recovery {
       // Data with no marker is what a discard is for. Anything else in the way stops it too.
       const Status adopted = AdoptMarker(site_, result_.marker_files).status();
       if (adopted.code() != Code::kCorrupt) TF_TRY(adopted);
-      TF_TRY(DiscardEverything(WithArchive::kYes));
+      TF_TRY(DiscardEverything());
     } else {
       TF_ASSIGN(marker(), chosen);
     }
@@ -87,7 +85,6 @@ class Recovery {
   Status RecoverUncommitted() {
     TF_TRY(Plan());
     TF_TRY(WriteMarker());
-    if (marker().phase == Phase::kEmpty) TF_TRY(ResumeDiscard());
     // An empty engine may be given another ledger, once nothing is left of the first.
     if (marker().identity != site_.identity()) return StartOver();
     TF_TRY(CutStores());
@@ -96,14 +93,6 @@ class Recovery {
     if (chunks.status().code() == Code::kCorrupt) return StartOver();
     TF_ASSIGN(result_.loaded_chunks, std::move(chunks));
     return {};
-  }
-
-  // A discard removes the stores' files last. An archive that is there without them came back with
-  // its volume, or the directory is an early copy, so nobody has given it up (H1).
-  Status ResumeDiscard() {
-    TF_ASSIGN(const std::vector<std::string> left, ListStoresWithData(site_.options, site_.disk));
-    if (left.empty()) return {};
-    return RemoveArchive(site_.options, site_.disk, marker().identity.ledger);
   }
 
   Status RecoverLive() {
@@ -279,13 +268,13 @@ class Recovery {
   }
 
   Status StartOver() {
-    TF_TRY(DiscardEverything(WithArchive::kNo));
+    TF_TRY(DiscardEverything());
     return RecoverUncommitted();
   }
 
   // The files go under an Empty marker of the ledger that they belong to, so that a recovery after
   // a crash here still knows them for its own.
-  Status DiscardEverything(WithArchive with_archive) {
+  Status DiscardEverything() {
     result_.stores.reset();
     const std::optional<OverallMarker>& found = result_.marker_files.found();
     // A discard is a way out of the draft format, and no way into it.
@@ -296,9 +285,6 @@ class Recovery {
     TF_TRY(MakeFolders());
     TF_TRY(result_.stamper->Release());
     TF_TRY(WriteMarker());
-    if (with_archive == WithArchive::kYes) {
-      TF_TRY(RemoveArchive(site_.options, site_.disk, marker().identity.ledger));
-    }
     TF_TRY(RemoveStoreFiles(site_.options, site_.watched_disk));
     marker() = empty;
     site_.damage.Clear();

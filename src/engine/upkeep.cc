@@ -162,6 +162,7 @@ Time Upkeep::Prune() {
   // Each new floor costs the state a new base, so the floor moves in strides.
   const std::uint64_t stride = in_a_hurry_ ? 1 : std::max<std::uint64_t>(retained / 4, 1);
   const bool due = held > retained && held - retained >= stride;
+  if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
   if (!due && !files_to_drop_) return kNever;
 
   Status status = due ? RaiseFloor(Version{Number(marker->floor) + held - retained}) : Status();

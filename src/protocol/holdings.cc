@@ -93,14 +93,6 @@ Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed) {
           committed->header};
 }
 
-std::vector<Stake> StakesOf(CommitPoint floor, const std::optional<Committed>& committed,
-                            const OlderHistory& older) {
-  std::vector<Stake> stakes{StakeOf(floor, committed)};
-  if (older.apart) stakes.push_back(StakeOf(older.floor_at_stake, older.apart->last));
-  if (!older.read.ok()) stakes.push_back({Stake::Kind::kUnknown});
-  return stakes;
-}
-
 Status CheckEnoughAnswered(const Stake& stake, std::span<const NamedHolding> peers,
                            const Genesis& genesis) {
   const auto knows = [](const NamedHolding& peer) {

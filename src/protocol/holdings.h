@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "engine/history/at_stake.h"
 #include "protocol/genesis.h"
 #include "tallyfold/engine.h"
 
@@ -30,7 +29,7 @@ std::string RangeText(const VersionRange& range);
 enum class Custody : std::uint8_t {
   kKeeps,
   kPrunes,    // It has a retention window.
-  kDiscards,  // An operator has asked it to resync.
+  kDiscards,  // An operator has asked it to resync, or to drop history.
   kDamaged,   // It knows of damage that it has not mended.
   kHalted,    // It gives its peers nothing.
 };
@@ -70,9 +69,6 @@ struct Stake {
   Header header;
 };
 Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed);
-// That, and then the stake in an archive which needs a header of its own. Peers must keep each.
-std::vector<Stake> StakesOf(CommitPoint floor, const std::optional<Committed>& committed,
-                            const OlderHistory& older);
 
 struct NamedHolding {
   std::string name;

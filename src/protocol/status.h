@@ -94,6 +94,7 @@ struct HistoryStatus {
   // What a node with no retention window lacks below its floor, and why it is not fetching that.
   std::optional<VersionRange> missing;
   std::string obstacle;
+  std::uint64_t paused_bytes = 0;  // Of an archive that is neither attached nor growing.
   // From version 0 on, among the members that it has heard of lately, itself included.
   std::vector<HeldRange> ranges;
   std::size_t members = 0;

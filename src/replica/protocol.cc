@@ -140,6 +140,7 @@ HistoryStatus Protocol::DescribeHistory() const {
                         .ranges = CountHolders(holdings, newest),
                         .members = holdings.size(),
                         .leases = storage_.lease_holders()};
+  history.paused_bytes = storage_.paused_bytes();
   const std::optional<VersionRange>& own = history.own.versions;
   if (own && own->first > Version{0} && !context_.options.engine.retained_versions) {
     history.missing = {Version{0}, Previous(own->first)};

@@ -204,6 +204,17 @@ class ThreadedReplica final : public Replica {
     return Command([&](const Done& done) { protocol_.lifecycle().Resync(request, done); });
   }
 
+  Result<std::string> DropHistory(DropRequest request) override {
+    std::string description;
+    TF_TRY(Command([&](const Done& done) {
+      protocol_.lifecycle().DropHistory(request, [&description, done](Result<std::string> dropped) {
+        if (dropped.ok()) description = *dropped;
+        done(dropped.status());
+      });
+    }));
+    return description;
+  }
+
  private:
   static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
 

@@ -18,6 +18,7 @@
 #include "protocol/origins.h"
 #include "protocol/status.h"
 #include "protocol/timing.h"
+#include "replica/custody/drop_request.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
 #include "tallyfold/engine.h"
@@ -143,6 +144,8 @@ class Replica : public Receiver {
   virtual Status ClearHalt() = 0;
   virtual Status Resync(ResyncRequest request) = 0;
   Status Resync() { return Resync({}); }
+  // Says what it has deleted. It is refused as a resync is.
+  virtual Result<std::string> DropHistory(DropRequest request) = 0;
 };
 
 }  // namespace tallyfold

@@ -9,40 +9,32 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "disk/files.h"
 #include "disk/stoppable_disk.h"
 #include "engine/directory/folders.h"
+#include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/marker.h"
 #include "engine/store_set.h"
 #include "sync/history_fetch.h"
+#include "sync/peer_repair.h"
 #include "sync/snapshot_sync.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {
 
-// The first engine, going down from the main one, whose marker is `wanted`. Nothing
-// if the attached archives end before one is.
-Result<std::optional<std::pair<EngineOptions, OverallMarker>>> FindEngine(
-    Disk& disk, EngineOptions options, const std::function<bool(const OverallMarker&)>& wanted) {
+constexpr std::string_view kWayOut = "`tallyfold history drop` deletes it";
+
+// The main engine or the attached archive that has this floor.
+Result<std::optional<std::pair<EngineOptions, OverallMarker>>> FindEngine(Disk& disk,
+                                                                          EngineOptions options,
+                                                                          Version floor) {
   for (;; options = ArchiveOptions(options)) {
     TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, options.directory));
     if (!files.found()) return std::nullopt;
-    if (wanted(*files.found())) return std::pair(std::move(options), *files.found());
+    if (files.found()->floor == floor) return std::pair(std::move(options), *files.found());
     if (files.found()->archive != ArchiveState::kAttached) return std::nullopt;
   }
-}
-
-Result<std::uint64_t> BytesIn(Disk& disk, const std::string& directory) {
-  TF_ASSIGN(const std::vector<std::string> paths, ListFiles(disk, directory));
-  std::uint64_t total_bytes = 0;
-  for (const std::string& path : paths) {
-    TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
-    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
-    total_bytes += size_bytes;
-  }
-  return total_bytes;
 }
 
 // Rule H4. `room_bytes` counts the unfinished archive's own bytes as well as the free ones, so the
@@ -127,24 +119,54 @@ Status StartAt(SyncSession& session, Engine& archive, Version floor, const Goal&
   return Continue(session, archive, goal);
 }
 
-// Whether an archive that cannot go on must wait, and not make way for one from a higher floor. No
-// source holds the versions that it has committed, so it may be their only copy (H1).
-bool MustWait(const Engine& archive, const Floors& floors) {
-  if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
-    return *floors.begin() <= target->committed.header.version;
-  }
-  return archive.committed().has_value();
+Status Waits() {
+  return Error(Code::kUnavailable,
+               "it keeps what it has fetched, and waits for a member that holds the rest. If none "
+               "ever will, {}",
+               kWayOut);
 }
 
+// After the ledger has gone back, the same numbers may stand for another history. kPruned if no
+// source can tell.
+Result<bool> IsAncestor(SyncSession& session, const Header& header, const Header& anchor) {
+  if (header.version >= anchor.version) return header == anchor;
+  session.pool().Reconsider();
+  TF_ASSIGN(const SnapshotHead head, LeaseSnapshot(session, header.version, anchor));
+  return head.header == header;
+}
+
+// For an archive that has committed `last`. Nothing is written to one that fails this.
+Status CheckLeadsToFloor(SyncSession& session, const std::string& directory, const Header& last,
+                         const Header& anchor) {
+  const Result<bool> leads = IsAncestor(session, last, anchor);
+  if (leads.status().code() == Code::kPruned) return Waits();
+  if (!leads.ok() || *leads) return leads.status();
+  return Error(Code::kMismatch,
+               "{} is left from before a restore or a resync, and its last version, {}, is {}. To "
+               "make room for a new one, move its files away, or {}",
+               directory, Number(last.version),
+               last.version > anchor.version ? "above the node's floor" : "of another history",
+               kWayOut);
+}
+
+// Only an unfinished snapshot makes way for another, since it holds no version (H1).
 Status Build(SyncSession& session, Engine& archive, const Floors& offered, const Goal& goal) {
+  if (archive.committed()) {
+    const Status continued = Continue(session, archive, goal);
+    return continued.code() == Code::kPruned ? Waits() : continued;
+  }
   Status status(Code::kPruned, "no source holds the older history");
-  if (archive.phase() != Phase::kEmpty) status = Continue(session, archive, goal);
+  if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
+    const Header& begun = target->committed.header;
+    const Result<bool> leads = IsAncestor(session, begun, goal.anchor);
+    if (!leads.ok() || *leads)
+      status = leads.ok() ? Continue(session, archive, goal) : leads.status();
+  }
   for (const Version floor : offered) {
     if (status.code() != Code::kPruned) break;
-    if (MustWait(archive, offered)) {
-      return Error(Code::kUnavailable,
-                   "it keeps what it has fetched, and waits for a member that holds the rest");
-    }
+    const std::optional<Engine::RestoreTarget> target = archive.restore_target();
+    const bool is_offered = target && *offered.begin() <= target->committed.header.version;
+    if (archive.committed() || (is_offered && floor != *offered.begin())) return Waits();
     status = StartAt(session, archive, floor, goal);
   }
   return status;
@@ -167,50 +189,47 @@ Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& 
   return verified.ok() || stoppable.Check().ok() ? verified : stoppable.Check();
 }
 
-bool HasSoundHolder(const BackfillLimits& limits, Version first, Version last) {
-  return !limits.has_sound_holder || limits.has_sound_holder(first, last);
-}
-
-// An archive that ends above the floor can never be attached. It is left from before a discard, and
-// makes way once the engine has its last version, and a source offers its first.
-Status ClearStaleArchive(SyncSession& session, const Engine& engine, Disk& disk,
-                         const EngineOptions& archive_options, const Header& last,
-                         const Floors& offered, const BackfillLimits& limits) {
-  const Result<Header> own = engine.HeaderAt(last.version);
-  const bool has_last = own.ok() && *own == last;
-  const OlderHistory older = FindOlderHistory(disk, archive_options.directory);
-  TF_TRY(older.read);
-  if (has_last && older.floor_at_stake >= *offered.begin() &&
-      HasSoundHolder(limits, *older.floor_at_stake, *engine.floor())) {
-    return DiscardDirectory(archive_options, disk, session.runtime());
+// Has the scrub list what is damaged. It stops at the first that it finds.
+Status FindDamage(SyncSession& session, Engine& archive) {
+  constexpr Duration kPause = std::chrono::milliseconds(50);
+  for (ReadBackProgress progress; archive.phase() == Phase::kLive;
+       session.runtime().Sleep(kPause)) {
+    if (session.pool().cancelled()) return Error(Code::kCancelled, "the repair was cancelled");
+    TF_ASSIGN(progress, archive.ReadBack(progress.ticket));
+    if (progress.stage != ReadBackProgress::Stage::kUnderWay) break;
   }
-  return Error(Code::kUnavailable,
-               "{} is left from before a restore or a resync, and may be the only copy of its {} "
-               "versions. Move its files away to make room for a new one",
-               archive_options.directory, has_last ? "oldest" : "newest");
+  return {};
 }
 
-// Rule H1. It asks afresh, since the source may have gone while the archive was being built.
-bool MayBeOnlyCopy(SyncSession& session, Disk& disk, const EngineOptions& options,
-                   const Header& anchor, const BackfillLimits& limits) {
-  const OlderHistory older = FindOlderHistory(disk, options.directory);
-  if (!older.read.ok() || older.HasLeftOver()) return true;
-  if (!older.HasUnattached()) return false;
-  const auto any_holds = [&](const std::vector<Offer>& offers) {
-    return std::ranges::any_of(offers, [&](const Offer& offer) {
-      return older.IsWithin(offer.floor, offer.newest.header.version);
-    });
-  };
-  session.pool().Reconsider();
-  const auto survey = session.pool().AskForOffers([](const Offer&) { return Status(); }, any_holds);
-  if (!any_holds(survey.offers)) return true;
-  if (!HasSoundHolder(limits, *older.floor_at_stake, *older.floor)) return true;
-  if (!older.apart) return false;
-  // One that is left from before the ledger went back has another history under the same numbers.
-  const Header& last = older.apart->last.header;
-  const Result<SnapshotHead> head = LeaseSnapshot(session, last.version, anchor);
-  session.ReleaseLease();
-  return !head.ok() || head->header != last;
+// Repairs an archive like any engine, from its own stores and from the sources.
+Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Header& anchor) {
+  constexpr int kMostRepairs = 8;
+  // Markers alone hold no version.
+  if (!ArchiveHoldsData(options, disk)) return DiscardDirectory(options, disk, session.runtime());
+  options.await_repair = true;
+  options.should_stop = [&session] { return session.pool().cancelled(); };
+  TF_ASSIGN(const std::unique_ptr<Engine> archive, Engine::Open(options, disk, session.runtime()));
+  PeerRepair peers(session, anchor);
+  for (int repairs = 0; repairs < kMostRepairs; ++repairs) {
+    TF_TRY(FindDamage(session, *archive));
+    if (archive->statistics().damage.empty()) break;
+    TF_TRY(archive->Repair(&peers));
+    // What a repair leaves, no source holds.
+    if (!archive->statistics().damage.empty()) break;
+  }
+  return {};
+}
+
+Status BuildWhole(SyncSession& session, const EngineOptions& options, Disk& disk,
+                  const Floors& offered, const Goal& goal) {
+  Status built = BuildAndVerify(session, options, disk, offered, goal);
+  if (built.code() != Code::kCorrupt) return built;
+  const Status mended = Mend(session, options, disk, goal.anchor);
+  if (session.pool().cancelled() || mended.code() == Code::kDiskFull) TF_TRY(mended);
+  if (mended.ok()) built = BuildAndVerify(session, options, disk, offered, goal);
+  if (built.code() != Code::kCorrupt) return built;
+  return Error(Code::kCorrupt, "it keeps {}, which cannot be mended now ({}). To start afresh, {}",
+               options.directory, (mended.ok() ? built : mended).message(), kWayOut);
 }
 
 Status Attach(SyncSession& session, Engine& engine) {
@@ -233,43 +252,42 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   if (options.retained_versions || *floor == Version{0}) return {};
   if (engine.statistics().archive_unopened) return {};
 
-  TF_ASSIGN(const auto lowest, FindEngine(disk, options, [&](const OverallMarker& marker) {
-              return marker.floor == *floor;
-            }));
+  TF_ASSIGN(const auto lowest, FindEngine(disk, options, *floor));
   if (!lowest || lowest->second.archive == ArchiveState::kDropped) return {};
   // An earlier attempt failed after its marker had reached the disk.
   if (lowest->second.archive == ArchiveState::kAttached) return Attach(session, engine);
   EngineOptions archive_options = ArchiveOptions(lowest->first);
   archive_options.draft_format = lowest->second.draft_format;
+  const std::string& directory = archive_options.directory;
+  if (disk.List(directory).status().code() == Code::kInvalid) {
+    return Error(Code::kInvalid, "{} is a file, and is in the way of the older history: move it",
+                 directory);
+  }
+  TF_ASSIGN(const MarkerFiles begun, MarkerFiles::Read(disk, directory));
+  const CommitPoint last = begun.found() ? begun.found()->commit_point() : std::nullopt;
   // An archive that an earlier attempt finished needs no source, and may be the only copy by now.
-  const Result<MarkerFiles> begun = MarkerFiles::Read(disk, archive_options.directory);
-  const bool finished = begun.ok() && begun->found() && begun->found()->commit_point() == floor;
+  const bool finished = last == floor;
   Floors offered;
-  if (!finished) {
+  if (last < floor) {
     TF_ASSIGN(offered, LowerFloors(session, *floor));
     if (offered.empty()) return {};
   }
-  if (begun.ok() && begun->found() && begun->found()->commit_point() > floor &&
-      begun->found()->identity.ledger == options.ledger) {
-    TF_TRY(ClearStaleArchive(session, engine, disk, archive_options,
-                             begun->found()->committed.header, offered, limits));
+  TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
+  if (last) {
+    TF_TRY(CheckIdentity(directory, *begun.found(), {options.ledger, options.validators}));
+    TF_TRY(CheckLeadsToFloor(session, directory, begun.found()->committed.header, anchor));
   }
 
-  TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
   // The archive may have a volume of its own, or share one with some of the stores.
   const std::string& volume = disk.List(archive_options.directory).ok() ? archive_options.directory
                                                                         : lowest->first.directory;
   TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(volume));
-  TF_ASSIGN(const std::uint64_t fetched_bytes, BytesIn(disk, archive_options.directory));
+  TF_ASSIGN(const std::uint64_t fetched_bytes, ArchiveBytes(disk, directory));
   room_bytes += fetched_bytes;
   const std::uint64_t margin_bytes = MarginBytes(engine, room_bytes);
   // What did not fit once would not fit again.
-  std::uint64_t* const outgrown_bytes = limits.outgrown_bytes;
-  const auto needed_after = [&](std::uint64_t bytes) { return margin_bytes + bytes + bytes / 4; };
-  if (outgrown_bytes != nullptr && fetched_bytes == 0 &&
-      room_bytes < needed_after(*outgrown_bytes)) {
-    return LacksRoom(needed_after(*outgrown_bytes));
-  }
+  const std::uint64_t needed_bytes = margin_bytes + limits.dropped_bytes + limits.dropped_bytes / 4;
+  if (fetched_bytes == 0 && room_bytes < needed_bytes) return LacksRoom(needed_bytes);
   const auto check_room = [&]() -> Status {
     TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(volume));
     if (finished || free_bytes >= margin_bytes) return {};
@@ -277,38 +295,15 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
-  const Status built = BuildAndVerify(
+  const Status built = BuildWhole(
       session, archive_options, disk, offered,
       {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
-  const bool must_go = built.code() == Code::kDiskFull || built.code() == Code::kCorrupt;
-  if (must_go && MayBeOnlyCopy(session, disk, options, anchor, limits)) {
-    return Error(built.code(), "it keeps {}, since no member offers those versions now: {}",
-                 archive_options.directory, built.message());
-  }
   if (built.code() == Code::kDiskFull) {
-    TF_ASSIGN(const std::uint64_t deleted_bytes, AbandonBackfill(disk, options));
-    if (outgrown_bytes != nullptr) *outgrown_bytes = deleted_bytes;
-    return LacksRoom(needed_after(deleted_bytes));
-  }
-  // What can be fetched again is not worth a repair: the next attempt starts again.
-  if (built.code() == Code::kCorrupt) {
-    TF_TRY(DiscardDirectory(archive_options, disk, session.runtime()));
+    return Error(Code::kDiskFull, "{}. It keeps what it has fetched, unless {}",
+                 LacksRoom(margin_bytes).message(), kWayOut);
   }
   TF_TRY(built.During("filling in older history"));
   return Attach(session, engine);
-}
-
-Result<std::uint64_t> AbandonBackfill(Disk& disk, const EngineOptions& options) {
-  if (!disk.List(ArchiveOptions(options).directory).ok()) return std::uint64_t{0};
-  TF_ASSIGN(const auto found, FindEngine(disk, options, [](const OverallMarker& marker) {
-              return marker.archive == ArchiveState::kNone;
-            }));
-  if (!found) return std::uint64_t{0};
-  const EngineOptions& lowest = found->first;
-  // Its size only paces the next attempt, which is no reason to leave the disk full.
-  const Result<std::uint64_t> bytes = BytesIn(disk, ArchiveOptions(lowest).directory);
-  TF_TRY(RemoveArchive(lowest, disk, options.ledger));
-  return bytes.ok() ? *bytes : 0;
 }
 
 }  // namespace tallyfold

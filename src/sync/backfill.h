@@ -10,11 +10,12 @@
 //
 // If a peer later offers history below an attached archive, that archive is given one of its own.
 //
+// An archive also outlasts a resync or a restore. It is taken further only once its last header has
+// been proved to be an ancestor of the floor's.
+//
 // H4  It leaves commits a tenth of the space that the ledger can use, or room for the state to
-//     double if that is more. Where the history does not fit beside that, it deletes what it has
-//     fetched and fails with kDiskFull.
-// H1  What it has fetched may have become the only copy. Neither a full disk nor damage deletes it,
-//     unless a member offers those versions at that time.
+//     double if that is more. Where the history does not fit beside that, it pauses with kDiskFull.
+// H1  It deletes no version that it has fetched, and mends damage in place.
 
 #include <cstdint>
 #include <functional>
@@ -28,14 +29,11 @@
 namespace tallyfold {
 
 struct BackfillLimits {
-  // The size of the last archive that was deleted for lack of space. A backfill begins none unless
-  // a quarter more than that would fit, and updates it when it deletes one.
-  std::uint64_t* outgrown_bytes = nullptr;
+  // The size of an archive that an operator has dropped. A backfill begins no other unless a
+  // quarter more than that would fit.
+  std::uint64_t dropped_bytes = 0;
   // Called before these versions are replayed. What it gives is held until they have committed.
   std::function<Result<std::unique_ptr<Pin>>(std::span<const HistoryVersion>)> make_room;
-  // Asks afresh whether one member that is not damaged, halted or about to discard its stores holds
-  // all these versions. An offer says none of that.
-  std::function<bool(Version first, Version last)> has_sound_holder;
 };
 
 // `options` are the main engine's, with the memory and threads that the archive may use.
@@ -46,9 +44,5 @@ struct BackfillLimits {
 // another restore.
 Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOptions& options,
                 const RunExecutor& execute, const BackfillLimits& limits = {});
-
-// Deletes an archive that has not been attached, and gives the bytes that it held. No backfill may
-// be running.
-Result<std::uint64_t> AbandonBackfill(Disk& disk, const EngineOptions& options);
 
 }  // namespace tallyfold

@@ -11,7 +11,13 @@ from tallyfold.v1 import ledger_pb2
 
 Code = grpc.StatusCode
 LEDGER = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"]
-ADMIN_CALLS = ["Admin/ClearHalt", "Admin/Resync", "Admin/Export", "Admin/InjectFault"]
+ADMIN_CALLS = [
+    "Admin/ClearHalt",
+    "Admin/Resync",
+    "Admin/DropHistory",
+    "Admin/Export",
+    "Admin/InjectFault",
+]
 
 
 def entry_of(cluster, index=0):

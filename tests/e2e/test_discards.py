@@ -5,8 +5,10 @@ import shutil
 import subprocess
 
 import pytest
-from harness import DENIED, NOT_FOUND, open_account, tallyfold, wait_for
+from harness import DENIED, NOT_FOUND, UNAVAILABLE, open_account, tallyfold, wait_for
 from machine import mount_until
+
+DROP = ("history", "drop", "--node", "f0", "--yes")
 
 
 def pay(cluster, name, count):
@@ -58,11 +60,9 @@ def test_a_new_volume_on_the_archive_allows_a_resync(make_cluster, tmp_path):
     archive.mkdir()
     with contextlib.ExitStack() as stack:
         mount_until(stack, "-t", "tmpfs", "none", archive)
-        # It may be a sandbox's view of a volume that is away, so its versions are still at stake.
-        cluster.stop("v0")
+        # It may be a sandbox's view of a volume that is away, which only the operator can tell.
         resync = ("resync", "--node", "f0", "--yes")
-        assert "versions 0 to 100" in cluster.run(*resync, code=DENIED).stderr
-        cluster.start("v0")
+        assert "mount its own" in cluster.run(*resync, code=NOT_FOUND).stderr
         cluster.run(*resync, "--last-copy")
         stack.callback(cluster.down)
         cluster.start("f0")
@@ -102,29 +102,35 @@ def test_an_archive_leaves_room_on_its_own_volume(make_cluster):
         size = sum(path.stat().st_blocks * 512 for path in archive.glob("*/*")) * 21 // 20
         (archive / "reserve").unlink(missing_ok=True)
         subprocess.run(["mount", "-o", f"remount,size={size}", archive], check=True)
-        cluster.run("resync", "--node", "f0", "--yes")
+        cluster.run("history", "drop", "--attached", "--node", "f0", "--yes")
         ends = ("space that commits need", "history now reaches back")
         wait_for(lambda: sum(map(cluster.log("f0").count, ends)) > 1, "the backfill to end")
         assert ends[0] in cluster.log("f0")
         assert "disk_full" not in cluster.log("f0")
 
 
-def test_an_archive_from_before_a_restore_makes_way(make_cluster, tmp_path):
+def test_an_archive_from_before_a_restore_stays_until_it_is_dropped(make_cluster, tmp_path):
     cluster = with_archive(make_cluster, tmp_path / "backups")
     archive = cluster.directory / "f0/data/archive"
-    archive.rename(tmp_path / "aside")
     cluster.run("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
-    (tmp_path / "aside").rename(archive)
+    assert "versions 0 to 100" in tallyfold("verify", "--data", archive).stdout
+    drop = ("history", "drop", "--node", "f0")
+    assert "start it" in cluster.run(*drop, "--yes", code=UNAVAILABLE).stderr
     # So that it goes on from the restored version, and takes no snapshot.
     config = cluster.directory / "f0/node.toml"
     lines = [line for line in config.read_text().splitlines() if "replay_limit" not in line]
     lines.insert(lines.index("[storage]") + 1, "replay_limit_versions = 1000")
     config.write_text("\n".join(lines))
     cluster.start("f0")
+    cluster.converge()
+    wait_for(lambda: "history drop" in cluster.run("status", "--node", "f0").stdout, "the advice")
+    unasked = cluster.run(*drop, code=None)
+    assert unasked.returncode != 0 and "versions 0 to 100" in unasked.stderr
+    assert "versions 0 to 100" in cluster.run(*drop, "--yes").stdout
     wait_for_archives(cluster, 2)
 
 
-def test_an_unfinished_archive_is_at_stake(make_cluster, tmp_path):
+def test_an_unfinished_archive_outlasts_a_resync_and_a_restore(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     pay(cluster, "early", 5)
     cluster.run("backup", "create", "--to", tmp_path / "old", "--since", 0)
@@ -139,16 +145,16 @@ def test_an_unfinished_archive_is_at_stake(make_cluster, tmp_path):
     tallyfold("restore", "--from", tmp_path / "old", "--data", archive)
     cluster.up()
 
-    resync = ("resync", "--node", "f0", "--yes")
-    assert "versions 0 to 10" in cluster.run(*resync, code=DENIED).stderr
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.converge()
+    assert "versions 0 to 5" in cluster.run(*DROP, code=DENIED).stderr
     cluster.stop("f0")
-    cluster.run(*resync, code=DENIED)
-    cluster.run(*restore, "--node", "f0", code=DENIED)
+    cluster.run(*restore, "--node", "f0", "--last-copy")
     assert "versions 0 to 5" in tallyfold("verify", "--data", archive).stdout
 
 
 @pytest.mark.parametrize("floor", [3, 12], ids=["above-the-floor", "below-the-floor"])
-def test_an_archive_of_another_history_is_at_stake(make_cluster, tmp_path, floor):
+def test_an_archive_of_another_history_is_kept_and_never_served(make_cluster, tmp_path, floor):
     cluster = make_cluster(validators=1, followers=1)
     cluster.down()
     names = ("v0", "f0")
@@ -171,17 +177,17 @@ def test_an_archive_of_another_history_is_at_stake(make_cluster, tmp_path, floor
     archive = cluster.directory / "f0/data/archive"
     tallyfold("restore", "--from", tmp_path / "given-up", "--data", archive)
 
-    resync = ("resync", "--node", "f0", "--yes")
-    assert "to 10" in cluster.run(*resync, code=DENIED).stderr
-    cluster.run(*restore, code=DENIED)
+    cluster.run(*restore)
     cluster.start("f0")
-    cluster.converge()
-    assert "to 10" in cluster.run(*resync, code=DENIED).stderr
+    wait_for(lambda: "is left from before" in cluster.log("f0"), "the archive to be refused")
+    pay(cluster, "more", 1)
+    assert "history now reaches back" not in cluster.log("f0")
+    assert "to 10" in cluster.run(*DROP, code=DENIED).stderr
     cluster.stop("f0")
     assert "versions 0 to 10" in tallyfold("verify", "--data", archive).stdout
 
 
-def test_an_older_copy_counts_what_a_newer_one_put_in_its_archive(make_cluster, tmp_path):
+def test_an_older_copy_keeps_what_a_newer_one_put_in_its_archive(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     data, volume = cluster.directory / "f0/data", tmp_path / "volume"
     pay(cluster, "early", 20)
@@ -199,13 +205,13 @@ def test_an_older_copy_counts_what_a_newer_one_put_in_its_archive(make_cluster, 
     (tmp_path / "older").rename(data)
 
     restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
-    assert "versions 21 to 100" in cluster.run(*restore, code=DENIED).stderr
+    cluster.run(*restore)
     shutil.rmtree(data)
     (tmp_path / "aside").rename(data)
     assert "versions 0 to 100" in tallyfold("verify", "--data", data).stdout
 
 
-def test_an_unfinished_archive_that_a_peer_holds_allows_a_resync(make_cluster, tmp_path):
+def test_an_unfinished_archive_is_finished_after_a_restore_and_a_resync(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     pay(cluster, "early", 5)
     cluster.run("backup", "create", "--to", tmp_path / "old", "--since", 0)
@@ -214,12 +220,15 @@ def test_an_unfinished_archive_that_a_peer_holds_allows_a_resync(make_cluster, t
     cluster.stop("f0")
     restore = ("restore", "--from", tmp_path / "new", "--node", "f0", "--yes")
     cluster.run(*restore)
-    for command in (restore, ("resync", "--node", "f0", "--yes")):
-        archive = cluster.directory / "f0/data/archive"
-        tallyfold("restore", "--from", tmp_path / "old", "--data", archive)
-        cluster.run(*command)
+    tallyfold(
+        "restore", "--from", tmp_path / "old", "--data", cluster.directory / "f0/data/archive"
+    )
+    later = [[open_account(f"more{number}", 1)] for number in range(80)]
+    cluster.submit(later, "--as-blocks", "--node", "v0")
+    cluster.run(*restore)
+    cluster.run("resync", "--node", "f0", "--yes")
     cluster.start("f0")
-    wait_for(lambda: "discarding the stores" in cluster.log("f0"), "the node's own check")
+    wait_for_archives(cluster, 1)
 
 
 def test_going_back_over_damaged_stores_still_compares_histories(make_cluster, tmp_path):

@@ -70,7 +70,7 @@ def test_a_lagging_follower_does_not_vouch_for_stores_that_cannot_be_read(make_c
         cluster.run(*command, "--node", "v0", "--yes", code=DENIED)
 
 
-def test_an_archive_that_has_lost_its_markers_is_still_at_stake(make_cluster, tmp_path):
+def test_an_archive_that_has_lost_its_markers_outlasts_a_restore(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     pay(cluster, "account", 100)
     cluster.run("backup", "create", "--to", tmp_path / "backups")
@@ -80,7 +80,9 @@ def test_an_archive_that_has_lost_its_markers_is_still_at_stake(make_cluster, tm
     for marker in cluster.directory.glob("f0/data/archive/marker.*"):
         marker.unlink()
     restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
-    assert "versions 1 to 99" in cluster.run(*restore, code=DENIED).stderr
+    archived = sorted(cluster.directory.glob("f0/data/archive/*/*"))
+    cluster.run(*restore)
+    assert archived and sorted(cluster.directory.glob("f0/data/archive/*/*")) == archived
 
 
 @pytest.mark.parametrize("linked", ["before it is built", "afterwards", "only one store"])

@@ -92,7 +92,7 @@ def test_a_shard_is_mended_though_the_peers_have_pruned_its_floor(make_cluster):
     tallyfold("verify", "--data", data_of(cluster, "f0"))
 
 
-def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):
+def test_a_drop_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):
     cluster = make_cluster("--allow-faults")
     open_accounts(cluster)
     pay_bob(cluster, 80)
@@ -110,7 +110,8 @@ def test_a_resync_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_
     shutil.rmtree(archive / "events")
     cluster.start("v3")
     cluster.wait_for_state("v3", "serving")
-    assert "versions 0 to 81" in resync(cluster, "v3", code=DENIED).stderr
+    drop = ("history", "drop", "--attached", "--node", "v3", "--yes")
+    assert "versions 0 to 81" in cluster.run(*drop, code=DENIED).stderr
     assert list((archive / "transactions").glob("*.log"))
 
 

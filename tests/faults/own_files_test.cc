@@ -66,6 +66,10 @@ struct OwnFiles : SweepTest {
                     EXPECT_EQ(rig.engine().phase(), Phase::kEmpty);
                     rig.CutPower();
                     ExpectOthersFiles(rig);
+                    const EngineOptions& options = rig.engine_options();
+                    EXPECT_OK(VerifyDirectory(ArchiveOptions(options), rig.files(), rig.runtime()));
+                    EXPECT_OK(rig.files().Stat(PathOf("archive/marker.0")));
+                    ASSERT_OK(RemoveArchive(options, rig.files(), options.ledger));
                     for (const char* own : {"marker.0", "marker.1", "reserve"}) {
                       ASSERT_OK(rig.files().Remove(PathOf(own)));
                     }
@@ -141,13 +145,14 @@ TEST(OthersFiles, ThatLookLikeTheEnginesStopAFirstStart) {
   }
 }
 
-TEST(OthersFiles, AnotherLedgerInTheArchivesPlaceOutlivesADiscard) {
+TEST(OthersFiles, AnotherLedgerInTheArchivesPlaceOutlivesADiscardAndADrop) {
   CrashRig::Run({}, [](CrashRig& rig) {
     ASSERT_OK(rig.Boot(1));
     rig.Stop();
     ASSERT_OK(BeginArchive(rig, ModelSha256("another")));
     const DiskImage before = rig.Image(PathOf("archive"));
     ASSERT_OK(Discard(rig));
+    ASSERT_OK(RemoveArchive(rig.engine_options(), rig.disk(), rig.engine_options().ledger));
     EXPECT_TRUE(rig.Image(PathOf("archive")) == before);
   });
 }

@@ -88,6 +88,8 @@ class Cluster {
   ReplicaOptions OptionsOf(NodeId member) const;
   void SetWrongExecution(NodeId member, bool wrong);
   FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
+  // For looking at its files, which meets no fault and takes no time.
+  Disk& files(NodeId member) { return *members_.at(Number(member)).base_disk; }
   // Null while it is stopped. Let go of it promptly, since Stop waits for that.
   std::shared_ptr<Replica> replica(NodeId member) const;
   // The defaults for one that is stopped.

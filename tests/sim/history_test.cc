@@ -316,30 +316,41 @@ TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
   });
 }
 
-TEST(History, AFullDiskTakesBackWhatWasFetchedAndNeverWhatWasAttached) {
+bool HasArchive(Scenario& s, NodeId node) {
+  return s.disk(node).Stat(kDirectory + "/archive").ok();
+}
+
+TEST(History, AFullDiskKeepsEveryArchiveUntilAnOperatorDropsIt) {
   for (const bool attached : {false, true}) {
     Scenario::Run([&](Scenario& s) {
       SyncOntoADiskOf(s, 10);
-      const auto archive = [&] { return *ListFiles(s.disk(kFollower), kDirectory + "/archive"); };
       s.Await([&] {
         return attached ? FloorOf(s, kFollower) == Version{0}
                         : s.StatusOf(kFollower).backfill.unit() == "versions" &&
                               s.StatusOf(kFollower).backfill.done > 0;
       });
-      s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
-        return from != kFollower || message != nullptr;
-      });
       s.Stop(kFollower, Ending::kKill);
       ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = s.disk(kFollower).Usage()->bytes}));
       s.Start(kFollower);
       const Version last = s.Pay(kA, 20);
+      s.AwaitState(kFollower, ReplicaState::kDiskFull);
+      s.Sleep(seconds(30));
+      ASSERT_TRUE(HasArchive(s, kFollower));
       if (attached) {
-        s.AwaitState(kFollower, ReplicaState::kDiskFull);
-        s.Sleep(seconds(5));
+        EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kNotFound));
       } else {
-        s.AwaitServing({kFollower}, last);
+        EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("tallyfold history drop"));
       }
-      EXPECT_EQ(archive().empty(), !attached);
+
+      const auto planned =
+          s.replica(kFollower)->DropHistory({.attached = attached, .dry_run = true});
+      ASSERT_OK(planned);
+      EXPECT_THAT(*planned, HasSubstr("versions 0 to "));
+      ASSERT_TRUE(HasArchive(s, kFollower));
+      ASSERT_OK(s.replica(kFollower)->DropHistory({.attached = attached}));
+      s.AwaitServing({kFollower}, last);
+      s.Sleep(seconds(30));
+      EXPECT_FALSE(HasArchive(s, kFollower)) << "it fetches again what did not fit";
     });
   }
 }
@@ -384,13 +395,52 @@ TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
     s.Start(kFollower);
     const Version last = s.Pay(kA, 5);
     s.Sleep(seconds(20));
-    const auto archive = [&] { return *ListFiles(s.disk(kFollower), kDirectory + "/archive"); };
-    ASSERT_FALSE(archive().empty());
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
+    ASSERT_TRUE(HasArchive(s, kFollower));
     EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kDiskFull);
 
-    s.Start(kD);
+    s.Bring({kD});
+    s.Sleep(seconds(20));
+    ASSERT_TRUE(HasArchive(s, kFollower));
+    ASSERT_OK(s.replica(kFollower)->DropHistory({}));
     s.AwaitServing({kFollower}, last);
-    EXPECT_TRUE(archive().empty());
+    EXPECT_FALSE(HasArchive(s, kFollower));
+  });
+}
+
+TEST(History, OfTwoKeepersThatDropAtOnceOneKeepsIt) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
+    for (const NodeId node : {kD, kFollower}) {
+      ASSERT_OK(s.replica(node)->Resync());
+      s.Await(
+          [&] { return HasArchive(s, node) && s.Serve({node}) && FloorOf(s, node) == Version{0}; });
+    }
+    Status first;
+    auto other = s.runtime().Spawn(
+        "operator", [&] { first = s.replica(kD)->DropHistory({.attached = true}).status(); });
+    const Status second = s.replica(kFollower)->DropHistory({.attached = true}).status();
+    other.reset();
+    EXPECT_TRUE(first.code() == Code::kDenied || second.code() == Code::kDenied);
+    s.Await([&] { return FloorOf(s, kD) == Version{0} && FloorOf(s, kFollower) == Version{0}; });
+  });
+}
+
+TEST(History, AResyncKeepsTheOnlyArchiveAndServesItAgain) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
+    ASSERT_OK(s.replica(kD)->Resync());
+    s.Await([&] { return HasArchive(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
+    s.Stop(kFollower, Ending::kKill);
+    s.AwaitServing({kD}, s.Pay(kA, 3));
+    EXPECT_TRUE(HasCode(s.replica(kD)->DropHistory({.attached = true}), Code::kDenied));
+    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
+    s.Await([&] {
+      return s.StatusOf(kD).counters.snapshot_syncs == 2 && FloorOf(s, kD) == Version{0};
+    });
+    ExpectOldVersionReadable(s, kD, Version{2});
+    ASSERT_OK(s.replica(kD)->DropHistory({.attached = true, .last_copy = true}));
+    EXPECT_EQ(FloorOf(s, kD), Version{103});
   });
 }
 
@@ -461,7 +511,8 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
       ASSERT_OK(disk.SetQuota({.bytes = *disk.Usage()->bytes + (64 << 10)}));
       disk.Release();
       s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
-      EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("it keeps"));
+      EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("It keeps"));
+      EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
       EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
     });
   }
@@ -491,7 +542,7 @@ TEST(History, AnUnfinishedArchiveMakesWayForNoHigherOne) {
 }
 
 // As when a machine's first image is put back, and the archive is on another volume.
-void ExpectNoSnapshotOverAnArchive(bool has_markers) {
+void ExpectASnapshotBesideAnArchive(bool has_markers) {
   RunWithKeepers({kFollower}, [&](Scenario& s) {
     FaultDisk& disk = s.disk(kFollower);
     s.Stop(kFollower, Ending::kClean);
@@ -514,24 +565,26 @@ void ExpectNoSnapshotOverAnArchive(bool has_markers) {
     s.Sleep(seconds(60));
     EXPECT_EQ(*ListFiles(disk, kDirectory + "/archive"), archived);
     EXPECT_EQ(ArchivedFrom(s, kFollower), has_markers ? CommitPoint(Version{0}) : std::nullopt);
-    EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kStranded);
-    EXPECT_THAT(s.StatusOf(kFollower).reason, HasSubstr("archive"));
-    EXPECT_TRUE(HasCode(s.replica(kFollower)->Resync(), Code::kDenied));
-    ASSERT_OK(s.replica(kFollower)->Resync(kLastCopy));
     s.AwaitServing({kFollower}, last);
+    EXPECT_EQ(FloorOf(s, kFollower), last);
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("tallyfold history drop"));
+    EXPECT_GT(s.StatusOf(kFollower).history.paused_bytes, 0);
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
+    ASSERT_OK(s.replica(kFollower)->DropHistory({.last_copy = true}));
+    s.Await([&] { return FloorOf(s, kFollower) < last; });
   });
 }
 
-TEST(History, ADirectoryAtVersionZeroTakesNoSnapshotOverAnArchive) {
-  ExpectNoSnapshotOverAnArchive(/*has_markers=*/true);
+TEST(History, ADirectoryAtVersionZeroTakesASnapshotBesideAnArchive) {
+  ExpectASnapshotBesideAnArchive(/*has_markers=*/true);
 }
 
-TEST(History, NorOverOneThatHasLostItsMarkers) {
-  ExpectNoSnapshotOverAnArchive(/*has_markers=*/false);
+TEST(History, AlsoBesideOneThatHasLostItsMarkers) {
+  ExpectASnapshotBesideAnArchive(/*has_markers=*/false);
 }
 
 // The other history's is as one that returns with its volume, after the ledger has gone back.
-TEST(History, AfterPermitsAFullDiskTakesBackOnlyAnArchiveOfTheLedgersOwnHistory) {
+TEST(History, AfterPermitsADropTakesOnlyAnArchiveOfTheLedgersOwnHistory) {
   for (const bool is_own : {false, true}) {
     RunWithKeepers({kD, kFollower}, [&](Scenario& s) {
       const Version permitted = s.Pay(kA);
@@ -554,6 +607,7 @@ TEST(History, AfterPermitsAFullDiskTakesBackOnlyAnArchiveOfTheLedgersOwnHistory)
       s.Pay(kA, 5);
       s.AwaitState(kFollower, ReplicaState::kDiskFull);
       s.Bring({kD});
+      EXPECT_EQ(s.replica(kFollower)->DropHistory({}).ok(), is_own);
       s.Sleep(seconds(8));
       EXPECT_EQ(ListFiles(disk, archive)->empty(), is_own);
       EXPECT_EQ(s.StatusOf(kFollower).state,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "engine/history/archive.h"
+
 namespace tallyfold::sim {
 
 void HistoryWatch::Look(NodeId id) {
@@ -14,6 +16,12 @@ void HistoryWatch::Look(NodeId id) {
   const std::shared_ptr<Replica> replica = cluster_.replica(id);
   if (replica == nullptr || replica->engine() == nullptr) return;
   const EngineStatistics now = replica->engine()->statistics();
+  const EngineOptions options = cluster_.OptionsOf(id).engine;
+  seen.own_floor = now.own_floor.value_or(Version{0});
+  if (!options.retained_versions && now.floor < now.own_floor) seen.had_archive = true;
+  if (seen.had_archive && !ArchiveHoldsData(ArchiveOptions(options), cluster_.files(id))) {
+    cluster_.oracle().Report("H1: {} deleted its archive", cluster_.genesis().Describe(id));
+  }
   std::optional<VersionRange> held;
   if (now.committed) held = {now.floor.value_or(Version{0}), *now.committed};
   if (!seen.held || seen.held->last == Version{0}) {
@@ -28,7 +36,7 @@ void HistoryWatch::Look(NodeId id) {
 
   if (replaced || held->first > seen.held->first) {
     const VersionRange lost{seen.held->first, replaced ? seen.held->last : Previous(held->first)};
-    const std::optional<std::uint64_t> window = cluster_.OptionsOf(id).engine.retained_versions;
+    const std::optional<std::uint64_t> window = options.retained_versions;
     const bool expired =
         window && Number(lost.last) + *window <= Number(cluster_.oracle().certified());
     if (!expired && seen.discards_due > 0) {
@@ -44,11 +52,12 @@ void HistoryWatch::Look(NodeId id) {
 Status HistoryWatch::Resync(NodeId id, ResyncRequest request) {
   Look(id);
   const std::optional<VersionRange> held = replicas_[id].held;
+  const Version own_floor = replicas_[id].own_floor;
   Status answer = cluster_.replica(id)->Resync(request);
   // After any other error the request may have reached the disk.
   if (answer.code() != Code::kDenied) ++replicas_[id].discards_due;
   if (answer.ok() && !request.last_copy && held && held->last > Version{0}) {
-    CheckKeptElsewhere(id, *held);
+    CheckKeptElsewhere(id, {own_floor, held->last});
   }
   return answer;
 }

@@ -2,7 +2,8 @@
 
 // The oracle's check of rule H1. A replica stops holding a version only once its retention window
 // has passed it, or an operator has said so. And unless the operator gave up the last copy, a
-// resync is accepted only while another replica keeps all that it deletes.
+// resync is accepted only while another replica keeps all that it deletes. No resync deletes
+// an archive.
 
 #include <map>
 #include <optional>
@@ -25,6 +26,8 @@ class HistoryWatch {
   struct Seen {
     std::uint64_t disk = 0;  // Counts its replacements.
     std::optional<VersionRange> held;
+    Version own_floor{};  // Without its archives.
+    bool had_archive = false;
     std::size_t discards_due = 0;  // It has been asked for these, and not been seen to do them.
   };
   void CheckKeptElsewhere(NodeId replica, const VersionRange& deleted);

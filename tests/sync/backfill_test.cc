@@ -1,8 +1,9 @@
 #include "sync/backfill.h"
 
+#include <gmock/gmock.h>
+
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/history/at_stake.h"
 #include "engine/marker.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
@@ -15,10 +16,14 @@ Status FillIn(TestNode& node, Sources sources) {
   return Backfill(session, node.engine(), node.disk(), node.options(), ExecuteRun);
 }
 
-void SyncAt(TestNode& node, ServingLedger& ledger, Version version) {
-  ASSERT_OK(node.Open());
+void SyncAgainAt(TestNode& node, ServingLedger& ledger, Version version) {
   ASSERT_OK(node.engine().BeginRestore(ledger.TargetAt(version)));
   ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
+}
+
+void SyncAt(TestNode& node, ServingLedger& ledger, Version version) {
+  ASSERT_OK(node.Open());
+  SyncAgainAt(node, ledger, version);
 }
 
 class BackfillSweep : public FaultSweep {};
@@ -139,7 +144,6 @@ TEST(Backfill, GoesFurtherBackEachTimeThatAPeerDoes) {
     }
     EXPECT_FALSE(FillIn(node, keeper.Peers(1, StallsAt(Version{0}))).ok());
     const CommitPoint floor = node.engine().floor();
-    EXPECT_GT(*AbandonBackfill(node.disk(), node.options()), 0);
     EXPECT_TRUE(HoldsFrom(node, keeper.model(), *floor));
     ASSERT_OK(FillIn(node, keeper.Peers(2)));
     EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
@@ -153,8 +157,11 @@ TEST(Backfill, GoesFurtherBackEachTimeThatAPeerDoes) {
     for (std::uint64_t leaf = 0; leaf < ours->header().accumulator_size; ++leaf) {
       EXPECT_EQ(*ours->ProveInclusion(leaf), *theirs->ProveInclusion(leaf));
     }
-    ASSERT_OK(node.engine().Discard());
-    EXPECT_TRUE(ListFiles(node.disk(), ArchiveOptions(node.options()).directory)->empty());
+
+    // All three archives outlast a snapshot, and need only the versions since.
+    ASSERT_NO_FATAL_FAILURE(SyncAgainAt(node, keeper, Version{60}));
+    ASSERT_OK(FillIn(node, Pruned(runtime, shape, 10)->Peers(2)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
   });
 }
 
@@ -239,7 +246,6 @@ TEST(Backfill, DamageDeletesNoArchiveThatIsTheOnlyCopy) {
     EXPECT_TRUE(HasCode(FillIn(node, {}), Code::kCorrupt));
     EXPECT_EQ(ArchivedUpTo(node), Version{8});
 
-    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1)), Code::kCorrupt));
     ASSERT_OK(FillIn(node, ledger.Peers(1)));
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
@@ -256,12 +262,12 @@ TEST(Backfill, DamageDeletesNoArchiveOfAnotherHistoryThanItsPeersHold) {
     const std::string archive = ArchiveOptions(node.options()).directory;
     ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
     ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, "events")));
-    EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kCorrupt));
+    EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kMismatch));
     EXPECT_EQ(ArchivedUpTo(node), Version{8});
   });
 }
 
-TEST(Backfill, ALackOfRoomDeletesNoArchiveThatIsTheOnlyCopy) {
+TEST(Backfill, ALackOfRoomOnlyPausesIt) {
   Simulate(1, [&](Runtime& runtime) {
     const LedgerShape shape{.accounts = 20, .versions = 60};
     ServingLedger keeper(runtime, shape);
@@ -276,56 +282,48 @@ TEST(Backfill, ALackOfRoomDeletesNoArchiveThatIsTheOnlyCopy) {
     EXPECT_EQ(ArchivedUpTo(node), fetched);
 
     EXPECT_TRUE(HasCode(FillIn(node, keeper.Peers(1)), Code::kDiskFull));
-    EXPECT_EQ(ArchivedUpTo(node), std::nullopt);
+    EXPECT_EQ(ArchivedUpTo(node), fetched);
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(FillIn(node, keeper.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
   });
 }
 
-TEST(Backfill, OneSoundMemberMustHoldAllOfAnArchiveThatGoes) {
-  Simulate(1, [&](Runtime& runtime) {
-    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
-    TestNode old(runtime, 1);
-    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(old, ledger, Version{8}));
-    // The archive is damaged, or else is left from before a discard.
-    for (const Version floor : {Version{8}, Version{5}}) {
-      TestNode node(runtime, 2);
-      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, floor));
-      const std::string archive = ArchiveOptions(node.options()).directory;
-      ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
-      ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, "events")));
-      Version held_up_to{2};
-      const auto has_holder = [&](Version /*first*/, Version last) { return last <= held_up_to; };
-      const auto fill_in = [&] {
-        SyncSession session(runtime, ledger.Peers(1), SmallSyncOptions());
-        return Backfill(session, node.engine(), node.disk(), node.options(), ExecuteRun,
-                        {.has_sound_holder = has_holder});
-      };
-      EXPECT_FALSE(fill_in().ok());
-      EXPECT_EQ(ArchivedUpTo(node), Version{8});
-      held_up_to = Version{10};
-      std::ignore = fill_in();
-      EXPECT_NE(ArchivedUpTo(node), Version{8});
-    }
-  });
-}
-
-TEST(Backfill, AnArchiveFromBeforeARestoreKeepsVersionsThatTheLedgerLacks) {
-  // The ledger is shorter than the archive, or has other versions of the same numbers.
-  for (const LedgerShape& shape : {LedgerShape{.accounts = 20, .versions = 5},
-                                   LedgerShape{.seed = 7, .accounts = 20, .versions = 12}}) {
+TEST(Backfill, AnArchiveThatDoesNotLeadToTheFloorIsNeitherChangedNorServed) {
+  const LedgerShape same{.accounts = 20, .versions = 10};
+  const LedgerShape shorter{.accounts = 20, .versions = 5};
+  const LedgerShape other{.seed = 7, .accounts = 20, .versions = 12};
+  for (const auto& [shape, floor] :
+       {std::pair(same, Version{5}), std::pair(shorter, Version{3}), std::pair(other, Version{3}),
+        std::pair(other, Version{8}), std::pair(other, Version{11})}) {
     Simulate(1, [&](Runtime& runtime) {
-      ServingLedger before(runtime, {.accounts = 20, .versions = 10});
+      ServingLedger before(runtime, same);
       ServingLedger after(runtime, shape);
-      TestNode old(runtime, 1);
-      ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(old, before, Version{8}));
-      TestNode node(runtime, 2);
-      ASSERT_NO_FATAL_FAILURE(SyncAt(node, after, Version{3}));
-      const std::string archive = ArchiveOptions(node.options()).directory;
-      ASSERT_OK(CopyAll(old.disk(), archive, node.disk(), archive));
-      EXPECT_TRUE(HasCode(FillIn(node, after.Peers(1)), Code::kUnavailable));
+      TestNode node(runtime, 1);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, before, Version{8}));
+      ASSERT_OK(FillIn(node, before.Peers(1)));
+      ASSERT_NO_FATAL_FAILURE(SyncAgainAt(node, after, floor));
+      node.disk().Inject({.operations = Operations::kChanges, .path = "/archive/"});
+      const Status refusal = FillIn(node, after.Peers(1));
+      EXPECT_TRUE(HasCode(refusal, Code::kMismatch));
+      EXPECT_THAT(refusal.message(), testing::HasSubstr("tallyfold history drop"));
       EXPECT_EQ(ArchivedUpTo(node), Version{8});
-      EXPECT_TRUE(FindOlderHistory(node.disk(), node.options().directory).HasLeftOver());
+      EXPECT_TRUE(HoldsFrom(node, after.model(), floor));
     });
   }
+}
+
+TEST(Backfill, SaysThatAFileIsInTheArchivesWay) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{5}));
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    ASSERT_OK(WriteRawFile(node.disk(), archive, "mine"));
+    ASSERT_NO_FATAL_FAILURE(SyncAgainAt(node, ledger, Version{8}));
+    EXPECT_THAT(FillIn(node, ledger.Peers(1)).message(), testing::HasSubstr("is a file"));
+    EXPECT_EQ(*ReadRawFile(node.disk(), archive), "mine");
+  });
 }
 
 TEST(Backfill, AnArchiveHasTheFormatOfItsDirectory) {
@@ -355,7 +353,7 @@ TEST(Backfill, WaitsForPeersThatAreSilentAndSkipsARetentionWindow) {
   });
 }
 
-TEST(Backfill, DamageToAnUnfinishedArchiveIsNeverAttached) {
+TEST(Backfill, DamageToAnUnfinishedArchiveIsMendedBeforeItIsAttached) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     Simulate(seed, [&](Runtime& runtime) {
       ServingLedger ledger(runtime, {.seed = seed, .accounts = 40, .versions = 30});
@@ -367,9 +365,7 @@ TEST(Backfill, DamageToAnUnfinishedArchiveIsNeverAttached) {
       ASSERT_OK(flipped);
       SCOPED_TRACE(*flipped);
 
-      if (!FillIn(node, ledger.Peers(1)).ok()) {
-        ASSERT_OK(FillIn(node, ledger.Peers(1)));
-      }
+      ASSERT_OK(FillIn(node, ledger.Peers(1)));
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
     });
   }

@@ -2,13 +2,11 @@
 
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/directory/restore_record.h"
-#include "engine/history/at_stake.h"
 #include "sync/backup_rig.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
@@ -171,8 +169,9 @@ bool KeepsAnUnsavedArchive(std::optional<Version> earlier_target) {
                         .path = "/data/events"});
     RestoreOptions options = RestoreOptionsOf(node, {}, /*overwrite=*/true);
     options.check_unsaved = [](const auto&) { return Status(Code::kDenied, "the last copy"); };
-    EXPECT_TRUE(HasCode(RestoreBackup(ContextOf(node), options), Code::kDenied));
-    kept = FindOlderHistory(node.disk(), "/data").HasLeftOver();
+    EXPECT_OK(RestoreBackup(ContextOf(node), options));
+    const auto left = VerifyDirectory({.directory = "/data/archive"}, node.disk(), runtime);
+    kept = left.ok() && left->committed && left->committed->header.version == ledger.model().tip();
   });
   return kept;
 }
@@ -183,7 +182,6 @@ TEST(Restore, OneThatStartsOverKeepsAnArchiveThatNobodyGaveUp) {
   EXPECT_TRUE(KeepsAnUnsavedArchive(Version{9}));
 }
 
-// Known issue: A directory with no version can lose an archive when it starts over
 TEST(Restore, ARerunKeepsAnArchiveThatHasLostItsMarkers) {
   bool kept = true;
   Simulate(1, [&](Runtime& runtime) {
@@ -198,11 +196,11 @@ TEST(Restore, ARerunKeepsAnArchiveThatHasLostItsMarkers) {
     const Header& snapshot = ledger.model().header(Version{1});
     ASSERT_OK(WriteRestoreRecord(node.disk(), "/data", snapshot, Version{1}));
     const Status restored = Restore(node);
-    ASSERT_TRUE(restored.ok() || restored.code() == Code::kExists) << restored.ToString();
+    ASSERT_OK(restored);
     const auto left = ListFiles(node.disk(), "/data/archive");
     kept = left.ok() && !left->empty();
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_TRUE(kept);
 }
 
 TEST(Restore, OneThatStopsAtADamagedBackupShowsNoCommitPoint) {

@@ -1,4 +1,5 @@
-// `tallyfold halt`, `resync` and `fault`. The first two also work on a node that is stopped.
+// `tallyfold halt`, `resync`, `history` and `fault`. The first two also work on a node that is
+// stopped.
 
 #include <fmt/format.h>
 
@@ -27,6 +28,7 @@ struct AdminArguments {
   bool json = false;
   bool yes = false;
   bool last_copy = false;
+  bool attached = false;
   std::vector<std::string> words;
 };
 
@@ -84,10 +86,7 @@ class AdministeredNode {
     if (!stopped_) {
       v1::ResyncRequest message;
       message.set_last_copy(request.last_copy);
-      // The node answers once a peer has read all its stores back, which has no limit of time.
-      ClientOptions options = target_.client;
-      if (!request.last_copy) options.attempt_timeout = std::chrono::days(365);
-      return Client(options).Call(&v1::Admin::Stub::Resync, message).status();
+      return Client(Patient(!request.last_copy)).Call(&v1::Admin::Stub::Resync, message).status();
     }
     return ChangeFiles([&](Disk& disk, const std::string& directory) {
       TF_ASSIGN(const std::optional<HaltRecord> halt, ReadHalt());
@@ -100,7 +99,25 @@ class AdministeredNode {
     });
   }
 
+  // Gives the node's description of what it deletes.
+  Result<std::string> DropHistory(const v1::DropHistoryRequest& request) const {
+    if (stopped_) {
+      return Error(Code::kUnavailable, "{} is not running: start it, even if its disk is full",
+                   name());
+    }
+    TF_ASSIGN(const v1::DropHistoryReply reply,
+              Client(Patient(!request.dry_run())).Call(&v1::Admin::Stub::DropHistory, request));
+    return reply.description();
+  }
+
  private:
+  // A node may answer only once a peer has read all its stores back, which has no limit of time.
+  ClientOptions Patient(bool waits) const {
+    ClientOptions options = target_.client;
+    if (waits) options.attempt_timeout = std::chrono::days(365);
+    return options;
+  }
+
   template <typename Stub, typename Request, typename Reply>
   Result<Reply> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
                      const Request& request) const {
@@ -126,11 +143,8 @@ class AdministeredNode {
   Status CheckPeersHoldAll() const {
     const Result<Inspection> found = InspectDirectory({data_dir_}, *disk_, *NewRealRuntime());
     if (!found.ok()) return CheckPeersHold(target_, {Stake::Kind::kUnknown});
-    const OlderHistory older = FindOlderHistory(*disk_, data_dir_);
-    for (const Stake& stake : StakesOf(found->floor_on_disk, found->committed, older)) {
-      TF_TRY(CheckPeersHold(target_, stake));
-    }
-    return {};
+    const Stake stake = StakeOf(found->floor_on_disk, found->committed);
+    return CheckPeersHold(target_, stake);
   }
 
   // The lock refuses a node that runs but does not answer. The volumes are checked again, since
@@ -232,7 +246,7 @@ Status Resync(const AdminArguments& arguments) {
   }
   const std::string consequence = fmt::format(
       "This deletes all state and history that {} holds in {}{}, and any halt record. It keeps its "
-      "keys and its vote log, and serves nothing until it has synced from its peers.",
+      "keys, its vote log and any archive, and serves nothing until it has synced from its peers.",
       node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
   std::string pause;
   if (const std::optional<std::string> why =
@@ -242,6 +256,22 @@ Status Resync(const AdminArguments& arguments) {
   TF_TRY(Confirm(consequence + pause, arguments.yes));
   TF_TRY(node.Resync({arguments.last_copy}));
   PrintLine(fmt::format("{} syncs afresh {}.{}", node.name(), node.when(), pause));
+  return {};
+}
+
+Status DropHistory(const AdminArguments& arguments) {
+  TF_ASSIGN(const AdministeredNode node, AdministeredNode::Reach(arguments.target));
+  v1::DropHistoryRequest request;
+  request.set_attached(arguments.attached);
+  request.set_last_copy(arguments.last_copy);
+  request.set_dry_run(true);
+  TF_ASSIGN(const std::string planned, node.DropHistory(request));
+  TF_TRY(Confirm(fmt::format("This deletes {} from {}{}.", planned, node.name(),
+                             arguments.last_copy ? ", even if no peer has a copy" : ""),
+                 arguments.yes));
+  request.set_dry_run(false);
+  TF_ASSIGN(const std::string dropped, node.DropHistory(request));
+  PrintLine(fmt::format("{} has dropped {}", node.name(), dropped));
   return {};
 }
 
@@ -285,6 +315,14 @@ void AddAdminCommands(Command program) {
   resync.AddFlag("--yes", resync_arguments->yes, "Do not ask");
   resync.AddFlag("--last-copy", resync_arguments->last_copy,
                  "Go ahead even if no peer keeps the history that this deletes");
+
+  Command history = program.Group("history", "Manage a node's older history");
+  Command drop = history.Subcommand("drop", "Delete an archive that a running node does not serve");
+  const std::shared_ptr<AdminArguments> drop_arguments = Declare(drop, DropHistory);
+  drop.AddFlag("--attached", drop_arguments->attached, "Delete those that it serves too");
+  drop.AddFlag("--yes", drop_arguments->yes, "Do not ask");
+  drop.AddFlag("--last-copy", drop_arguments->last_copy,
+               "Go ahead even if no peer keeps the history that this deletes");
 
   Command fault = program.Subcommand("fault", "Break a node that runs with --allow-faults");
   fault.Add("command", Declare(fault, InjectFault)->words, "See below").Named("").Required();

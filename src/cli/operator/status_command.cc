@@ -172,6 +172,10 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
         status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();
     add("missing", RangeText(history.missing()) + (why.empty() ? "" : ": " + why));
   }
+  if (history.paused_bytes() > 0) {
+    add("archive", FormatSize(history.paused_bytes()) +
+                       " that it does not serve, which `tallyfold history drop` deletes");
+  }
   for (const v1::HistoryStatus::Range& range : history.ranges()) {
     add("held by", fmt::format("{} of {} members: {}", range.holders(), history.members(),
                                RangeText(range.versions())));

@@ -62,9 +62,12 @@ Result<Inspection> Inspect(const Visit& visit) {
   if (visit.written) inspection.identity = marker.identity;
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
-  const OlderHistory older = FindOlderHistory(visit.site->disk, visit.site->options.directory);
-  inspection.floor = older.floor.value_or(marker.floor);
-  inspection.floor_on_disk = older.floor_at_stake.value_or(Version{0});
+  inspection.floor = inspection.floor_on_disk = marker.floor;
+  TF_ASSIGN(const auto archives, FindArchives(visit.site->disk, visit.site->options.directory));
+  for (const FoundArchive& archive : archives) {
+    if (!archive.attached || !archive.marker) break;
+    inspection.floor = archive.marker->floor;
+  }
   return inspection;
 }
 

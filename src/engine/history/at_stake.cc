@@ -4,16 +4,11 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/directory/folders.h"
 #include "engine/history/archive.h"
-#include "engine/marker.h"
 
 namespace tallyfold {
 namespace {
-
-Result<std::optional<OverallMarker>> MarkerOf(Disk& disk, const std::string& directory) {
-  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, directory));
-  return files.found();
-}
 
 // A sandbox may bind the bare folder of a volume that is away, which is no other volume.
 bool IsOwnVolume(Disk& disk, const std::string& directory) {
@@ -25,55 +20,76 @@ bool IsOwnVolume(Disk& disk, const std::string& directory) {
 
 }  // namespace
 
-OlderHistory FindOlderHistory(Disk& disk, const std::string& directory) {
-  Result<std::optional<OverallMarker>> found = MarkerOf(disk, directory);
-  if (!found.ok() || !*found) return {.read = found.status()};
-  std::optional<OverallMarker> marker = *found;
-  const Hash ledger = marker->identity.ledger;
-  const bool has_history = marker->commit_point() > Version{0};
-  OlderHistory older;
-  if (marker->phase == Phase::kLive) older.floor = older.floor_at_stake = marker->floor;
-  bool attached = true;
-  for (EngineOptions level{.directory = directory}; marker->archive != ArchiveState::kDropped;) {
-    attached = attached && marker->archive == ArchiveState::kAttached;
-    level = ArchiveOptions(level);
-    found = MarkerOf(disk, level.directory);
-    marker = found.ok() ? *found : std::nullopt;
-    if (!marker) {
-      const bool away = attached && ArchiveMayBeAway(level, disk);
-      if (away && IsOwnVolume(disk, level.directory)) {
-        older.present_unless_new = Error(Code::kNotFound,
-                                         "the archive in {} is not on the volume that is there: "
-                                         "mount its own, or give --last-copy if that is lost",
-                                         level.directory);
-      } else if (away) {
-        older.present = Error(Code::kNotFound,
-                              "the archive in {} would be cut off, and is away: mount its volume, "
-                              "or remove that folder if it is lost",
-                              level.directory);
-      }
-      const bool holds_data = ArchiveHoldsData(level, disk);
-      if (holds_data) older.read = found.status();
-      // With no version above 0, a lower floor cannot show that anything is at stake.
-      if (holds_data && found.ok() && !has_history) {
-        older.read = Error(Code::kCorrupt,
-                           "{} has lost its markers, and may be the only copy of its versions",
-                           level.directory);
-      }
-      if (older.floor && (away || holds_data)) older.floor_at_stake = Version{0};
-      break;
+Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& directory) {
+  std::vector<FoundArchive> archives;
+  TF_ASSIGN(const MarkerFiles own, MarkerFiles::Read(disk, directory));
+  if (!own.found() || own.found()->archive == ArchiveState::kDropped) return archives;
+  bool attached = own.found()->archive == ArchiveState::kAttached;
+  for (EngineOptions holder{.directory = directory};; holder = ArchiveOptions(holder)) {
+    const EngineOptions level = ArchiveOptions(holder);
+    FoundArchive found{holder.directory, level.directory, attached};
+    const Status listed = disk.List(level.directory).status();
+    if (listed.ok()) {
+      const Result<MarkerFiles> files = MarkerFiles::Read(disk, level.directory);
+      if (files.status().code() == Code::kOverloaded) return files.status();
+      if (files.ok()) found.marker = files->found();
     }
-    // The genesis gives version 0 again, and a discard spares another ledger's archive.
-    if (!attached && (marker->commit_point() <= Version{0} || marker->identity.ledger != ledger)) {
-      break;
-    }
-    if (!older.apart && (!attached || marker->commit_point() > older.floor)) {
-      older.apart = {level.directory, marker->committed};
-    }
-    if (attached) older.floor = marker->floor;
-    older.floor_at_stake = std::min(older.floor_at_stake, CommitPoint(marker->floor));
+    const bool is_absent = listed.code() == Code::kNotFound || listed.code() == Code::kInvalid;
+    const bool has_files = found.marker || (!is_absent && ArchiveHoldsData(level, disk));
+    const bool is_expected = attached && (archives.empty() || archives.back().marker);
+    if (has_files || is_expected) archives.push_back(found);
+    if (!has_files || !listed.ok()) return archives;
+    if (found.marker) attached = attached && found.marker->archive == ArchiveState::kAttached;
   }
-  return older;
+}
+
+Result<std::vector<FoundArchive>> FindUnattachedArchives(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(std::vector<FoundArchive> archives, FindArchives(disk, directory));
+  std::erase_if(archives, [](const FoundArchive& archive) { return archive.attached; });
+  return archives;
+}
+
+Result<std::uint64_t> ArchiveBytes(Disk& disk, const std::string& archive_directory) {
+  TF_ASSIGN(const auto paths, ListEnginePaths({.directory = archive_directory}, disk));
+  std::uint64_t total_bytes = 0;
+  for (const std::string& path : paths) {
+    if (disk.List(path).ok()) continue;
+    TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
+    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
+    total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
+Status CheckArchivesArePresent(Disk& disk, const std::string& directory, EmptyVolume empty_volume) {
+  // A marker that cannot be read is what a discard is for.
+  const Result<std::vector<FoundArchive>> archives = FindArchives(disk, directory);
+  if (!archives.ok() || archives->empty()) return {};
+  const FoundArchive& last = archives->back();
+  if (!last.attached || !ArchiveMayBeAway({.directory = last.directory}, disk)) return {};
+  if (!IsOwnVolume(disk, last.directory)) {
+    return Error(Code::kNotFound,
+                 "the archive in {} would be cut off, and is away: mount its volume, or remove "
+                 "that folder if it is lost",
+                 last.directory);
+  }
+  if (empty_volume == EmptyVolume::kIsNew) return {};
+  return Error(Code::kNotFound,
+               "the archive in {} is not on the volume that is there: mount its own, or give "
+               "--last-copy if that is lost",
+               last.directory);
+}
+
+Status ExpireUnattachedArchives(const EngineOptions& options, Disk& disk, Version newest) {
+  if (!options.retained_versions) return {};
+  TF_ASSIGN(const auto archives, FindUnattachedArchives(disk, options.directory));
+  const auto has_expired = [&](const FoundArchive& archive) {
+    if (!archive.marker) return false;
+    const CommitPoint last = archive.marker->commit_point();
+    return !last || (*last < newest && Number(newest) - Number(*last) >= options.retained_versions);
+  };
+  if (archives.empty() || !std::ranges::all_of(archives, has_expired)) return {};
+  return RemoveArchive({.directory = archives.front().holder}, disk, options.ledger);
 }
 
 }  // namespace tallyfold

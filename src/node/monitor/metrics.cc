@@ -148,6 +148,8 @@ void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
   const v1::VersionRange& missing = history.missing();
   metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
                 history.has_missing() ? missing.last() - missing.first() + 1 : 0);
+  metrics.Gauge("history_paused_bytes", "Size of an archive that is neither attached nor growing.",
+                history.paused_bytes());
   metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
   for (const auto& [holder, version] : history.leases()) {
     metrics.Gauge("leased_version", "The oldest version that the holder keeps from being pruned.",

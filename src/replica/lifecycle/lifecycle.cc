@@ -46,7 +46,6 @@ Lifecycle::Lifecycle(Context& context, Storage& storage, Committer& committer, V
       setbacks_(context.timing, context.options.rollback_limit),
       keeper_(context),
       genesis_check_(context, census),
-      space_watch_(context, census),
       jobs_(context.runtime) {
   jobs_.Start("lifecycle");
 }
@@ -55,6 +54,7 @@ void Lifecycle::Stop() {
   storage_.Cancel(/*for_good=*/true);
   if (IsRunning(state_)) Do(action::Detach{});
   if (resync_ && resync_->check) resync_->done(Error(Code::kCancelled, "the node is stopping"));
+  drop_.Cancel(Error(Code::kCancelled, "the node is stopping"));
   keeper_.Stop();
   jobs_.Stop();
 }
@@ -74,8 +74,8 @@ void Lifecycle::Drive(Time now) {
   if (IsRunning(state_)) Watch(now);
   WatchProgress(now);
   DriveResync(now);
-  WatchSpace(now);
-  PollForBackfill(now);
+  if (halt()) drop_.Cancel(Error(Code::kHalted, "a halted node keeps its history"));
+  drop_.Drive(now);
   keeper_.Drive(now, {.open = IsOpen(state_), .saves_fence = voter_.fences().saving()});
   // One state may lead straight to another.
   for (std::size_t before = std::variant_npos; before != state_.index();) {
@@ -102,6 +102,11 @@ void Lifecycle::Resync(ResyncRequest request, Done done) {
   resync_.emplace(request, std::move(done));
   resync_->check.emplace(context_, census_, StakesFor(request),
                          DiscardCheck::Patience::kOfACommand);
+}
+
+void Lifecycle::DropHistory(DropRequest request, HistoryDrop::Done done) {
+  if (!request.dry_run) settle_at_ = Time::min();
+  drop_.Begin(request, std::move(done));
 }
 
 // Events.
@@ -134,7 +139,6 @@ Facts Lifecycle::Gather() const {
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
           .given_up = storage_.given_up(),
-          .keeps_archive = storage_.keeps_archive(),
           .target = startup_ ? startup_->target() : std::nullopt,
           .certified = committer_.certified(),
           .retained_versions = context_.options.engine.retained_versions,
@@ -211,15 +215,6 @@ void Lifecycle::DriveResync(Time now) {
         return RequestResync(context_.disk, context_.options.engine.directory, request);
       },
       resync_->done);
-}
-
-void Lifecycle::WatchSpace(Time now) {
-  auto held = space_watch_.Drive(now, !DiskFull().ok() && !halt());
-  if (!held) return;
-  jobs_.Post([this, held = *std::move(held)] {
-    context_.loop.Post(
-        [this, tried = storage_.YieldSpace(held)] { space_watch_.NoteTried(tried); });
-  });
 }
 
 void Lifecycle::Halt(HaltRecord halt, HaltKeeper::Record record) {
@@ -408,22 +403,19 @@ void Lifecycle::Do(const action::HaltAsDamaged& action) {
        action.may_write ? HaltKeeper::Record::kDue : HaltKeeper::Record::kNeedless);
 }
 
-// After it has caught up, and again whenever some member holds history that it lacks.
+// After it has caught up, and again whenever some member holds history that it lacks, or
+// it has an archive that a window may have passed.
 void Lifecycle::Settle(Time now) {
-  if (now < settle_at_ || !census_.IsInformed(now)) return;
+  if (now < settle_at_ || drop_.under_way() || !census_.IsInformed(now)) return;
   const bool first = settle_at_ == Time::min();
   settle_at_ = now + kSettleRest * context_.timing.takeover;
   const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {
     return member.versions && member.versions->first < floor;
   };
   const std::vector<Holding> holdings = census_.Holdings();
-  if (!first && std::ranges::none_of(holdings, reaches_lower)) return;
+  if (!first && storage_.paused_bytes() == 0 && std::ranges::none_of(holdings, reaches_lower))
+    return;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
-}
-
-void Lifecycle::PollForBackfill(Time now) {
-  if (storage_.TakePollRequest()) backfill_poll_.Begin(now);
-  if (const auto answers = backfill_poll_.Drive(now)) storage_.EndPoll(*answers);
 }
 
 void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {

@@ -14,7 +14,7 @@
 #include "replica/commit/fetcher.h"
 #include "replica/custody/census.h"
 #include "replica/custody/discard_check.h"
-#include "replica/custody/space_watch.h"
+#include "replica/custody/history_drop.h"
 #include "replica/lifecycle/genesis_check.h"
 #include "replica/lifecycle/halt_keeper.h"
 #include "replica/lifecycle/node_state.h"
@@ -41,6 +41,8 @@ class Lifecycle {
   using Done = std::function<void(Status)>;
   void ClearHalt(Done done);
   void Resync(ResyncRequest request, Done done);
+  // This one leaves the node running.
+  void DropHistory(DropRequest request, HistoryDrop::Done done);
 
   struct Standing {
     ReplicaState state = ReplicaState::kStarting;
@@ -75,7 +77,6 @@ class Lifecycle {
   void WatchProgress(Time now);
   void NoteProgress();
   void DriveResync(Time now);
-  void WatchSpace(Time now);
   void Halt(HaltRecord halt, HaltKeeper::Record record = HaltKeeper::Record::kDue);
   // Runs `record` as a job, and if it succeeds starts over from opening.
   void Restart(std::function<Status()> record, Done done);
@@ -97,7 +98,6 @@ class Lifecycle {
   Status OpenFiles(Found& found, bool halted, bool reads_votes);  // Runs off the loop.
   void OnOpenEnded(Found found);
   void Settle(Time now);
-  void PollForBackfill(Time now);
   // Runs `job` off the loop, and then `ended` on it.
   void RunJob(std::function<Status()> job, std::function<void(const Status&)> ended);
   // The same for a job that ends with JobEnded, which `on_success` may add to.
@@ -126,8 +126,6 @@ class Lifecycle {
   Setbacks setbacks_;
   HaltKeeper keeper_;
   GenesisCheck genesis_check_;
-  SpaceWatch space_watch_;
-  HolderPoll backfill_poll_{context_, census_};
   std::optional<Startup> startup_;
   std::optional<DiscardCheck> vetting_;  // In that state.
   std::optional<ResyncCommand> resync_;  // Until it is answered.
@@ -141,6 +139,7 @@ class Lifecycle {
   Time make_room_at_ = Time::min();
   Time settle_at_ = Time::min();
   EventLoop jobs_;
+  HistoryDrop drop_{context_, census_, storage_, jobs_};
 };
 
 }  // namespace tallyfold::replica

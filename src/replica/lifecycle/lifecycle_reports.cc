@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/history/at_stake.h"
+#include "base/text.h"
 #include "replica/lifecycle/lifecycle.h"
 
 namespace tallyfold::replica {
@@ -22,7 +22,13 @@ Lifecycle::Standing Lifecycle::standing() const {
             fmt::format("its halt record is not durable yet ({}): {}",
                         refusal.ok() ? "writing it" : refusal.message(), halt()->message)};
   }
-  if (const Status full = DiskFull(); !full.ok()) return {ReplicaState::kDiskFull, full.message()};
+  if (const Status full = DiskFull(); !full.ok()) {
+    Standing standing{ReplicaState::kDiskFull, full.message()};
+    if (const std::uint64_t bytes = storage_.paused_bytes(); bytes > 0) {
+      standing.reason += fmt::format(". `tallyfold history drop` would free {}", FormatSize(bytes));
+    }
+    return standing;
+  }
 
   Standing standing = Activity();
   const bool mends = standing.state == ReplicaState::kRecovering || Is<state::BeyondRepair>();
@@ -41,8 +47,7 @@ Lifecycle::Standing Lifecycle::Activity() const {
   const Version committed = committer_.chain().base().version;
   if (Is<state::Serving>()) return {ReplicaState::kServing};
   if (Is<state::Stranded>()) {
-    const std::string held = RangeText(*HeldVersions()) +
-                             (storage_.keeps_archive() ? " and the unattached archive" : "");
+    const std::string held = RangeText(*HeldVersions());
     return {ReplicaState::kStranded,
             fmt::format("its peers have pruned too much to replay version {}, and a snapshot would "
                         "replace the {} "
@@ -78,7 +83,7 @@ Census::Own Lifecycle::inventory() const {
   // Until it has opened, it does not know whether a resync has been asked for.
   if (IsOpen(state_)) own = {opening_root(), {.versions = HeldVersions()}};
   Custody& custody = own.holding.custody;
-  if (resync_ || Is<state::Vetting>() || Is<state::Discarding>()) {
+  if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {
     custody = Custody::kDiscards;
   } else if (halt()) {
     custody = Custody::kHalted;
@@ -114,11 +119,8 @@ std::vector<Stake> Lifecycle::StakesFor(const ResyncRequest& request) const {
   if (request.last_copy) return {Stake{Stake::Kind::kNothing}};
   const Engine* const engine = storage_.engine();
   if (engine == nullptr) return {Stake{Stake::Kind::kUnknown}};
-  const EngineStatistics held = engine->statistics();
-  const OlderHistory older = FindOlderHistory(context_.disk, context_.options.engine.directory);
-  // An empty floor is the lowest, and stands for version 0.
-  return StakesOf(held.archive_unopened ? Version{0} : std::min(held.floor, older.floor_at_stake),
-                  engine->committed(), older);
+  const CommitPoint floor = engine->statistics().own_floor;
+  return {StakeOf(floor, engine->committed())};
 }
 
 }  // namespace tallyfold::replica

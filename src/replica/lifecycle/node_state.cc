@@ -201,7 +201,6 @@ class Rules {
   // Rule H1. A snapshot replaces all that the node holds, so it must hold nothing but version 0, or
   // nothing that its retention window would keep. Empty if the ledger has no such snapshot yet.
   std::optional<Version> LowestHarmlessSnapshot() const {
-    if (facts_.committed && facts_.keeps_archive) return std::nullopt;
     if (facts_.committed <= Version{0}) return Version{0};
     if (!facts_.retained_versions || lag() < *facts_.retained_versions) return std::nullopt;
     return Version{Number(*facts_.committed) + *facts_.retained_versions};

@@ -147,8 +147,7 @@ struct Facts {
   Phase phase = Phase::kEmpty;
   CommitPoint committed;
   bool directly_certified = true;
-  Version given_up{};          // See given_up.h.
-  bool keeps_archive = false;  // One that a snapshot would delete.
+  Version given_up{};  // See given_up.h.
   CommitPoint target;  // What it must reach before it serves. Empty until it has heard a quorum.
   Version certified{};
   std::optional<std::uint64_t> retained_versions;

@@ -25,9 +25,8 @@ Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest re
 }
 
 Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request) {
-  const OlderHistory older = FindOlderHistory(disk, directory);
-  TF_TRY(older.present);
-  if (!request.last_copy) TF_TRY(older.present_unless_new);
+  TF_TRY(CheckArchivesArePresent(
+      disk, directory, request.last_copy ? EmptyVolume::kIsNew : EmptyVolume::kMayBeAway));
   // Neither way writes any data, since a resync is one way out of a full disk.
   const std::string path = PathOf(directory, request);
   const Status renamed = disk.Rename(HaltRecordPath(directory), path);

@@ -6,7 +6,7 @@
 
 #include "base/text.h"
 #include "engine/directory/folders.h"
-#include "engine/history/at_stake.h"
+#include "engine/directory/visit.h"
 #include "engine/history/opening_proof.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/restored_node.h"
@@ -29,7 +29,6 @@ constexpr int kBackfillRest = 10;
 constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
 constexpr int kLockPatience = 5;
-constexpr int kPollPatience = 3;
 
 constexpr int kMostRestDoublings = 8;
 
@@ -95,11 +94,6 @@ bool Storage::SetFences(const Fence& known, const Fence& expected) {
   return std::exchange(fences_, fences) != fences;
 }
 
-bool Storage::HasFence() const {
-  const std::lock_guard lock(mutex_);
-  return fences_.first != Fence{} || fences_.second != Fence{};
-}
-
 SyncProgress Storage::sync_progress() const {
   const std::lock_guard lock(mutex_);
   return sync_ ? sync_->progress() : SyncProgress{};
@@ -148,6 +142,7 @@ Status Storage::Open() {
       context_.runtime.Sleep(context_.timing.heartbeat);
     }
     TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
+    MeasurePausedArchive();
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
     if (directory_watch_ == nullptr) {
       TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
@@ -157,6 +152,7 @@ Status Storage::Open() {
     server.throttle.commits_are_late = [this] { return late_.load(); };
     server_ = std::make_unique<SyncServer>(*owned_engine_, context_.runtime, std::move(server));
     engine_ = owned_engine_.get();
+    ExpireArchives();
   }
   TF_ASSIGN(given_up_, ReadGivenUp(context_.disk, options_.directory));
   return {};
@@ -208,14 +204,17 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
     options.minimum_version = std::max(options.minimum_version, given_up());
     TF_TRY(engine()->Discard());
   }
-  return tallyfold::SyncSnapshot(*session, *engine(), options);
+  Status synced = tallyfold::SyncSnapshot(*session, *engine(), options);
+  MeasurePausedArchive();
+  ExpireArchives();
+  return synced;
 }
 
 Status Storage::Discard() {
   if (engine() == nullptr) return DiscardDirectory(options_, context_.disk, context_.runtime);
   StopBackfill();
   TF_TRY(engine()->Discard());
-  keeps_archive_ = false;
+  MeasurePausedArchive();
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
   return ClearResyncRequest(context_.disk, options_.directory);
@@ -233,8 +232,7 @@ void Storage::Settle(std::vector<NodeId> peers) {
   backfill_peers_ = std::move(peers);
   lock.unlock();
   if (finished) finished->ReleaseLease();
-  // One that was begun before the node had a window would never be finished, nor pruned.
-  if (options_.retained_versions) std::ignore = AbandonBackfill(context_.disk, options_);
+  ExpireArchives();
   if (backfilling || engine()->floor() <= Version{0}) return;
   // All that a node with a window keeps from below its floor is the proof of version 0.
   if (options_.retained_versions && !OpeningProofIsDamaged(context_.disk, options_.directory)) {
@@ -248,28 +246,53 @@ void Storage::Settle(std::vector<NodeId> peers) {
   backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
 }
 
-Storage::Yielded Storage::YieldSpace(const HeldElsewhere& elsewhere) {
-  StopBackfill();
-  // An engine that is open holds the lock already.
-  const auto lock = engine() == nullptr ? context_.disk.Lock(options_.directory) : nullptr;
-  if (!lock.ok()) return {};
-  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
-  const bool has_holder = std::ranges::any_of(elsewhere.ranges, [&](const VersionRange& held) {
-    return older.IsWithin(held.first, held.last);
-  });
-  if (!options_.retained_versions) {
-    if (!older.read.ok() || older.HasLeftOver()) return {.kept = true};
-    std::optional<Header> last;
-    if (older.apart && HasFence()) last = older.apart->last.header;
-    const bool is_held = has_holder && (!last || last == elsewhere.header);
-    if (older.HasUnattached() && !is_held) return {.kept = true, .last = last};
+Status Storage::DropArchive(const FoundArchive& archive) {
+  TF_TRY(CheckDirectory());
+  // A full disk may keep the engine from opening, which would have made these two checks (H7).
+  std::unique_ptr<DirectoryLock> lock;
+  if (engine() == nullptr) {
+    TF_ASSIGN(lock, context_.disk.Lock(options_.directory));
+    TF_TRY(VisitDirectory(options_, context_.disk, context_.runtime).status());
   }
-  const Result<std::uint64_t> deleted_bytes = AbandonBackfill(context_.disk, options_);
-  if (!deleted_bytes.ok() || *deleted_bytes == 0) return {};
-  context_.Log(Severity::kWarning, "deleted the older history that it was fetching, to make room");
-  outgrown_bytes_ = *deleted_bytes;
-  NoteDeletedBackfill();
+  const Result<std::uint64_t> bytes = ArchiveBytes(context_.disk, archive.directory);
+  if (!archive.attached) {
+    TF_TRY(RemoveArchive({.directory = archive.holder}, context_.disk, options_.ledger));
+  } else if (engine() == nullptr || engine()->statistics().own_floor <= Version{0}) {
+    return Error(Code::kNotReady, "its stores are not open, so an attached archive must stay");
+  } else {
+    TF_TRY(engine()->DropArchive());
+  }
+  dropped_bytes_ = bytes.ok() ? *bytes : 0;
+  postponements_ = 0;
+  backfill_at_ = Time::min();
+  paused_bytes_ = 0;
+  const std::lock_guard obstacle_lock(mutex_);
+  backfill_obstacle_.clear();
   return {};
+}
+
+// A node with a window fills nothing in, and its engine prunes only the archives that are attached.
+void Storage::ExpireArchives() {
+  if (!options_.retained_versions || paused_bytes_ == 0) return;
+  std::optional<Committed> newest = engine()->committed();
+  if (const auto target = engine()->restore_target()) newest = target->committed;
+  if (!newest) return;
+  std::ignore = ExpireUnattachedArchives(options_, context_.disk, newest->header.version);
+  MeasurePausedArchive();
+}
+
+// The last figure stands if the disk gives none.
+void Storage::MeasurePausedArchive() {
+  if (!context_.disk.List(ArchiveOptions(options_).directory).ok()) {
+    paused_bytes_ = 0;
+    return;
+  }
+  const auto archives = FindUnattachedArchives(context_.disk, options_.directory);
+  if (!archives.ok()) return;
+  const Result<std::uint64_t> bytes =
+      archives->empty() ? std::uint64_t{0}
+                        : ArchiveBytes(context_.disk, archives->front().directory);
+  if (bytes.ok()) paused_bytes_ = *bytes;
 }
 
 Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
@@ -302,23 +325,7 @@ Status Storage::CheckSnapshot(const Committed& committed) const {
                Number(committed.header.version));
 }
 
-// A snapshot replaces the archive too, and a copy of a directory from before its first commit may
-// link to a volume that has since been filled (H1).
-Status Storage::CheckNoArchiveIsLost() {
-  if (options_.retained_versions || engine()->phase() == Phase::kEmpty) return {};
-  const OlderHistory older = FindOlderHistory(context_.disk, options_.directory);
-  if (older.read.code() == Code::kCorrupt) keeps_archive_ = true;
-  if (!older.read.ok()) return Error(Code::kUnavailable, "{}", older.read.message());
-  keeps_archive_ = older.apart.has_value();
-  if (!older.apart) return {};
-  return Error(Code::kUnavailable,
-               "a snapshot would delete {}, which may be the only copy of its versions. Move its "
-               "files away and restart the node, or run `tallyfold resync`",
-               older.apart->directory);
-}
-
 Status Storage::GiveUpLedger() {
-  TF_TRY(CheckNoArchiveIsLost());
   const std::optional<Committed> held = engine()->committed();
   if (!held || held->header.version == Version{0}) return {};
   given_up_ = std::max(given_up(), held->header.version);
@@ -360,40 +367,26 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   bool fetched = false;
   const auto make_room = [&](std::span<const HistoryVersion> versions) {
     fetched = true;
+    paused_bytes_ = 0;
     return MakeRoomToReplay(*engine(), *session, versions);
   };
-  const std::uint64_t outgrown_before = outgrown_bytes_;
-  Status status =
-      Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
-               {&outgrown_bytes_, make_room, std::bind_front(&Storage::HasSoundHolder, this)});
-  if (status.code() != Code::kDiskFull) return status;
-  session->ReleaseLease();
+  Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
+                           {dropped_bytes_, make_room});
+  MeasurePausedArchive();
+  if (fetched) dropped_bytes_ = 0;
+  if (status.ok() || status.code() == Code::kCancelled) return status;
+  if (status.code() != Code::kUnavailable) session->ReleaseLease();
   session->meter().Begin(SyncPhase::kIdle, std::nullopt);
-  if (fetched || outgrown_bytes_ != outgrown_before) NoteDeletedBackfill();
+  if (status.code() == Code::kCorrupt || (status.code() == Code::kDiskFull && fetched)) {
+    PostponeBackfill();
+  }
   return status;
 }
 
-// With no answer in time, no member is known to hold anything.
-bool Storage::HasSoundHolder(Version first, Version last) {
-  std::unique_lock lock(mutex_);
-  polled_.reset();
-  wants_poll_ = true;
-  const Time deadline = context_.runtime.Now() + kPollPatience * context_.timing.takeover;
-  backfill_ended_->WaitUntil(lock, deadline, [this] { return backfill_cancelled_ || polled_; });
-  return polled_ && std::ranges::any_of(*polled_, [&](const auto& answer) {
-           return answer.second.first <= first && answer.second.last >= last;
-         });
-}
-
-void Storage::EndPoll(const HolderPoll::Answers& answers) {
-  const std::lock_guard lock(mutex_);
-  polled_ = answers;
-  backfill_ended_->NotifyAll();
-}
-
-// A quota, or a lack of inodes, does not show in the free space. Only another attempt can tell.
-void Storage::NoteDeletedBackfill() {
-  const int rest = kBackfillRest << std::min(deleted_backfills_++, kMostRestDoublings);
+// Only another attempt can tell whether a quota has been raised or damage can be mended, and it may
+// read the whole archive.
+void Storage::PostponeBackfill() {
+  const int rest = kBackfillRest << std::min(postponements_++, kMostRestDoublings);
   backfill_at_ = context_.runtime.Now() + rest * context_.timing.takeover;
 }
 

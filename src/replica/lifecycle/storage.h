@@ -11,10 +11,10 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/history/at_stake.h"
 #include "protocol/fence.h"
 #include "protocol/holdings.h"
 #include "replica/context.h"
-#include "replica/custody/holder_poll.h"
 #include "sync/server.h"
 #include "sync/session.h"
 
@@ -48,11 +48,8 @@ class Storage {
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
-  // True once for each time that filling in waits for a poll, which EndPoll then gives it.
-  bool TakePollRequest() { return wants_poll_.exchange(false); }
-  void EndPoll(const HolderPoll::Answers& answers);
-  // Whether SyncSnapshot has refused to delete an archive, which no resync has given up since.
-  bool keeps_archive() const { return keeps_archive_.load(); }
+  // The size of an archive that is neither attached nor growing.
+  std::uint64_t paused_bytes() const { return paused_bytes_.load(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
   // once.
   void Cancel(bool for_good = false);
@@ -80,21 +77,13 @@ class Storage {
   Status EmptyStores();
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   void Settle(std::vector<NodeId> peers);
-  struct HeldElsewhere {
-    std::vector<VersionRange> ranges;
-    std::optional<Header> header;  // One that such a member has shown.
-  };
-  struct Yielded {
-    bool kept = false;           // Because no other member is known to hold it (H1).
-    std::optional<Header> last;  // Of what was kept, if a member must show that.
-  };
-  // For a full disk: deletes whatever older history it has fetched and not yet attached (H4).
-  Yielded YieldSpace(const HeldElsewhere& elsewhere);
+  // Until the next call to Settle.
+  void StopBackfill();
+  // Carries out an operator's drop of this archive and those inside it.
+  Status DropArchive(const FoundArchive& archive);
 
  private:
   using Session = std::shared_ptr<SyncSession>;
-  // Whether the ledger has had permits, so that one number may have named two versions.
-  bool HasFence() const;
 
   // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
   // silent peers counts takeover times.
@@ -103,13 +92,12 @@ class Storage {
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status CheckSnapshot(const Committed& committed) const;
   Status GiveUpLedger();
-  Status CheckNoArchiveIsLost();
-  bool HasSoundHolder(Version first, Version last);
+  void ExpireArchives();
+  void MeasurePausedArchive();
   void RunBackfill();
   Status TryBackfill(const std::vector<NodeId>& peers);
-  void NoteDeletedBackfill();
+  void PostponeBackfill();
   void CancelBackfill();  // Needs mutex_.
-  void StopBackfill();
 
   Context& context_;
   std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
@@ -119,25 +107,23 @@ class Storage {
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
   std::atomic<Version> given_up_ = Version{0};
-  std::atomic<bool> keeps_archive_ = false;
-  std::atomic<bool> wants_poll_ = false;
+  std::atomic<std::uint64_t> paused_bytes_ = 0;
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
   std::atomic<bool> advancing_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next seven.
+  mutable std::mutex mutex_;  // Guards the next six.
   std::pair<Fence, Fence> fences_;
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
   std::vector<NodeId> backfill_peers_;
   bool backfill_cancelled_ = false;
-  std::optional<HolderPoll::Answers> polled_;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;
   // Only that thread may use these, if it runs.
-  std::uint64_t outgrown_bytes_ = 0;  // As for Backfill.
-  int deleted_backfills_ = 0;
+  std::uint64_t dropped_bytes_ = 0;  // As for Backfill.
+  int postponements_ = 0;
   Time backfill_at_ = Time::min();
 };
 

@@ -33,6 +33,15 @@ class AdminService final : public Service {
         "/tallyfold.v1.Admin/Resync", [](Replica& replica, auto& request, auto& /*reply*/) {
           return replica.Resync({request.last_copy()});
         });
+    AddOnReplica<v1::DropHistoryRequest, v1::DropHistoryReply>(
+        "/tallyfold.v1.Admin/DropHistory",
+        [](Replica& replica, auto& request, auto& reply) -> Status {
+          TF_ASSIGN(*reply.mutable_description(),
+                    replica.DropHistory({.attached = request.attached(),
+                                         .last_copy = request.last_copy(),
+                                         .dry_run = request.dry_run()}));
+          return {};
+        });
     AddOnReplica<v1::Payload, v1::Payload>("/tallyfold.v1.Admin/Export", Export);
     AddCall<v1::Payload, v1::Payload>({"/tallyfold.v1.Admin/ReadBack", Right::kRead},
                                       [this](auto& call, auto& request, auto& reply) {

@@ -56,6 +56,7 @@ void ToMessage(const HistoryStatus& history, v1::HistoryStatus& out) {
   out.set_custody(static_cast<v1::HistoryStatus::Custody>(history.own.custody));
   if (history.missing) ToMessage(*history.missing, *out.mutable_missing());
   out.set_obstacle(history.obstacle);
+  out.set_paused_bytes(history.paused_bytes);
   for (const HeldRange& range : history.ranges) {
     v1::HistoryStatus::Range& added = *out.add_ranges();
     ToMessage(range.versions, *added.mutable_versions());

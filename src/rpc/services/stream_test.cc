@@ -49,6 +49,7 @@ class LaggingReplica final : public Replica {
   }
   Status ClearHalt() override { return Unused(); }
   Status Resync(ResyncRequest /*request*/) override { return Unused(); }
+  Result<std::string> DropHistory(DropRequest /*request*/) override { return Unused(); }
 
  private:
   static Status Unused() { return Error(Code::kInternal, "the stream should not call this"); }

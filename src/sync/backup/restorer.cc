@@ -41,11 +41,8 @@ struct OthersData {
   bool has_record = false;
 };
 
-constexpr const char* kOnlyAnArchive = "an archive of older versions";
-
 OthersData DataIn(const Result<Inspection>& found) {
   if (!found.ok()) return {.description = "data that is damaged", .is_unreadable = true};
-  if (found->recovery.phase == Phase::kEmpty) return {kOnlyAnArchive};
   if (!found->committed) return {"an unfinished sync or restore"};
   return {fmt::format("a ledger at version {}", Number(found->committed->header.version)),
           found->committed, *found->floor_on_disk};
@@ -146,11 +143,7 @@ class Restorer {
     const bool replaceable = found.ok() || found.status().code() == Code::kCorrupt ||
                              (own_work && MayBeDamage(found.status()));
     if (!replaceable) return found.status();
-    // An archive is put at stake now, since starting over later would delete it unasked (H1).
-    if (found.ok() && found->recovery.phase == Phase::kEmpty) {
-      const OlderHistory older = FindOlderHistory(disk_, directory_);
-      if (!older.apart && older.read.ok()) return WriteRecord();
-    }
+    if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
 
     if (!own_work) {
       others_ = DataIn(found);
@@ -193,14 +186,13 @@ class Restorer {
 
   // Data is given up only for a backup that is whole.
   Status StartOver() {
-    const OlderHistory older = FindOlderHistory(disk_, directory_);
-    TF_TRY(older.present);
-    // A restore makes no archive, so one beside its own work came back with its volume.
-    if (!others_ && older.apart) others_ = {.description = kOnlyAnArchive, .has_record = true};
+    TF_TRY(CheckArchivesArePresent(disk_, directory_, EmptyVolume::kIsNew));
     if (others_) TF_TRY(AskToGiveUp(options_, ConsequenceOfDiscarding(*others_)));
     TF_TRY(ProveRoute());
     if (others_) TF_TRY(CheckUnsaved(*others_));
-    if (options_.check_unsaved) TF_TRY(FindOlderHistory(disk_, directory_).present_unless_new);
+    if (options_.check_unsaved) {
+      TF_TRY(CheckArchivesArePresent(disk_, directory_, EmptyVolume::kMayBeAway));
+    }
     TF_TRY(disk_.Check());
     if (others_) TF_TRY(PrepareToDiscard(*others_));
     TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
@@ -226,38 +218,21 @@ class Restorer {
   }
 
   Status CheckUnsaved(const OthersData& data) {
-    if (!options_.check_unsaved) return {};
-    const OlderHistory older = FindOlderHistory(disk_, directory_);
-    if (data.is_restore && !older.apart) return {};
+    if (!options_.check_unsaved || data.is_restore) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
-    if (data.committed && !data.is_restore) {
-      TF_TRY(CheckUnsavedIn(engine_options_, data.floor, data.committed->header, options_.go_back));
-    }
-    if (!older.read.ok()) return options_.check_unsaved({Unsaved::Kind::kUnknown});
-    const auto& apart = older.apart;
-    if (!apart) return {};
-    EngineOptions archive = ArchiveOptions(engine_options_);
-    archive.directory = apart->directory;
-    // The operator was told of no version above the directory's own, so has given none of them up.
-    const Header& last = apart->last.header;
-    const bool was_told = data.committed && last.version <= data.committed->header.version;
-    return CheckUnsavedIn(archive, data.floor, last, options_.go_back && was_told);
-  }
-
-  Status CheckUnsavedIn(const EngineOptions& engine, Version floor, const Header& newest,
-                        bool gives_up_later) {
-    const auto held = Engine::OpenReadOnly(engine, disk_, runtime_);
+    if (!data.committed) return {};
+    const auto held = Engine::OpenReadOnly(engine_options_, disk_, runtime_);
     const auto header_at = [&](Version version) -> Result<Header> {
       TF_TRY(held.status());
       return (*held)->HeaderAt(version);
     };
     TF_ASSIGN(const std::vector<Unsaved> ranges, FindUnsaved(context_, folders_,
-                                                             {.floor = floor,
-                                                              .newest = newest,
+                                                             {.floor = data.floor,
+                                                              .newest = data.committed->header,
                                                               .header_at = header_at,
                                                               .snapshot = first_header().version,
                                                               .version = version_,
-                                                              .gives_up_later = gives_up_later}));
+                                                              .gives_up_later = options_.go_back}));
     for (const Unsaved& range : ranges) TF_TRY(options_.check_unsaved(range));
     return {};
   }

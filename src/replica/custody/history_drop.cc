@@ -1,0 +1,113 @@
+#include "replica/custody/history_drop.h"
+
+#include <fmt/ranges.h>
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/text.h"
+
+namespace tallyfold::replica {
+namespace {
+
+Stake StakeIn(const FoundArchive& archive) {
+  if (!archive.marker) return {Stake::Kind::kUnknown};
+  if (!archive.marker->commit_point()) return {Stake::Kind::kNothing};
+  return StakeOf(archive.marker->floor, archive.marker->committed);
+}
+
+std::string ContentsOf(const FoundArchive& archive) {
+  if (!archive.marker) return "versions that cannot be told";
+  if (!archive.marker->commit_point()) return "an unfinished snapshot";
+  return RangeText({archive.marker->floor, archive.marker->version()});
+}
+
+}  // namespace
+
+void HistoryDrop::Begin(DropRequest request, Done done) {
+  if (request.dry_run) {
+    jobs_.Post([this, request, done = std::move(done)] {
+      const Result<Plan> plan = Survey(request);
+      done(plan.ok() ? Result<std::string>(plan->description) : plan.status());
+    });
+    return;
+  }
+  // A check may take hours, and must not stand in the way of a request that needs none.
+  if (request.last_copy) Cancel(Error(Code::kCancelled, "another drop replaced it"));
+  if (under_way_) return done(Error(Code::kOverloaded, "another drop is under way"));
+  under_way_ = true;
+  jobs_.Post([this, request, done = std::move(done)] {
+    storage_.StopBackfill();
+    const Result<Plan> plan = Survey(request);
+    if (!plan.ok()) return End(done, plan.status());
+    const bool posted = context_.loop.Post([this, plan = *plan, done] {
+      checking_.emplace(
+          plan, done,
+          DiscardCheck(context_, census_, plan.stakes, DiscardCheck::Patience::kOfACommand));
+    });
+    if (!posted) done(Error(Code::kCancelled, "the node is stopping"));
+  });
+}
+
+void HistoryDrop::Drive(Time now) {
+  const std::optional<Status> verdict = checking_ ? checking_->check.Drive(now) : std::nullopt;
+  if (!verdict) return;
+  if (!verdict->ok()) return Cancel(*verdict);
+  jobs_.Post([this, plan = std::move(checking_->plan), done = std::move(checking_->done)] {
+    if (const Status dropped = storage_.DropArchive(plan.outermost); !dropped.ok()) {
+      return End(done, dropped);
+    }
+    context_.Log(Severity::kWarning, "an operator has dropped {}", plan.description);
+    End(done, plan.description);
+  });
+  checking_.reset();
+}
+
+void HistoryDrop::Cancel(const Status& cause) {
+  if (!checking_) return;
+  const Done done = std::move(checking_->done);
+  checking_.reset();
+  under_way_ = false;
+  done(cause);
+}
+
+void HistoryDrop::End(const Done& done, Result<std::string> outcome) {
+  const bool posted = context_.loop.Post([this, done, outcome] {
+    under_way_ = false;
+    done(outcome);
+  });
+  if (!posted) done(std::move(outcome));
+}
+
+Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
+  Disk& disk = context_.disk;
+  const std::string& directory = context_.options.engine.directory;
+  TF_TRY(storage_.CheckDirectory());
+  TF_ASSIGN(const std::vector<FoundArchive> archives,
+            (request.attached ? FindArchives : FindUnattachedArchives)(disk, directory));
+  if (archives.empty()) {
+    return Error(Code::kNotFound, "{} has no archive{}", directory,
+                 request.attached ? "" : " but any that it serves, which takes --attached");
+  }
+  if (request.attached) {
+    const auto empty_volume = request.last_copy ? EmptyVolume::kIsNew : EmptyVolume::kMayBeAway;
+    TF_TRY(CheckArchivesArePresent(disk, directory, empty_volume));
+  }
+
+  Plan plan{.outermost = archives.front()};
+  std::vector<std::string> contents;
+  for (const FoundArchive& archive : archives) {
+    if (archive.marker && archive.marker->identity.ledger != context_.genesis.LedgerHash()) {
+      return Error(Code::kMismatch, "{} belongs to another ledger: move it", archive.directory);
+    }
+    plan.stakes.push_back(request.last_copy ? Stake{Stake::Kind::kNothing} : StakeIn(archive));
+    contents.push_back(ContentsOf(archive));
+  }
+  const Result<std::uint64_t> bytes = ArchiveBytes(disk, plan.outermost.directory);
+  plan.description =
+      fmt::format("{} in {}{}", fmt::join(contents, " and "), plan.outermost.directory,
+                  bytes.ok() ? fmt::format(" ({})", FormatSize(*bytes)) : "");
+  return plan;
+}
+
+}  // namespace tallyfold::replica
