@@ -307,8 +307,8 @@ Status Lifecycle::DropArchive() {
   TF_TRY(session->committer->Amend([](OverallMarker& marker) {
     if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
   }));
-  TF_TRY(ResumeArchives({}));
   const std::lock_guard lock(mutex_);
+  for (const std::unique_ptr<Site>& archive_site : archive_sites_) archive_site->damage.Clear();
   if (session->upkeep != nullptr) session->upkeep->Wake();
   return {};
 }

@@ -204,6 +204,19 @@ TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
   ledger.ExpectMatchesModel(*node);
 }
 
+TEST_F(Restore, ALeaseMayOutliveADroppedArchive) {
+  ledger.RestoreInto(*node, kTarget);
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  const std::shared_ptr<const Snapshot> old = *node->ReadAt(Version{3});
+  const Result<std::unique_ptr<Pin>> lease = old->Lease();
+  ASSERT_OK(lease);
+  ASSERT_OK(node->DropArchive());
+  const std::string archive = ArchiveOptions(options).directory;
+  while (ledger.disk->Stat(archive).ok()) ledger.runtime->Sleep(std::chrono::milliseconds(1));
+  EXPECT_TRUE(HasCode(old->Records(), Code::kPruned));
+}
+
 TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
   ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
   ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));

@@ -253,12 +253,19 @@ Status Upkeep::KeepOpening() {
 Status Upkeep::DropFiles() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool archive_dropped = marker->archive == ArchiveState::kDropped;
+  Archives closing = archive_dropped ? gate_.archives() : Archives{};
   if (archive_dropped) gate_.SetArchives({});
   gate_.WaitForEarlierPasses();
+  // An operator's drop, unlike retention, waits for no lease.
+  if (!closing.open.empty()) {
+    gate_.BreakLeasesBelow(Next(closing.open.front()->opened_at().version()));
+    gate_.ClaimFloor(Version{0});
+  }
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
   if (archive_dropped) {
+    closing = {};
     TF_TRY(RemoveArchiveUpTo(site_, marker->floor));
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }

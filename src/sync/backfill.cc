@@ -175,7 +175,6 @@ Status Build(SyncSession& session, Engine& archive, const Floors& offered, const
 // The archive may have lain on the disk for days, unread and unscrubbed, so it is read back.
 Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
                       const Floors& offered, const Goal& goal) {
-  TF_TRY(goal.check_room());
   {
     TF_ASSIGN(const std::unique_ptr<Engine> archive,
               Engine::Open(options, disk, session.runtime()));
@@ -222,12 +221,16 @@ Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Heade
 
 Status BuildWhole(SyncSession& session, const EngineOptions& options, Disk& disk,
                   const Floors& offered, const Goal& goal) {
+  // An archive inside it that has gone shows as a mismatch.
+  const auto is_damage = [](const Status& status) {
+    return status.code() == Code::kCorrupt || status.code() == Code::kMismatch;
+  };
   Status built = BuildAndVerify(session, options, disk, offered, goal);
-  if (built.code() != Code::kCorrupt) return built;
+  if (!is_damage(built)) return built;
   const Status mended = Mend(session, options, disk, goal.anchor);
   if (session.pool().cancelled() || mended.code() == Code::kDiskFull) TF_TRY(mended);
   if (mended.ok()) built = BuildAndVerify(session, options, disk, offered, goal);
-  if (built.code() != Code::kCorrupt) return built;
+  if (!is_damage(built)) return built;
   return Error(Code::kCorrupt, "it keeps {}, which cannot be mended now ({}). To start afresh, {}",
                options.directory, (mended.ok() ? built : mended).message(), kWayOut);
 }
@@ -273,9 +276,8 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
     if (offered.empty()) return {};
   }
   TF_ASSIGN(const Header anchor, engine.HeaderAt(*floor));
-  if (last) {
+  if (begun.found()) {
     TF_TRY(CheckIdentity(directory, *begun.found(), {options.ledger, options.validators}));
-    TF_TRY(CheckLeadsToFloor(session, directory, begun.found()->committed.header, anchor));
   }
 
   // The archive may have a volume of its own, or share one with some of the stores.
@@ -295,14 +297,20 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
-  const Status built = BuildWhole(
-      session, archive_options, disk, offered,
-      {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
+  const auto build = [&]() -> Status {
+    TF_TRY(check_room());
+    if (last)
+      TF_TRY(CheckLeadsToFloor(session, directory, begun.found()->committed.header, anchor));
+    return BuildWhole(
+        session, archive_options, disk, offered,
+        {limits, anchor, {execute, archive_options.memory_bytes}, check_room, versions_per_check});
+  };
+  const Status built = build();
   if (built.code() == Code::kDiskFull) {
     return Error(Code::kDiskFull, "{}. It keeps what it has fetched, unless {}",
                  LacksRoom(margin_bytes).message(), kWayOut);
   }
-  TF_TRY(built.During("filling in older history"));
+  TF_TRY(built);
   return Attach(session, engine);
 }
 

@@ -295,8 +295,8 @@ Version SyncOntoADiskOf(Scenario& s, double share) {
   return last;
 }
 
-TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
-  Scenario::Run([](Scenario& s) {
+void ExpectFillingInToLeaveRoom(bool dropped) {
+  Scenario::Run([&](Scenario& s) {
     SyncOntoADiskOf(s, 0.9);
     std::uint64_t least_free_bytes = UINT64_MAX;
     s.Await([&] {
@@ -308,12 +308,25 @@ TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
     const std::uint64_t changes = s.disk(kFollower).tally().changes;
     s.Sleep(seconds(60));
     EXPECT_EQ(s.disk(kFollower).tally().changes, changes) << "it tries again with no more space";
-    s.AwaitServing({kFollower}, s.Pay(kA, 100));
+    EXPECT_GT(s.StatusOf(kFollower).history.paused_bytes, 0);
+    if (dropped) {
+      ASSERT_OK(s.replica(kFollower)->DropHistory({}));
+    }
+    // The margin has room for about twenty versions.
+    s.AwaitServing({kFollower}, s.Pay(kA, dropped ? 100 : 15));
     EXPECT_EQ(s.StatusOf(kFollower).counters.rollbacks, 0);
 
     ASSERT_OK(s.disk(kFollower).SetQuota({}));
     s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
   });
+}
+
+TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
+  ExpectFillingInToLeaveRoom(/*dropped=*/false);
+}
+
+TEST(History, FillingInLeavesTheSpaceOfADroppedArchiveToCommits) {
+  ExpectFillingInToLeaveRoom(/*dropped=*/true);
 }
 
 bool HasArchive(Scenario& s, NodeId node) {
