@@ -138,7 +138,11 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
     def obstacle():
         return status_of(cluster, "f0")["history"]["obstacle"]
 
-    assert "space that commits need" in wait_for(obstacle, "f0 to give up")
+    assert "space that commits need" in wait_for(obstacle, "f0 to pause")
+    pay_bob(cluster, 3)
+    cluster.converge()
+    assert "history drop" in cluster.run("status", "--node", "f0").stdout
+    cluster.run("history", "drop", "--node", "f0", "--yes")
     pay_bob(cluster, 20)
     cluster.converge()
     assert "disk_full" not in cluster.log("f0")
