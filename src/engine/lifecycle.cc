@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/archive.h"
 #include "engine/repair/frame_source.h"
@@ -265,8 +266,10 @@ Result<Archives> Lifecycle::WithNextArchive() {
 Status Lifecycle::GiveUpNextArchive() {
   Archives archives = gate_->archives();
   if (archives.open.empty()) {
+    // Only markers are left. Calling it dropped would delete an archive that came back in time.
+    TF_TRY(RemoveArchive(site_->options, site_->disk, site_->options.ledger));
     return session_->committer->Amend(
-        [](OverallMarker& marker) { marker.archive = ArchiveState::kDropped; });
+        [](OverallMarker& marker) { marker.archive = ArchiveState::kNone; });
   }
   TF_TRY(MarkOlderArchive(ArchiveSite(archives.open.size() - 1), ArchiveState::kNone));
   archives.lacks_older = false;

@@ -23,7 +23,7 @@ std::string Shortcoming(const Holding& peer, const VersionRange& needed) {
     case Custody::kPrunes:
       return "prunes";
     case Custody::kDiscards:
-      return "is being resynced";
+      return "is being resynced, or is dropping history";
     case Custody::kDamaged:
       return "is damaged";
     default:
