@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from harness import DENIED, LOCKED, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+from test_sync import status_of
 
 
 def pay(cluster, name, count):
@@ -27,6 +28,12 @@ def test_a_peer_with_another_history_under_the_same_numbers_holds_nothing(make_c
     for name in ("v0", "stub0"):
         cluster.start(name)
     pay(cluster, "other", 4)
+
+    # A status says what is held only as of the last heartbeat.
+    def reports_them():
+        return int(status_of(cluster, "v0")["history"]["held"].get("last", 0)) >= 3
+
+    wait_for(reports_them, "v0 to report its new versions")
 
     for command in (("resync",), ("restore", "--from", tmp_path / "backups")):
         refused = cluster.run(*command, "--node", "f0", "--yes", code=DENIED)
