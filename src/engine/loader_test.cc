@@ -204,6 +204,21 @@ TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
   ledger.ExpectMatchesModel(*node);
 }
 
+TEST_F(Restore, ADropThatFailsOnTheArchivesVolumeStopsNoCommit) {
+  ledger.RestoreInto(*node, kTarget);
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  const std::string archive = ArchiveOptions(options).directory;
+  ledger.disk->Inject({.operations = Operations::kRemove, .path = "/archive/events", .times = 3});
+  ASSERT_OK(node->DropArchive());
+  while (ledger.disk->Stat(archive).ok()) {
+    ASSERT_OK(node->statistics().error);
+    ledger.runtime->Sleep(std::chrono::milliseconds(1));
+  }
+  ledger.CatchUp(*node, Version{20});
+  ledger.ExpectMatchesModel(*node);
+}
+
 TEST_F(Restore, ALeaseMayOutliveADroppedArchive) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);

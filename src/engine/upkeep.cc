@@ -264,9 +264,9 @@ Status Upkeep::DropFiles() {
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
-  if (archive_dropped) {
-    closing = {};
-    TF_TRY(RemoveArchiveUpTo(site_, marker->floor));
+  closing = {};
+  const Status removed = archive_dropped ? RemoveArchiveUpTo(site_, marker->floor) : Status();
+  if (archive_dropped && removed.ok()) {
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
@@ -275,7 +275,9 @@ Status Upkeep::DropFiles() {
   TF_ASSIGN(const bool all_dropped, stores_.Watch(stores_.state().DropBelow(marker->floor)));
   files_to_drop_ = !all_dropped;
   if (all_dropped) freeing_space_ = false;
-  return {};
+  // Its volume may be dead or read-only, which must stop neither commits nor pruning.
+  if (removed.ok()) return {};
+  return Error(Code::kUnavailable, "a dropped archive cannot be deleted: {}", removed.message());
 }
 
 // A long pass that always began at the beginning would never reach the end on a node that restarts
