@@ -94,6 +94,7 @@ Status Continue(SyncSession& session, Engine& archive, const Goal& goal) {
   if (const std::optional<Engine::RestoreTarget> target = archive.restore_target()) {
     TF_TRY(RestoreSnapshot(session, archive, *target, goal.check_room));
   }
+  if (archive.committed()->header == goal.anchor) return {};
   const HistoryRange range{
       .after = archive.committed()->header.version, .anchor = goal.anchor, .large_in_turn = true};
   return FetchHistory(session, range, [&](const HistoryBatch& batch) {
@@ -200,15 +201,36 @@ Status FindDamage(SyncSession& session, Engine& archive) {
   return {};
 }
 
+// Rule H4. A repair may have whole stores to fetch again.
+class RepairWithinRoom final : public RepairSource {
+ public:
+  RepairWithinRoom(SyncSession& session, const Goal& goal)
+      : peers_(session, goal.anchor), goal_(goal) {}
+
+  Result<VersionRecords> FetchRecords(Version version) override {
+    TF_TRY(goal_.check_room());
+    return peers_.FetchRecords(version);
+  }
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
+    TF_TRY(goal_.check_room());
+    return peers_.FetchEntries(header, prefix);
+  }
+
+ private:
+  PeerRepair peers_;
+  const Goal& goal_;
+};
+
 // Repairs an archive like any engine, from its own stores and from the sources.
-Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Header& anchor) {
+Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Goal& goal) {
   constexpr int kMostRepairs = 8;
   // Markers alone hold no version.
   if (!ArchiveHoldsData(options, disk)) return DiscardDirectory(options, disk, session.runtime());
+  TF_TRY(goal.check_room());
   options.await_repair = true;
   options.should_stop = [&session] { return session.pool().cancelled(); };
   TF_ASSIGN(const std::unique_ptr<Engine> archive, Engine::Open(options, disk, session.runtime()));
-  PeerRepair peers(session, anchor);
+  RepairWithinRoom peers(session, goal);
   for (int repairs = 0; repairs < kMostRepairs; ++repairs) {
     TF_TRY(FindDamage(session, *archive));
     if (archive->statistics().damage.empty()) break;
@@ -227,7 +249,7 @@ Status BuildWhole(SyncSession& session, const EngineOptions& options, Disk& disk
   };
   Status built = BuildAndVerify(session, options, disk, offered, goal);
   if (!is_damage(built)) return built;
-  const Status mended = Mend(session, options, disk, goal.anchor);
+  const Status mended = Mend(session, options, disk, goal);
   if (session.pool().cancelled() || mended.code() == Code::kDiskFull) TF_TRY(mended);
   if (mended.ok()) built = BuildAndVerify(session, options, disk, offered, goal);
   if (!is_damage(built)) return built;
@@ -292,13 +314,13 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   if (fetched_bytes == 0 && room_bytes < needed_bytes) return LacksRoom(needed_bytes);
   const auto check_room = [&]() -> Status {
     TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(volume));
-    if (finished || free_bytes >= margin_bytes) return {};
+    if (free_bytes >= margin_bytes) return {};
     return LacksRoom(margin_bytes);
   };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
   const auto build = [&]() -> Status {
-    TF_TRY(check_room());
+    if (!finished) TF_TRY(check_room());
     if (last)
       TF_TRY(CheckLeadsToFloor(session, directory, begun.found()->committed.header, anchor));
     return BuildWhole(

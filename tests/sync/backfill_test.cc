@@ -289,6 +289,28 @@ TEST(Backfill, ALackOfRoomOnlyPausesIt) {
   });
 }
 
+// As a crash leaves it in the middle of a drop, on a disk that commits have filled since.
+TEST(Backfill, MendingLeavesTheSpaceThatCommitsNeed) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 200});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(FinishWithoutAttaching(node, ledger, ledger.model().tip()));
+    const std::uint64_t whole_bytes = *node.disk().Usage()->bytes;
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    for (const char* store : {"transactions", "events"}) {
+      ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, store)));
+    }
+    ASSERT_OK(node.disk().SetQuota({.bytes = whole_bytes + whole_bytes / 100}));
+    const std::uint64_t free_bytes = *node.disk().FreeBytes(archive);
+    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1)), Code::kDiskFull));
+    EXPECT_GT(*node.disk().FreeBytes(archive), std::min(free_bytes, whole_bytes / 10) / 2);
+
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
 TEST(Backfill, AnArchiveThatDoesNotLeadToTheFloorIsNeitherChangedNorServed) {
   const LedgerShape same{.accounts = 20, .versions = 10};
   const LedgerShape shorter{.accounts = 20, .versions = 5};
