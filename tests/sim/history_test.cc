@@ -439,6 +439,22 @@ TEST(History, OfTwoKeepersThatDropAtOnceOneKeepsIt) {
   });
 }
 
+TEST(History, ADropIsRefusedIfItsArchivesChangeWhileThePeersAreAsked) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
+    ASSERT_OK(s.replica(kD)->Resync());
+    s.Await([&] { return HasArchive(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
+    Status dropped;
+    auto other = s.runtime().Spawn(
+        "operator", [&] { dropped = s.replica(kD)->DropHistory({.attached = true}).status(); });
+    s.Sleep(std::chrono::milliseconds(1));
+    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
+    other.reset();
+    EXPECT_TRUE(HasCode(dropped, Code::kCancelled));
+    EXPECT_TRUE(HasArchive(s, kD));
+  });
+}
+
 TEST(History, AResyncKeepsTheOnlyArchiveAndServesItAgain) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
     s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -54,13 +55,22 @@ void HistoryDrop::Drive(Time now) {
   if (!verdict) return;
   if (!verdict->ok()) return Cancel(*verdict);
   jobs_.Post([this, plan = std::move(checking_->plan), done = std::move(checking_->done)] {
-    if (const Status dropped = storage_.DropArchive(plan.outermost); !dropped.ok()) {
-      return End(done, dropped);
-    }
+    if (const Status dropped = CarryOut(plan); !dropped.ok()) return End(done, dropped);
     context_.Log(Severity::kWarning, "an operator has dropped {}", plan.description);
     End(done, plan.description);
   });
   checking_.reset();
+}
+
+// The peers may have taken hours, in which a resync has run or another volume has been mounted.
+Status HistoryDrop::CarryOut(const Plan& plan) {
+  TF_ASSIGN(const Plan now, Survey(plan.request));
+  const auto same_header = [](const Stake& a, const Stake& b) { return a.header == b.header; };
+  if (now.outermost.attached != plan.outermost.attached || now.description != plan.description ||
+      !std::ranges::equal(now.stakes, plan.stakes, same_header)) {
+    return Error(Code::kCancelled, "its archives changed meanwhile, so it has dropped nothing");
+  }
+  return storage_.DropArchive(plan.outermost);
 }
 
 void HistoryDrop::Cancel(const Status& cause) {
@@ -94,7 +104,7 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
     TF_TRY(CheckArchivesArePresent(disk, directory, empty_volume));
   }
 
-  Plan plan{.outermost = archives.front()};
+  Plan plan{.request = request, .outermost = archives.front()};
   std::vector<std::string> contents;
   for (const FoundArchive& archive : archives) {
     if (archive.marker && archive.marker->identity.ledger != context_.genesis.LedgerHash()) {

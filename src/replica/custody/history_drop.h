@@ -41,6 +41,7 @@ class HistoryDrop {
 
  private:
   struct Plan {
+    DropRequest request;
     FoundArchive outermost;
     std::vector<Stake> stakes;
     std::string description;
@@ -51,8 +52,9 @@ class HistoryDrop {
     DiscardCheck check;
   };
 
-  // These two run off the loop.
+  // These three run off the loop.
   Result<Plan> Survey(DropRequest request) const;
+  Status CarryOut(const Plan& plan);
   void End(const Done& done, Result<std::string> outcome);
 
   Context& context_;
