@@ -4,6 +4,7 @@
 #include <iterator>
 #include <limits>
 
+#include "protocol/era.h"
 #include "protocol/window.h"
 
 namespace tallyfold::orderer {
@@ -32,8 +33,11 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   ++stream->expected;
   const BlockCost cost = CostOf(offer.transactions);
   // Its replica has checked it too, but perhaps against another genesis file.
-  if (!context_.genesis.block_limit.Check(cost).ok()) {
-    stream->placements.push_back({.number = offer.number, .over_limit = true});
+  const bool over_limit = !context_.genesis.block_limit.Check(cost).ok();
+  const bool era_ended = offer.era && *offer.era < EraOf(term_);
+  if (over_limit || era_ended) {
+    stream->placements.push_back(
+        {.number = offer.number, .over_limit = over_limit, .era_ended = era_ended});
     ++stream->unreported;
     has_news_ = true;
     return;

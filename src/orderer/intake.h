@@ -22,7 +22,8 @@ class Intake {
   Intake(StubContext& context, Term term) : context_(context), term_(term) {}
 
   // Takes only the next offer of its stream, and only while there is room. The replica sends the
-  // others again when it has recalled. An offer that is over the network's limit is refused.
+  // others again when it has recalled. An offer that is over the network's limit is refused, and so
+  // is one of an earlier era, which its sender may have given up.
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
 

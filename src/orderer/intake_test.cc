@@ -1,5 +1,8 @@
 #include "orderer/intake.h"
 
+#include <array>
+
+#include "protocol/era.h"
 #include "settlement/transaction.h"
 #include "support/expect.h"
 
@@ -39,6 +42,30 @@ TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
   EXPECT_EQ(resend_from(), std::nullopt);
   intake.Cut({});
   EXPECT_EQ(resend_from(), 0);
+}
+
+TEST(Intake, RefusesOnlyAnOfferOfAnEarlierEra) {
+  const auto runtime = NewRealRuntime();
+  LastMessage sent;
+  StubContext context({}, *runtime, sent);
+  const Term term = NextEra(NextEra(Term{1}));
+  Intake intake(context, term);
+  wire::Offer offer{.stream = {.term = term}};
+  AppendTransaction(offer.transactions.buffer(), {.operation = OpenAccount{"a", 1}});
+  offer.transactions.EndItem();
+  for (const auto era : std::to_array<std::optional<std::uint64_t>>({std::nullopt, 0, 1, 2, 3})) {
+    offer.era = era;
+    intake.OnOffer(NodeId{0}, offer);
+    ++offer.number;
+  }
+  EXPECT_EQ(intake.transactions(), 3);
+  intake.Report(Version{0});
+  const auto told = std::get<wire::Placements>(*wire::Decode(context.genesis, sent.bytes));
+  ASSERT_EQ(told.placements.size(), 2);
+  for (std::size_t i = 0; i < 2; ++i) {
+    EXPECT_EQ(told.placements[i].number, i + 1);
+    EXPECT_TRUE(told.placements[i].era_ended);
+  }
 }
 
 }  // namespace

@@ -225,6 +225,7 @@ struct Offer {
   std::optional<Version> whole_block_after;
   ByteList transactions;
   RequestId request{};
+  std::optional<std::uint64_t> era;  // The last in which it may be ordered.
 };
 
 struct Recall {
@@ -239,6 +240,7 @@ struct Placements {
     std::uint32_t first_index = 0;
     bool shared = false;      // An earlier offer took this place.
     bool over_limit = false;  // It is refused for good, since it costs more than a block may.
+    bool era_ended = false;   // It is refused for good, since its era is an earlier one.
   };
   Term term{};
   std::uint64_t stream_id = 0;

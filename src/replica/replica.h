@@ -62,6 +62,8 @@ struct Submission {
   // Tells a retry from another sender's identical request. An anonymous whole block that finds
   // another just like it fails with kUnavailable, since it may be either.
   RequestId request = RequestId::kAnonymous;
+  // When set, no stub of a later era (A10) orders it, and it fails with kNotFound.
+  std::optional<std::uint64_t> era;
 };
 
 // What made a transaction run.

@@ -58,7 +58,7 @@ Ending Submit(Client& client, const v1::SubmitRequest& request,
       client.Deliver(&v1::Ledger::Stub::Submit, request, check_all, HasOneOutcome(request));
   if (!reply.ok()) {
     if (in_doubt) return InDoubt{reply.status()};
-    return DidNotRun{reply.status()};
+    return Refused{reply.status()};
   }
   if (in_doubt && !request.as_block() && std::ranges::any_of(reply->receipts(), IsOutOfOrder)) {
     return InDoubt{Error(Code::kUnavailable,
@@ -69,8 +69,8 @@ Ending Submit(Client& client, const v1::SubmitRequest& request,
 
 Result<v1::SubmitReply> ReplyOf(Ending ending) {
   if (auto* const ran = std::get_if<Ran>(&ending)) return std::move(ran->reply);
-  if (const auto* const refused = std::get_if<DidNotRun>(&ending)) {
-    return refused->cause.During("they did not run");
+  if (const auto* const refused = std::get_if<Refused>(&ending)) {
+    return refused->cause.During("they were refused, which does not prove that they cannot run");
   }
   return Error(Code::kUnavailable, "they may have run, or may yet: {}",
                std::get<InDoubt>(ending).cause.message());

@@ -18,8 +18,9 @@ void ToMessage(const Acknowledgement& acknowledgement, v1::SubmitReply& out);
 struct Ran {
   v1::SubmitReply reply;
 };
-// Every attempt was refused before ordering, so none of the transactions can run.
-struct DidNotRun {
+// No node says that it ordered the request. That proves nothing, since one that holds it can pass
+// it on later.
+struct Refused {
   Status cause;
 };
 // Some attempt may have been ordered, whatever any later one was told. Only sending the same
@@ -27,14 +28,14 @@ struct DidNotRun {
 struct InDoubt {
   Status cause;
 };
-using Ending = std::variant<Ran, DidNotRun, InDoubt>;
+using Ending = std::variant<Ran, Refused, InDoubt>;
 
 // The request is safe to repeat. A reply counts only once it has a receipt for each transaction,
 // and has passed `check`.
 Ending Submit(Client& client, const v1::SubmitRequest& request,
               const Client::Check<v1::SubmitReply>& check = {});
 
-// The reply, or an error whose code says no more than the ending does: doubt is kUnavailable.
+// The reply, or an error: a refusal has the nodes' own code, and doubt is kUnavailable.
 Result<v1::SubmitReply> ReplyOf(Ending ending);
 
 }  // namespace tallyfold

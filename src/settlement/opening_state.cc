@@ -187,6 +187,7 @@ PackedList::PackedList(const OpeningState& lists) {
   };
   for (const auto& [name, balance] : lists.accounts) add(AccountKey(name), EncodeNumber(balance));
   for (const auto& [key, value] : lists.records) add(RecordKey(key), EncodeRecord(value));
+  for (const auto& [name, sequence] : lists.clients) add(ClientKey(name), EncodeNumber(sequence));
   std::ranges::sort(order);
 
   auto next = order.begin();
@@ -218,6 +219,7 @@ Status CheckLists(const OpeningState& lists, const OpeningState& opening) {
     TF_TRY(CheckListed("record", key, opening.generated_names, opening.generated_records));
     TF_TRY(CheckValueSize(value.size()));
   }
+  for (const auto& [name, sequence] : lists.clients) TF_TRY(CheckName("client", name));
   return {};
 }
 
@@ -241,7 +243,9 @@ std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
 std::size_t PrefixLengthOf(const OpeningState& opening, std::uint64_t more_accounts) {
   const std::uint64_t entry_bytes = kBytesPerEntry + opening.generated_names.digits;
   const std::uint64_t total_bytes =
-      (opening.generated_accounts + opening.accounts.size() + more_accounts) * entry_bytes +
+      (opening.generated_accounts + opening.accounts.size() + opening.clients.size() +
+       more_accounts) *
+          entry_bytes +
       opening.generated_records * (entry_bytes + opening.generated_record_bytes);
   return std::max<std::size_t>(kShardBits, std::bit_width(total_bytes / kPrefixBytes));
 }

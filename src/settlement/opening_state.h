@@ -18,6 +18,7 @@ namespace tallyfold {
 struct OpeningState {
   std::map<std::string, std::uint64_t> accounts;
   std::map<std::string, std::string> records;
+  std::map<std::string, std::uint64_t> clients;  // Each one's last sequence.
 
   // Accounts and records for load tests, named by generated_names(0) and up.
   std::uint64_t generated_accounts = 0;
@@ -33,7 +34,7 @@ struct OpeningState {
   friend bool operator==(const OpeningState&, const OpeningState&) = default;
 };
 
-// Listed accounts and records, in little more memory than their names and values.
+// Listed accounts, records and clients, in little more memory than their names and values.
 class PackedList {
  public:
   struct Entry {

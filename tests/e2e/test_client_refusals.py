@@ -9,17 +9,17 @@ from dataclasses import replace
 
 import harness
 import pytest
-from harness import block_lines, json_lines, open_account, tallyfold, transfer
-from known_issues import known_issue, promised
+from client_clock import client_clock, pass_time  # noqa: F401
+from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, tallyfold, transfer
 from relay import Refusal, Relay, failing, honest
 from tallyfold import (
     Client,
-    DidNotRun,
     Identity,
     Network,
     NotYetCommittedError,
     PrunedError,
     Ran,
+    Refused,
     Transfer,
     UnavailableError,
     Versioned,
@@ -27,6 +27,8 @@ from tallyfold import (
 )
 from tallyfold.v1 import ledger_pb2 as pb
 from test_readers import Connection
+
+# ruff: noqa: F811
 
 
 class View:
@@ -58,6 +60,7 @@ class View:
     def client(self, only=None, **options):
         network = Network.load(self.directory)
         endpoints = network.endpoints if only is None else [network.endpoints[only]]
+        options.setdefault("timeout_seconds", PATIENCE_SECONDS)
         return Client(replace(network, endpoints=endpoints), **options)
 
 
@@ -103,7 +106,7 @@ def test_the_one_node_that_can_answer_is_waited_for(view, cause):
 
 
 def test_a_running_feed_reports_a_ledger_that_is_now_shorter(view):
-    with view.client(timeout_seconds=10, attempt_seconds=0.5) as client:
+    with view.client(attempt_seconds=0.5) as client:
         feed = client.blocks(3)
         assert next(feed).version == 3
         for relay in view.relays:
@@ -137,14 +140,60 @@ def test_one_nodes_word_does_not_end_a_request(view, cause):
     assert view.cluster.balance("carol") == 2
 
 
-@known_issue("A refusal is only the node's word")
-def test_a_payment_that_the_only_node_refuses_has_not_run(view):
-    view.relays[0].tamper = failing("Submit", Refusal("denied"))
+@pytest.mark.parametrize("cause", ["denied", "invalid"])
+def test_the_only_nodes_refusal_does_not_say_that_a_payment_did_not_run(view, cause):
+    view.relays[0].tamper = failing("Submit", Refusal(cause))
     with view.client(only=0) as client:
-        ending = client.send([Transfer("alice", "carol", 1)])
-    assert view.cluster.balance("carol") == 1
-    with promised():
-        assert not isinstance(ending, DidNotRun)
+        assert isinstance(client.send([Transfer("alice", "carol", 1)]), Refused)
+    lines = block_lines([[transfer("alice", "carol", 1)]])
+    for options in ((), ("--as-blocks",)):
+        told = view.run(
+            "submit", "-", "--node", "v0", *options, input=lines, code=harness.UNSETTLED
+        )
+        assert cause in told.stderr
+    assert view.cluster.balance("carol") == 3
+
+
+def test_an_identity_that_may_not_submit_is_denied_with_nothing_sent(view):
+    asked = []
+    lines = block_lines([[transfer("alice", "carol", 1)]])
+    member = ("--identity", view.cluster.directory / "v0")
+    assert (
+        "nothing was sent"
+        in view.cluster.run("submit", "-", *member, input=lines, code=harness.DENIED).stderr
+    )
+
+    def deny_submitters(method, request):
+        asked.append(method)
+        if method == "GetStatus" and request.as_submitter:
+            raise Refusal("denied")
+
+    view.relays[0].rewrite = deny_submitters
+    view.run("submit", "-", "--node", "v0", input=lines, code=harness.DENIED)
+    assert "Submit" not in asked
+
+
+def test_the_client_makes_a_new_connection_after_a_silence(view):
+    relay, peers = view.relays[0], []
+    serve = relay.service
+
+    def fall_silent_on_the_first_connection(details):
+        handler = serve(details)
+
+        def handle(request, context):
+            peers.append(context.peer())
+            if context.peer() != peers[0]:
+                return handler.unary_stream(request, context)
+            ended = threading.Event()
+            if context.add_callback(ended.set):
+                ended.wait(PATIENCE_SECONDS)
+            return iter(())
+
+        return handler._replace(unary_stream=handle)
+
+    relay.service = fall_silent_on_the_first_connection
+    with view.client(only=0, attempt_seconds=0.5) as client:
+        assert client.balance("bob").value == 2
 
 
 def test_a_follower_says_what_is_newest_only_if_every_validator_denies(view):
@@ -185,20 +234,24 @@ def test_a_payment_that_ran_is_not_reported_by_an_earlier_copys_failure(view):
     def point_at_it(method, reply):
         if method == "Submit":
             reply.receipts[-1].CopyFrom(early[0])
+            # The sender then has nothing to wait for.
+            view.relays[0].rewrite = failing("Submit", Refusal("halted"))
 
     view.relays[0].rewrite, view.relays[0].tamper = send_the_last_first, point_at_it
     lines = block_lines([[transfer("alice", "bob", 5), transfer("alice", "carol", 5)]])
-    options = ("--node", "v0", "--timeout", "2s")
+    options = ("--node", "v0", "--timeout", f"{PATIENCE_SECONDS}s")
     assert view.run("submit", "-", *options, input=lines, code=harness.UNAVAILABLE).stdout == ""
+    view.relays[0].rewrite = view.relays[0].tamper = honest
     assert [
         line["outcome"]
         for line in json_lines(view.run("submit", "-", input=lines, code=harness.EXISTS).stdout)
     ] == ["ok"] * 2
 
     early.clear()
-    with view.client(only=0, timeout_seconds=10) as client:
+    view.relays[0].rewrite, view.relays[0].tamper = send_the_last_first, point_at_it
+    with view.client(only=0) as client:
         assert not isinstance(client.send([Transfer("alice", "carol", 5)] * 2), Ran)
-        view.relays[0].tamper = honest
+        view.relays[0].rewrite = view.relays[0].tamper = honest
         assert [receipt.ok for receipt in client.settle()] == [True] * 2
     assert view.cluster.balance("carol") == 15
 
@@ -265,17 +318,17 @@ def test_a_statement_keeps_what_it_proved_before_retention_overtook_it(view):
             next(changes)
 
 
-def test_a_slow_statement_gives_what_it_has_proved_by_its_timeout(view):
+def test_a_slow_statement_gives_what_it_has_proved_by_its_timeout(view, client_clock):
     view.cluster.submit([[transfer("alice", "bob", 1)]] * 16, "--as-blocks")
     asked = []
 
-    def take_a_second(method, request):
+    def take_a_sixth(method, request):
         if method == "GetBatch":
             asked.append(request.version)
-            time.sleep(1)
+            pass_time(PATIENCE_SECONDS / 6)
 
-    view.relays[0].rewrite = take_a_second
-    with view.client(only=0, timeout_seconds=6) as client:
+    view.relays[0].rewrite = take_a_sixth
+    with view.client(only=0) as client:
         assert next(client.statement("bob")) == Versioned(19, 18)
     assert len(asked) < 14
 

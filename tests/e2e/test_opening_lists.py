@@ -1,7 +1,10 @@
-"""A genesis that lists millions of accounts is built within the bound, or refused."""
+"""A genesis takes all of an export. A long list is built within the bound, or refused."""
+
+import json
 
 import pytest
-from harness import INVALID, tallyfold
+from harness import EXISTS, INVALID, PRUNED, block_lines, json_lines, tallyfold, transfer
+from tallyfold import Client, Transfer
 from test_readers import SANITIZED, Connection
 from test_sync import wipe
 
@@ -36,3 +39,52 @@ def test_a_first_start_on_a_long_opening_list_stays_within_the_bound(make_cluste
 def test_a_list_that_cannot_fit_is_refused_with_the_memory_that_it_needs(make_cluster):
     config = with_long_list(make_cluster, "192MiB").directory / "v0/node.toml"
     assert "lists need 225MiB" in tallyfold("node", "--config", config, code=INVALID).stderr
+
+
+def with_opening(make_cluster, text):
+    cluster = make_cluster(validators=1)
+    cluster.down()
+    wipe(cluster, "v0")
+    with open(cluster.directory / "genesis.toml", "a") as genesis:
+        genesis.write(text)
+    return cluster
+
+
+@pytest.mark.parametrize("idle_clients", [0, 20_000], ids=["short", "long"])
+def test_an_exported_ledger_keeps_its_clients_numbers(bank, make_cluster, idle_clients):
+    payment = [[transfer("alice", "bob", 10), {"write": {"puts": [{"key": "k", "value": ""}]}}]]
+    bank.submit(payment)
+    bank.submit(payment, "--client", "payroll")
+    state = json_lines(bank.run("export").stdout)
+    state += [{"client": f"invoice-{n:08}", "sequence": 1} for n in range(idle_clients)]
+    text = ""
+    for kind, field in (("account", "balance"), ("record", "value"), ("client", "sequence")):
+        lines = (f"{json.dumps(e[kind])} = {json.dumps(e[field])}\n" for e in state if kind in e)
+        text += f"[opening.{kind}s]\n" + "".join(lines)
+    new = with_opening(make_cluster, text)
+    tallyfold("permit", "--config", new.directory / "v0/node.toml", "--version", 0)
+    new.up()
+    assert sorted(json_lines(new.run("export").stdout), key=str) == sorted(state, key=str)
+
+    for _ in range(2):  # At version 0, and then above it.
+        new.run("submit", "-", input=block_lines(payment), code=EXISTS)
+        new.run("submit", "-", "--client", "payroll", input=block_lines(payment), code=PRUNED)
+        new.submit([[]], "--as-blocks")
+    with Client(new.directory, name="payroll") as client:
+        assert client.submit([Transfer("alice", "carol", 1)])[0].ok
+    assert (new.balance("bob"), new.get("client", "payroll")["sequence"]) == (20, 3)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "[opening.clients]\npayroll = -1\n",
+        '[opening.clients]\n"" = 1\n',
+        "[opening.holds]\npayroll = 1\n",
+        "[opening.clients]\n" + "".join(f"invoice-{n % 20_000:08} = 1\n" for n in range(20_001)),
+    ],
+    ids=["negative", "unnamed", "unknown", "repeated"],
+)
+def test_a_genesis_refuses_a_line_that_it_cannot_take(make_cluster, text):
+    config = with_opening(make_cluster, text).directory / "v0/node.toml"
+    assert "genesis.toml" in tallyfold("config", "check", config, code=INVALID).stderr

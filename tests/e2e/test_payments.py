@@ -11,14 +11,13 @@ from dataclasses import replace
 import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
-from known_issues import known_issue, promised
 from relay import Refusal, failing, in_place_of_follower
 from tallyfold import (
     Client,
-    DidNotRun,
     InDoubt,
     Network,
     Ran,
+    Refused,
     SequenceError,
     Transfer,
 )
@@ -169,17 +168,15 @@ def test_a_file_that_a_pruned_number_stops_can_be_corrected(make_cluster):
     assert "nor an earlier form of it" in refused.stderr
 
 
-@known_issue("A rerun passes a conflict that has been pruned")
 def test_no_rerun_passes_a_conflict_that_stopped_the_first_run(make_cluster):
     cluster = make_cluster("--retain", 20, validators=1)
     cluster.submit([[tellers("other", 1)]])
     lines = block_lines([[open_account("first", 1), tellers("reused", 1), tellers("last", 2)]])
     submit(cluster, lines, code=harness.MISMATCH)
     prune_past(cluster, "teller", 1)
-    submit(cluster, lines, code=harness.PRUNED)
-    balance = cluster.balance("last")
-    with promised():
-        assert balance is None
+    for options in ((), ("--resume-after", 1)):
+        assert "--resume-after" in submit(cluster, lines, *options, code=harness.PRUNED).stderr
+    assert cluster.balance("last") is None
 
 
 def lookups_in_a_pruned_rerun(make_cluster, lines):
@@ -189,7 +186,8 @@ def lookups_in_a_pruned_rerun(make_cluster, lines):
     prune_past(cluster, lines[-1]["client"], lines[-1]["sequence"])
     with in_place_of_follower(cluster) as relay:
         relay.rewrite = lambda method, _: asked.append(method)
-        rerun = submit(cluster, block_lines([block]), "--node", "f0", code=harness.PRUNED)
+        options = ("--node", "f0", "--resume-after", len(block))
+        rerun = submit(cluster, block_lines([block]), *options, code=harness.EXISTS)
     assert [line["outcome"] for line in json_lines(rerun.stdout)] == [None] * len(block)
     return asked.count("GetReceipt")
 
@@ -199,12 +197,9 @@ def test_a_rerun_does_not_ask_about_each_pruned_line(make_cluster):
     assert lookups_in_a_pruned_rerun(make_cluster, lines) < 30
 
 
-@known_issue("A rerun is slow over pruned lines of many clients")
 def test_a_rerun_does_not_ask_about_each_pruned_client(make_cluster):
     lines = [tellers(f"w{n}", 1) | {"client": f"invoice-{n}"} for n in range(60)]
-    lookups = lookups_in_a_pruned_rerun(make_cluster, lines)
-    with promised():
-        assert lookups < 30
+    assert lookups_in_a_pruned_rerun(make_cluster, lines) < 30
 
 
 def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(make_cluster):
@@ -216,10 +211,13 @@ def test_a_pruned_line_with_its_own_number_does_not_keep_a_file_from_finishing(m
     cluster.submit([opens[:2]], "--client", name)
 
     prune_past(cluster, "teller", 1)
-    finished = submit(cluster, block_lines([opens]), code=harness.PRUNED)
+    submit(cluster, block_lines([opens]), code=harness.PRUNED)
+    for too_far in (3, 5):
+        submit(cluster, block_lines([opens]), "--resume-after", too_far, code=harness.INVALID)
+    assert cluster.balance("w2") is None
+    finished = submit(cluster, block_lines([opens]), "--resume-after", 2)
     lines = [(line["outcome"], line.get("replayed")) for line in json_lines(finished.stdout)]
     assert lines == [(None, True), (None, None), ("ok", None), ("ok", None)]
-    assert "the file is finished" in finished.stderr
     # Nothing shows that this other file was ever sent, so its first line may be in conflict.
     refused = submit(
         cluster, block_lines([[opens[1], open_account("new", 1)]]), code=harness.PRUNED
@@ -309,11 +307,11 @@ def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
         (receipt,) = client.settle()
         assert receipt.ok and not receipt.replayed
         follower.rewrite = refuse
-        assert isinstance(client.send([Transfer("alice", "carol", 1)]), DidNotRun)
+        assert isinstance(client.send([Transfer("alice", "carol", 1)]), Refused)
 
     options = ("--node", "f0", "--timeout", "3s")
-    codes = {"invalid": harness.INVALID, "denied": harness.DENIED, "overloaded": 15}
-    assert "did not run" in submit(bank, PAYMENT, *options, code=codes[cause]).stderr
+    code = harness.UNAVAILABLE if cause == "overloaded" else harness.UNSETTLED
+    assert "were refused" in submit(bank, PAYMENT, *options, code=code).stderr
     follower.rewrite = lambda method, request: None
     follower.tamper = lose_reply_then_refuse
     assert submit(bank, PAYMENT, *options, code=harness.UNAVAILABLE).stdout == ""

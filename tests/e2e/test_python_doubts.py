@@ -12,19 +12,23 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
 
+import grpc
 import pytest
+from client_clock import PATIENT, client_clock, lose, lose_submissions  # noqa: F401
 from harness import PATIENCE_SECONDS, wait_for
 from relay import Refusal, Relay, failing, honest
 from tallyfold import (
     BlockedError,
     Client,
+    DeniedError,
     DidNotRun,
     Header,
     InDoubt,
     InvalidError,
     Network,
     Open,
-    Ran,
+    Refused,
+    RefusedError,
     SequenceError,
     TallyfoldError,
     Transfer,
@@ -33,17 +37,17 @@ from tallyfold import (
 )
 from test_readers import Connection
 
-LOST = ConnectionError("lost")
+# ruff: noqa: F811
 
 
 @pytest.fixture
-def relay(bank, cleanup):
+def relay(bank, cleanup, client_clock):
     """With `cluster`, and `client(**options)` for a client that knows no other node."""
     network = Network.load(bank.directory)
     relay = cleanup.enter_context(closing(Relay(network.endpoints[0], network.identity)))
     relay.cluster = bank
     relay.client = lambda **options: cleanup.enter_context(
-        Client(replace(network, endpoints=[relay.endpoint]), **options)
+        Client(replace(network, endpoints=[relay.endpoint]), **PATIENT | options)
     )
     return relay
 
@@ -69,20 +73,24 @@ def hold_back(relay):
     def hold(method, request):
         if method == "Submit":
             held.append(request)
-            raise LOST
+            lose()
 
     relay.rewrite = hold
     return held
 
 
 def pass_on(relay, request):
-    Connection(relay.cluster).call("Submit", transactions=request.transactions)
+    """Gives a held request to the ledger, which may find that its era has ended."""
+    try:
+        Connection(relay.cluster).call("Submit", transactions=request.transactions, era=request.era)
+    except grpc.RpcError as error:
+        assert error.code() == grpc.StatusCode.NOT_FOUND
 
 
 def test_a_thread_is_never_given_another_threads_receipt(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     with ThreadPoolExecutor(1) as owner, ThreadPoolExecutor(1) as other:
-        relay.tamper = failing("Submit", LOST)
+        relay.tamper = lose_submissions
         doubt = owner.submit(client.send, [pay("bob")]).result()
         assert isinstance(doubt, InDoubt)
         relay.tamper = honest
@@ -104,13 +112,23 @@ def test_a_thread_is_never_given_another_threads_receipt(relay):
     assert (relay.cluster.balance("bob"), relay.cluster.balance("carol")) == (10, 0)
 
 
-def test_settle_waits_for_a_submission_that_another_thread_has_under_way(relay):
-    client, held = relay.client(timeout_seconds=3), hold_back(relay)
+def test_settle_waits_for_a_submission_that_another_thread_has_under_way(relay, monkeypatch):
+    client, arrived, released = relay.client(), threading.Event(), threading.Event()
+
+    def hold(method, request):
+        if method == "Submit":
+            arrived.set()
+            released.wait(PATIENCE_SECONDS)
+            lose()
+
+    relay.rewrite = hold
     with ThreadPoolExecutor(1) as owner:
         owner.submit(client.send, [pay("bob")])
-        wait_for(lambda: held, "the first attempt")
-        with pytest.raises(TallyfoldError):
+        assert arrived.wait(PATIENCE_SECONDS)
+        monkeypatch.setattr(client._nodes, "_timeout_seconds", 0.5)  # For the next call alone.
+        with pytest.raises(UnsettledError):
             client.settle()
+        released.set()
 
 
 def interrupted_everywhere(client, operations):
@@ -170,7 +188,7 @@ def test_an_interrupt_while_a_thread_starts_is_raised_as_itself(relay, call):
 
 
 def in_doubt(relay, send, payee):
-    relay.tamper = failing("Submit", LOST)
+    relay.tamper = lose_submissions
     doubt = send([pay(payee)])
     relay.tamper = honest
     assert isinstance(doubt, InDoubt)
@@ -182,7 +200,7 @@ def on(thread, call):
 
 
 def test_no_interrupt_gives_a_thread_the_receipt_of_anothers_doubt(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     with ThreadPoolExecutor(1) as other:
         in_doubt(relay, on(other, client.send), "bob")
         for answer in interrupted_everywhere(client, [pay("carol")]):
@@ -190,7 +208,7 @@ def test_no_interrupt_gives_a_thread_the_receipt_of_anothers_doubt(relay):
 
 
 def test_a_task_that_moves_between_threads_settles_each_of_its_own_doubts(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as two, ThreadPoolExecutor(1) as three:
         first = in_doubt(relay, on(one, client.send), "bob")
         assert settled(on(two, client.settle)) == first.settle()
@@ -208,7 +226,7 @@ def test_an_interrupted_payment_is_not_given_the_receipt_of_the_one_before(relay
         yield pay("carol")
         raise KeyboardInterrupt
 
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     doubt = in_doubt(relay, client.send, "bob")
     if finished:
         with ThreadPoolExecutor(1) as other:
@@ -224,7 +242,7 @@ def test_an_interrupted_payment_is_not_given_the_receipt_of_the_one_before(relay
 
 
 def test_the_owner_gets_its_receipt_while_the_thread_that_finished_it_is_in_doubt(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     in_doubt(relay, client.send, "carol")
     with ThreadPoolExecutor(1) as other:
         blocked = on(other, client.send)([pay("bob")]).cause
@@ -271,7 +289,7 @@ def test_each_settle_of_a_replay_that_is_called_invalid_gets_further(relay):
 
 @pytest.mark.parametrize("first_sequence", [None, 1])
 def test_an_invalid_request_in_doubt_ends_when_its_number_was_taken(relay, first_sequence):
-    client, _ = relay.client(name="payroll", timeout_seconds=3), hold_back(relay)
+    client, _ = relay.client(name="payroll"), hold_back(relay)
     assert isinstance(client.send([pay("bob")] * 2, first_sequence=first_sequence), InDoubt)
     relay.rewrite = refuse_payments
     relay.client(name="payroll").submit([Open("dave")])
@@ -291,7 +309,7 @@ def test_a_batch_that_may_have_run_is_in_doubt_while_it_cannot_be_looked_up(rela
 
 
 def test_settle_runs_none_of_a_batch_whose_number_was_taken_meanwhile(relay):
-    client, held = relay.client(name="payroll", timeout_seconds=3), hold_back(relay)
+    client, held = relay.client(name="payroll"), hold_back(relay)
     assert isinstance(client.send([pay("bob")] * 3, first_sequence=1), InDoubt)
     relay.rewrite = honest
     relay.client(name="payroll").submit([Open("dave")], first_sequence=1)
@@ -303,7 +321,7 @@ def test_settle_runs_none_of_a_batch_whose_number_was_taken_meanwhile(relay):
 
 
 def test_a_refused_request_that_is_in_doubt_is_given_up_for_good(relay):
-    client, held = relay.client(timeout_seconds=3), hold_back(relay)
+    client, held = relay.client(), hold_back(relay)
     assert isinstance(client.send([pay("bob")] * 2), InDoubt)
     relay.rewrite = refuse_payments
     with pytest.raises(InvalidError):
@@ -314,9 +332,69 @@ def test_a_refused_request_that_is_in_doubt_is_given_up_for_good(relay):
     assert client.submit([pay("carol")])[0].ok
 
 
+def hold_and_refuse(relay, cause):
+    held = []
+
+    def refuse(method, request):
+        if method == "Submit":
+            held.append(request)
+            raise Refusal(cause)
+
+    relay.rewrite = refuse
+    return held
+
+
+@pytest.mark.parametrize("first_sequence", [None, 1])
+def test_what_was_refused_cannot_run_once_the_client_has_gone_on(relay, first_sequence):
+    client, held = relay.client(), hold_and_refuse(relay, "invalid")
+    assert isinstance(client.send([pay("bob")] * 3, first_sequence=first_sequence), Refused)
+    relay.rewrite = honest
+    assert client.submit([pay("carol")])[0].ok
+    pass_on(relay, held[0])
+    assert (relay.cluster.balance("bob"), relay.cluster.balance("carol")) == (0, 10)
+
+
+def test_settling_a_refusal_proves_it(relay):
+    client, held = relay.client(), hold_and_refuse(relay, "denied")
+    with pytest.raises(DeniedError) as refused:
+        client.submit([pay("bob")])
+    assert isinstance(pickle.loads(pickle.dumps(refused.value)), RefusedError)
+    with pytest.raises(UnsettledError):
+        refused.value.settle()
+    relay.rewrite = honest
+    with pytest.raises(DeniedError) as proved:
+        client.settle()
+    assert not isinstance(proved.value, RefusedError)
+    pass_on(relay, held[0])
+    assert relay.cluster.balance("bob") == 0
+    assert client.submit([pay("carol")])[0].ok
+
+
+def test_paying_again_after_a_false_refusal_pays_nobody_twice(relay):
+    client, relay.tamper = relay.client(), failing("Submit", Refusal("denied"))
+    refused = client.send([pay("bob")])
+    relay.tamper = honest
+    with pytest.raises(BlockedError) as blocked:
+        client.submit([pay("bob")])
+    assert [receipt.ok for receipt in blocked.value.settle()] == [True]
+    assert refused.settle() == blocked.value.settle()
+    assert client.submit([pay("carol")])[0].ok
+    assert relay.cluster.balance("bob") == 10
+
+
+def test_a_refused_batch_may_be_split_under_its_own_numbers(relay):
+    client, _ = relay.client(name="payroll"), hold_and_refuse(relay, "invalid")
+    with pytest.raises(InvalidError):
+        client.submit([pay("bob")] * 2, first_sequence=1)
+    relay.rewrite = honest
+    for sequence in (1, 2, None):
+        assert client.submit([pay("bob")], first_sequence=sequence)[0].ok
+    assert client.last_sequence() == 3
+
+
 def prepare_to_go_back(cluster, image):
-    """Gives a function that takes the ledger back to where it is now."""
-    data = cluster.directory / "v0/data"
+    """Gives a function that puts the whole validator back as it is now, so no new era begins."""
+    data = cluster.directory / "v0"
     cluster.down()
     shutil.copytree(data, image)
     cluster.up()
@@ -332,33 +410,25 @@ def prepare_to_go_back(cluster, image):
 
 
 @pytest.mark.parametrize("name", [None, "payroll"])
-def test_a_payment_that_is_disowned_after_going_back_never_runs(relay, tmp_path, name):
+def test_a_gap_within_one_era_leaves_a_payment_in_doubt(relay, tmp_path, name):
     cluster, go_back = relay.cluster, prepare_to_go_back(relay.cluster, tmp_path / "image")
-    client = relay.client(name=name, timeout_seconds=3)
-    wait_for(lambda: isinstance(client.send([pay("bob")]), Ran) or settled(client.settle), "bob")
-    first_name, held = client.name, hold_back(relay)
+    client = relay.client(name=name)
+    client.submit([pay("bob")])
+    hold_back(relay)
     assert isinstance(client.send([pay("carol")]), InDoubt)
     go_back()
     cluster.submit([[]] * 20, "--as-blocks", "--node", "v0")
     relay.rewrite = honest
 
-    if name is None:
-        with pytest.raises(SequenceError, match="went back"):
-            settled(client.settle)
-        assert client.submit([pay("bob")])[0].ok and client.name != first_name
-        pass_on(relay, held[0])
-        assert cluster.balance("carol", "--node", "v0") == 0
-    else:
+    def is_told_of_the_gap():
+        with pytest.raises(UnsettledError) as doubt:
+            client.settle()
+        return "went back" in str(doubt.value)
 
-        def is_told_of_the_gap():
-            with pytest.raises(UnsettledError) as doubt:
-                client.settle()
-            return "went back" in str(doubt.value)
-
-        wait_for(is_told_of_the_gap, "the node's answer")
-        relay.client(name=name).submit([pay("bob")], first_sequence=1)
-        assert settled(client.settle)[0].ok
-        assert cluster.balance("carol", "--node", "v0") == 10
+    wait_for(is_told_of_the_gap, "the node's answer")
+    relay.client(name=client.name).submit([pay("bob")], first_sequence=1)
+    assert settled(client.settle)[0].ok
+    assert cluster.balance("carol", "--node", "v0") == 10
 
 
 def test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version(relay, tmp_path):
@@ -376,7 +446,7 @@ def test_a_client_is_told_of_going_back_while_the_ledger_is_below_its_version(re
 
 
 def test_malformed_input_is_refused_before_anything_is_sent(relay):
-    client, held = relay.client(timeout_seconds=1), hold_back(relay)
+    client, held = relay.client(), hold_back(relay)
     latin = os.fsdecode(b"caf\xe9")
     for bad in (
         pay(""),
@@ -410,7 +480,7 @@ def test_closing_a_client_leaves_a_payment_under_way_in_doubt(relay):
 
 
 def test_errors_and_endings_pass_between_processes(relay):
-    client = relay.client(name="payroll", timeout_seconds=3)
+    client = relay.client(name="payroll")
     relay.client(name="payroll").submit([pay("bob")] * 2)
     refused = client.send([pay("bob"), pay("carol")], first_sequence=1).cause
     copy = pickle.loads(pickle.dumps(refused))
@@ -447,7 +517,7 @@ os.wait()
 
 
 def test_a_thread_whose_generator_once_failed_still_settles_a_doubt(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     with ThreadPoolExecutor(1) as other:
         with pytest.raises(ValueError):
             on(other, client.submit)(pay("bob", int(amount)) for amount in ["ten"])
@@ -458,7 +528,7 @@ def test_a_thread_whose_generator_once_failed_still_settles_a_doubt(relay):
 
 
 def test_a_doubt_that_was_settled_elsewhere_does_not_answer_for_the_next(relay):
-    client = relay.client(timeout_seconds=3)
+    client = relay.client()
     with ThreadPoolExecutor(1) as other:
         hold_back(relay)
         first = on(other, client.send)([pay("bob")])

@@ -2,10 +2,10 @@
 
 import contextlib
 import shutil
-import time
 
 import grpc
 import pytest
+from client_clock import client_clock  # noqa: F401
 from harness import (
     MISMATCH,
     PATIENCE_SECONDS,
@@ -16,7 +16,6 @@ from harness import (
     transfer,
     wait_for,
 )
-from known_issues import known_issue, promised
 from relay import Refusal, honest, in_place_of_follower
 from tallyfold import (
     Client,
@@ -27,11 +26,10 @@ from tallyfold import (
     InDoubt,
     InvalidError,
     NotYetCommittedError,
-    Ran,
+    Refused,
     SequenceError,
     Transfer,
     UnsettledError,
-    Write,
 )
 from tallyfold.v1 import ledger_pb2 as pb
 from test_python_doubts import hold_back, pass_on, pay, relay, settled  # noqa: F401
@@ -82,16 +80,17 @@ def test_the_next_payment_is_told_of_going_back(bank, go_back, name, verify):
 @pytest.mark.parametrize("first_sequence", [None, 1])
 @pytest.mark.parametrize("name", [None, "payroll"])
 def test_a_failed_call_does_not_hide_going_back(bank, go_back, relay, name, first_sequence):
-    client = relay.client(name=name, timeout_seconds=PATIENCE_SECONDS)
+    client = relay.client(name=name)
     first_name = client.name
     client.submit([Transfer("alice", "bob", 10)], first_sequence=first_sequence)
     relay.rewrite = refuse
-    assert isinstance(client.send([Transfer("alice", "carol", 1)]), DidNotRun)
+    reads_first = name is not None or first_sequence is not None
+    assert isinstance(client.send([pay("carol", 1)]), DidNotRun if reads_first else Refused)
     go_back()
     relay.rewrite = honest
     with pytest.raises(SequenceError):
         client.transfer("alice", "carol", 1)
-    assert (client.name == first_name) == (name is not None or first_sequence is not None)
+    assert (client.name == first_name) == reads_first
     assert client.transfer("alice", "carol", 1).ok
 
 
@@ -121,7 +120,7 @@ def test_a_run_of_submit_that_outlives_going_back_owns_its_payment(bank, go_back
 
 @pytest.mark.parametrize("version", [None, 2])
 def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, relay, version):
-    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    client, old = relay.client(), []
     relay.tamper = lambda method, reply: old.append(reply)
     assert client.balance("bob", version=version).value == 0
 
@@ -138,7 +137,7 @@ def test_a_reader_goes_on_in_the_new_history_and_refuses_the_old(bank, go_back, 
 def test_a_reader_follows_an_idle_ledger_back_and_refuses_what_was_given_up(
     bank, go_back, relay, times
 ):
-    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    client, old = relay.client(), []
     if times == 2:
         go_back()
     bank.submit([[transfer("alice", "bob", 10)]], "--as-blocks", "--node", "v0")
@@ -153,7 +152,7 @@ def test_a_reader_follows_an_idle_ledger_back_and_refuses_what_was_given_up(
 
 
 def test_a_payer_that_follows_an_idle_ledger_back_refuses_what_was_given_up(bank, go_back, relay):
-    client, old = relay.client(timeout_seconds=PATIENCE_SECONDS), []
+    client, old = relay.client(), []
     client.transfer("alice", "bob", 10)
     relay.tamper = lambda method, reply: old.append(reply)
     paid = client.balance("bob")
@@ -230,116 +229,71 @@ def test_the_statement_command_keeps_to_one_history(bank, go_back):
 def in_doubt_after_a_gap(client, relay, go_back):
     """Loses a payment to bob, and gives the doubt and the held attempts of the next, to carol."""
 
-    def pay_bob():
-        ending = client.send([pay("bob")])
-        return settled(ending.settle) if isinstance(ending, InDoubt) else isinstance(ending, Ran)
-
-    wait_for(pay_bob, "the first payment")
-    go_back()
+    assert client.submit([pay("bob")])[0].ok
     held = hold_back(relay)
     doubt = client.send([pay("carol")])
-    wait_for(lambda: held, "the attempt")
     relay.rewrite = honest
+    go_back()
     return doubt, held
 
 
-def test_what_did_not_run_under_a_name_that_was_left_never_runs(bank, go_back, relay):
-    client = relay.client(timeout_seconds=3)
-    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
+@pytest.mark.parametrize("times", [1, 2])
+@pytest.mark.parametrize("name", [None, "payroll"])
+def test_what_did_not_run_never_runs_however_often_the_ledger_goes_back(
+    bank, go_back, relay, name, times
+):
+    client = relay.client(name=name)
+    first_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
     with pytest.raises(SequenceError, match="went back"):
         settled(doubt.settle)
-    replay = relay.client(name=left_name).send([pay("bob")], first_sequence=1)
+    assert client.last_sequence(first_name) == 0
+    if times == 2:
+        go_back()
+    assert relay.client(name=first_name).submit([pay("bob")], first_sequence=1)[0].ok
     pass_on(relay, held[0])
-    assert (bank.balance("bob"), bank.balance("carol")) == (0, 0)
-    assert isinstance(replay, DidNotRun)
+    assert (bank.balance("bob"), bank.balance("carol")) == (10, 0)
 
 
-@pytest.mark.parametrize("verify", [True, False])
-def test_a_number_that_was_used_up_does_not_look_paid(bank, go_back, relay, verify):
-    client = relay.client(timeout_seconds=3)
-    left_name, (doubt, _) = client.name, in_doubt_after_a_gap(client, relay, go_back)
-    with pytest.raises(SequenceError, match="went back"):
-        settled(doubt.settle)
-    reader = relay.client(verify=verify, timeout_seconds=PATIENCE_SECONDS)
-    assert reader.last_sequence(left_name) == 2
-    for sequence in (1, 2):
-        assert reader.receipt(sequence, client=left_name) is None
-        reply = Connection(bank).call("GetReceipt", client=left_name, sequence=sequence)
-        assert reply.receipt.outcome == pb.OUTCOME_INVALID
-    own = reader.submit([Write(), Write(deletes=["twice"] * 2), pay("bob", 0)])
-    assert [reader.receipt(sequence) for sequence in (1, 2, 3)] == own
-
-
-@known_issue("Going back twice can revive a payment that did not run")
-def test_what_did_not_run_never_runs_after_a_second_going_back(bank, go_back, relay):
-    client = relay.client(timeout_seconds=3)
-    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
-    with pytest.raises(SequenceError, match="went back"):
-        settled(doubt.settle)
-    go_back()
-    replayer = relay.client(name=left_name, timeout_seconds=PATIENCE_SECONDS)
-    assert replayer.submit([pay("bob")], first_sequence=1)[0].ok
-    pass_on(relay, held[0])
-    balance = bank.balance("carol", "--node", "v0")
-    with promised():
-        assert balance == 0
-
-
-def test_a_call_stops_filling_a_long_gap_at_its_timeout(bank, go_back, relay):
-    client, lost = relay.client(timeout_seconds=3), 3000
-    first = client.send([pay("bob", 0)] * lost)
-    if isinstance(first, InDoubt):
-        settled(first.settle)
-    name, (doubt, _) = client.name, in_doubt_after_a_gap(client, relay, go_back)
-
-    def use_the_time(method, request):
-        if method == "Submit" and request.transactions[0].HasField("write"):
-            time.sleep(1.6)
-
-    relay.rewrite = use_the_time
-    with pytest.raises(UnsettledError):
-        doubt.settle()
-    assert bank.get("client", name).get("sequence", 0) < lost
+def test_a_doubt_that_is_in_order_runs_once_in_the_new_era(bank, go_back, relay):
+    client, held = relay.client(), hold_back(relay)
+    doubt = client.send([pay("carol")])
     relay.rewrite = honest
-    with pytest.raises(SequenceError, match="went back"):
-        settled(doubt.settle)
-    assert bank.get("client", name)["sequence"] == lost + 2
-
-
-def send_again(bank, request):
-    Connection(bank).call(
-        "Submit", transactions=request.transactions, request_id=request.request_id
-    )
-
-
-def test_an_attempt_finds_no_moment_to_run_between_the_clients_requests(bank, go_back, relay):
-    client = relay.client(timeout_seconds=3)
-    doubt, held = in_doubt_after_a_gap(client, relay, go_back)
-    relay.rewrite = lambda method, request: method == "Submit" and send_again(bank, held[0])
-    with pytest.raises(SequenceError, match="went back"):
-        settled(doubt.settle)
-    assert bank.balance("carol") == 0
-
-
-def test_an_attempt_that_runs_as_the_gap_is_filled_is_reported(bank, go_back, relay):
-    client = relay.client(timeout_seconds=3)
-    left_name, (doubt, held) = client.name, in_doubt_after_a_gap(client, relay, go_back)
-
-    def split_around_the_attempt(method, request):
-        if method == "Submit" and request.transactions[0].HasField("write"):
-            Connection(bank).call("Submit", transactions=request.transactions[:1])
-            send_again(bank, held[0])
-
-    relay.rewrite = split_around_the_attempt
+    go_back()
     assert [receipt.ok for receipt in settled(doubt.settle)] == [True]
-    with pytest.raises(SequenceError, match="went back"):
-        client.submit([pay("carol")])
-    assert client.name != left_name
+    pass_on(relay, held[0])
     assert bank.balance("carol") == 10
 
 
+def test_an_attempt_that_ran_while_the_client_saw_a_gap_is_reported(bank, go_back, relay):
+    """So it does if the new stub has inherited it, and has yet to order it again."""
+    client = relay.client()
+    doubt, held = in_doubt_after_a_gap(client, relay, go_back)
+    lost = transfer("alice", "bob", 10) | {"client": client.name, "sequence": 1}
+
+    def order_it_first(method, request):
+        if method == "Submit" and request.transactions[0].HasField("write"):
+            transactions = [lost, *held[0].transactions]
+            Connection(bank).call(
+                "Submit", transactions=transactions, request_id=held[0].request_id
+            )
+
+    relay.rewrite = order_it_first
+    assert [receipt.ok for receipt in settled(doubt.settle)] == [True]
+    assert bank.balance("carol") == 10
+
+
+def test_a_request_with_no_era_runs_in_any(bank, go_back):
+    go_back()
+    node, payment = Connection(bank), [transfer("alice", "bob", 10)]
+    with pytest.raises(grpc.RpcError) as ended:
+        node.call("Submit", transactions=payment, era=0)
+    assert ended.value.code() == grpc.StatusCode.NOT_FOUND
+    node.call("Submit", transactions=payment)
+    assert bank.balance("bob") == 10
+
+
 def test_a_replay_after_a_gap_is_in_doubt_and_lets_the_gap_be_filled(bank, go_back, relay):
-    crashed = relay.client(timeout_seconds=3)
+    crashed = relay.client()
     _, held = in_doubt_after_a_gap(crashed, relay, go_back)
     client = relay.client(name=crashed.name)
     early = client.send([pay("carol")], first_sequence=2)
@@ -347,14 +301,15 @@ def test_a_replay_after_a_gap_is_in_doubt_and_lets_the_gap_be_filled(bank, go_ba
     with pytest.raises(UnsettledError, match="is 1, not 2"):
         client.settle()
     assert client.submit([pay("bob")], first_sequence=1)[0].ok
-    pass_on(relay, held[0])
+    # A client of an earlier release names no era.
+    Connection(bank).call("Submit", transactions=held[0].transactions)
     assert [(receipt.ok, receipt.replayed) for receipt in early.settle()] == [(True, True)]
     assert client.submit([pay("carol")])[0].ok
     assert (bank.balance("bob"), bank.balance("carol")) == (10, 20)
 
 
 def test_a_doubt_that_only_filling_a_gap_can_end_has_its_own_error(bank, go_back, relay):
-    client = relay.client(name="payroll", timeout_seconds=PATIENCE_SECONDS)
+    client = relay.client(name="payroll")
     for sequence in (1, 2):
         client.submit([pay("bob")], first_sequence=sequence)
     go_back()

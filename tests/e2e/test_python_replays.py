@@ -5,9 +5,10 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from client_clock import client_clock  # noqa: F401
 from harness import MISMATCH, PATIENCE_SECONDS, UNAVAILABLE, UNSETTLED, block_lines, transfer
 from relay import Refusal, failing, honest, in_place_of_follower
-from tallyfold import BlockedError, DidNotRun, InDoubt, Open, SequenceError
+from tallyfold import BlockedError, DidNotRun, InDoubt, Open, Refused, SequenceError
 from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
 
 # ruff: noqa: F811
@@ -17,7 +18,7 @@ from test_python_doubts import hold_back, on, pass_on, pay, relay  # noqa: F401
 def test_a_replay_in_conflict_knows_the_fate_of_an_earlier_attempt(relay, arrives_first):
     batch, held = [pay("bob"), pay("carol")], hold_back(relay)
     while not held:
-        crashed = relay.client(name="payroll", timeout_seconds=3)
+        crashed = relay.client(name="payroll")
         crashed.send(batch, first_sequence=1)
     crashed.close()
     relay.rewrite = honest
@@ -79,7 +80,7 @@ def test_a_failed_call_does_not_hide_another_sender(relay, method):
     client = relay.client(name="payroll")
     client.submit([pay("bob")])
     relay.rewrite = failing(method, Refusal("denied"))
-    assert isinstance(client.send([pay("bob")]), DidNotRun)
+    assert isinstance(client.send([pay("bob")]), Refused if method == "Submit" else DidNotRun)
     relay.rewrite = honest
     relay.client(name="payroll").submit([Open("dave")])
     with pytest.raises(SequenceError):

@@ -82,7 +82,7 @@ def lose_replies(world: World, random: Random) -> None:
 
 
 def refuse_after_doubt(world: World, random: Random) -> None:
-    """It passes the first attempt on and loses the reply, and then refuses every other."""
+    """It passes the first attempt on and loses the reply or refuses it, and refuses every other."""
     refusal = random.choice(
         [
             Refusal(grpc.StatusCode.PERMISSION_DENIED, "denied"),
@@ -90,6 +90,7 @@ def refuse_after_doubt(world: World, random: Random) -> None:
             Refusal(grpc.StatusCode.RESOURCE_EXHAUSTED, "overloaded"),
         ]
     )
+    first_answer = random.choice([refusal, Refusal(grpc.StatusCode.UNAVAILABLE, "unavailable")])
     seen: set[str] = set()
 
     def lose_then_refuse(request: pb.SubmitRequest, ask: Ask) -> list[pb.SubmitReply]:
@@ -97,7 +98,7 @@ def refuse_after_doubt(world: World, random: Random) -> None:
             raise refusal
         seen.add(request.transactions[0].client)
         list(ask(request))
-        raise Refusal(grpc.StatusCode.UNAVAILABLE, "unavailable")
+        raise first_answer
 
     with lying(world, random.choice(world.well()), Submit=lose_then_refuse) as liar:
         payroll = Payroll(world, random, [orders.payment(random)])
@@ -107,7 +108,7 @@ def refuse_after_doubt(world: World, random: Random) -> None:
             try:
                 submit_once(world, client, orders.payment(random))
             except tallyfold.TallyfoldError as error:
-                unsettled = isinstance(error, tallyfold.UnsettledError)
+                unsettled = isinstance(error, tallyfold.UnsettledError | tallyfold.RefusedError)
                 require(unsettled or client.name not in seen, "refusal", repr(error))
     payroll.finish()
 

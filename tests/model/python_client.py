@@ -59,6 +59,8 @@ def submit(
             world.record.note("error", client=client.name, error=repr(error))
             if "pruned: " in str(error) and give_up():
                 raise
+            if isinstance(error, tallyfold.RefusedError):
+                world.history.allow([Write(())] * len(sent))  # The next call gives it up.
             unsettled |= isinstance(error, tallyfold.UnsettledError)
             return None
 

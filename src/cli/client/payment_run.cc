@@ -9,8 +9,10 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/host/console.h"
+#include "protocol/era.h"
 #include "rpc/messages.h"
 #include "rpc/submission.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
 namespace {
@@ -79,7 +81,6 @@ Status PaymentRun::Finish() {
 
 Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
   used_ = {{start_.client, used_[start_.client]}};
-  first_held_ = {{start_.client, first_held_[start_.client]}};
   std::vector<std::string_view> others;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     const std::string_view client = NumberOf(transactions[index]).client;
@@ -101,33 +102,33 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
 Status PaymentRun::Recall(std::string_view transaction) {
   const Sender sender = NumberOf(transaction);
   const bool is_own = sender.client == start_.client;
-  // An earlier run got about this far. A pruned line cannot run now, and must not hold up the rest.
-  const bool may_be_pruned = is_own || (start_.used > 0 && used() == start_.used);
-  std::uint64_t& first_held = first_held_[std::string(sender.client)];
-  if (!may_be_pruned || sender.sequence >= first_held) {
-    const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
-    if (use.ok() && use->transaction == transaction) {
-      Report(use->receipt, OutcomeName(use->receipt.outcome), /*replayed=*/true);
-      return {};
-    }
-    if (use.ok()) {
-      // It cannot run, and its line names the place where the ledger records that.
-      ByteList conflicting;
-      conflicting.Add(transaction);
-      return SendNumbered(conflicting);
-    }
-    if (!may_be_pruned || use.status().code() != Code::kPruned) {
-      return use.status().During(
-          fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
-    }
-    TF_ASSIGN(first_held, ledger_.FirstHeld(sender, used_.find(sender.client)->second));
+  if (is_own ? sender.sequence < first_held_ : tally_.printed < start_.resume_after) {
+    ReportWithoutOutcome(is_own);
+    return {};
   }
-  fmt::format_to(std::back_inserter(lines_),
-                 R"({{"version":null,"index":null,"outcome":null{}}}{})",
-                 is_own ? R"(,"replayed":true)" : "", '\n');
-  ++tally_.printed;
-  ++(is_own ? tally_.pruned : tally_.unknown);
-  if (is_own) ++tally_.replayed;
+  const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
+  if (use.ok() && use->transaction == transaction) {
+    Report(use->receipt, OutcomeName(use->receipt.outcome), /*replayed=*/true);
+    return {};
+  }
+  if (use.ok()) {
+    // It cannot run, and its line names the place where the ledger records that.
+    ByteList conflicting;
+    conflicting.Add(transaction);
+    return SendNumbered(conflicting);
+  }
+  const Status error = use.status().During(
+      fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
+  if (error.code() != Code::kPruned) return error;
+  if (!is_own) {
+    return Error(Code::kPruned,
+                 "{}. That may be a conflict. If an earlier run printed an outcome other than "
+                 "conflict for it, give --resume-after with the number of the last such line that "
+                 "it printed",
+                 error.message());
+  }
+  TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, used()));
+  ReportWithoutOutcome(is_own);
   return {};
 }
 
@@ -171,16 +172,53 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_b
   request.set_request_id(static_cast<std::uint64_t>(NewRequestId()));
   request.set_as_block(as_block);
   if (as_block) request.set_after_version(Number(newest_block_));
-  Result<v1::SubmitReply> reply =
-      ReplyOf(Submit(client_, request, [&](const v1::SubmitReply& claimed) {
-        const std::size_t node = client_.current();
-        return as_block ? ledger_.CheckBlockReply(transactions, newest_block_, claimed, node)
-                        : ledger_.CheckNumberedReply(transactions, used_, claimed, node);
-      }));
+  const auto check = [&](const v1::SubmitReply& claimed) {
+    const std::size_t node = client_.current();
+    return as_block ? ledger_.CheckBlockReply(transactions, newest_block_, claimed, node)
+                    : ledger_.CheckNumberedReply(transactions, used_, claimed, node);
+  };
+  const auto deliver = [&] {
+    request.set_era(*era_);
+    return Submit(client_, request, check);
+  };
+  if (!era_) TF_TRY(LearnEra().During("nothing was sent"));
+  Ending ending = deliver();
+  // The run gives nothing up, so its request may follow the ledger into a new era.
+  if (const auto* const doubt = std::get_if<InDoubt>(&ending);
+      doubt != nullptr && doubt->cause.code() == Code::kNotFound && LearnEra().ok()) {
+    ending = deliver();
+    if (const auto* const refused = std::get_if<Refused>(&ending)) ending = InDoubt{refused->cause};
+  }
+  tally_.refused = std::holds_alternative<Refused>(ending);
+  Result<v1::SubmitReply> reply = ReplyOf(std::move(ending));
   TF_TRY(
       reply.status().During(fmt::format("{} transactions were acknowledged, and {} more were sent",
                                         tally_.printed, transactions.size())));
   return reply;
+}
+
+// Asking as a submitter meets a denial before any node holds a transaction.
+Status PaymentRun::LearnEra() {
+  v1::GetStatusRequest request;
+  request.set_as_submitter(true);
+  const auto is_later = [this](const v1::NodeStatus& status) {
+    return EraOf(Term{status.term()}) > era_
+               ? Status()
+               : Error(Code::kUnavailable, "it knows of no later era");
+  };
+  TF_ASSIGN(const v1::NodeStatus status,
+            client_.Call(&v1::Ledger::Stub::GetStatus, request, is_later));
+  era_ = EraOf(Term{status.term()});
+  return {};
+}
+
+void PaymentRun::ReportWithoutOutcome(bool is_own) {
+  fmt::format_to(std::back_inserter(lines_),
+                 R"({{"version":null,"index":null,"outcome":null{}}}{})",
+                 is_own ? R"(,"replayed":true)" : "", '\n');
+  ++tally_.printed;
+  ++(is_own ? tally_.pruned : tally_.unknown);
+  if (is_own) ++tally_.replayed;
 }
 
 // Versions stay far below 2^53, so these lines need not go through the slower FormatJson.

@@ -5,6 +5,9 @@
 // - A line is printed only once its outcome has been checked against a certificate.
 // - A transaction whose number is already used is looked up, and not sent again.
 // - Nothing is sent after a conflict, since the numbers then no longer mean what the file meant.
+// - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
+// caller
+//   says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
@@ -26,6 +29,7 @@ class PaymentRun {
     Version version{};       // A fresh read's, from before anything was sent.
     std::string client;      // The name that the run numbers under.
     std::uint64_t used = 0;  // Its last sequence at that version. They were used for this content.
+    std::uint64_t resume_after = 0;  // How many of the first transactions the caller vouches for.
   };
   PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockLimit& limit, Start start);
 
@@ -39,10 +43,12 @@ class PaymentRun {
     std::uint64_t printed = 0;
     std::uint64_t replayed = 0;
     std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
-    std::uint64_t unknown = 0;  // Their own numbers are used, and no node holds what used them.
+    std::uint64_t unknown = 0;  // Their own numbers are used, and the caller vouches for them.
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.
+    bool refused =
+        false;  // The last request was sent, and only the nodes' word says that it failed.
   };
   const Tally& tally() const { return tally_; }
   // The last number that is known to be used under the run's own name.
@@ -53,6 +59,8 @@ class PaymentRun {
   Status Recall(std::string_view transaction);
   Status SendNumbered(const ByteList& transactions);
   Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
+  Status LearnEra();
+  void ReportWithoutOutcome(bool is_own);
   void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
   Status Print();
 
@@ -62,8 +70,9 @@ class PaymentRun {
   const Start start_;
   Version newest_block_;
   std::chrono::steady_clock::time_point newest_block_at_ = std::chrono::steady_clock::now();
-  ProvedLedger::UsedNumbers used_;  // Of the run's own name, and the others in the batch in hand.
-  ProvedLedger::UsedNumbers first_held_;  // For the same names. Lower numbers are pruned.
+  ProvedLedger::UsedNumbers used_;    // Of the run's own name, and the others in the batch in hand.
+  std::uint64_t first_held_ = 0;      // Of the run's own name. Lower numbers are pruned.
+  std::optional<std::uint64_t> era_;  // Empty until a node has said that the run may submit.
   std::uint64_t waiting_cost_bytes_ = 0;
   ByteList waiting_;
   std::string lines_;  // Reported, and not yet printed.

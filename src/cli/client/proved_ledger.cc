@@ -80,8 +80,13 @@ Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients,
     if (Version{reply.version()} < acknowledged_) {
       return Error(Code::kUnavailable, "a fresh read got the old version {}", reply.version());
     }
-    // No client has used a number at version 0, whose proof would cost hashing the opening state.
-    return reply.version() == 0 ? Status() : verifier_.Check(request, reply);
+    // A proof of version 0 costs hashing the opening state. A number that is falsely called free
+    // needs none, since the ledger runs nothing under a used one.
+    const auto is_free = [](const v1::Entry& entry) { return entry.sequence() == 0; };
+    const bool needs_no_proof = reply.version() == 0 &&
+                                reply.entries_size() == request.keys_size() &&
+                                std::ranges::all_of(reply.entries(), is_free);
+    return needs_no_proof ? Status() : verifier_.Check(request, reply);
   };
   Client& nodes = denied_by_trusted_ ? entries_ : sequences_;
   TF_ASSIGN(const v1::GetBatchReply reply, nodes.Call(&Ledger::GetBatch, request, check));
@@ -92,7 +97,7 @@ Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients,
     sequences.header_hash = HeaderHash(header);
   }
   for (int index = 0; index < request.keys_size(); ++index) {
-    sequences.last.push_back(reply.version() == 0 ? 0 : reply.entries(index).sequence());
+    sequences.last.push_back(reply.entries(index).sequence());
   }
   return {};
 }

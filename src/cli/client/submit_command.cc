@@ -23,6 +23,7 @@ struct SubmitArguments {
   TargetArguments target{.timeout = std::chrono::seconds(60)};
   std::string client;
   bool as_blocks = false;
+  std::uint64_t resume_after = 0;
   std::string file;
 };
 
@@ -120,8 +121,27 @@ Result<std::optional<Status>> CheckEarlierUse(BlockSpool& spool, ProvedLedger& l
   return refusal;
 }
 
-// A rerun passes the pruned lines that follow one that has run under the name, as an earlier run's
-// work. So no run may send such a line while a later one's own number is already pruned.
+// Refuses a --resume-after that the file or the ledger shows to be false.
+Status CheckResumption(BlockSpool& spool, const PaymentRun::Start& start) {
+  if (start.resume_after == 0) return {};
+  std::uint64_t count = 0;
+  const auto too_far = [&](std::string_view reason) {
+    return Error(Code::kInvalid,
+                 "nothing was sent: no run got as far as --resume-after {}, since {}",
+                 start.resume_after, reason);
+  };
+  TF_TRY(ForEachNumbered(spool, start.client, [&](std::string_view transaction) -> Status {
+    const Sender sender = SenderOf(transaction).value_or(Sender{});
+    const bool is_new = sender.client == start.client && sender.sequence > start.used;
+    if (++count > start.resume_after || !is_new) return {};
+    return too_far(fmt::format("transaction {} has not run", count));
+  }));
+  return count < start.resume_after ? too_far(fmt::format("the file has {} transactions", count))
+                                    : Status();
+}
+
+// A pruned number that follows a line which has not run is no earlier run's doing. It would stop
+// the file partway, so it stops it before anything is sent.
 Status CheckOwnNumbers(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun::Start& start) {
   constexpr std::size_t kClientsAtOnce = 5'000;
   // A client's pruned numbers are its lowest.
@@ -156,16 +176,26 @@ Status CheckOwnNumbers(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun
   return look_up();
 }
 
-Status SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
-                    const BlockLimit& limit) {
+// A node that was sent a request can pass it on after refusing it, so no exit code may say that
+// nothing can run.
+Exit AfterRefusal(const Status& refusal) {
+  if (refusal.code() == Code::kInvalid || refusal.code() == Code::kDenied) {
+    return Exit::Unsettled(refusal.ToString());
+  }
+  return Status(Code::kUnavailable, refusal.message());
+}
+
+Exit SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
+                  const BlockLimit& limit) {
   TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
     return limit.Check(CostOf(block)).During(fmt::format("line {}", line_number));
   }));
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
   PaymentRun run(nodes, ledger, limit, {.version = newest.version});
-  return spool.ForEach([&](const ByteList& block, std::size_t line_number) {
+  const Status status = spool.ForEach([&](const ByteList& block, std::size_t line_number) {
     return run.SendBlock(block).During(fmt::format("line {}", line_number));
   });
+  return run.tally().refused ? AfterRefusal(status) : status;
 }
 
 Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const ClientOptions& nodes,
@@ -195,6 +225,9 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
     if (refusal) return WithFreeNumbers(*refusal, start.used, *count);
   }
 
+  start.resume_after = arguments.resume_after;
+  TF_TRY(CheckResumption(spool, start));
+
   PaymentRun run(nodes, ledger, limit, start);
   Status status = start.used < *count ? CheckOwnNumbers(spool, ledger, start) : Status();
   if (status.ok()) status = ForEachNumbered(spool, name, std::bind_front(&PaymentRun::Add, &run));
@@ -207,15 +240,10 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
         tally.pruned));
   }
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
+  if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);
   if (status.code() == Code::kUnavailable) {
     return Error(status.code(), "{}. The same command finishes the file, and pays nobody twice",
                  status.message());
-  }
-  if (status.ok() && tally.unknown > 0) {
-    status = Error(Code::kPruned,
-                   "the file is finished, but for {} transactions whose own numbers were used so "
-                   "long ago that no node can show by what. Their lines say null, and not replayed",
-                   tally.unknown);
   }
   if (tally.conflict_under_name && status.code() == Code::kMismatch) {
     return WithFreeNumbers(status, run.used(), *count);
@@ -229,7 +257,8 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
                  "number of their own keep theirs and are not paid twice. {} of those have run",
                  status.message(), name, run.used());
   }
-  if (!status.ok() || !is_default_name || tally.printed == 0 || tally.replayed < tally.printed)
+  if (!status.ok() || !is_default_name || tally.printed == 0 ||
+      tally.replayed + tally.unknown < tally.printed)
     return status;
   return Error(Code::kExists,
                "all {} transactions had run before, so nobody was paid now. To pay again, give {}",
@@ -237,6 +266,10 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
 }
 
 Exit Submit(const SubmitArguments& arguments) {
+  if (arguments.as_blocks && arguments.resume_after > 0) {
+    return Error(Code::kInvalid,
+                 "--as-blocks sends every line again, so it takes no --resume-after");
+  }
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
   const BlockLimit limit = target.network.block_limit();
   // Without --as-blocks a line may be sent in parts, so a small network does not shorten it.
@@ -263,6 +296,10 @@ void AddSubmitCommand(Command program) {
   AddTargetOptions(command, arguments->target);
   command.Add("--client", arguments->client, "Number them under this name, not under their hash")
       .Named("NAME");
+  command
+      .Add("--resume-after", arguments->resume_after,
+           "An earlier run printed this many lines, with no conflict")
+      .Named("LINE");
   command.AddFlag("--as-blocks", arguments->as_blocks,
                   "Make each line exactly one version, as written");
   command.Run([arguments] { return Submit(*arguments); });

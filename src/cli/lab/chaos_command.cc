@@ -51,7 +51,7 @@ Result<Target> FindTarget(const Arguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget({.cluster = arguments.cluster}));
   const OpeningState& opening = target.network.opening;
   if (opening.generated_accounts < 2 || opening.generated_records > 0 ||
-      !opening.accounts.empty() || !opening.records.empty()) {
+      !opening.accounts.empty() || !opening.records.empty() || !opening.clients.empty()) {
     return Error(Code::kInvalid,
                  "the genesis must hold generated accounts and nothing else: make the cluster with "
                  "--accounts N");

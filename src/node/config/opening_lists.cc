@@ -1,6 +1,7 @@
 #include "node/config/opening_lists.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <utility>
@@ -45,17 +46,23 @@ Status ReadSlice(const std::string& text, const Path& path, OpeningState& openin
   return file.Finish();
 }
 
+Status ListedTwice() { return Error(Code::kInvalid, "it is listed twice"); }
+
+void ReadNumbers(TomlTable list, std::string_view what,
+                 std::map<std::string, std::uint64_t>& numbers) {
+  for (const std::string& name : list.Keys()) {
+    list.Check(name, CheckName(what, name));
+    const auto [entry, is_new] = numbers.try_emplace(name);
+    if (!is_new) list.Check(name, ListedTwice());
+    list.Read(name, entry->second);
+  }
+}
+
 }  // namespace
 
 void ReadOpeningLists(TomlTable& table, OpeningState& opening) {
-  const Status twice = Error(Code::kInvalid, "it is listed twice");
-  TomlTable accounts = table.Table("accounts");
-  for (const std::string& name : accounts.Keys()) {
-    accounts.Check(name, CheckName("account", name));
-    const auto [account, is_new] = opening.accounts.try_emplace(name);
-    if (!is_new) accounts.Check(name, twice);
-    accounts.Read(name, account->second);
-  }
+  ReadNumbers(table.Table("accounts"), "account", opening.accounts);
+  ReadNumbers(table.Table("clients"), "client", opening.clients);
   TomlTable records = table.Table("records");
   for (const std::string& key : records.Keys()) {
     records.Check(key, CheckName("key", key));
@@ -63,7 +70,8 @@ void ReadOpeningLists(TomlTable& table, OpeningState& opening) {
     records.Read(key, base64);
     const Result<std::string> value = FromBase64(base64);
     records.Check(key, value.status());
-    if (value.ok() && !opening.records.emplace(key, *value).second) records.Check(key, twice);
+    if (value.ok() && !opening.records.emplace(key, *value).second)
+      records.Check(key, ListedTwice());
   }
 }
 
@@ -78,7 +86,8 @@ LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
   std::vector<Slice> slices;
   for (std::size_t at = NextHeader(text, 0); at < text.size();) {
     const std::size_t body = EndOfLine(text, at);
-    for (const std::string_view header : {"[opening.accounts]", "[opening.records]"}) {
+    for (const std::string_view header :
+         {"[opening.accounts]", "[opening.records]", "[opening.clients]"}) {
       if (std::string_view(text).substr(at).starts_with(header)) Take(header, body, text, slices);
     }
     at = NextHeader(text, body);
@@ -134,6 +143,9 @@ Result<PackedLists> LongLists::Pack(const OpeningState& opening) const {
     }
     for (const auto& record : part.records) {
       if (is_repeated(RecordKey(record.first))) repeated.records.insert(record);
+    }
+    for (const auto& client : part.clients) {
+      if (is_repeated(ClientKey(client.first))) repeated.clients.insert(client);
     }
     if (!read.ok() || repeated != OpeningState{}) {
       // Read in its place, the slice names the mistake's line.

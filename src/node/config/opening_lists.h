@@ -1,8 +1,8 @@
 #pragma once
 
-// The accounts and records that a genesis file lists. There may be millions, and few commands need
-// them, so a long list is taken out of the file's text and parsed only when the state is first
-// read.
+// The accounts, records and clients that a genesis file lists. There may be millions, and few
+// commands need them, so a long list is taken out of the file's text and parsed only when the state
+// is first read.
 
 #include <cstddef>
 #include <memory>
@@ -15,7 +15,7 @@
 
 namespace tallyfold {
 
-// Adds what the tables `accounts` and `records` under `table` list.
+// Adds what the tables `accounts`, `records` and `clients` under `table` list.
 void ReadOpeningLists(TomlTable& table, OpeningState& opening);
 
 // Any thread may call it.

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/era.h"
 #include "protocol/window.h"
 #include "replica/clients/receipts.h"
 
@@ -115,6 +116,9 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
       Finish(entry, Error(Code::kInvalid,
                           "the ordering stub holds blocks to a lower limit than this node: split "
                           "the transactions, and give every member the same least_memory"));
+    } else if (placement.era_ended) {
+      Finish(entry, Error(Code::kNotFound, "the request's era has ended: the ledger is in era {}",
+                          EraOf(term_)));
     } else if (placement.block.version == Version{0}) {
       entry->offer_at = now + context_.timing.retry;
       Requeue(entry);
@@ -385,8 +389,9 @@ void Submitter::SendOffer(std::uint64_t number) {
   // The stub would only make it wait, and this node needs the memory. A recall sends it later.
   if (entry.bytes > kOfferedBytes && committer_.HoldsDearBlock()) return;
   const Submission& submission = entry.request.submission;
-  context_.messenger.Send(stub_, wire::Offer{stream(), number, submission.whole_block_after,
-                                             entry.transactions(), submission.request});
+  context_.messenger.Send(
+      stub_, wire::Offer{stream(), number, submission.whole_block_after, entry.transactions(),
+                         submission.request, submission.era});
 }
 
 void Submitter::Requeue(const EntryPointer& entry) {

@@ -88,7 +88,8 @@ class StatusService : public Service {
   explicit StatusService(const ServiceContext& context) : status_(context.status) {
     AddCall<v1::GetStatusRequest, v1::NodeStatus>(
         {"/tallyfold.v1.Ledger/GetStatus", Right::kRead},
-        [this, replica = context.replica](auto& /*call*/, auto& request, auto& reply) {
+        [this, replica = context.replica](auto& call, auto& request, auto& reply) -> Status {
+          if (request.as_submitter()) TF_TRY(call.caller().Require(Right::kSubmit));
           const Result<Turnstile::Pass> pass = questions_.Enter();
           if (!pass.ok()) return pass.status();
           reply = status_();
@@ -321,6 +322,7 @@ class LedgerService final : public StatusService {
 
   Result<Submission> ToSubmission(const v1::SubmitRequest& request) {
     Submission submission{.request = RequestId{request.request_id()}};
+    if (request.has_era()) submission.era = request.era();
     TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
     if (!request.as_block()) {
       if (request.has_after_version()) return Error(Code::kInvalid, "after_version needs as_block");

@@ -2,7 +2,7 @@
 
 from tallyfold.client import Client
 from tallyfold.config import Endpoint, Genesis, Identity, Network, Validator
-from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran
+from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran, Refused
 from tallyfold.errors import (
     BlockedError,
     DeniedError,
@@ -13,6 +13,7 @@ from tallyfold.errors import (
     NotFoundError,
     NotYetCommittedError,
     PrunedError,
+    RefusedError,
     SequenceError,
     TallyfoldError,
     UnavailableError,
@@ -64,6 +65,8 @@ __all__ = [
     "PrunedError",
     "Ran",
     "Receipt",
+    "Refused",
+    "RefusedError",
     "SequenceError",
     "Snapshot",
     "TallyfoldError",

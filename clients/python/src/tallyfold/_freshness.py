@@ -32,7 +32,7 @@ from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
 
-_ERA_SHIFT = 24
+ERA_SHIFT = 24
 
 
 class Mark(enum.Enum):
@@ -109,7 +109,7 @@ class Freshness:
                 status = node.call(
                     "GetStatus", pb.GetStatusRequest(), status_pb2.NodeStatus, seconds
                 )
-                return status.term >> _ERA_SHIFT, Reads(None).header(node, seconds, None)
+                return status.term >> ERA_SHIFT, Reads(None).header(node, seconds, None)
             return None
 
         eras: dict[Header, list[int]] = defaultdict(list)
@@ -129,7 +129,7 @@ class Freshness:
             self.era, self._inherited = era, None
 
     def _witness(self, certified: Header, term: int) -> None:
-        era = term >> _ERA_SHIFT
+        era = term >> ERA_SHIFT
 
         def counts() -> bool:
             with self._lock:

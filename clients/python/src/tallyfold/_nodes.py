@@ -9,6 +9,7 @@ import random
 import sys
 import threading
 import time
+import weakref
 from collections import Counter
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -164,11 +165,22 @@ class Node:
         self._closed = False
         # By process id. A forked process leaves its parent's alone, since it may be locked.
         self._channels: dict[int, grpc.Channel] = {}
+        # Those that were left, with their process ids, for as long as some call still uses them.
+        self._left: weakref.WeakKeyDictionary[grpc.Channel, int] = weakref.WeakKeyDictionary()
 
     def close(self) -> None:
         self._closed = True
         if (channel := self._channels.get(os.getpid())) is not None:
             channel.close()
+        for reference in self._left.keyrefs():
+            if (channel := reference()) is not None and self._left[channel] == os.getpid():
+                channel.close()
+
+    def _leave(self, channel: grpc.Channel) -> None:
+        """A firewall may have forgotten a silent connection, so the next call makes another."""
+        self._left[channel] = os.getpid()
+        if self._channels.get(os.getpid()) is channel:
+            self._channels.pop(os.getpid(), None)
 
     @contextmanager
     def _channel(self) -> Iterator[grpc.Channel]:
@@ -192,7 +204,12 @@ class Node:
             send: grpc.UnaryUnaryMultiCallable[bytes, Reply] = channel.unary_unary(
                 _SERVICE + method, response_deserializer=reply.FromString
             )
-            return send(request.SerializeToString(), timeout=seconds)
+            try:
+                return send(request.SerializeToString(), timeout=seconds)
+            except grpc.RpcError as error:
+                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    self._leave(channel)
+                raise
 
     def subscribe(
         self, request: pb.SubscribeRequest, seconds: float

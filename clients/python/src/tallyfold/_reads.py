@@ -11,16 +11,13 @@ from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import verify_consistency
 from tallyfold.errors import NotFoundError, NotYetCommittedError, VerificationError
-from tallyfold.ledger import Header, Outcome, Receipt
+from tallyfold.ledger import Header, Receipt
 from tallyfold.state_proof import verify_state_proof
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.confirmation_pb2 import Confirmation
 
 _STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/"}
 _RECORD_TAG = b"\x01"
-# Stands in for a payment that the ledger has lost. It names a key twice, so it ends as invalid and
-# changes nothing, and no reader can take it for a payment that was made.
-VOID = pb.Write(deletes=["tallyfold/void"] * 2)
 
 
 def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
@@ -105,17 +102,6 @@ class Reads:
             if not receipt.outcome.uses_sequence:
                 raise VerificationError("a receipt points at a retry, not at the original")
         return receipt
-
-    def receipt_unless_void(
-        self, node: Node, seconds: float, client: str, sequence: int
-    ) -> Receipt | None:
-        receipt = self.receipt(node, seconds, client, sequence)
-        if receipt.outcome is not Outcome.INVALID:
-            return receipt
-        found = self.transaction(node, seconds, receipt.version, receipt.index)
-        check_receipt(receipt, client, sequence, found)
-        write = found.transaction.write
-        return None if write.deletes == VOID.deletes and not write.puts else receipt
 
     def header(self, node: Node, seconds: float, version: int | None) -> Header:
         request = pb.GetHeaderRequest(version=version)

@@ -4,29 +4,36 @@ Sending again is safe because the ledger runs each of a client's sequence number
 a retry with the original's receipt. Another sender under the same name could have made that receipt
 with an identical payment. So each request has a random id, and the node says whose receipt it is.
 
-An attempt that is in doubt cannot be called back, and no refusal shows that it will not run. To
-give it up, the client uses up its numbers with writes of nothing. Nor does a gap before its numbers
-show it, since anyone may fill that, so the client fills it first. The caller may then look up what
-was lost, so those writes fail and have no receipts. A replay counts an earlier process's attempt as
-in doubt.
+A request that was sent cannot be called back, and no refusal shows that it will not run. There are
+two ways to give one up:
+
+- The client uses up its numbers with writes of nothing.
+- Each request names an era, and no stub of a later one orders it. If the ledger has gone back to
+  before its numbers, a later era therefore ends it. Within one era a gap shows nothing, since
+  anyone may fill it.
+
+A submission takes a new era only once it is known to be in order there. A replay counts an earlier
+process's attempt as in doubt.
 """
 
 import os
-import time
+import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 
 from tallyfold import errors
 from tallyfold._coding import encode_transaction
-from tallyfold._freshness import Freshness, Mark
+from tallyfold._freshness import ERA_SHIFT, Freshness, Mark
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
-from tallyfold._reads import VOID, Reads, as_number
+from tallyfold._reads import Reads, as_number
 from tallyfold._receipts import ReplyCheck
-from tallyfold.endings import DidNotRun, Ran
+from tallyfold.endings import DidNotRun, Ran, Refused
 from tallyfold.ledger import Receipt
 from tallyfold.v1 import ledger_pb2 as pb
+from tallyfold.v1 import status_pb2
 
 MAX_TRANSACTIONS = 100_000
 MAX_BYTES = 64 << 20
@@ -45,13 +52,15 @@ class Submission:
     request: pb.SubmitRequest
     # The caller chose its numbers, so an earlier process may have sent some of it.
     may_repeat: bool
+    # The last in which anything that was sent for it can be ordered.
+    era: int
     process: int = field(default_factory=os.getpid)
     doubt: Doubt = field(default_factory=Doubt)
     # What used each number that has been compared, as far as the era `compared_in` knows.
     compared: dict[int, Receipt | None] = field(default_factory=dict)
     compared_in: int = 0
-    # The ledger went back to before it, so it is being given up.
-    gap: GapError | None = None
+    # The nodes refused it, so it is never sent again. It has no ending until it is given up.
+    refusal: errors.TallyfoldError | None = None
     # It ended as early. It is in doubt, but holds up nothing, since the gap must be filled first.
     is_set_aside: bool = False
     ending: Ran | DidNotRun | None = None
@@ -61,6 +70,19 @@ class Submission:
     adopted: bool = False
     # Whether a call has returned that ending.
     told: bool = False
+
+    @property
+    def name(self) -> str:
+        return self.request.transactions[0].client
+
+    @property
+    def numbers(self) -> range:
+        transactions = self.request.transactions
+        return range(transactions[0].sequence, transactions[-1].sequence + 1)
+
+    @property
+    def holds_up_nothing(self) -> bool:
+        return self.told or self.is_set_aside or self.refusal is not None
 
 
 def not_next(name: str, sequence: int | None, following: int, count: int) -> errors.SequenceError:
@@ -76,70 +98,82 @@ class Courier:
         self._reads = reads
         self._freshness = freshness
         self._read_pace, self._submit_pace = Pace(), Pace()
+        # A node's word, since an idle ledger has no certificate of its era.
+        self._told_era = 0
+        # That of the last sequence that was read.
+        self.era = 0
 
     def last_sequence(self, name: str, deadline: float) -> int:
-        return self._nodes.ask(
+        _, last = self._nodes.ask(
             partial(self._read_sequence, name),
             version=Existence.KNOWN,
             pace=self._read_pace,
             deadline=deadline,
-        )[1]
+        )
+        self.era = max(self._told_era, self._freshness.era)
+        return last
 
-    def deliver(
-        self, submission: Submission, deadline: float, *, may_fill_gap: bool
-    ) -> Ran | DidNotRun:
-        """Raises if the outcome is not known. It may then be called again."""
-        if submission.may_repeat:
-            return self._deliver_repeat(submission, deadline)
-        if submission.gap is None:
+    def deliver(self, submission: Submission, deadline: float) -> Ran | DidNotRun | Refused:
+        """Raises if the outcome is not known. It may then be called again. A call after `Refused`
+        gives the submission up."""
+        while True:
             try:
+                if submission.refusal is not None:
+                    return self._give_up(submission, submission.refusal, deadline)
+                if submission.may_repeat:
+                    return self._deliver_repeat(submission, deadline)
                 return self._deliver_new(submission, submission.request, deadline)
-            except GapError as error:
-                if not may_fill_gap:
-                    raise
-                submission.gap = error
-        return self._give_up(submission, submission.gap, deadline)
+            except errors.NotFoundError:  # Its era has ended.
+                self._told_era = self._nodes.ask(
+                    partial(_era_after, submission.era), version=Existence.KNOWN, deadline=deadline
+                )
+            # A replay looks for a gap itself, and its caller may fill that.
+            is_replaying = submission.may_repeat and submission.refusal is None
+            if not is_replaying and self._is_cut_off(submission, deadline):
+                return DidNotRun(_gap_before(submission.request))
+            submission.era = max(self._told_era, self.era)
 
-    def _give_up(self, submission: Submission, gap: GapError, deadline: float) -> Ran | DidNotRun:
-        """Uses up the numbers that were lost, and then the submission's own."""
-        transactions = submission.request.transactions
-        name, first = transactions[0].client, transactions[0].sequence
-        last = transactions[-1].sequence
-        following = self.last_sequence(name, deadline) + 1
-        # The gap closes in the request that takes its own numbers, so no late copy runs in between.
-        closing = range(first - 1 if following < first else first, last + 1)
-        lost = range(following, closing.start)
-        # Nothing bounds the gap, so each call fills what it has time for.
-        while lost:
-            self._use_up(name, lost[:_BLANKS_PER_REQUEST], deadline, VOID)
-            if (lost := lost[_BLANKS_PER_REQUEST:]) and time.monotonic() >= deadline:
-                raise errors.UnavailableError(f"{gap}: {len(lost)} numbers are yet to be used up")
-        if not self._use_up(name, closing, deadline, VOID):
-            receipts = self._compare(submission, transactions, deadline)
-            if any(receipts):
-                return Ran(receipts)
-        message = f"{gap}, whose free numbers up to {last} were then used up by void writes"
-        return DidNotRun(GapError(message, gap.receipts))
+    def _is_cut_off(self, submission: Submission, deadline: float) -> bool:
+        """Whether a later era has lost the number before it, so that it can never run."""
+
+        def has_gap() -> bool:
+            return self.last_sequence(submission.name, deadline) + 1 < submission.numbers.start
+
+        if not has_gap():
+            return False
+        # A new stub first orders what it inherited, which may fill the gap and hold the request.
+        # This follows all of that, and changes nothing, since it is out of order.
+        marker = pb.Transaction(write=_EMPTY, client=f"marker-{uuid.uuid4()}", sequence=2)
+        with suppress(GapError):
+            self._send(pb.SubmitRequest(transactions=[marker]), self._told_era, Doubt(), deadline)
+        if not has_gap():
+            return False
+        if self._reads.verifier is not None and self._freshness.era <= submission.era:
+            raise errors.UnavailableError("no certificate shows that the request's era has ended")
+        return True
+
+    def _give_up(
+        self, submission: Submission, cause: errors.TallyfoldError, deadline: float
+    ) -> Ran | DidNotRun:
+        if self._use_up(submission, submission.numbers, deadline):
+            return DidNotRun(cause)
+        return Ran(self._compare(submission, submission.request.transactions, deadline))
 
     def _deliver_new(
         self, submission: Submission, request: pb.SubmitRequest, deadline: float
-    ) -> Ran | DidNotRun:
+    ) -> Ran | DidNotRun | Refused:
         try:
-            return Ran(self._send(request, submission.doubt, deadline))
+            return Ran(self._send(request, submission.era, submission.doubt, deadline))
         except errors.TallyfoldError as error:
             if submission.doubt.attempts == 0:
-                return DidNotRun(error)
+                return Refused(error)
             if not isinstance(error, errors.InvalidError):
                 raise
-            first = request.transactions[0]
-            numbers = range(first.sequence, first.sequence + len(request.transactions))
-            if self._use_up(first.client, numbers, deadline):
-                return DidNotRun(error)
-        return Ran(self._compare(submission, request.transactions, deadline))
+            return self._give_up(submission, error, deadline)
 
-    def _deliver_repeat(self, submission: Submission, deadline: float) -> Ran | DidNotRun:
+    def _deliver_repeat(self, submission: Submission, deadline: float) -> Ran | DidNotRun | Refused:
         transactions, doubt = submission.request.transactions, submission.doubt
-        name, first = transactions[0].client, transactions[0].sequence
+        name, first = submission.name, submission.numbers.start
         following = self.last_sequence(name, deadline) + 1
         if not 0 < first <= following:
             if doubt.attempts > 0:
@@ -150,30 +184,30 @@ class Courier:
             # An earlier process may have sent it before the ledger went back.
             raise errors.EarlyError(f"{refusal}. An earlier attempt may run once the gap is filled")
 
+        submission.era = max(submission.era, self.era)
         used, rest = transactions[: following - first], transactions[following - first :]
         receipts = self._compare(submission, used, deadline)
-        unsent: list[Receipt | None] = [None] * len(rest)
         if None in receipts:
-            # An earlier process's attempt may still be on its way, and would run the rest.
-            numbers = range(following, first + len(transactions))
-            if not self._use_up(name, numbers, deadline) or doubt.attempts > 0:
-                return Ran(self._compare(submission, transactions, deadline))
-            message = (
+            why = (
                 f"conflict: sequence {first + receipts.index(None)} of {name!r} was used for "
                 "another transaction, so nothing was run"
             )
-            return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
-
-        ending = self._deliver_new(submission, pb.SubmitRequest(transactions=rest), deadline)
-        if isinstance(ending, Ran):
-            return Ran([*receipts, *ending.receipts])
-        # Unless it is refused for its content, what an earlier process sent is as unknown as ever.
-        if not isinstance(ending.cause, errors.InvalidError):
-            raise ending.cause
-        if not receipts:
-            return ending
-        message = f"the first {len(receipts)} had run, and the rest were refused: {ending.cause}"
-        return DidNotRun(errors.SequenceError(message, [*receipts, *unsent]))
+        else:
+            request = pb.SubmitRequest(transactions=rest)
+            try:
+                sent = self._send(request, submission.era, doubt, deadline)
+                return Ran([*receipts, *sent])
+            except errors.InvalidError as error:
+                if not receipts and doubt.attempts == 0:
+                    return Refused(error)
+                if not receipts:
+                    return self._give_up(submission, error, deadline)
+                why = f"the first {len(receipts)} had run, and the rest were refused: {error}"
+        # An attempt may still be on its way, perhaps an earlier process's, and would run the rest.
+        free = range(following, submission.numbers.stop)
+        if not self._use_up(submission, free, deadline) or doubt.attempts > 0:
+            return Ran(self._compare(submission, transactions, deadline))
+        return DidNotRun(errors.SequenceError(why, [*receipts, *[None] * len(rest)]))
 
     def _compare(
         self, submission: Submission, used: Sequence[pb.Transaction], deadline: float
@@ -187,7 +221,7 @@ class Courier:
             # Their numbers are used, so sending them runs nothing.
             request = pb.SubmitRequest(transactions=part, request_id=submission.request.request_id)
             try:
-                receipts = self._send(request, Doubt(), deadline)
+                receipts = self._send(request, submission.era, Doubt(), deadline)
             except errors.InvalidError:
                 # That does not show that none of them ran.
                 if half := len(part) // 2:
@@ -206,16 +240,16 @@ class Courier:
         self._freshness.note(Mark.ACKNOWLEDGED, receipt.version)
         return replace(receipt, replayed=True)
 
-    def _use_up(self, name: str, numbers: range, deadline: float, write: pb.Write = _EMPTY) -> bool:
+    def _use_up(self, submission: Submission, numbers: range, deadline: float) -> bool:
         """Leaves none of the numbers free. Returns whether writes of nothing took them all."""
         took_all = True
         for start in range(0, len(numbers), _BLANKS_PER_REQUEST):
             blanks = [
-                pb.Transaction(write=write, client=name, sequence=sequence)
+                pb.Transaction(write=_EMPTY, client=submission.name, sequence=sequence)
                 for sequence in numbers[start : start + _BLANKS_PER_REQUEST]
             ]
-            receipts = self._send(pb.SubmitRequest(transactions=blanks), Doubt(), deadline)
-            took_all &= None not in receipts
+            request = pb.SubmitRequest(transactions=blanks)
+            took_all &= None not in self._send(request, submission.era, Doubt(), deadline)
         return took_all
 
     def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
@@ -225,10 +259,11 @@ class Courier:
         return version, as_number(stored) or 0
 
     def _send(
-        self, request: pb.SubmitRequest, doubt: Doubt, deadline: float
+        self, request: pb.SubmitRequest, era: int, doubt: Doubt, deadline: float
     ) -> list[Receipt | None]:
         if not request.transactions:
             return []
+        request.era = era
         # Giving up on a large submission too soon would send all of it to every node in turn.
         fullness = request.ByteSize() / MAX_BYTES + len(request.transactions) / MAX_TRANSACTIONS
         claimed = self._nodes.ask(
@@ -240,10 +275,8 @@ class Courier:
             deadline=deadline,
         )
         if claimed[0].outcome == pb.OUTCOME_OUT_OF_ORDER:
-            doubt.attempts -= 1  # Any other attempt may still run, once the gap is filled.
-            first = request.transactions[0]
-            message = f"the ledger went back to before sequence {first.sequence - 1}"
-            raise GapError(f"{message} of {first.client!r}", [None] * len(claimed))
+            self._freshness.note(Mark.ACKNOWLEDGED, claimed[0].version)
+            raise _gap_before(request)
         receipts = list(map(_receipt_if_ran, claimed))
         versions = [receipt.version for receipt in receipts if receipt is not None]
         self._freshness.note(Mark.ACKNOWLEDGED, max(versions, default=0))
@@ -273,6 +306,21 @@ class Courier:
         version, last = self._read_sequence(first.client, node, seconds)
         if version < self._freshness.newest(Mark.NUMBERED) or first.sequence <= last + 1:
             raise errors.VerificationError("a transaction that was in order is called out of order")
+
+
+def _era_after(ended: int, node: Node, seconds: float) -> int:
+    status = node.call("GetStatus", pb.GetStatusRequest(), status_pb2.NodeStatus, seconds)
+    if (era := status.term >> ERA_SHIFT) <= ended:
+        raise errors.UnavailableError(
+            f"era {ended} is said to be over, and it knows no later"
+        )
+    return era
+
+
+def _gap_before(request: pb.SubmitRequest) -> GapError:
+    first = request.transactions[0]
+    message = f"the ledger went back to before sequence {first.sequence - 1} of {first.client!r}"
+    return GapError(message, [None] * len(request.transactions))
 
 
 def _receipt_if_ran(claimed: pb.Receipt) -> Receipt | None:

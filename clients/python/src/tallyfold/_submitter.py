@@ -1,6 +1,7 @@
 """Numbers submissions, lets one go at a time, and gives each ending to the caller it belongs to.
 
 - Only the caller whose submission is in doubt hears of a doubt. Any other is refused as blocked.
+- A refused submission keeps its numbers. The client gives it up before it chooses any more.
 - A submission keeps its ending, so whoever finishes it takes nothing from its owner.
 - No thread is given another's receipts, unless it asks the error or ending that stands for them, or
   no other call can be meant, as when one task moves between a pool's threads.
@@ -31,7 +32,7 @@ from tallyfold._submission import (
     not_next,
 )
 from tallyfold._turns import Turns
-from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran, receipts_of
+from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran, Refused, receipts_of
 from tallyfold.ledger import Operation, Receipt
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -53,10 +54,10 @@ class _Caller(threading.local):
         self.put_off: list[Submission] = []
 
     def move_on(self) -> Submission | None:
-        """Gives up what has been told or set aside. Returns what is still to be settled."""
-        if self.own is not None and (self.own.told or self.own.is_set_aside):
+        """Drops what has been told, refused or set aside. Returns what is still to be settled."""
+        if self.own is not None and self.own.holds_up_nothing:
             self.own = None
-        self.put_off = [each for each in self.put_off if not (each.told or each.is_set_aside)]
+        self.put_off = [each for each in self.put_off if not each.holds_up_nothing]
         return self.own or next(iter(self.put_off), None)
 
 
@@ -80,7 +81,7 @@ class Submitter:
         self._open: Submission | None = None  # Under way, or in doubt.
         self._caller_numbers = False  # Some submission has come with its own numbers.
         self._left_name: str | None = None
-        self._untold_gap: GapError | None = None
+        self._refused: list[Submission] = []  # Those that may yet run, oldest first.
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
         self._put_off: list[Submission] = []
 
@@ -160,8 +161,7 @@ class Submitter:
         if own or doubt.has_rivals or threading.current_thread() is threading.main_thread():
             message = "another thread's submission is in doubt: call settle() on its error"
             raise errors.UnsettledError(message, self.settle)
-        doubt.adopted = True
-        return self._settle(doubt)
+        return self._adopt(doubt)
 
     def _settle(self, submission: Submission) -> list[Receipt]:
         deadline = self._nodes.new_deadline()
@@ -176,7 +176,7 @@ class Submitter:
     def _tell(
         self, submission: Submission | None, ending: Ending, present: Callable[[Ending], T]
     ) -> T:
-        if isinstance(ending, InDoubt):
+        if isinstance(ending, InDoubt | Refused):
             return present(ending)
         caller, refusal = self._caller, None
         try:
@@ -195,11 +195,12 @@ class Submitter:
             raise refusal
         return answer
 
-    def _in_doubt(self, submission: Submission, cause: errors.TallyfoldError) -> InDoubt:
-        def settle() -> list[Receipt]:
-            submission.adopted = True  # Its task may have moved to another thread.
-            return self._settle(submission)
+    def _adopt(self, submission: Submission) -> list[Receipt]:
+        submission.adopted = True  # Its task may have moved to another thread.
+        return self._settle(submission)
 
+    def _in_doubt(self, submission: Submission, cause: errors.TallyfoldError) -> InDoubt:
+        settle = partial(self._adopt, submission)
         if isinstance(cause, errors.EarlyError):
             cause = errors.EarlyError(str(cause), settle)
         return InDoubt(cause, settle)
@@ -216,10 +217,29 @@ class Submitter:
             raise self._blocked(earlier)
         if not operations:
             return None, Ran([])
+        if first_sequence is None:
+            self._give_up_refused(len(operations), deadline)
         submission = self._prepare(operations, first_sequence, deadline)
+        if submission.may_repeat:
+            # The caller may be sending a refused batch again, or what it has made of one.
+            self._refused = [each for each in self._refused if not each.may_repeat]
         self._caller.own = self._open = submission
         self._caller.unsent = False
         return submission, self._finish(submission, deadline)
+
+    def _give_up_refused(self, count: int, deadline: float) -> None:
+        """Raises unless none of them has run, and none can."""
+        for refused in list(self._refused):
+            ending = self._finish(refused, deadline)
+            if isinstance(ending, Ran) and any(ending.receipts):
+                message = (
+                    "nothing was sent: a refused submission ran: see this error's settle()"
+                )
+                raise errors.BlockedError(message, partial(self._settle, refused))
+            if isinstance(ending, InDoubt | DidNotRun) and isinstance(ending.cause, GapError):
+                raise GapError(f"nothing was sent: {ending.cause}", [None] * count)
+            if isinstance(ending, InDoubt):
+                raise ending.cause
 
     def _prepare(
         self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
@@ -244,15 +264,12 @@ class Submitter:
             transaction.sequence = sequence
         if len(operations) > MAX_TRANSACTIONS or request.ByteSize() > MAX_BYTES:
             raise errors.InvalidError("a submission holds 100,000 operations or 64 MiB at most")
-        return Submission(request, may_repeat)
+        return Submission(request, may_repeat, self._courier.era)
 
     def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
-        if (gap := self._untold_gap) is not None:
-            self._number_afresh()
-            raise GapError(f"nothing was sent: {gap}", [None] * count)
         expected = following = self._next_sequence
-        if following is None or self._chosen_name is not None:
+        if following is None or self._keeps_name:
             following = self._courier.last_sequence(self.name, deadline) + 1
         if following <= self._used_through:
             expected = self._used_through + 1
@@ -265,7 +282,7 @@ class Submitter:
 
     def _number_afresh(self) -> None:
         """The caller is told that the ledger has gone back, or that it has another sender."""
-        self._next_sequence, self._used_through, self._untold_gap = None, 0, None
+        self._next_sequence, self._used_through = None, 0
         if not self._keeps_name:
             self._left_name, self.name = self.name, _random_name()
 
@@ -282,30 +299,33 @@ class Submitter:
             earlier = None if first is submission else self._finish(first, deadline)
             if isinstance(earlier, InDoubt) and not first.is_set_aside:
                 return self._in_doubt(submission, earlier.cause)
-        if submission is not self._open:
+        if submission.process != os.getpid():
             return InDoubt(errors.InvalidError("only the process that sent it can settle it"))
         try:
-            # Under a name that is kept, the caller may want the lost numbers for its replays.
-            ending = self._courier.deliver(submission, deadline, may_fill_gap=not self._keeps_name)
+            ending = self._courier.deliver(submission, deadline)
         except errors.TallyfoldError as error:
             if isinstance(error, errors.EarlyError):
                 submission.is_set_aside, self._open = True, None
             return self._in_doubt(submission, error)
+        if isinstance(ending, Refused):
+            self._refused.append(submission)
+            submission.refusal, self._open = ending.cause, None
+            return Refused(ending.cause, partial(self._adopt, submission))
         self._number_after(submission, ending)
-        submission.ending, self._open = ending, None
+        self._refused = [each for each in self._refused if each is not submission]
+        submission.ending, self._open = ending, None if self._open is submission else self._open
         return ending
 
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
         """Only what tells the caller of a surprise may make the client forget its numbers."""
-        last = submission.request.transactions[-1].sequence
+        last = submission.numbers[-1]
         if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
             self._number_afresh()
-        elif submission.gap is not None:
-            # It ran once the gap was filled, so the next call must tell of going back.
-            self._untold_gap = submission.gap
         elif isinstance(ending, Ran) and None not in ending.receipts:
             self._used_through = max(self._used_through, last)
             # The caller's numbers may be old ones.
             self._next_sequence = None if submission.may_repeat else last + 1
-        elif isinstance(ending, Ran) or submission.may_repeat or submission.doubt.attempts > 0:
+        elif submission.refusal is None or submission.may_repeat:
             self._next_sequence = None
+        elif isinstance(ending, DidNotRun) and self._next_sequence == submission.numbers.start:
+            self._next_sequence = last + 1

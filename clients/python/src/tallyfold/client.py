@@ -114,7 +114,7 @@ class Client:
         return self._submitter.submit(operations, first_sequence, receipts_of)
 
     def send(self, operations: Iterable[Operation], *, first_sequence: int | None = None) -> Ending:
-        """As `submit`, but returns how the submission ended: `Ran`, `DidNotRun` or `InDoubt`."""
+        """As `submit`, but returns `Ran`, `DidNotRun`, `Refused` or `InDoubt`."""
         return self._submitter.submit(operations, first_sequence, lambda ending: ending)
 
     def settle(self) -> list[Receipt]:
@@ -220,16 +220,13 @@ class Client:
         return from_executed(version, index, executed)
 
     def receipt(self, sequence: int, *, client: str | None = None) -> Receipt | None:
-        """Where a client, by default this one, used a sequence number.
-
-        None if it has not, or if the ledger lost that transaction and the number was made void.
-        """
+        """Where a client, by default this one, used a sequence number. None if it has not."""
         check_unsigned(sequence)
         client = self.name if client is None else client
         if not 0 < sequence <= self.last_sequence(client):
             return None
         return self._nodes.ask(
-            lambda node, seconds: self._reads.receipt_unless_void(node, seconds, client, sequence),
+            lambda node, seconds: self._reads.receipt(node, seconds, client, sequence),
             version=Existence.KNOWN,
         )
 

@@ -1,10 +1,10 @@
-"""The three ways in which a submission ends."""
+"""The four ways in which a submission ends."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
-from tallyfold.errors import EarlyError, SequenceError, TallyfoldError, UnsettledError
+from tallyfold.errors import EarlyError, SequenceError, TallyfoldError, UnsettledError, as_refusal
 from tallyfold.ledger import Receipt
 
 
@@ -25,9 +25,7 @@ class DidNotRun:
 
 
 @dataclass(frozen=True, slots=True)
-class InDoubt:
-    """The submission may have run, or may yet. `settle` finds out."""
-
+class _Unproved:
     cause: TallyfoldError
     _settle: Callable[[], list[Receipt]] | None = field(default=None, compare=False, repr=False)
 
@@ -36,14 +34,21 @@ class InDoubt:
 
     def settle(self) -> list[Receipt]:
         """Finishes this submission, from any thread, and returns its receipts."""
-        return self._as_error().settle()
-
-    def _as_error(self) -> UnsettledError:
-        kind = EarlyError if isinstance(self.cause, EarlyError) else UnsettledError
-        return kind(f"the outcome is not known: {self.cause}", self._settle)
+        return UnsettledError("", self._settle).settle()
 
 
-Ending = Ran | DidNotRun | InDoubt
+@dataclass(frozen=True, slots=True)
+class Refused(_Unproved):
+    """No node says that it took the submission, but one that holds it could pass it on. `settle`
+    gives it up, and raises the cause once that is proved."""
+
+
+@dataclass(frozen=True, slots=True)
+class InDoubt(_Unproved):
+    """The submission may have run, or may yet. `settle` finds out."""
+
+
+Ending = Ran | DidNotRun | Refused | InDoubt
 
 
 def receipts_of(ending: Ending) -> list[Receipt]:
@@ -51,7 +56,10 @@ def receipts_of(ending: Ending) -> list[Receipt]:
     if isinstance(ending, DidNotRun):
         raise ending.cause
     if isinstance(ending, InDoubt):
-        raise ending._as_error() from ending.cause
+        kind = EarlyError if isinstance(ending.cause, EarlyError) else UnsettledError
+        raise kind(f"the outcome is not known: {ending.cause}", ending._settle) from ending.cause
+    if isinstance(ending, Refused):
+        raise as_refusal(ending.cause, ending._settle) from ending.cause
     receipts = [receipt for receipt in ending.receipts if receipt is not None]
     if len(receipts) < len(ending.receipts):
         first = ending.receipts.index(None) + 1

@@ -1,12 +1,9 @@
 """What can go wrong. A transaction that fails, or a key that is absent, is an answer instead."""
 
-from __future__ import annotations
-
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Self
+from typing import Self
 
-if TYPE_CHECKING:
-    from tallyfold.ledger import Receipt
+from tallyfold._outcomes import Receipt
 
 
 class TallyfoldError(Exception):
@@ -14,7 +11,7 @@ class TallyfoldError(Exception):
 
 
 class InvalidError(TallyfoldError, ValueError):
-    """A malformed or oversized request, or a bad configuration file. Nothing was changed."""
+    """A malformed or oversized request, or a bad configuration file."""
 
 
 class NotFoundError(TallyfoldError):
@@ -75,6 +72,31 @@ class EarlyError(UnsettledError):
 
 class BlockedError(_AboutADoubt):
     """Nothing was sent, because an earlier submission is in doubt. `settle` finishes that one."""
+
+
+class RefusedError(_AboutADoubt):
+    """The nodes refused the caller's submission, which is only their word. `settle` gives it up.
+    It is also an InvalidError, a DeniedError or an UnavailableError, as its cause is."""
+
+
+class _RefusedAsInvalidError(RefusedError, InvalidError):
+    pass
+
+
+class _RefusedAsDeniedError(RefusedError, DeniedError):
+    pass
+
+
+class _RefusedAsUnavailableError(RefusedError, UnavailableError):
+    pass
+
+
+def as_refusal(cause: TallyfoldError, settle: Callable[[], list[Receipt]] | None) -> RefusedError:
+    if isinstance(cause, InvalidError):
+        return _RefusedAsInvalidError(str(cause), settle)
+    if isinstance(cause, DeniedError):
+        return _RefusedAsDeniedError(str(cause), settle)
+    return _RefusedAsUnavailableError(str(cause), settle)
 
 
 class SequenceError(TallyfoldError):

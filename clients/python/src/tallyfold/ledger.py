@@ -6,6 +6,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Self, TypeVar
 
+from tallyfold._outcomes import Outcome as Outcome
+from tallyfold._outcomes import Receipt as Receipt
 from tallyfold.errors import InvalidError
 
 T = TypeVar("T")
@@ -37,23 +39,6 @@ class Write:
 Operation = Open | Transfer | Write
 
 
-class Outcome(enum.Enum):
-    """How a transaction ended. Each value is the byte that the ledger stores."""
-
-    OK = 0
-    EXISTS = 1
-    INVALID = 2
-    MISSING = 3
-    SHORT = 4
-    OVERFLOW = 5
-    DUPLICATE = 6
-    OUT_OF_ORDER = 7
-
-    @property
-    def uses_sequence(self) -> bool:
-        return self not in (Outcome.DUPLICATE, Outcome.OUT_OF_ORDER)
-
-
 class EventKind(enum.Enum):
     OPENED = 1
     DEBITED = 2
@@ -71,21 +56,6 @@ class Event:
     kind: EventKind
     name: str  # An account, or a record's key.
     amount: int | None
-
-
-@dataclass(frozen=True, slots=True)
-class Receipt:
-    """Where a transaction ran, and how it ended."""
-
-    version: int
-    index: int
-    outcome: Outcome
-    # From a submission: its number had already run, with this content, or may have.
-    replayed: bool = field(default=False, compare=False)
-
-    @property
-    def ok(self) -> bool:
-        return self.outcome is Outcome.OK
 
 
 @dataclass(frozen=True, slots=True)
