@@ -70,7 +70,8 @@ Ending Submit(Client& client, const v1::SubmitRequest& request,
 Result<v1::SubmitReply> ReplyOf(Ending ending) {
   if (auto* const ran = std::get_if<Ran>(&ending)) return std::move(ran->reply);
   if (const auto* const refused = std::get_if<Refused>(&ending)) {
-    return refused->cause.During("they were refused, which does not prove that they cannot run");
+    return refused->cause.During(
+        "no node took them, by its own word, which does not prove that they cannot run");
   }
   return Error(Code::kUnavailable, "they may have run, or may yet: {}",
                std::get<InDoubt>(ending).cause.message());

@@ -10,8 +10,9 @@ from dataclasses import replace
 
 import harness
 import pytest
+from client_clock import PATIENT, client_clock, pass_time  # noqa: F401
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, transfer, wait_for
-from relay import Refusal, failing, in_place_of_follower
+from relay import Refusal, in_place_of_follower
 from tallyfold import (
     Client,
     InDoubt,
@@ -22,6 +23,8 @@ from tallyfold import (
     Transfer,
 )
 from tallyfold.v1 import ledger_pb2 as pb
+
+# ruff: noqa: F811
 
 PAYMENT = block_lines([[transfer("alice", "bob", 10)]])
 
@@ -76,6 +79,7 @@ def test_a_line_whose_own_number_is_in_conflict_stops_the_file(bank):
     assert line["outcome"] == "conflict"
     recorded = bank.run("transaction", "--json", line["version"], line["index"]).stdout
     assert json.loads(recorded)["outcome"] == "duplicate"
+    submit(bank, lines, "--resume-after", 1, code=harness.MISMATCH)
     assert (bank.balance("bob"), bank.balance("carol")) == (5, 0)
 
 
@@ -292,8 +296,11 @@ def test_a_false_receipt_is_never_printed(bank, follower, options):
 
 
 @pytest.mark.parametrize("cause", ["invalid", "denied", "overloaded"])
-def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
-    refuse = failing("Submit", Refusal(cause))
+def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause, client_clock):
+    def refuse(method, request):
+        if method == "Submit":
+            pass_time(10 * PATIENCE_SECONDS if cause == "overloaded" else 0)
+            raise Refusal(cause)
 
     def lose_reply_then_refuse(method, reply):
         if method == "Submit":
@@ -301,7 +308,7 @@ def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
             raise ConnectionError("lost")
 
     follower.tamper = lose_reply_then_refuse
-    with python_client_of(bank, follower, timeout_seconds=3) as client:
+    with python_client_of(bank, follower, **PATIENT) as client:
         assert isinstance(client.send([Transfer("alice", "carol", 1)]), InDoubt)
         follower.tamper = follower.rewrite = lambda method, message: None
         (receipt,) = client.settle()
@@ -309,9 +316,10 @@ def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause):
         follower.rewrite = refuse
         assert isinstance(client.send([Transfer("alice", "carol", 1)]), Refused)
 
-    options = ("--node", "f0", "--timeout", "3s")
+    # Only an overloaded node is asked until the time runs out.
+    options = ("--node", "f0", "--timeout", f"{3 if cause == 'overloaded' else PATIENCE_SECONDS}s")
     code = harness.UNAVAILABLE if cause == "overloaded" else harness.UNSETTLED
-    assert "were refused" in submit(bank, PAYMENT, *options, code=code).stderr
+    assert "no node took them" in submit(bank, PAYMENT, *options, code=code).stderr
     follower.rewrite = lambda method, request: None
     follower.tamper = lose_reply_then_refuse
     assert submit(bank, PAYMENT, *options, code=harness.UNAVAILABLE).stdout == ""

@@ -102,7 +102,9 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
 Status PaymentRun::Recall(std::string_view transaction) {
   const Sender sender = NumberOf(transaction);
   const bool is_own = sender.client == start_.client;
-  if (is_own ? sender.sequence < first_held_ : tally_.printed < start_.resume_after) {
+  // A run that met a conflict printed it last, so the last line that is vouched for is looked up.
+  const std::uint64_t line = tally_.printed + 1;
+  if (is_own ? sender.sequence < first_held_ : line < start_.resume_after) {
     ReportWithoutOutcome(is_own);
     return {};
   }
@@ -117,17 +119,19 @@ Status PaymentRun::Recall(std::string_view transaction) {
     conflicting.Add(transaction);
     return SendNumbered(conflicting);
   }
-  const Status error = use.status().During(
-      fmt::format("transaction {} has a number that was already used", tally_.printed + 1));
+  const Status error =
+      use.status().During(fmt::format("transaction {} has a number that was already used", line));
   if (error.code() != Code::kPruned) return error;
-  if (!is_own) {
+  if (!is_own && line > start_.resume_after) {
     return Error(Code::kPruned,
                  "{}. That may be a conflict. If an earlier run printed an outcome other than "
                  "conflict for it, give --resume-after with the number of the last such line that "
                  "it printed",
                  error.message());
   }
-  TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, used()));
+  if (is_own) {
+    TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, used()));
+  }
   ReportWithoutOutcome(is_own);
   return {};
 }

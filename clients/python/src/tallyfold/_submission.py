@@ -311,9 +311,7 @@ class Courier:
 def _era_after(ended: int, node: Node, seconds: float) -> int:
     status = node.call("GetStatus", pb.GetStatusRequest(), status_pb2.NodeStatus, seconds)
     if (era := status.term >> ERA_SHIFT) <= ended:
-        raise errors.UnavailableError(
-            f"era {ended} is said to be over, and it knows no later"
-        )
+        raise errors.UnavailableError(f"era {ended} is said to be over, and it knows no later")
     return era
 
 

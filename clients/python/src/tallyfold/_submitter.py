@@ -232,9 +232,7 @@ class Submitter:
         for refused in list(self._refused):
             ending = self._finish(refused, deadline)
             if isinstance(ending, Ran) and any(ending.receipts):
-                message = (
-                    "nothing was sent: a refused submission ran: see this error's settle()"
-                )
+                message = "nothing was sent: a refused submission ran: see this error's settle()"
                 raise errors.BlockedError(message, partial(self._settle, refused))
             if isinstance(ending, InDoubt | DidNotRun) and isinstance(ending.cause, GapError):
                 raise GapError(f"nothing was sent: {ending.cause}", [None] * count)
