@@ -28,7 +28,8 @@ could not connect, because that too is known only from an error's text, which a 
 
 `submit` has no later call, and its exit codes `invalid`, `denied` and `overloaded` promise that nothing can run. An unlisted identity is the common case, and should keep
 its plain answer. So the command first asks `GetStatus` as a submitter, which costs one round trip a run and also gives the era. An empty `Submit` would have
-served, but would count as a submission at every node and proxy.
+served, but would count as a submission at every node and proxy. At first that quick answer set the client's usual time, so the submission after it looked late
+and went to a second node. On a busy machine that turned a plain `out_of_order` into a doubt.
 
 ## Going back
 

@@ -119,7 +119,7 @@ Status PaymentRun::Recall(std::string_view transaction) {
     conflicting.Add(transaction);
     return SendNumbered(conflicting);
   }
-  const Status error =
+  Status error =
       use.status().During(fmt::format("transaction {} has a number that was already used", line));
   if (error.code() != Code::kPruned) return error;
   if (!is_own && line > start_.resume_after) {
@@ -213,6 +213,7 @@ Status PaymentRun::LearnEra() {
   TF_ASSIGN(const v1::NodeStatus status,
             client_.Call(&v1::Ledger::Stub::GetStatus, request, is_later));
   era_ = EraOf(Term{status.term()});
+  client_.ForgetPace();  // Otherwise the next submission would look late, and be sent twice.
   return {};
 }
 

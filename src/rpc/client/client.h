@@ -92,6 +92,8 @@ class Client {
   void MoveTo(std::size_t node);
   // A large reply takes as long as a large request, and its copies crowd a link as much.
   void ExpectRepliesOf(std::size_t bytes) { expected_reply_bytes_ = bytes; }
+  // For when the next requests are of a slower kind than the last.
+  void ForgetPace() { usual_.reset(); }
   // Attempts beyond each request's first.
   std::uint64_t retries() const { return retries_; }
 
