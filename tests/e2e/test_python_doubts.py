@@ -382,6 +382,21 @@ def test_paying_again_after_a_false_refusal_pays_nobody_twice(relay):
     assert relay.cluster.balance("bob") == 10
 
 
+@pytest.mark.parametrize("found_by_another", [False, True])
+def test_a_refused_payment_that_ran_blocks_until_it_is_settled(relay, found_by_another):
+    client, relay.tamper = relay.client(), failing("Submit", Refusal("denied"))
+    assert isinstance(client.send([pay("bob")]), Refused)
+    relay.tamper = honest
+    with ThreadPoolExecutor(1) as other:
+        first_to_ask = on(other, client.send) if found_by_another else client.send
+        for send in (first_to_ask, client.send, on(other, client.send)):
+            assert isinstance(send([pay("bob")]).cause, BlockedError)
+        assert on(other, client.settle)() == []
+    assert [receipt.ok for receipt in client.settle()] == [True]
+    assert client.submit([pay("carol")])[0].ok
+    assert relay.cluster.balance("bob") == 10
+
+
 def test_a_refused_batch_may_be_split_under_its_own_numbers(relay):
     client, _ = relay.client(name="payroll"), hold_and_refuse(relay, "invalid")
     with pytest.raises(InvalidError):

@@ -81,8 +81,12 @@ class Submission:
         return range(transactions[0].sequence, transactions[-1].sequence + 1)
 
     @property
+    def ran_untold(self) -> bool:
+        return not self.told and isinstance(self.ending, Ran) and any(self.ending.receipts)
+
+    @property
     def holds_up_nothing(self) -> bool:
-        return self.told or self.is_set_aside or self.refusal is not None
+        return self.told or self.is_set_aside or (self.refusal is not None and not self.ran_untold)
 
 
 def not_next(name: str, sequence: int | None, following: int, count: int) -> errors.SequenceError:

@@ -1,7 +1,8 @@
 """Numbers submissions, lets one go at a time, and gives each ending to the caller it belongs to.
 
 - Only the caller whose submission is in doubt hears of a doubt. Any other is refused as blocked.
-- A refused submission keeps its numbers. The client gives it up before it chooses any more.
+- A refused submission keeps its numbers. The client gives it up before it chooses any more. If it
+  turns out to have run, it blocks like a doubt until it is settled.
 - A submission keeps its ending, so whoever finishes it takes nothing from its owner.
 - No thread is given another's receipts, unless it asks the error or ending that stands for them, or
   no other call can be meant, as when one task moves between a pool's threads.
@@ -46,6 +47,8 @@ def _random_name() -> str:
 class _Caller(threading.local):
     # The submission whose ending this thread has yet to get.
     own: Submission | None = None
+    # Its last refused submission, which is its own again if it turns out to have run.
+    refused: Submission | None = None
     # It called `submit`, which has neither made a submission nor returned.
     unsent: bool = False
 
@@ -56,7 +59,11 @@ class _Caller(threading.local):
     def move_on(self) -> Submission | None:
         """Drops what has been told, refused or set aside. Returns what is still to be settled."""
         if self.own is not None and self.own.holds_up_nothing:
+            if self.own.refusal is not None:
+                self.refused = self.own
             self.own = None
+        if self.own is None and self.refused is not None and self.refused.ran_untold:
+            self.own = self.refused
         self.put_off = [each for each in self.put_off if not each.holds_up_nothing]
         return self.own or next(iter(self.put_off), None)
 
@@ -81,7 +88,7 @@ class Submitter:
         self._open: Submission | None = None  # Under way, or in doubt.
         self._caller_numbers = False  # Some submission has come with its own numbers.
         self._left_name: str | None = None
-        self._refused: list[Submission] = []  # Those that may yet run, oldest first.
+        self._refused: list[Submission] = []  # Those that may yet run or ran untold, oldest first.
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
         self._put_off: list[Submission] = []
 
@@ -231,13 +238,15 @@ class Submitter:
         """Raises unless none of them has run, and none can."""
         for refused in list(self._refused):
             ending = self._finish(refused, deadline)
-            if isinstance(ending, Ran) and any(ending.receipts):
+            if refused.ran_untold:
+                self._caller.move_on()
                 message = "nothing was sent: a refused submission ran: see this error's settle()"
                 raise errors.BlockedError(message, partial(self._settle, refused))
             if isinstance(ending, InDoubt | DidNotRun) and isinstance(ending.cause, GapError):
                 raise GapError(f"nothing was sent: {ending.cause}", [None] * count)
             if isinstance(ending, InDoubt):
                 raise ending.cause
+        self._refused = []
 
     def _prepare(
         self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
@@ -310,7 +319,8 @@ class Submitter:
             submission.refusal, self._open = ending.cause, None
             return Refused(ending.cause, partial(self._adopt, submission))
         self._number_after(submission, ending)
-        self._refused = [each for each in self._refused if each is not submission]
+        if isinstance(ending, DidNotRun):
+            self._refused = [each for each in self._refused if each is not submission]
         submission.ending, self._open = ending, None if self._open is submission else self._open
         return ending
 
