@@ -6,8 +6,7 @@
 // - A transaction whose number is already used is looked up, and not sent again.
 // - Nothing is sent after a conflict, since the numbers then no longer mean what the file meant.
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
-// caller
-//   says that an earlier run got past it.
+//   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
@@ -47,8 +46,8 @@ class PaymentRun {
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.
-    bool refused =
-        false;  // The last request was sent, and only the nodes' word says that it failed.
+    // The last request was sent, and only the nodes' word says that it failed.
+    bool refused = false;
   };
   const Tally& tally() const { return tally_; }
   // The last number that is known to be used under the run's own name.
