@@ -322,7 +322,8 @@ def test_no_refusal_clears_the_doubt_of_a_lost_reply(bank, follower, cause, clie
     assert "no node took them" in submit(bank, PAYMENT, *options, code=code).stderr
     follower.rewrite = lambda method, request: None
     follower.tamper = lose_reply_then_refuse
-    assert submit(bank, PAYMENT, *options, code=harness.UNAVAILABLE).stdout == ""
+    doubt = submit(bank, PAYMENT, *options, code=harness.UNAVAILABLE)
+    assert doubt.stdout == "" and "they may have run" in doubt.stderr
     wait_for(lambda: bank.balance("bob") == 10, "the payment")
     assert bank.balance("carol") == 1
 
