@@ -55,6 +55,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [What the Python client checks, and how](decisions/client-verification.md)
 - [Exact answers about ranges, and streams that cannot mislead](decisions/exact-answers.md)
 - [Whose payment it was](decisions/whose-payment.md)
+- [Proving that a payment did not run](decisions/proving-that-a-payment-did-not-run.md)
 
 ## Memory and overload
 
