@@ -47,7 +47,8 @@ TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
 TEST(Intake, RefusesOnlyAnOfferOfAnEarlierEra) {
   const auto runtime = NewRealRuntime();
   LastMessage sent;
-  StubContext context({}, *runtime, sent);
+  StubContext context({.genesis = {.stubs = {SigningKey::Insecure("stub").public_key()}}}, *runtime,
+                      sent);
   const Term term = NextEra(NextEra(Term{1}));
   Intake intake(context, term);
   wire::Offer offer{.stream = {.term = term}};
