@@ -190,6 +190,9 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
     if (!ask.of_unhealed_too) relay_.NoteOrdering(from);
   }
   if (ask.seating && context_.genesis.IsValidator(from)) voter_.LearnSeats({&*ask.seating, 1});
+  // A healer would set out for a history that the network does not have.
+  const std::optional<HaltRecord>& halt = lifecycle_.halt();
+  if (!context_.is_validator() && halt && halt->reason == HaltReason::kContradicted) return;
   std::optional<wire::Answer> answer = voter_.OnAsk(ask);
   if (!answer) return;
   if (const auto last = voter_.seats().Of(from); last && ask.wants_evidence && !ask.raise_to) {

@@ -26,6 +26,9 @@ Status CheckOptions(const ReplicaOptions& options) {
     return Error(Code::kInvalid, "{} needs the signing key that the genesis names for it",
                  genesis.Describe(options.self));
   }
+  if (genesis.IsValidator(options.self) && options.pin.empty()) {
+    return Error(Code::kInvalid, "{} needs a path for its pin", genesis.Describe(options.self));
+  }
   if (!genesis.state.read) return Error(Code::kInvalid, "the genesis has no opening state");
   return CheckTiming(options.timing);
 }

@@ -29,6 +29,7 @@ struct ReplicaOptions {
   Genesis genesis;
   NodeId self{};
   std::optional<SigningKey> key;  // A validator's.
+  std::string pin;  // The path of a validator's pin, outside its data directory. See pin.h.
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;

@@ -2,7 +2,7 @@
 //
 //   check_agreement [validators=N] [terms=N] [versions=N] [healers=N] [lost=N] [images] [restarts]
 //                   [extra] [begun] [forks-only] [fences] [twin] [superseded]
-//                   [losses=N] [without=CLAUSE]
+//                   [settled] [follower] [pins] [unpinned=N] [losses=N] [without=CLAUSE]
 //
 // model.h says what each means. Raising several bounds at once will not finish.
 
@@ -30,7 +30,8 @@ bool Parse(const std::string& argument, Options& options) {
       {"images", &options.images},         {"restarts", &options.restarts},
       {"extra", &options.extra},           {"begun", &options.begun},
       {"fences", &options.fences},         {"twin", &options.twin},
-      {"superseded", &options.superseded}, {"forks-only", &options.forks_only}};
+      {"superseded", &options.superseded}, {"forks-only", &options.forks_only},
+{"settled", &options.settled}, {"follower", &options.follower}, {"pins", &options.pins}};
   if (const auto flag = flags.find(argument); flag != flags.end()) return *flag->second = true;
 
   int number = 0;
@@ -39,6 +40,7 @@ bool Parse(const std::string& argument, Options& options) {
   if (name == "lost") return (options.lost = number).has_value();
   const std::map<std::string_view, std::pair<int*, int>> bounds = {
       {"validators", {&options.validators, kMostValidators}},
+      {"unpinned", {&options.unpinned, kMostValidators}},
       {"terms", {&options.terms, kMostTerms}},
       {"versions", {&options.versions, kMostVersions}},
       {"healers", {&options.healers, kMostHealers}}};
@@ -57,6 +59,7 @@ int Main(std::span<char*> arguments) {
     return 2;
   }
   options.twin = options.twin || options.superseded;
+  options.begun = options.begun || options.settled;
   options.forks_only = options.forks_only || options.twin;
   const Finding finding = Search(Model(options));
   fmt::print("{} in {} states\n", ViolationName(finding.violation), finding.states);

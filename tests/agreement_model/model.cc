@@ -83,6 +83,9 @@ class Rules {
   void Observe() {
     if (options_.fences) CheckFences();
     if (options_.twin) Retire();
+    for (Validator& validator : validators_) {
+      if (validator.keeps_pin && validator.healed) validator.pin = validator.commit;
+    }
     if (options_.forks_only || state_.certified == 0) return;
     for (int term = 1; term <= options_.terms; ++term) Acknowledge(term);
     for (Validator& validator : validators_) {
@@ -219,6 +222,12 @@ class Rules {
   bool Heal(Validator& healer) {
     if (healer.canvass == 0 || !Suffices(healer.canvass)) return false;
     const Canvass& canvass = state_.canvasses[healer.canvass];
+    if (options_.follower && Has(kAskFollowers)) Commit(healer, state_.certified);
+    if (Has(kHealUpToPin) && !MeetsPin(healer, canvass)) {
+      // Within the limit on faults, no pin may keep a validator waiting.
+      if (options_.lost) return false;
+      Violate(Violation::kFalsePin);
+    }
     Raise(healer, Has(kAdoptTerm) ? std::max(canvass.term, canvass.closing) : canvass.closing);
     for (int i = 0; i < kMostVersions && Has(kAdoptBlocks); ++i) {
       if (canvass.log[i] <= healer.log[i] || (healer.log[i] != 0 && !Has(kReplaceOwnVote)))
@@ -232,6 +241,12 @@ class Rules {
     healer.lost = healer.blank = false;
     Abandon(healer.canvass);
     return true;
+  }
+
+  // A13.
+  bool MeetsPin(const Validator& healer, const Canvass& canvass) const {
+    return std::max(healer.commit, canvass.commit) >= healer.pin ||
+           (Has(kVotesMeetPin) && canvass.log[healer.pin - 1] != 0);
   }
 
   // A3.
@@ -448,7 +463,7 @@ class Rules {
     validator.log = disk.log;
     validator.withheld = {};
     validator.lost = true;
-    validator.blank = disk.kind == Step::Kind::kWipe;
+    validator.blank = disk.kind == Step::Kind::kWipe || (disk.version < validator.pin && Has(kBlankBehindPin));
     Raise(validator, disk.number);
     return true;
   }
@@ -474,6 +489,9 @@ State Model::Initial() const {
     state.validators[0].process = Process::kNewer;
     state.validators[options_.validators].process = Process::kOlder;
   }
+  for (int who = options_.unpinned; who < options_.validators; ++who) {
+    state.validators[who].keeps_pin = options_.pins;
+  }
   if (!options_.begun) return state;
   const auto take = [&](const Step& step) {
     if (State next = state; Apply(next, step)) state = next;
@@ -482,6 +500,9 @@ State Model::Initial() const {
   take({Step::Kind::kNextRound, 0, 0});
   for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kConfirm, who, 1});
   take({Step::Kind::kWin, 0, 1});
+  if (!options_.settled) return state;
+  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kVote, who, 1, 1});
+  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kCommit, who, 0, 1});
   return state;
 }
 

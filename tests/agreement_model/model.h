@@ -1,6 +1,6 @@
 #pragma once
 
-// A finite model of agreement and healing (A1 to A12), small enough to search completely. It shares
+// A finite model of agreement and healing (A1 to A13), small enough to search completely. It shares
 // no code with the node, and leaves out halting, permits, fetching and timing.
 //
 // - A reply goes straight to its collector, which may act on it at any later time. So grants,
@@ -12,6 +12,7 @@
 // - Boot ids are not stored: a restart voids the first-round answers that carried the old one. So a
 //   run may have any number of restarts and lost disks.
 // - An old image is any well-formed disk, which includes every earlier durable state.
+// - A pin is written with each commit of a healed validator, so the last second is left out.
 // - One validator's key may be started again elsewhere, while its old process runs on as one more
 //   validator. The two count as lost until every other validator has heard of the new one's seat.
 
@@ -54,6 +55,10 @@ enum class Clause : std::uint8_t {
   kSeatsInGrants,        //     nor does a stub that claims,
   kSeatsInVotes,         //     nor one that certifies,
   kAdoptSeats,           //     and a healer learns the seats.
+  kAskFollowers,         // A8: a healer reaches what a follower holds.
+  kBlankBehindPin,       // A13: a disk that is behind its pin is blank,
+  kHealUpToPin,          //     and heals only from a quorum that accounts for the pin,
+  kVotesMeetPin,         //     which their votes do too.
 };
 // Takes a name such as "second-round".
 std::optional<Clause> ClauseNamed(std::string_view name);
@@ -74,6 +79,10 @@ struct Options {
   bool fences = false;      // Each term's fence is checked against the earlier terms' certificates.
   bool twin = false;        // A key may be in two processes. It needs `forks_only`.
   bool superseded = false;  // At the start the newer has healed, and every validator knows.
+  bool settled = false;  // At the start a, b and c have acknowledged version 1. It needs `begun`.
+  bool follower = false;  // Every healer hears a follower that holds every certificate.
+  bool pins = false;      // Validators keep pins, which outlast their disks.
+  int unpinned = 0;       // The first so many do not, as if whole machines were put back.
   std::optional<Clause> without;
 };
 
@@ -93,6 +102,8 @@ struct Validator {
   Log log{};
   std::array<bool, kMostVersions> withheld{};  // Adopted, in a model that does not pass those on.
   bool blank = false;
+  bool keeps_pin = false;
+  std::uint8_t pin = 0;
   bool healed = true;
   bool lost = false;         // Known only to the checker.
   std::uint8_t canvass = 0;  // Its own as a healer, or 0.
@@ -131,7 +142,7 @@ struct Stub {
   std::uint8_t certified = 0;
 };
 
-enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost, kFalseFence };
+enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost, kFalseFence, kFalsePin };
 std::string_view ViolationName(Violation violation);
 
 // It is only bytes, with no padding, so it is sorted and hashed as such.

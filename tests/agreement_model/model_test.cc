@@ -51,8 +51,26 @@ std::map<Clause, Counterexample> Counterexamples() {
   const std::string forget = WinTerm(1, 0, "abc") + certify + WipeAndHeal('c', "de") +
                              WipeAndHeal('b', "cd") + WinTerm(2, 1, "bcd") +
                              Each("bcd", "votes t2 v1");
+  const auto old_copies = [](Options options) {
+    options.lost = 3;
+    options.images = options.begun = options.settled = options.forks_only = true;
+    return options;
+  };
+  const std::string put_back = Each("ab", "image 2t=0 c=0 log=0,0");
+  const std::string replace = Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") +
+                              Each("abd", "votes t2 v1");
   return {
       {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
+      {kAskFollowers, {old_copies({.follower = true}), put_back + replace}},
+      {kBlankBehindPin,
+       {{.terms = 3, .lost = 3, .images = true, .begun = true, .forks_only = true, .pins = true},
+        "a votes t1 v1; " + WinTerm(2, 1, "bcd") + Each("abc", "votes t2 v1") +
+            Each("abc", "commits 1") + Each("ab", "image 2t=2 c=0 log=1,0") + Heal('a', "bd") +
+            Heal('b', "ad") + WinTerm(3, 0, "abd") + Each("abd", "votes t3 v1")}},
+      {kHealUpToPin, {old_copies({.pins = true, .unpinned = 1}), put_back + replace}},
+      {kVotesMeetPin,
+       {{.begun = true, .forks_only = true, .pins = true},
+        certify + "a commits 1; " + WipeAndHeal('a', "bc")}},
       {kSeatsInHealing, {twins, superseded + forget}},
       {kAdoptSeats, {twins, superseded + WipeAndHeal('d', "ab") + forget}},
       {kSeatsInGrants,

@@ -44,6 +44,8 @@ class Case {
          {Visit::kNever, Visit::kFromEraOne, Visit::kInEraTwo, Visit::kInEraTwoAndCrashed}) {
       if (MayPermitGivenUp(visit)) return RevivalHarm::kGivenUpIsPermitted;
     }
+    if (MayFollowGivenUp()) return RevivalHarm::kGivenUpIsCopied;
+    if (MayOldCopyServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
     if (MayRunRetryTwice()) return RevivalHarm::kRetryRunsTwice;
     if (MayDenyKept()) return RevivalHarm::kKeptGetsNoPermit;
     if (MayServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
@@ -77,6 +79,26 @@ class Case {
     // Before era 1's first commit, and after a second loss with either fence in the permit.
     return takes(Has(kExpectedFence) ? Point{1, shared_} : Point{}, 0) ||
            takes({1, shared_}, kept_.version) || takes({1, kept_.version - 1}, kept_.version);
+  }
+
+  // Validators of era 1 start again, perhaps before its fence has reached them, and hear a follower
+  // that holds era 0.
+  bool MayFollowGivenUp() const {
+    for (const Point fence : {Point{}, Point{1, shared_}, LastFence()}) {
+      const bool is_left = given_up_.era < kept_.era && Has(kNoFollowerOfEarlierEra);
+      if (!is_left && !Voids(fence, given_up_)) return true;
+    }
+    return false;
+  }
+
+  // A quorum starts from copies of era 0, with either its pins or a follower of era 1.
+  bool MayOldCopyServeGivenUp() const {
+    const bool is_behind_pin = Has(kPinComparesEras) ? given_up_.era < kept_.era
+                                                     : given_up_.version < kept_.version;
+    // A later version of the follower's contradicts the copies when they fetch it.
+    const Point fence = Has(kFenceOfFollower) ? Point{1, kept_.version - 1} : Point{};
+    const bool is_stopped = kept_.version > given_up_.version || Voids(fence, given_up_);
+    return !is_behind_pin || !is_stopped;
   }
 
   // Era 2 went on from all of era 1.

@@ -28,6 +28,9 @@ enum class RevivalClause : std::uint8_t {
   kExpectedFence,      // Until an era has a fence, no earlier era's snapshot beyond it is taken.
   kSearchesForgotten,  // A node whose history is replaced forgets how far it has searched.
   kNoteDropped,        // A restore's note goes once the node holds all that a quorum does.
+  kNoFollowerOfEarlierEra,  // A healer follows no follower whose era its quorum has left.
+  kFenceOfFollower,         // It takes a follower's certificate of a later era for a fence.
+  kPinComparesEras,         // A disk is compared with its pin by era first, and then by version.
 };
 
 enum class RevivalHarm : std::uint8_t {

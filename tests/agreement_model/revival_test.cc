@@ -24,6 +24,9 @@ TEST(RevivalModel, EachClauseIsNeeded) {
     EXPECT_EQ(SearchRevivals(clause), kGivenUpIsCopied) << static_cast<int>(clause);
   }
   EXPECT_EQ(SearchRevivals(kSearchesForgotten), kRetryRunsTwice);
+  EXPECT_EQ(SearchRevivals(kNoFollowerOfEarlierEra), kGivenUpIsCopied);
+  EXPECT_EQ(SearchRevivals(kFenceOfFollower), kGivenUpIsServed);
+  EXPECT_EQ(SearchRevivals(kPinComparesEras), kGivenUpIsServed);
   EXPECT_EQ(SearchRevivals(kNoteDropped), kKeptGetsNoPermit);
 }
 

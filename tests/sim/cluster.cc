@@ -31,7 +31,7 @@ KeyValues OpeningState() {
 }
 
 Genesis GenesisOf(const ClusterOptions& options) {
-  Genesis genesis{.ledger_id = std::string(kLedgerId)};
+  Genesis genesis{.ledger_id = std::string(kLedgerId), .followers = options.followers};
   for (std::uint32_t i = 0; i < options.validators + options.stubs; ++i) {
     (i < options.validators ? genesis.validators : genesis.stubs)
         .push_back(Cluster::KeyOf(NodeId{i}).public_key());
@@ -45,6 +45,7 @@ Genesis GenesisOf(const ClusterOptions& options) {
 void DeclareNewLedger(Disk& disk) {
   const std::string directory(kDataDirectory);
   TF_CHECK(CreateDirectories(disk, directory).ok());
+  TF_CHECK(CreateDirectories(disk, ParentOf(kPinPath)).ok());
   TF_CHECK(replica::WritePermit(disk, directory, Version{0}).ok());
 }
 
@@ -203,9 +204,9 @@ bool Cluster::IsRunning(NodeId id) const {
   return member.replica != nullptr || member.orderer != nullptr;
 }
 
-void Cluster::Wipe(NodeId id) { Replace(id, nullptr); }
+void Cluster::Wipe(NodeId id) { Replace(id, nullptr, Image::kDataOnly); }
 
-void Cluster::RestoreImage(NodeId id) { Replace(id, members_.at(Number(id)).image.get()); }
+void Cluster::RestoreImage(NodeId id, Image image) { Replace(id, members_.at(Number(id)).image.get(), image); }
 
 void Cluster::SaveImage(NodeId id) {
   TF_CHECK(!IsRunning(id));
@@ -213,6 +214,8 @@ void Cluster::SaveImage(NodeId id) {
   member.image = NewMemoryDisk();
   const std::string directory(kDataDirectory);
   if (!CopyAll(*member.base_disk, directory, *member.image, directory).ok()) member.image.reset();
+  const Result<std::string> pin = ReadCheckedFile(*member.base_disk, kPinPath);
+  member.imaged_pin = pin.ok() ? std::optional(*pin) : std::nullopt;
 }
 
 Status Cluster::BackUp(NodeId id) {
@@ -307,6 +310,7 @@ Status Cluster::Verify(NodeId id) {
 ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   ReplicaOptions options{.genesis = genesis_, .self = id, .timing = options_.timing};
   if (genesis_.IsValidator(id)) options.key = KeyOf(id);
+  options.pin = kPinPath;
   options.engine.directory = kDataDirectory;
   options.engine.memory_bytes = 8 << 20;
   options.engine.threads = 2;
@@ -331,7 +335,7 @@ BackupContext Cluster::BackupContextOf(Disk& disk) const {
   return context;
 }
 
-void Cluster::Replace(NodeId id, Disk* contents) {
+void Cluster::Replace(NodeId id, Disk* contents, Image image) {
   TF_CHECK(!IsRunning(id));
   Member& member = members_.at(Number(id));
   member.runtime->Log(Severity::kInfo, contents != nullptr ? "[old disk]" : "[empty disk]");
@@ -341,6 +345,10 @@ void Cluster::Replace(NodeId id, Disk* contents) {
   const std::string directory(kDataDirectory);
   TF_CHECK(RemoveAll(*member.base_disk, directory).ok());
   TF_CHECK(contents == nullptr || CopyAll(*contents, directory, *member.base_disk, directory).ok());
+  if (image == Image::kWholeMachine) {
+    TF_CHECK(RemoveFile(*member.base_disk, kPinPath).ok());
+    TF_CHECK(!member.imaged_pin || WriteCheckedFile(*member.base_disk, kPinPath, *member.imaged_pin).ok());
+  }
   const auto request = ReadResyncRequest(*member.base_disk, directory);
   member.came_with_resync = request.ok() && request->has_value();
   member.disk->Restart();

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,7 @@ inline constexpr std::uint64_t kOpeningBalance = 1000;
 std::string AccountName(std::size_t index);
 
 inline constexpr std::string_view kDataDirectory = "/data";
+inline constexpr const char* kPinPath = "/keys/signing.key.pin";
 
 // One thread at a time may start, stop or damage a given member. Any may call the rest.
 class Cluster {
@@ -68,7 +70,9 @@ class Cluster {
 
   // These need a stopped replica, and tell the oracle of the loss.
   void Wipe(NodeId member);
-  void RestoreImage(NodeId member);
+  enum class Image : std::uint8_t { kWholeMachine, kDataOnly };
+  // An image of the whole machine takes the pin back too.
+  void RestoreImage(NodeId member, Image image = Image::kWholeMachine);
   // How often they, or a restore, have replaced its disk.
   std::uint64_t replacements(NodeId member) const {
     return members_.at(Number(member)).replacements;
@@ -112,6 +116,7 @@ class Cluster {
     std::unique_ptr<Disk> base_disk;
     std::unique_ptr<FaultDisk> disk;
     std::unique_ptr<Disk> image;
+    std::optional<std::string> imaged_pin;
     std::atomic<std::uint64_t> replacements = 0;
     std::atomic<bool> came_with_resync = false;
     std::atomic<bool> wrong = false;
@@ -120,7 +125,7 @@ class Cluster {
   };
 
   BackupContext BackupContextOf(Disk& disk) const;
-  void Replace(NodeId member, Disk* contents);
+  void Replace(NodeId member, Disk* contents, Image image);
 
   Runtime& runtime_;
   const ClusterOptions options_;

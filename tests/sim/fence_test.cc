@@ -3,7 +3,6 @@
 #include "protocol/fence.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/revival.h"
@@ -387,17 +386,6 @@ TEST(Fence, AFollowerForgetsThatVersionsWhichItNeverGotWereAcknowledged) {
     s.AwaitServing({kFollower}, version);
     EXPECT_LE(s.StatusOf(kFollower).acknowledged, version);
   });
-}
-
-// Known issue: "Old copies of a third or more of the validators' disks lose later versions".
-TEST(Fence, OldImagesOfAQuorumGiveUpNoAcknowledgedVersion) {
-  Version next{};
-  Scenario::Run([&](Scenario& s) {
-    LoseVersionsUpTo(s, Version{5});
-    s.Bring({kA, kB, kC, kStub});
-    next = Write(s, kA);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Number(next), Number(Next(kKept))), "4 vs 4");
 }
 
 // Old images beyond the limit leave no fence.

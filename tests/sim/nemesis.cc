@@ -246,7 +246,8 @@ bool Nemesis::Empty(NodeId id) {
 bool Nemesis::Rewind(NodeId id) {
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
-  cluster_.RestoreImage(id);
+  using enum Cluster::Image;
+  cluster_.RestoreImage(id, cluster_.replacements(id) % 2 == 0 ? kDataOnly : kWholeMachine);
   stopped_halting_.erase(id);
   if (imaged_halting_[id]) stopped_halting_.insert(id);
   return true;

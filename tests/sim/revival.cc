@@ -4,7 +4,7 @@
 
 namespace tallyfold::sim {
 
-void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, Version last) {
+void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, Version last, Cluster::Image image) {
   s.BringAll();
   s.AwaitServing(s.replicas(), s.Pay(kA, Number(kept)));
   s.StopAll(Cluster::Ending::kClean);
@@ -12,7 +12,7 @@ void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, V
   s.BringAll();
   s.AwaitServing(s.replicas(), s.Pay(kA, Number(last) - Number(kept)));
   s.StopAll(Cluster::Ending::kClean);
-  for (const NodeId validator : validators) s.RestoreImage(validator);
+  for (const NodeId validator : validators) s.RestoreImage(validator, image);
 }
 
 void Empty(Scenario& s, const std::vector<NodeId>& validators) {

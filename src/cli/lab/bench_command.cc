@@ -166,6 +166,7 @@ class Benchmark {
                      .retained_versions = options_.retained_versions,
                      .draft_format = options_.draft_format,
                      .open_state = context.open_state};
+    member.pin = options_.directory + "/bench.pin";  // Its key ends with the directory.
     TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
     network_.Connect(*replica_);
     TF_TRY(replica_->WaitUntilOpen().During("opening the benchmark's ledger, which has one size"));

@@ -51,6 +51,16 @@ struct Inquiry {
     return era;
   }
 
+  // A pin holds no versions, so it denies no permit: the newest backup is nearly always behind it.
+  void WarnOfPins(Version version) const {
+    const auto ahead =
+        std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.pinned; });
+    if (going_on || ahead == nodes.end() || ahead->second.pinned <= version) return;
+    PrintNote(fmt::format(
+        "{}'s pin shows that the ledger reached version {}. Going on gives up what followed {}",
+        ahead->first, Number(ahead->second.pinned), Number(version)));
+  }
+
   Status Check(Version version) const {
     const auto ahead =
         std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.known; });
@@ -161,6 +171,7 @@ Status PermitValidator(const Path& config_path, Version version, const Names& wi
   TF_ASSIGN(const Inquiry inquiry,
             Inquire(target.network, SurveyNetwork(target), locate, left_out));
   TF_TRY(inquiry.Check(version));
+  inquiry.WarnOfPins(version);
   return GivePermit(validator, version, inquiry.NewEra(), inquiry.fence);
 }
 
@@ -177,6 +188,7 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
   TF_TRY(inquiry.Check(*highest));
+  inquiry.WarnOfPins(*highest);
 
   // One validator that cannot take its permit stops them all.
   std::vector<NodeConfig> validators;

@@ -8,6 +8,7 @@
 #include "node/config/member_setup.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/voting/permit.h"
+#include "replica/voting/pin.h"
 #include "replica/voting/vote_log.h"
 #include "rpc/messages.h"
 #include "tallyfold/directory.h"
@@ -86,6 +87,18 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
   return {};
 }
 
+// The node makes nothing of a pin that it cannot read either.
+void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const Member& member,
+             const Fences& fences, Reach& reach) {
+  if (member.role != Role::kValidator) return;
+  const auto index = std::ranges::find(genesis.validators, member.key) - genesis.validators.begin();
+  const Result<replica::Pin> pin =
+      replica::ReadPin(disk, config.pin, genesis, Genesis::Validator(index));
+  if (!pin.ok()) return;
+  reach.term = std::max(reach.term, pin->term);
+  if (!fences.Voids(pin->version, pin->term)) reach.pinned = pin->version;
+}
+
 bool IsOfAnotherLedger(const Genesis& genesis, const Inspection& found) {
   return found.identity &&
          *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()};
@@ -144,6 +157,7 @@ Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
   TF_TRY(reach.status());
   // Below the fence's version, a history that an earlier fence voided could pass for the ledger.
   if (fences.own == fence) reach->known = std::max(reach->known, fence.version);
+  NotePin(*disk, config, genesis, *sighting.member, fences, *reach);
   const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fences, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.
   if (sighting.status.name().empty()) TF_TRY(read);

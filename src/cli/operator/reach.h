@@ -14,6 +14,7 @@ namespace tallyfold {
 struct Reach {
   CommitPoint held;
   Version known{};  // No lower than `held`. The member may have only a certificate or a note of it.
+  Version pinned{};  // By its pin, if that is on this machine and was not given up.
   Term term{};      // The highest that it has seen.
 };
 

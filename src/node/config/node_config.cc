@@ -143,6 +143,15 @@ std::string Line(std::string_view key, bool set, const std::string& value,
   return set ? fmt::format("{} = {}", key, value) : fmt::format("# {} = {}", key, example);
 }
 
+std::string FormatPin(const NodeConfig& config) {
+  return fmt::format(
+      R"(# Where it notes how far it has got, so that it knows an old copy of data_dir. The folder must be
+# writable, and never be put back with the data. Without it, the file is beside the signing key.
+{}
+)",
+      Line("pin", !config.pin.empty(), Text(config.pin), "\"/var/lib/tallyfold-pin/validator.pin\""));
+}
+
 std::string FormatStorage(const NodeConfig& config) {
   return fmt::format(
       R"(
@@ -226,6 +235,14 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
 
   TomlTable keys = file.Table("keys");
   keys.Read("signing_key", config.signing_key);
+  keys.Read("pin", config.pin);
+  if (config.pin.empty() && !config.signing_key.empty()) {
+    config.pin = config.signing_key.string() + ".pin";
+  }
+  // A file that is no pin would be taken for a damaged one, and replaced.
+  if (!config.pin.empty() && config.pin.extension() != ".pin") {
+    keys.Check("pin", Error(Code::kInvalid, "it must name a file that ends in .pin"));
+  }
   keys.Require("tls_key", config.tls_key);
   keys.Require("tls_certificate", config.tls_certificate);
 
@@ -265,7 +282,7 @@ genesis = {genesis}
 
 # Keep these outside data_dir. A key that other users can read is refused.
 [keys]
-{signing_key}tls_key = {tls_key}
+{signing_key}{pin}tls_key = {tls_key}
 tls_certificate = {tls_certificate}
 
 [listen]
@@ -310,6 +327,7 @@ format = "{format}"  # text or json
       fmt::arg("signing_key", config.signing_key.empty()
                                   ? ""
                                   : "signing_key = " + Text(config.signing_key) + "\n"),
+      fmt::arg("pin", role == Role::kValidator ? FormatPin(config) : ""),
       fmt::arg("tls_key", Text(config.tls_key)),
       fmt::arg("tls_certificate", Text(config.tls_certificate)),
       fmt::arg("grpc", TomlString(config.grpc_address)),

@@ -30,6 +30,7 @@ struct NodeConfig {
   Path followers;  // Empty if there are none.
 
   Path signing_key;  // Empty on a follower.
+  Path pin;  // Only a validator uses it. Loading puts it beside the signing key, if it is not set.
   Path tls_key;
   Path tls_certificate;
 

@@ -10,6 +10,7 @@
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
 #include "node/config/mounts.h"
+#include "replica/voting/pin.h"
 
 namespace tallyfold {
 namespace {
@@ -82,6 +83,26 @@ Status CheckStorage(const NodeConfig& config) { return CheckStorageOf(config, nu
 
 Status CheckStorage(const NodeConfig& config, const Network& network) {
   return CheckStorageOf(config, &network);
+}
+
+Status CheckPin(const NodeConfig& config, const Network& network) {
+  if (IsWithin(config.pin, config.data_dir)) {
+    return Error(Code::kInvalid, "the pin {} must be outside data_dir, which may be put back",
+                 config.pin.string());
+  }
+  const Path folder = config.pin.parent_path();
+  if (faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK | X_OK, AT_EACCESS) != 0) {
+    const Code code = errno == ENOENT ? Code::kNotFound : Code::kDenied;
+    const Status cause = SystemError("write", folder);
+    return Error(code,
+                 "the validator cannot keep its pin ({}): let it write in that folder, or set "
+                 "keys.pin to a file in one where it can, outside data_dir",
+                 cause.message());
+  }
+  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
+  TF_ASSIGN(const NodeId self, network.Find(config.name));
+  const Status read = replica::ReadPin(*NewRealDisk(), config.pin, genesis, self).status();
+  return read.code() == Code::kCorrupt ? Status() : read;
 }
 
 Status CheckStorageIsWritable(const NodeConfig& config) {

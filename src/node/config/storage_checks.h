@@ -17,6 +17,10 @@ Status CheckStorage(const NodeConfig& config, const Network& network);
 // kDenied unless this process's user may read and write all of the node's folders and files.
 Status CheckStorageIsWritable(const NodeConfig& config);
 
+// For a validator. It fails, with the way out, unless its pin is outside its data, is its own or
+// missing or damaged, and can be written by this process's user.
+Status CheckPin(const NodeConfig& config, const Network& network);
+
 // The options that say where the engine's stores are, and no others.
 EngineOptions StorePlacesOf(const NodeConfig& config);
 

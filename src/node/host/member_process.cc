@@ -174,6 +174,8 @@ class MemberProcess {
     options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
+    if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
+    options.pin = config.pin;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =

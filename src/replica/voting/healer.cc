@@ -1,12 +1,19 @@
 #include "replica/voting/healer.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
+#include <vector>
+
+#include "protocol/era.h"
 
 namespace tallyfold::replica {
 namespace {
 
 using Answers = std::map<NodeId, wire::Answer>;
+
+// Long enough to dial a distant follower and hear its answer.
+Duration WaitForFollowers(const Timing& timing) { return 2 * timing.takeover; }
 
 template <typename T>
 T Highest(const Answers& answers, T wire::Answer::* field) {
@@ -72,6 +79,13 @@ std::string Healer::obstacle() const {
     return fmt::format("its permit needs version {}, which it does not hold; {}",
                        Number(voter_.permit()->version), others);
   }
+  if (rounds_->done() && !weighed_followers_) return "healing: asking the followers what they hold";
+  if (rounds_->done() && FallsShortOfPin()) {
+    return fmt::format(
+        "its pin shows that it had committed version {}, which no member that it hears holds: start "
+        "one that does, or give that version up with `tallyfold permit`",
+        Number(voter_.pin().version));
+  }
   if (first.suffices() && rounds_->second() != nullptr) {
     return "healing, in round two: " + Headcount(context_.genesis, *rounds_->second()).Describe();
   }
@@ -91,6 +105,7 @@ void Healer::Begin() {
   step_ = Step::kRounds;
   boot_ = voter_.boot();
   adoption_.reset();
+  begin_again_at_.reset();
   followers_.clear();
   earlier_followers_.clear();
   first_ask_ = target_.NewAsk();
@@ -142,11 +157,20 @@ void Healer::DriveRounds(Time now) {
   FollowFollowers();
   AskFollowers(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
-  if (!rounds_->done()) rounds_->Drive(context_.messenger, now);
+  if (!rounds_->done() || begin_again_at_) rounds_->Drive(context_.messenger, now);
   AnswerItself();
   rounds_->RejectIf(is_void);
   UsePermit();
-  if (!rounds_->done()) return;
+  if (!rounds_->done() || AwaitsFollowers(now)) return;
+  // The next second round closes the terms that the follower's certificate shows to have been used.
+  if (!std::exchange(weighed_followers_, true) && WeighFollowers()) return Begin();
+  if (FallsShortOfPin()) {
+    if (!begin_again_at_) begin_again_at_ = now + 4 * context_.timing.takeover;
+    if (now < *begin_again_at_) return;
+    weighed_followers_ = false;
+    followers_due_at_.reset();
+    return Begin();
+  }
 
   const Answers& second = *rounds_->second();
   if (const std::optional<NodeId> liar = target_.Raise(second_ask_, second)) {
@@ -197,6 +221,58 @@ void Healer::FollowFollowers() {
   if (NeedsPermit()) follow_earlier();  // It is a quorum by itself.
 }
 
+// Each validator that can vote has asked the followers itself, at its own start.
+bool Healer::IsLedgerGoingOn() const {
+  const std::size_t voters = std::ranges::count_if(
+      *rounds_->second(), [](const auto& entry) { return entry.second.can_vote; });
+  return voters > 0 && voters + 1 >= context_.genesis.quorum();
+}
+
+bool Healer::AwaitsFollowers(Time now) const {
+  return !weighed_followers_ && !IsLedgerGoingOn() &&
+         followers_.size() < context_.genesis.followers &&
+         (!followers_due_at_ || now < *followers_due_at_);
+}
+
+// A follower may be anyone's, so only its certificate counts, and only once in a start. One of an
+// era that the validators have left may be of a history whose fence has yet to reach this node.
+bool Healer::WeighFollowers() {
+  if (IsLedgerGoingOn()) return false;
+  const Answers& second = *rounds_->second();
+  const std::uint64_t era = EraOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)));
+  const CommitPoint known = std::max(target_.version(), Highest(second, &wire::Answer::committed));
+
+  std::vector<std::pair<NodeId, Committed>> reports;
+  for (const auto& [follower, answer] : followers_) {
+    if (answer.evidence) reports.emplace_back(follower, *answer.evidence);
+  }
+  std::ranges::sort(reports, std::greater(), [](const auto& report) {
+    return std::pair(EraOf(TermOf(report.second)), report.second.header.version);
+  });
+  return std::ranges::any_of(reports, [&](const auto& report) {
+    const auto& [follower, evidence] = report;
+    const Term term = TermOf(evidence);
+    const Version version = evidence.header.version;
+    if (std::pair(EraOf(term), CommitPoint(version)) <= std::pair(era, known)) return false;
+    const wire::Answer proved{.committed = version, .evidence = evidence, .certified_in = term};
+    if (version == Version{0} || target_.Raise(first_ask_, {{follower, proved}})) return false;
+    if (EraOf(term) > era) voter_.fences().Learn(FenceOf(evidence));
+    voter_.RaiseTerm(term);
+    return true;
+  });
+}
+
+// Within the limits on faults, a quorum has committed or voted for every certified version.
+bool Healer::FallsShortOfPin() const {
+  if (voter_.permit() && !voter_.permit()->founds()) return false;
+  const Answers& second = *rounds_->second();
+  const CommitPoint committed = std::max(target_.version(), Highest(second, &wire::Answer::committed));
+  Version known = std::max(voter_.held(), committed.value_or(Version{0}));
+  const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());
+  if (!votes.empty()) known = std::max(known, votes.rbegin()->first);
+  return voter_.pin().IsAheadOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)), known);
+}
+
 bool Healer::NeedsPermit() const {
   const Headcount count(context_.genesis, rounds_->first());
   return voter_.permit() && (count.too_blank() || (count.has_quorum() && SeeksPermittedVersion()));
@@ -244,12 +320,18 @@ void Healer::AnswerItself() {
   rounds_->Add(self, voter_.AnswerOf(second_ask_));
 }
 
-// A follower may be the only node that still holds the version that a permit names, or a later one.
+// A follower may be the only node that still holds the newest versions.
 void Healer::AskFollowers(Time now) {
-  if (!voter_.permit() || voter_.founding() || now < ask_followers_at_) return;
-  ask_followers_at_ = now + context_.timing.takeover;
-  for (const auto& [member, peer] : context_.peers) {
-    if (context_.genesis.IsFollower(member)) context_.messenger.Send(member, first_ask_);
+  const Timing& timing = context_.timing;
+  if (!followers_due_at_ && Headcount(context_.genesis, rounds_->first()).suffices()) {
+    followers_due_at_ = now + WaitForFollowers(timing);
+    ask_followers_at_ = now;
+  }
+  if (now < ask_followers_at_) return;
+  const bool is_waiting = !weighed_followers_ && now < followers_due_at_;
+  ask_followers_at_ = now + (is_waiting ? 2 * timing.heartbeat : timing.takeover);
+  for (std::size_t i = 0; i < context_.genesis.followers; ++i) {
+    context_.messenger.Send(context_.genesis.Follower(i), first_ask_);
   }
 }
 

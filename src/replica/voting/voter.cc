@@ -30,19 +30,25 @@ Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
       log_(context.disk, context.options.engine.directory, context.genesis.LedgerHash()),
       boot_(wire::BootId{context.runtime.Random()}),
       permit_(context),
+      pin_(context),
       writer_(context.runtime) {
   if (context.is_validator()) writer_.Start("vote-log");
 }
 
 Result<VoteRecord> Voter::Recover(CommitPoint marked) {
   TF_TRY(fences_.Load());
+  VoteRecord recovered;
+  if (context_.is_validator()) {
+    TF_ASSIGN(recovered, log_.Recover(marked));
+    TF_TRY(pin_.Load(marked, recovered));
+  }
   TF_TRY(permit_.Load());
-  if (!context_.is_validator()) return VoteRecord{};
-  return log_.Recover(marked);
+  return recovered;
 }
 
 void Voter::Stop() {
   permit_.Stop();
+  pin_.Stop();
   writer_.Stop();
   remover_.reset();
 }
@@ -52,10 +58,11 @@ void Voter::Open(VoteRecord recovered) {
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   record_ = std::move(recovered);
   permit_.Open();
+  pin_.Open();
   if (blank() && !permit()) {
     // An operator who has emptied the whole disk needs no warning.
     context_.Log(committer_.committed() ? Severity::kWarning : Severity::kInfo,
-                 "its vote log is missing or damaged, so its disk is blank until it has healed");
+                 "its vote log is missing, damaged or old, so its disk is blank until it has healed");
   }
   open_ = true;
   must_write_ = context_.is_validator();
@@ -294,6 +301,8 @@ void Voter::Drive(bool may_vote, Version known) {
   if (!context_.is_validator()) return;
 
   permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
+  if (healed() && committer_.committed()) pin_.Set(secured_term_, record_.committed->header.version);
+  pin_.Drive(context_.runtime.Now());
 
   wire::Ballot ballot;
   if (may_vote && healed() && committer_.order().term == record_.term) {
@@ -348,7 +357,7 @@ void Voter::StartWrite() {
   writing_ = true;
 
   const auto finish = [this, write = ++writes_started_, term = voting_term_, through = queued_,
-                       holds = VersionOf(frame.committed),
+                       holds = VersionOf(frame.committed), holds_term = frame.term,
                        blank = frame.blank](const Status& status, bool is_long) {
     writing_ = false;
     failure_ = status;
@@ -364,6 +373,7 @@ void Voter::StartWrite() {
     }
     failures_in_a_row_ = 0;
     secured_ = std::max(secured_, holds);
+    secured_term_ = holds_term;
     blank_on_disk_ = blank;
     if (health_ == Health::kSyncing && healing_write_ <= write) health_ = Health::kHealed;
     if (term == voting_term_) logged_ = std::max(logged_, through);

@@ -25,6 +25,7 @@
 #include "replica/commit/committer.h"
 #include "replica/context.h"
 #include "replica/voting/permit_watch.h"
+#include "replica/voting/pin_keeper.h"
 #include "replica/voting/vote_log.h"
 
 namespace tallyfold::replica {
@@ -58,6 +59,7 @@ class Voter {
   // One that it has not used.
   const std::optional<Permit>& permit() const { return permit_.permit(); }
   const Status& permit_failure() const { return permit_.failure(); }
+  const Pin& pin() const { return pin_.pin(); }
   Version reached() const { return permit_.reached(); }
   bool founding() const { return blank() && permit() && permit()->founds(); }
   bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
@@ -141,6 +143,7 @@ class Voter {
   bool writing_ = false;
   std::uint64_t writes_started_ = 0;
   CommitPoint secured_;  // The commit point that the log holds durably.
+  Term secured_term_{};
   Status failure_;
   std::size_t failures_in_a_row_ = 0;
   Time write_at_ = Time::min();
@@ -158,6 +161,7 @@ class Voter {
   std::uint64_t healing_write_ = 0;  // The first write that holds what it adopted.
   bool blank_on_disk_ = true;        // As far as this process has made sure.
   PermitWatch permit_;
+  PinKeeper pin_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
   Time raised_at_ = Time::min();
   Time stub_heard_at_ = Time::min();

@@ -1,0 +1,40 @@
+#pragma once
+
+// A validator's note of how far its disk had got, kept with its key and not with its data (A13). It
+// never runs ahead of the disk, so a disk that is behind it has been put back.
+
+#include <optional>
+#include <string>
+
+#include "protocol/era.h"
+#include "protocol/genesis.h"
+#include "replica/voting/permit.h"
+
+namespace tallyfold::replica {
+
+struct Pin {
+  Term term{};        // The vote log held it durably.
+  Version version{};  // A durable marker held it.
+  // Fields that a later release has added to the file. They are kept as they are.
+  std::string later_fields;
+
+  // A later era may have gone on from any version, so eras are compared first.
+  bool IsAheadOf(Term other_term, Version other_version) const {
+    return std::pair(EraOf(term), version) > std::pair(EraOf(other_term), other_version);
+  }
+  // Whether the validator has healed since that permit was given, so that only a copy can hold it.
+  bool Outdates(const Permit& permit) const {
+    return permit.founds() || (permit.term != Term{0} && EraOf(permit.term) <= EraOf(term));
+  }
+
+  friend bool operator==(const Pin&, const Pin&) = default;
+};
+
+// A missing file pins nothing. A damaged one is kCorrupt, a later format's is kNewerFormat, and one
+// of another ledger or validator is kMismatch.
+Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator);
+// Durable on return. A crash or an error leaves the old pin or the new one.
+Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator,
+                const Pin& pin);
+
+}  // namespace tallyfold::replica

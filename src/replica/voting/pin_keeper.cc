@@ -1,0 +1,87 @@
+#include "replica/voting/pin_keeper.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr Duration kWriteInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void PinKeeper::Stop() {
+  if (pin_ != saved_) Save();
+  writer_.Stop();
+}
+
+Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
+  const ReplicaOptions& options = context_.options;
+  const Result<Pin> found = ReadPin(context_.disk, options.pin, context_.genesis, options.self);
+  if (found.status().code() == Code::kCorrupt) {
+    context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {}",
+                 found.status().message());
+    votes.blank = true;
+    return {};
+  }
+  // Nothing is wrong with the data, so this is a mistake in the options and no reason to halt.
+  if (found.status().code() == Code::kMismatch) {
+    return Error(Code::kInvalid, "{}", found.status().message());
+  }
+  TF_ASSIGN(loaded_, found);
+
+  // A resync or a restore leaves the commit point in the vote log.
+  Version held = marked.value_or(Version{0});
+  if (votes.committed) held = std::max(held, votes.committed->header.version);
+  if (!loaded_.IsAheadOf(votes.term, held)) return {};
+  if (!std::exchange(votes.blank, true)) {
+    context_.Log(Severity::kWarning,
+                 "its disk, at version {}, is older than its pin, at version {}, so it is blank "
+                 "until it has healed",
+                 Number(held), Number(loaded_.version));
+  }
+  return RemoveOutdatedPermit();
+}
+
+Status PinKeeper::RemoveOutdatedPermit() {
+  const std::string& directory = context_.options.engine.directory;
+  const Result<std::optional<Permit>> permit = ReadPermit(context_.disk, directory);
+  if (permit.status().code() == Code::kCorrupt) return {};
+  TF_TRY(permit.status());
+  if (!*permit || !loaded_.Outdates(**permit)) return {};
+  context_.Log(Severity::kWarning, "removing a permit that is older than its pin, {}",
+               context_.options.pin);
+  return ClearPermit(context_.disk, directory);
+}
+
+void PinKeeper::Set(Term term, Version version) {
+  // Terms change at every start of any validator, and only their eras are compared.
+  if (version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
+  pin_.term = term;
+  pin_.version = version;
+}
+
+void PinKeeper::Drive(Time now) {
+  if (pin_ != saved_ && now >= write_at_) Save();
+}
+
+void PinKeeper::Save() {
+  if (!std::exchange(started_, true)) writer_.Start("pin");
+  write_at_ = Time::max();
+  writer_.Post([this, pin = pin_, next_at = context_.runtime.Now() + kWriteInterval] {
+    const ReplicaOptions& options = context_.options;
+    const Status status = WritePin(context_.disk, options.pin, context_.genesis, options.self, pin);
+    if (!std::exchange(refused_, !status.ok()) && refused_) {
+      context_.Log(Severity::kError,
+                   "it cannot write its pin, so an old copy of its data may go unnoticed: {}",
+                   status.message());
+    }
+    context_.loop.Post([this, pin, next_at, written = status.ok()] {
+      write_at_ = next_at;
+      if (written) saved_ = pin;
+    });
+  });
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,44 @@
+#pragma once
+
+// Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). No commit
+// waits for it: it writes once a second and at a stop, and only what is durable already.
+
+#include "replica/context.h"
+#include "replica/voting/pin.h"
+#include "replica/voting/vote_log.h"
+
+namespace tallyfold::replica {
+
+// Runs on the replica's loop, and has a thread of its own once there is something to write.
+class PinKeeper {
+ public:
+  explicit PinKeeper(Context& context) : context_(context), writer_(context.runtime) {}
+  // After the loop has stopped. Writes what is still unwritten.
+  void Stop();
+
+  // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it marks
+  // `votes` as blank. Open then takes what it has read.
+  Status Load(CommitPoint marked, VoteRecord& votes);
+  void Open() { pin_ = saved_ = loaded_; }
+
+  // Only for a validator that has healed, and so may lower its pin. Both values are durable.
+  void Set(Term term, Version version);
+  void Drive(Time now);
+
+  const Pin& pin() const { return pin_; }
+
+ private:
+  Status RemoveOutdatedPermit();
+  void Save();
+
+  Context& context_;
+  Pin loaded_;  // Only Load and Open use it.
+  Pin pin_;
+  Pin saved_;
+  bool started_ = false;
+  bool refused_ = false;         // The last write was. Only the writer uses it.
+  Time write_at_ = Time::min();  // Never, while it writes.
+  EventLoop writer_;
+};
+
+}  // namespace tallyfold::replica

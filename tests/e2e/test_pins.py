@@ -1,0 +1,60 @@
+"""The pin beside a validator's signing key, which shows that its data was put back."""
+
+import os
+import shutil
+
+from harness import DENIED, INVALID, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+
+
+def set_pin(cluster, path):
+    config = cluster.directory / "v0/node.toml"
+    lines = [line for line in config.read_text().splitlines() if not line.startswith("pin =")]
+    lines.insert(lines.index("[keys]") + 1, f'pin = "{path}"')
+    config.write_text("\n".join(lines))
+    return config
+
+
+def test_an_old_data_directory_goes_on_only_by_a_permit(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    data = cluster.directory / "v0/data"
+    cluster.submit([[open_account("kept", 1)]])
+    cluster.down()
+    shutil.copytree(data, tmp_path / "image")
+    cluster.up()
+    cluster.submit([[open_account("lost", 1)]])
+    cluster.down()
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "image", data)
+
+    cluster.start("v0")
+    wait_for(lambda: "blank disks" in cluster.nodes()["v0"]["reason"], "v0 to wait")
+    assert "pin shows that the ledger reached version 2" in cluster.manage("permit").stderr
+    cluster.up()
+    cluster.kill("v0")
+    cluster.up()
+    assert cluster.submit([[open_account("new", 1)]])[0]["version"] == 2
+
+
+def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):
+    cluster, other = make_cluster(validators=1), make_cluster("--ledger", "other", validators=1)
+    for each in (cluster, other):
+        each.submit([[open_account("alice", 1)]])
+        each.down()
+    (tmp_path / "secret").mkdir(mode=0o500)
+    cases = [
+        (other.directory / "v0/signing.key.pin", MISMATCH, "another ledger's"),
+        (tmp_path / "missing/v0.pin", NOT_FOUND, "cannot keep its pin"),
+        ("data/v0.pin", INVALID, "outside data_dir"),
+        ("tls.key", INVALID, "ends in .pin"),
+    ]
+    if os.geteuid() != 0:
+        cases.append((tmp_path / "secret/v0.pin", DENIED, "cannot keep its pin"))
+    for path, code, words in cases:
+        config = set_pin(cluster, path)
+        for command in (("config", "check"), ("node",)):
+            assert words in tallyfold(*command, "--config", config, code=code).stderr
+
+    set_pin(cluster, tmp_path / "v0.pin")
+    cluster.up()
+    cluster.down()
+    assert (tmp_path / "v0.pin").exists()
