@@ -201,7 +201,9 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   // A distant stub takes longer to win a term than a standby waits before it asks.
   const Time now = context_.runtime.Now();
   std::optional<NodeId> live_stub = relay_.LiveStub(now);
-  if (!live_stub) live_stub = voter_.Claimant(now);
+  // A stub that has just lost its term to a claim must not outbid that before it is won.
+  const std::optional<NodeId> claimant = voter_.Claimant(now);
+  if (claimant && live_stub.value_or(from) == from) live_stub = claimant;
   if (live_stub) answer->live_stub = context_.genesis.KeyOf(*live_stub);
   context_.messenger.Send(from, *std::move(answer));
 }

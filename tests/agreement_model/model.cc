@@ -245,8 +245,10 @@ class Rules {
 
   // A13.
   bool MeetsPin(const Validator& healer, const Canvass& canvass) const {
-    return std::max(healer.commit, canvass.commit) >= healer.pin ||
-           (Has(kVotesMeetPin) && canvass.log[healer.pin - 1] != 0);
+    if (std::max(healer.commit, canvass.commit) >= healer.pin) return true;
+    const int voted_in = canvass.log[healer.pin - 1];
+    if (voted_in == 0 || !Has(kVotesMeetPin)) return false;
+    return Agree(state_.stubs[voted_in - 1].chain, state_.chain, healer.pin) || !Has(kPinNamesBlock);
   }
 
   // A3.

@@ -58,7 +58,8 @@ enum class Clause : std::uint8_t {
   kAskFollowers,         // A8: a healer reaches what a follower holds.
   kBlankBehindPin,       // A13: a disk that is behind its pin is blank,
   kHealUpToPin,          //     and heals only from a quorum that accounts for the pin,
-  kVotesMeetPin,         //     which their votes do too.
+  kVotesMeetPin,         //     which their votes do too,
+  kPinNamesBlock,  //     but only for the same block.
 };
 // Takes a name such as "second-round".
 std::optional<Clause> ClauseNamed(std::string_view name);

@@ -63,10 +63,13 @@ std::map<Clause, Counterexample> Counterexamples() {
       {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
       {kAskFollowers, {old_copies({.follower = true}), put_back + replace}},
       {kBlankBehindPin,
-       {{.terms = 3, .lost = 3, .images = true, .begun = true, .forks_only = true, .pins = true},
-        "a votes t1 v1; " + WinTerm(2, 1, "bcd") + Each("abc", "votes t2 v1") +
-            Each("abc", "commits 1") + Each("ab", "image 2t=2 c=0 log=1,0") + Heal('a', "bd") +
-            Heal('b', "ad") + WinTerm(3, 0, "abd") + Each("abd", "votes t3 v1")}},
+       {old_copies({.pins = true, .unpinned = 2}),
+        Each("ab", "wiped") + "c image 2t=0 c=0 log=0,0; " + Heal('a', "cd") + Heal('b', "cd") +
+            WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1")}},
+      {kPinNamesBlock,
+       {old_copies({.pins = true, .unpinned = 1}),
+        put_back + Heal('a', "bd") + "b asks; a answers b; d answers b; a answers b; " +
+            WinTerm(2, 1, "abd") + Each("ad", "votes t2 v1") + "d answers b; b heals; b votes t2 v1"}},
       {kHealUpToPin, {old_copies({.pins = true, .unpinned = 1}), put_back + replace}},
       {kVotesMeetPin,
        {{.begun = true, .forks_only = true, .pins = true},

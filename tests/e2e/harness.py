@@ -152,6 +152,10 @@ class Cluster:
             os.kill(pid, signal.SIGKILL)
         wait_for(lambda: not any(map(self.pid, names)), f"{names} to die")
 
+    def remove_pin(self, name):
+        """Lets an old copy of a stopped validator's data pass, as an image of its machine would."""
+        (self.directory / name / "signing.key.pin").unlink(missing_ok=True)
+
     def pause(self, name):
         os.kill(self.pid(name), signal.SIGSTOP)
 

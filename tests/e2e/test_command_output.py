@@ -112,6 +112,7 @@ def test_an_export_keeps_to_one_history(make_cluster, tmp_path):
     def go_back():
         shutil.rmtree(data)
         shutil.copytree(tmp_path / "image", data)
+        cluster.remove_pin("v0")
 
     cluster.submit([[]], "--as-blocks")
     restart(lambda: shutil.copytree(data, tmp_path / "image"))

@@ -147,6 +147,19 @@ TEST(Pins, OneIsEnoughInAQuorumThatNeedsIt) {
   });
 }
 
+TEST(Pins, VotesForAnotherBlockDoNotMeetOne) {
+  Scenario::Run([](Scenario& s) {
+    PutBack(s, kCopied, kOld, Next(kOld), kDataOnly);
+    for (const NodeId validator : {kB, kC}) s.RestoreImage(validator, kWholeMachine);
+    s.oracle().GiveUpAbove(kOld, {kD});
+    StartEach(s, {kStub, kA, kB, kC});
+    s.AwaitServing({kB, kC});
+    EXPECT_FALSE(s.replica(kB)->Submit(NextWrite(s, kB), seconds(20)).ok());
+    EXPECT_GT(s.StatusOf(kB).counters.votes_cast, 0);
+    EXPECT_EQ(s.CommittedAt(kB), kOld);
+  });
+}
+
 TEST(Pins, AVersionThatOthersOnlyVotedForKeepsNobodyWaiting) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});

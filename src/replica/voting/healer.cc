@@ -262,15 +262,18 @@ bool Healer::WeighFollowers() {
   });
 }
 
-// Within the limits on faults, a quorum has committed or voted for every certified version.
+// Within the limits on faults, a quorum has committed or voted for every certified block. Beyond them,
+// its votes may be for the very block that would replace this one.
 bool Healer::FallsShortOfPin() const {
   if (voter_.permit() && !voter_.permit()->founds()) return false;
   const Answers& second = *rounds_->second();
   const CommitPoint committed = std::max(target_.version(), Highest(second, &wire::Answer::committed));
   Version known = std::max(voter_.held(), committed.value_or(Version{0}));
+  const Pin& pin = voter_.pin();
   const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());
-  if (!votes.empty()) known = std::max(known, votes.rbegin()->first);
-  return voter_.pin().IsAheadOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)), known);
+  const auto latest = votes.find(pin.version);
+  if (latest != votes.end() && latest->second.vote.block.hash == pin.block) known = pin.version;
+  return pin.IsAheadOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)), known);
 }
 
 bool Healer::NeedsPermit() const {

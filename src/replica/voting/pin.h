@@ -15,6 +15,7 @@ namespace tallyfold::replica {
 struct Pin {
   Term term{};        // The vote log held it durably.
   Version version{};  // A durable marker held it.
+  Hash block{};       // Of that version.
   // Fields that a later release has added to the file. They are kept as they are.
   std::string later_fields;
 

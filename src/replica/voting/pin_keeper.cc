@@ -55,11 +55,12 @@ Status PinKeeper::RemoveOutdatedPermit() {
   return ClearPermit(context_.disk, directory);
 }
 
-void PinKeeper::Set(Term term, Version version) {
+void PinKeeper::Set(Term term, const Header& committed) {
   // Terms change at every start of any validator, and only their eras are compared.
-  if (version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
+  if (committed.version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
   pin_.term = term;
-  pin_.version = version;
+  pin_.version = committed.version;
+  pin_.block = committed.block;
 }
 
 void PinKeeper::Drive(Time now) {

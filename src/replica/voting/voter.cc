@@ -301,7 +301,7 @@ void Voter::Drive(bool may_vote, Version known) {
   if (!context_.is_validator()) return;
 
   permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
-  if (healed() && committer_.committed()) pin_.Set(secured_term_, record_.committed->header.version);
+  if (healed() && committer_.committed()) pin_.Set(secured_term_, record_.committed->header);
   pin_.Drive(context_.runtime.Now());
 
   wire::Ballot ballot;
