@@ -26,12 +26,17 @@ bool Parse(const std::string& argument, Options& options) {
   const auto& [name, text] = parts;
   if (name == "without") return (options.without = ClauseNamed(text)).has_value();
 
-  const std::map<std::string_view, bool*> flags = {
-      {"images", &options.images},         {"restarts", &options.restarts},
-      {"extra", &options.extra},           {"begun", &options.begun},
-      {"fences", &options.fences},         {"twin", &options.twin},
-      {"superseded", &options.superseded}, {"forks-only", &options.forks_only},
-{"settled", &options.settled}, {"follower", &options.follower}, {"pins", &options.pins}};
+  const std::map<std::string_view, bool*> flags = {{"images", &options.images},
+                                                   {"restarts", &options.restarts},
+                                                   {"extra", &options.extra},
+                                                   {"begun", &options.begun},
+                                                   {"fences", &options.fences},
+                                                   {"twin", &options.twin},
+                                                   {"superseded", &options.superseded},
+                                                   {"forks-only", &options.forks_only},
+                                                   {"settled", &options.settled},
+                                                   {"follower", &options.follower},
+                                                   {"pins", &options.pins}};
   if (const auto flag = flags.find(argument); flag != flags.end()) return *flag->second = true;
 
   int number = 0;

@@ -248,7 +248,8 @@ class Rules {
     if (std::max(healer.commit, canvass.commit) >= healer.pin) return true;
     const int voted_in = canvass.log[healer.pin - 1];
     if (voted_in == 0 || !Has(kVotesMeetPin)) return false;
-    return Agree(state_.stubs[voted_in - 1].chain, state_.chain, healer.pin) || !Has(kPinNamesBlock);
+    return Agree(state_.stubs[voted_in - 1].chain, state_.chain, healer.pin) ||
+           !Has(kPinNamesBlock);
   }
 
   // A3.
@@ -465,7 +466,8 @@ class Rules {
     validator.log = disk.log;
     validator.withheld = {};
     validator.lost = true;
-    validator.blank = disk.kind == Step::Kind::kWipe || (disk.version < validator.pin && Has(kBlankBehindPin));
+    validator.blank =
+        disk.kind == Step::Kind::kWipe || (disk.version < validator.pin && Has(kBlankBehindPin));
     Raise(validator, disk.number);
     return true;
   }

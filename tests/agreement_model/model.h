@@ -59,7 +59,7 @@ enum class Clause : std::uint8_t {
   kBlankBehindPin,       // A13: a disk that is behind its pin is blank,
   kHealUpToPin,          //     and heals only from a quorum that accounts for the pin,
   kVotesMeetPin,         //     which their votes do too,
-  kPinNamesBlock,  //     but only for the same block.
+  kPinNamesBlock,        //     but only for the same block.
 };
 // Takes a name such as "second-round".
 std::optional<Clause> ClauseNamed(std::string_view name);
@@ -80,7 +80,7 @@ struct Options {
   bool fences = false;      // Each term's fence is checked against the earlier terms' certificates.
   bool twin = false;        // A key may be in two processes. It needs `forks_only`.
   bool superseded = false;  // At the start the newer has healed, and every validator knows.
-  bool settled = false;  // At the start a, b and c have acknowledged version 1. It needs `begun`.
+  bool settled = false;   // At the start a, b and c have acknowledged version 1. It needs `begun`.
   bool follower = false;  // Every healer hears a follower that holds every certificate.
   bool pins = false;      // Validators keep pins, which outlast their disks.
   int unpinned = 0;       // The first so many do not, as if whole machines were put back.
@@ -143,7 +143,14 @@ struct Stub {
   std::uint8_t certified = 0;
 };
 
-enum class Violation : std::uint8_t { kNone, kFork, kStaleRead, kCommitLost, kFalseFence, kFalsePin };
+enum class Violation : std::uint8_t {
+  kNone,
+  kFork,
+  kStaleRead,
+  kCommitLost,
+  kFalseFence,
+  kFalsePin
+};
 std::string_view ViolationName(Violation violation);
 
 // It is only bytes, with no padding, so it is sorted and hashed as such.

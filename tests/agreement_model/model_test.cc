@@ -57,8 +57,8 @@ std::map<Clause, Counterexample> Counterexamples() {
     return options;
   };
   const std::string put_back = Each("ab", "image 2t=0 c=0 log=0,0");
-  const std::string replace = Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") +
-                              Each("abd", "votes t2 v1");
+  const std::string replace =
+      Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
   return {
       {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
       {kAskFollowers, {old_copies({.follower = true}), put_back + replace}},
@@ -69,7 +69,8 @@ std::map<Clause, Counterexample> Counterexamples() {
       {kPinNamesBlock,
        {old_copies({.pins = true, .unpinned = 1}),
         put_back + Heal('a', "bd") + "b asks; a answers b; d answers b; a answers b; " +
-            WinTerm(2, 1, "abd") + Each("ad", "votes t2 v1") + "d answers b; b heals; b votes t2 v1"}},
+            WinTerm(2, 1, "abd") + Each("ad", "votes t2 v1") +
+            "d answers b; b heals; b votes t2 v1"}},
       {kHealUpToPin, {old_copies({.pins = true, .unpinned = 1}), put_back + replace}},
       {kVotesMeetPin,
        {{.begun = true, .forks_only = true, .pins = true},

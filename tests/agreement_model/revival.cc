@@ -93,8 +93,8 @@ class Case {
 
   // A quorum starts from copies of era 0, with either its pins or a follower of era 1.
   bool MayOldCopyServeGivenUp() const {
-    const bool is_behind_pin = Has(kPinComparesEras) ? given_up_.era < kept_.era
-                                                     : given_up_.version < kept_.version;
+    const bool is_behind_pin =
+        Has(kPinComparesEras) ? given_up_.era < kept_.era : given_up_.version < kept_.version;
     // A later version of the follower's contradicts the copies when they fetch it.
     const Point fence = Has(kFenceOfFollower) ? Point{1, kept_.version - 1} : Point{};
     const bool is_stopped = kept_.version > given_up_.version || Voids(fence, given_up_);

@@ -32,7 +32,12 @@ constexpr std::array<std::string_view, 26> kClauseNames = {"second-round",
                                                            "seats-in-healing",
                                                            "seats-in-grants",
                                                            "seats-in-votes",
-                                                           "adopt-seats", "ask-followers", "blank-behind-pin", "heal-up-to-pin", "votes-meet-pin", "pin-names-block"};
+                                                           "adopt-seats",
+                                                           "ask-followers",
+                                                           "blank-behind-pin",
+                                                           "heal-up-to-pin",
+                                                           "votes-meet-pin",
+                                                           "pin-names-block"};
 
 void AddImages(const Options& options, int who, std::vector<Step>& steps) {
   // Term 0 is never closed, so no disk holds a doubled term of 1.

@@ -27,6 +27,7 @@ def network_of(saved, make_cluster, followers):
     key = f'public_key = "{ledger["public_key"]}"'
     genesis.write_text(re.sub('public_key = ".*"', key, genesis.read_text(), count=1))
     shutil.copyfile(saved / "signing.key", cluster.directory / "v0/signing.key")
+    cluster.remove_pin("v0")
     return cluster
 
 

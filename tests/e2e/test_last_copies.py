@@ -25,6 +25,7 @@ def test_a_peer_with_another_history_under_the_same_numbers_holds_nothing(make_c
     cluster.down()
     shutil.rmtree(data)
     (tmp_path / "image").rename(data)
+    cluster.remove_pin("v0")
     for name in ("v0", "stub0"):
         cluster.start(name)
     pay(cluster, "other", 4)

@@ -206,7 +206,9 @@ bool Cluster::IsRunning(NodeId id) const {
 
 void Cluster::Wipe(NodeId id) { Replace(id, nullptr, Image::kDataOnly); }
 
-void Cluster::RestoreImage(NodeId id, Image image) { Replace(id, members_.at(Number(id)).image.get(), image); }
+void Cluster::RestoreImage(NodeId id, Image image) {
+  Replace(id, members_.at(Number(id)).image.get(), image);
+}
 
 void Cluster::SaveImage(NodeId id) {
   TF_CHECK(!IsRunning(id));
@@ -347,7 +349,8 @@ void Cluster::Replace(NodeId id, Disk* contents, Image image) {
   TF_CHECK(contents == nullptr || CopyAll(*contents, directory, *member.base_disk, directory).ok());
   if (image == Image::kWholeMachine) {
     TF_CHECK(RemoveFile(*member.base_disk, kPinPath).ok());
-    TF_CHECK(!member.imaged_pin || WriteCheckedFile(*member.base_disk, kPinPath, *member.imaged_pin).ok());
+    TF_CHECK(!member.imaged_pin ||
+             WriteCheckedFile(*member.base_disk, kPinPath, *member.imaged_pin).ok());
   }
   const auto request = ReadResyncRequest(*member.base_disk, directory);
   member.came_with_resync = request.ok() && request->has_value();

@@ -4,7 +4,8 @@
 
 namespace tallyfold::sim {
 
-void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, Version last, Cluster::Image image) {
+void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, Version last,
+             Cluster::Image image) {
   s.BringAll();
   s.AwaitServing(s.replicas(), s.Pay(kA, Number(kept)));
   s.StopAll(Cluster::Ending::kClean);

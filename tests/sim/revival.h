@@ -16,7 +16,7 @@ inline constexpr Term kSecondEra = NextEra(Term{0});
 
 // Everyone commits up to `last` and is stopped. The validators are then put back to `kept`.
 void PutBack(Scenario& s, const std::vector<NodeId>& validators, Version kept, Version last,
- Cluster::Image image = Cluster::Image::kWholeMachine);
+             Cluster::Image image = Cluster::Image::kWholeMachine);
 
 // These need stopped validators.
 void Empty(Scenario& s, const std::vector<NodeId>& validators);

@@ -15,7 +15,7 @@ struct Reach {
   CommitPoint held;
   Version known{};  // No lower than `held`. The member may have only a certificate or a note of it.
   Version pinned{};  // By its pin, if that is on this machine and was not given up.
-  Term term{};      // The highest that it has seen.
+  Term term{};       // The highest that it has seen.
 };
 
 // `config_path` is the member's configuration, if that is on this machine. What the fence

@@ -149,7 +149,8 @@ std::string FormatPin(const NodeConfig& config) {
 # writable, and never be put back with the data. Without it, the file is beside the signing key.
 {}
 )",
-      Line("pin", !config.pin.empty(), Text(config.pin), "\"/var/lib/tallyfold-pin/validator.pin\""));
+      Line("pin", !config.pin.empty(), Text(config.pin),
+           "\"/var/lib/tallyfold-pin/validator.pin\""));
 }
 
 std::string FormatStorage(const NodeConfig& config) {

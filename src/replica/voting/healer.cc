@@ -82,7 +82,8 @@ std::string Healer::obstacle() const {
   if (rounds_->done() && !weighed_followers_) return "healing: asking the followers what they hold";
   if (rounds_->done() && FallsShortOfPin()) {
     return fmt::format(
-        "its pin shows that it had committed version {}, which no member that it hears holds: start "
+        "its pin shows that it had committed version {}, which no member that it hears holds: "
+        "start "
         "one that does, or give that version up with `tallyfold permit`",
         Number(voter_.pin().version));
   }
@@ -262,12 +263,13 @@ bool Healer::WeighFollowers() {
   });
 }
 
-// Within the limits on faults, a quorum has committed or voted for every certified block. Beyond them,
-// its votes may be for the very block that would replace this one.
+// Within the limits on faults, a quorum has committed or voted for every certified block. Beyond
+// them, its votes may be for the very block that would replace this one.
 bool Healer::FallsShortOfPin() const {
   if (voter_.permit() && !voter_.permit()->founds()) return false;
   const Answers& second = *rounds_->second();
-  const CommitPoint committed = std::max(target_.version(), Highest(second, &wire::Answer::committed));
+  const CommitPoint committed =
+      std::max(target_.version(), Highest(second, &wire::Answer::committed));
   Version known = std::max(voter_.held(), committed.value_or(Version{0}));
   const Pin& pin = voter_.pin();
   const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());

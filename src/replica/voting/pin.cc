@@ -32,7 +32,8 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
                  path, format, kFormat);
   }
   const std::string_view owner = reader.ReadBytes();
-  Pin pin{Term{reader.ReadVarint()}, Version{reader.ReadVarint()}, reader.ReadHash(), std::string(reader.rest())};
+  Pin pin{Term{reader.ReadVarint()}, Version{reader.ReadVarint()}, reader.ReadHash(),
+          std::string(reader.rest())};
   if (!reader.ok()) return Error(Code::kCorrupt, "the pin {} is malformed", path);
   if (owner != OwnerOf(genesis, validator)) {
     return Error(Code::kMismatch,

@@ -1,7 +1,7 @@
 #pragma once
 
-// Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). No commit
-// waits for it: it writes once a second and at a stop, and only what is durable already.
+// Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). No
+// commit waits for it: it writes once a second and at a stop, and only what is durable already.
 
 #include "replica/context.h"
 #include "replica/voting/pin.h"
@@ -16,8 +16,8 @@ class PinKeeper {
   // After the loop has stopped. Writes what is still unwritten.
   void Stop();
 
-  // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it marks
-  // `votes` as blank. Open then takes what it has read.
+  // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it
+  // marks `votes` as blank. Open then takes what it has read.
   Status Load(CommitPoint marked, VoteRecord& votes);
   void Open() { pin_ = saved_ = loaded_; }
 

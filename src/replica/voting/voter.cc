@@ -61,8 +61,9 @@ void Voter::Open(VoteRecord recovered) {
   pin_.Open();
   if (blank() && !permit()) {
     // An operator who has emptied the whole disk needs no warning.
-    context_.Log(committer_.committed() ? Severity::kWarning : Severity::kInfo,
-                 "its vote log is missing, damaged or old, so its disk is blank until it has healed");
+    context_.Log(
+        committer_.committed() ? Severity::kWarning : Severity::kInfo,
+        "its vote log is missing, damaged or old, so its disk is blank until it has healed");
   }
   open_ = true;
   must_write_ = context_.is_validator();
