@@ -35,4 +35,4 @@ those blocks, and then it proves that going on would replace them.
 | Deny a permit below a pin | The newest backup is nearly always behind the pins, so every recovery from backups would have to go back. The command says what is given up instead |
 
 An old copy may hold a permit, as every planned host does, which would clear its blank mark. So a permit that is no later than the pin's era is removed.
-Searches with four old disks at once did not end in 400 s.
+With these rules the search that had forked is complete at 13,834,784 states. Searches with three old disks at once, with pins or with a follower, did not end in 500 s.

@@ -201,9 +201,12 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   // A distant stub takes longer to win a term than a standby waits before it asks.
   const Time now = context_.runtime.Now();
   std::optional<NodeId> live_stub = relay_.LiveStub(now);
-  // A stub that has just lost its term to a claim must not outbid that before it is won.
+  // Nor may the stub that a claim has just deposed outbid it at once, though the claimant may have
+  // died.
+  const bool is_deposed =
+      live_stub == from && now < voter_.claimed_at() + 2 * context_.timing.heartbeat;
   const std::optional<NodeId> claimant = voter_.Claimant(now);
-  if (claimant && live_stub.value_or(from) == from) live_stub = claimant;
+  if (claimant && (!live_stub || is_deposed)) live_stub = claimant;
   if (live_stub) answer->live_stub = context_.genesis.KeyOf(*live_stub);
   context_.messenger.Send(from, *std::move(answer));
 }

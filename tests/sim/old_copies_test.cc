@@ -105,6 +105,29 @@ TEST(OldCopies, AFollowerBringsBackNothingThatPermitsGaveUpBeforeTheFence) {
   });
 }
 
+TEST(OldCopies, OfAHistoryThatWasGivenUpHaltAtAFollowerOfTheLaterEra) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, Number(kOld)));
+    for (const NodeId member : {kD, kFollower}) s.Stop(member, Ending::kClean);
+    s.AwaitServing(kCopied, s.Pay(kA, 2));
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : kCopied) s.SaveImage(validator);
+    Empty(s, kCopied);
+    s.oracle().GiveUpAbove(kOld, {});
+    GivePermits(s, kCopied, {kOld, kSecondEra});
+    s.BringAll();
+    s.AwaitServing(s.replicas(), Write(s, kA));
+    s.StopAll(Ending::kClean);
+
+    for (const NodeId validator : kCopied) s.RestoreImage(validator);
+    s.oracle().GiveUpAbove(Next(kOld), {kA, kB, kC});
+    StartEach(s, {kFollower, kA, kB, kC});
+    s.AwaitState(kA, ReplicaState::kHalted);
+    EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("a history that was given up"));
+  });
+}
+
 TEST(OldCopies, AFollowerThatHaltedOnAnotherHistoryHoldsUpNoStart) {
   Scenario::Run([](Scenario& s) {
     PutBack(s, kCopied, kOld, Version{80});

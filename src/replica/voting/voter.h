@@ -88,6 +88,7 @@ class Voter {
   // twice in a row in vain may be dying each time. Until some term has begun it is not named, and a
   // rival whose claim it ends still is.
   std::optional<NodeId> Claimant(Time now) const;
+  Time claimed_at() const { return claimed_at_; }
   // Nothing if the question is not one that this node may answer yet. The asker will repeat it.
   std::optional<wire::Answer> OnAsk(const wire::Ask& ask);
   wire::Answer AnswerOf(const wire::Ask& ask);
