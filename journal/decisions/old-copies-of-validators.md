@@ -20,6 +20,9 @@ cannot feed a healer one version at a time, and a forgery costs one check. The r
 follower's term, and a stub may have been granted it a second time. A valid certificate whose blocks are withheld does hold a start up, but only when no validator has
 those blocks, and then it proves that going on would replace them.
 
+The first version waited only for followers. A model-labelled review showed in the simulation that three old copies also outran the fourth validator,
+which held the later versions and answered a second late: a quorum's rounds end without it. So silent validators get the same wait, and their certificates are weighed alike.
+
 ## The pin
 
 | Option | Result |

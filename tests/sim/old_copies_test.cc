@@ -65,6 +65,45 @@ TEST(OldCopies, WaitBrieflyForAFollowerThatIsLate) {
   });
 }
 
+TEST(OldCopies, WaitBrieflyForAValidatorThatIsLate) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, Number(kOld)));
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : kCopied) s.SaveImage(validator);
+    s.Bring({kA, kB, kC, kD, kStub});
+    s.AwaitServing({kA, kB, kC, kD}, s.Pay(kA, 2));
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : kCopied) s.RestoreImage(validator);
+
+    s.Isolate({kD});
+    StartEach(s, {kFollower, kStub, kA, kB, kC, kD});
+    s.Sleep(seconds(1));
+    s.Heal();
+    s.AwaitServing(kCopied);
+    ASSERT_EQ(s.CommittedAt(kA), kNewest);
+    EXPECT_EQ(s.Pay(kA), Next(kNewest));
+  });
+}
+
+TEST(OldCopies, AFollowerThatWithholdsWhatAQuorumVotedForHoldsUpNoStart) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
+      const auto* bulletin = message != nullptr ? std::get_if<wire::Bulletin>(message) : nullptr;
+      return to == kA || to == kStub || (bulletin != nullptr && !bulletin->certificate);
+    });
+    s.PayLater(kA);
+    s.Await([&] { return s.CommittedAt(kA) == Version{1}; });
+    const Committed evidence = *s.replica(kA)->engine()->committed();
+    s.StopAll(Ending::kPowerCut);
+    s.Heal();
+    AnswerForFollower(s, evidence);
+    s.Bring({kB, kC, kD, kStub});
+    EXPECT_EQ(s.Pay(kB), Version{2});
+  });
+}
+
 TEST(OldCopies, NoStartWaitsForAFollowerWhileTheLedgerGoesOn) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kD, kStub});

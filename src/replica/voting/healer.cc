@@ -12,8 +12,8 @@ namespace {
 
 using Answers = std::map<NodeId, wire::Answer>;
 
-// Long enough to dial a distant follower and hear its answer.
-Duration WaitForFollowers(const Timing& timing) { return 2 * timing.takeover; }
+// Long enough to dial a distant member and hear its answer.
+Duration WaitForOthers(const Timing& timing) { return 2 * timing.takeover; }
 
 template <typename T>
 T Highest(const Answers& answers, T wire::Answer::* field) {
@@ -79,7 +79,8 @@ std::string Healer::obstacle() const {
     return fmt::format("its permit needs version {}, which it does not hold; {}",
                        Number(voter_.permit()->version), others);
   }
-  if (rounds_->done() && !weighed_followers_) return "healing: asking the followers what they hold";
+  if (rounds_->done() && !weighed_others_)
+    return "healing: asking the other members what they hold";
   if (rounds_->done() && FallsShortOfPin()) {
     return fmt::format(
         "its pin shows that it had committed version {}, which no member that it hears holds: "
@@ -162,14 +163,18 @@ void Healer::DriveRounds(Time now) {
   AnswerItself();
   rounds_->RejectIf(is_void);
   UsePermit();
-  if (!rounds_->done() || AwaitsFollowers(now)) return;
-  // The next second round closes the terms that the follower's certificate shows to have been used.
-  if (!std::exchange(weighed_followers_, true) && WeighFollowers()) return Begin();
+  if (!rounds_->done()) return;
+  if (AwaitsOthers(now)) {
+    if (!HasHeardEveryValidator()) rounds_->Poll(context_.messenger, now);
+    return;
+  }
+  // The next second round closes the terms that the certificate shows to have been used.
+  if (!std::exchange(weighed_others_, true) && WeighOthers()) return Begin();
   if (FallsShortOfPin()) {
     if (!begin_again_at_) begin_again_at_ = now + 4 * context_.timing.takeover;
     if (now < *begin_again_at_) return;
-    weighed_followers_ = false;
-    followers_due_at_.reset();
+    weighed_others_ = false;
+    others_due_at_.reset();
     return Begin();
   }
 
@@ -222,41 +227,48 @@ void Healer::FollowFollowers() {
   if (NeedsPermit()) follow_earlier();  // It is a quorum by itself.
 }
 
-// Each validator that can vote has asked the followers itself, at its own start.
+// Each validator that can vote has asked the others itself, at its own start.
 bool Healer::IsLedgerGoingOn() const {
   const std::size_t voters = std::ranges::count_if(
       *rounds_->second(), [](const auto& entry) { return entry.second.can_vote; });
   return voters > 0 && voters + 1 >= context_.genesis.quorum();
 }
 
-bool Healer::AwaitsFollowers(Time now) const {
-  return !weighed_followers_ && !IsLedgerGoingOn() &&
-         followers_.size() < context_.genesis.followers &&
-         (!followers_due_at_ || now < *followers_due_at_);
+bool Healer::HasHeardEveryValidator() const {
+  return rounds_->first().size() == context_.genesis.validators.size();
 }
 
-// A follower may be anyone's, so only its certificate counts, and only once in a start. One of an
-// era that the validators have left may be of a history whose fence has yet to reach this node.
-bool Healer::WeighFollowers() {
+bool Healer::AwaitsOthers(Time now) const {
+  return !weighed_others_ && !IsLedgerGoingOn() &&
+         (followers_.size() < context_.genesis.followers || !HasHeardEveryValidator()) &&
+         (!others_due_at_ || now < *others_due_at_);
+}
+
+// Followers, and validators that were too late for the second round. A follower may be anyone's, so
+// only a certificate counts, and only once in a start. One of an era that the validators have left
+// may be of a history whose fence has yet to reach this node.
+bool Healer::WeighOthers() {
   if (IsLedgerGoingOn()) return false;
   const Answers& second = *rounds_->second();
   const std::uint64_t era = EraOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)));
   const CommitPoint known = std::max(target_.version(), Highest(second, &wire::Answer::committed));
 
   std::vector<std::pair<NodeId, Committed>> reports;
-  for (const auto& [follower, answer] : followers_) {
-    if (answer.evidence) reports.emplace_back(follower, *answer.evidence);
+  for (const Answers* const answers : {&std::as_const(followers_), &rounds_->first()}) {
+    for (const auto& [member, answer] : *answers) {
+      if (answer.evidence) reports.emplace_back(member, *answer.evidence);
+    }
   }
   std::ranges::sort(reports, std::greater(), [](const auto& report) {
     return std::pair(EraOf(TermOf(report.second)), report.second.header.version);
   });
   return std::ranges::any_of(reports, [&](const auto& report) {
-    const auto& [follower, evidence] = report;
+    const auto& [member, evidence] = report;
     const Term term = TermOf(evidence);
     const Version version = evidence.header.version;
     if (std::pair(EraOf(term), CommitPoint(version)) <= std::pair(era, known)) return false;
     const wire::Answer proved{.committed = version, .evidence = evidence, .certified_in = term};
-    if (version == Version{0} || target_.Raise(first_ask_, {{follower, proved}})) return false;
+    if (version == Version{0} || target_.Raise(first_ask_, {{member, proved}})) return false;
     if (EraOf(term) > era) voter_.fences().Learn(FenceOf(evidence));
     voter_.RaiseTerm(term);
     return true;
@@ -328,12 +340,12 @@ void Healer::AnswerItself() {
 // A follower may be the only node that still holds the newest versions.
 void Healer::AskFollowers(Time now) {
   const Timing& timing = context_.timing;
-  if (!followers_due_at_ && Headcount(context_.genesis, rounds_->first()).suffices()) {
-    followers_due_at_ = now + WaitForFollowers(timing);
+  if (!others_due_at_ && Headcount(context_.genesis, rounds_->first()).suffices()) {
+    others_due_at_ = now + WaitForOthers(timing);
     ask_followers_at_ = now;
   }
   if (now < ask_followers_at_) return;
-  const bool is_waiting = !weighed_followers_ && now < followers_due_at_;
+  const bool is_waiting = !weighed_others_ && now < others_due_at_;
   ask_followers_at_ = now + (is_waiting ? 2 * timing.heartbeat : timing.takeover);
   for (std::size_t i = 0; i < context_.genesis.followers; ++i) {
     context_.messenger.Send(context_.genesis.Follower(i), first_ask_);

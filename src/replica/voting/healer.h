@@ -6,7 +6,7 @@
 //   step         it waits for
 //   round one    a quorum's boot ids and highest term, H, and the version that any permit names
 //   round two    a quorum of the same processes to move past H, note its seat, and give their votes
-//                the followers, briefly, unless the ledger is going on
+//                every other member, briefly, unless the ledger is going on
 //                answers that account for the version in its pin (A13)
 //   catching up  its own commit point to reach the highest of theirs
 //   adopting     the block of the highest term at each later version
@@ -48,11 +48,12 @@ class Healer {
   void DriveRounds(Time now);
   void FollowFirstRound();
   void FollowFollowers();
+  bool HasHeardEveryValidator() const;
   // These four need a second round that is done.
   bool IsLedgerGoingOn() const;
-  bool AwaitsFollowers(Time now) const;
-  // Returns true if a follower has proved more than the validators know.
-  bool WeighFollowers();
+  bool AwaitsOthers(Time now) const;
+  // Returns true if a member outside the quorum has proved more than that knows.
+  bool WeighOthers();
   bool FallsShortOfPin() const;
   // Whether a quorum has answered, and that alone does not let it heal.
   bool NeedsPermit() const;
@@ -83,8 +84,8 @@ class Healer {
   wire::Ask earlier_ask_;
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
-  std::optional<Time> followers_due_at_;  // From when a quorum first sufficed.
-  bool weighed_followers_ = false;
+  std::optional<Time> others_due_at_;  // From when a quorum first sufficed.
+  bool weighed_others_ = false;
   std::optional<Time> begin_again_at_;  // While its quorum falls short of its pin.
   Time ask_behind_at_ = Time::min();
 };
