@@ -39,3 +39,6 @@ which held the later versions and answered a second late: a quorum's rounds end 
 
 An old copy may hold a permit, as every planned host does, which would clear its blank mark. So a permit that is no later than the pin's era is removed.
 With these rules the search that had forked is complete at 13,834,784 states. Searches with three old disks at once, with pins or with a follower, did not end in 500 s.
+
+The same review found that eras alone do not lift every pin. A validator that permits left out can heal into the new era before that has a fence, and so pin a
+version that is about to be given up. After its halt and resync it waited for that version, and ended the stub's term every 4 s. The pin therefore holds its certificate's term, so that a fence can void it.

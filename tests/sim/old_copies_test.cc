@@ -280,6 +280,28 @@ TEST(Pins, APermitLowersThemEvenIfTheyCannotBeWrittenAtFirst) {
   });
 }
 
+TEST(Pins, OneOfAVersionThatWasGivenUpKeepsNobodyWaiting) {
+  Scenario::Run([](Scenario& s) {
+    PutBack(s, kCopied, kOld, kNewest);
+    s.oracle().GiveUpAbove(kOld, {kD});
+    RemoveVoteLogs(s, kCopied);
+    GivePermits(s, kCopied, {kOld, kSecondEra});
+    s.Bring(kCopied);
+    s.Start(kD);
+    s.Await([&] { return s.StatusOf(kD).healed; });
+    s.Stop(kD, Ending::kClean);
+    ASSERT_EQ(EraOf(PinOf(s, kD).term), EraOf(kSecondEra));
+
+    s.Start(kStub);
+    const Version version = Write(s, kA);
+    ASSERT_LT(version, PinOf(s, kD).version);
+    s.Start(kD);
+    AwaitContradiction(s, kD);
+    ASSERT_OK(s.replica(kD)->Resync({.last_copy = true}));
+    s.AwaitServing({kD}, version);
+  });
+}
+
 TEST(Pins, APermitInAnOldCopyIsNotUsedAgain) {
   for (const replica::Permit& permit : {replica::Permit{}, {Version{0}, kSecondEra}}) {
     Scenario::Run([&](Scenario& s) {

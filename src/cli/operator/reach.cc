@@ -96,7 +96,7 @@ void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const
       replica::ReadPin(disk, config.pin, genesis, Genesis::Validator(index));
   if (!pin.ok()) return;
   reach.term = std::max(reach.term, pin->term);
-  if (!fences.Voids(pin->version, pin->term)) reach.pinned = pin->version;
+  if (!fences.Voids(pin->version, pin->certified_in)) reach.pinned = pin->version;
 }
 
 bool IsOfAnotherLedger(const Genesis& genesis, const Inspection& found) {

@@ -279,11 +279,13 @@ bool Healer::WeighOthers() {
 // them, its votes may be for the very block that would replace this one.
 bool Healer::FallsShortOfPin() const {
   if (voter_.permit() && !voter_.permit()->founds()) return false;
+  const Pin& pin = voter_.pin();
+  // A validator can enter an era before it learns that the era has given up its commit point.
+  if (committer_.fence().Voids(pin.version, pin.certified_in)) return false;
   const Answers& second = *rounds_->second();
   const CommitPoint committed =
       std::max(target_.version(), Highest(second, &wire::Answer::committed));
   Version known = std::max(voter_.held(), committed.value_or(Version{0}));
-  const Pin& pin = voter_.pin();
   const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());
   const auto latest = votes.find(pin.version);
   if (latest != votes.end() && latest->second.vote.block.hash == pin.block) known = pin.version;

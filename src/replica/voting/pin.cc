@@ -33,7 +33,7 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
   }
   const std::string_view owner = reader.ReadBytes();
   Pin pin{Term{reader.ReadVarint()}, Version{reader.ReadVarint()}, reader.ReadHash(),
-          std::string(reader.rest())};
+          Term{reader.ReadVarint()}, std::string(reader.rest())};
   if (!reader.ok()) return Error(Code::kCorrupt, "the pin {} is malformed", path);
   if (owner != OwnerOf(genesis, validator)) {
     return Error(Code::kMismatch,
@@ -52,6 +52,7 @@ Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, Nod
   PutVarint(contents, Number(pin.term));
   PutVarint(contents, Number(pin.version));
   PutHash(contents, pin.block);
+  PutVarint(contents, Number(pin.certified_in));
   return WriteCheckedFile(disk, path, contents + pin.later_fields);
 }
 

@@ -13,9 +13,10 @@
 namespace tallyfold::replica {
 
 struct Pin {
-  Term term{};        // The vote log held it durably.
-  Version version{};  // A durable marker held it.
-  Hash block{};       // Of that version.
+  Term term{};          // The vote log held it durably.
+  Version version{};    // A durable marker held it.
+  Hash block{};         // Of that version.
+  Term certified_in{};  // By which a fence tells whether that version was given up.
   // Fields that a later release has added to the file. They are kept as they are.
   std::string later_fields;
 

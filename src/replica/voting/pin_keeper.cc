@@ -55,12 +55,14 @@ Status PinKeeper::RemoveOutdatedPermit() {
   return ClearPermit(context_.disk, directory);
 }
 
-void PinKeeper::Set(Term term, const Header& committed) {
+void PinKeeper::Set(Term term, const Committed& committed) {
+  const Header& header = committed.header;
   // Terms change at every start of any validator, and only their eras are compared.
-  if (committed.version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
+  if (header.version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
   pin_.term = term;
-  pin_.version = committed.version;
-  pin_.block = committed.block;
+  pin_.version = header.version;
+  pin_.block = header.block;
+  pin_.certified_in = TermOf(committed);
 }
 
 void PinKeeper::Drive(Time now) {

@@ -22,7 +22,7 @@ class PinKeeper {
   void Open() { pin_ = saved_ = loaded_; }
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
-  void Set(Term term, const Header& committed);
+  void Set(Term term, const Committed& committed);
   void Drive(Time now);
 
   const Pin& pin() const { return pin_; }

@@ -302,7 +302,7 @@ void Voter::Drive(bool may_vote, Version known) {
   if (!context_.is_validator()) return;
 
   permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
-  if (healed() && committer_.committed()) pin_.Set(secured_term_, record_.committed->header);
+  if (healed() && committer_.committed()) pin_.Set(secured_term_, *record_.committed);
   pin_.Drive(context_.runtime.Now());
 
   wire::Ballot ballot;
