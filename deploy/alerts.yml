@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a certificate that expires within 30 days"
 
+      - alert: TallyfoldPinFailing
+        expr: tallyfold_pin_failing == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its pin"
+
       - alert: TallyfoldDiskFaults
         expr: increase(tallyfold_rollbacks_total[1h]) + increase(tallyfold_repairs_total[1h]) > 0
         labels: {severity: ticket}

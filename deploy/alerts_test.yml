@@ -18,6 +18,8 @@ tests:
       - {series: 'tallyfold_unlisted_by_validators{instance="rekeyed"}', values: 2+0x15}
       - {series: 'tallyfold_blocked_seconds{instance="standby"}', values: 0+0x15}
       - {series: 'tallyfold_unlisted_by_validators{instance="standby"}', values: 0+0x15}
+      - {series: 'tallyfold_pin_failing{instance="unpinned"}', values: 1+0x5}
+      - {series: 'tallyfold_pin_failing{instance="idle"}', values: 0+0x5}
       - {series: 'tallyfold_history_missing_versions{instance="synced"}', values: 500+0x70}
       - {series: 'tallyfold_history_missing_versions{instance="filled"}', values: 500+0x9 0+0x60}
       - {series: 'tallyfold_history_paused_bytes{instance="synced"}', values: 4096+0x15}
@@ -46,6 +48,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: rekeyed, severity: ticket}
             exp_annotations: {summary: rekeyed has a key that some validators do not list}
+      - eval_time: 4m
+        alertname: TallyfoldPinFailing
+        exp_alerts:
+          - exp_labels: {instance: unpinned, severity: ticket}
+            exp_annotations: {summary: unpinned cannot write its pin}
       - eval_time: 65m
         alertname: TallyfoldHistoryMissing
         exp_alerts:

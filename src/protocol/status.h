@@ -120,6 +120,7 @@ struct ReplicaStatus {
   Fence fence;                 // The network's (A11).
   bool healed = false;         // A validator has, since it started (A8).
   bool blank = false;          // A validator's disk is (A9).
+  bool pin_failing = false;    // A validator's last write of its pin failed (A13).
   std::optional<NodeId> stub;  // The one that it has heard from lately.
 
   std::size_t pending_submissions = 0;

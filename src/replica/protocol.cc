@@ -127,6 +127,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.fence = fences_.told();
   status.healed = voter_.healed();
   status.blank = voter_.blank() && !voter_.founding();
+  status.pin_failing = voter_.pin_failing();
   status.stub = relay_.LiveStub(context_.runtime.Now());
   status.pending_submissions = submitter_.pending();
   status.counters = context_.counters;

@@ -269,6 +269,7 @@ TEST(Pins, APermitLowersThemEvenIfTheyCannotBeWrittenAtFirst) {
     }
     s.Bring({kA, kB, kC, kStub});
     Write(s, kA);
+    s.Await([&] { return s.StatusOf(kA).pin_failing; });
     s.StopAll(Ending::kClean);
     EXPECT_THAT(s.Log(), HasSubstr("cannot write its pin"));
     for (const NodeId validator : kCopied) s.disk(validator).ClearFaults();

@@ -75,7 +75,7 @@ void PinKeeper::Save() {
   writer_.Post([this, pin = pin_, next_at = context_.runtime.Now() + kWriteInterval] {
     const ReplicaOptions& options = context_.options;
     const Status status = WritePin(context_.disk, options.pin, context_.genesis, options.self, pin);
-    if (!std::exchange(refused_, !status.ok()) && refused_) {
+    if (!failing_.exchange(!status.ok()) && !status.ok()) {
       context_.Log(Severity::kError,
                    "it cannot write its pin, so an old copy of its data may go unnoticed: {}",
                    status.message());

@@ -3,6 +3,8 @@
 // Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). No
 // commit waits for it: it writes once a second and at a stop, and only what is durable already.
 
+#include <atomic>
+
 #include "replica/context.h"
 #include "replica/voting/pin.h"
 #include "replica/voting/vote_log.h"
@@ -26,6 +28,7 @@ class PinKeeper {
   void Drive(Time now);
 
   const Pin& pin() const { return pin_; }
+  bool failing() const { return failing_; }
 
  private:
   Status RemoveOutdatedPermit();
@@ -36,8 +39,8 @@ class PinKeeper {
   Pin pin_;
   Pin saved_;
   bool started_ = false;
-  bool refused_ = false;         // The last write was. Only the writer uses it.
-  Time write_at_ = Time::min();  // Never, while it writes.
+  std::atomic<bool> failing_ = false;  // The last write failed.
+  Time write_at_ = Time::min();        // Never, while it writes.
   EventLoop writer_;
 };
 

@@ -60,6 +60,7 @@ class Voter {
   const std::optional<Permit>& permit() const { return permit_.permit(); }
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
+  bool pin_failing() const { return pin_.failing(); }
   Version reached() const { return permit_.reached(); }
   bool founding() const { return blank() && permit() && permit()->founds(); }
   bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
