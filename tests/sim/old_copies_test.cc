@@ -162,8 +162,9 @@ TEST(OldCopies, OfAHistoryThatWasGivenUpHaltAtAFollowerOfTheLaterEra) {
     for (const NodeId validator : kCopied) s.RestoreImage(validator);
     s.oracle().GiveUpAbove(Next(kOld), {kA, kB, kC});
     StartEach(s, {kFollower, kA, kB, kC});
-    s.AwaitState(kA, ReplicaState::kHalted);
-    EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("a history that was given up"));
+    AwaitContradiction(s, kA);
+    EXPECT_EQ(EraOf(s.StatusOf(kA).fence.term), EraOf(kSecondEra));
+    EXPECT_EQ(s.StatusOf(kA).fence.version, kOld);
   });
 }
 
