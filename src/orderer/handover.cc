@@ -61,12 +61,15 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Du
 void Handover::DriveStandingBy(Time now) {
   const Duration heartbeat = context_.timing.heartbeat;
   if (phase_ == Phase::kDraining) TimeDraining(now);
+  const Duration before = round_trip_.value_or(Duration{});
   if (DriveProbe({}, now)) {
+    // A slow probe was repeated many times, and the next one queues behind those repeats.
+    const bool is_clearing = 2 * *round_trip_ < before;
     if (phase_ == Phase::kDraining) {
       // The links beyond the quorum's may not have drained yet.
       weigh_at_ = now + context_.timing.takeover;
       phase_ = Phase::kWeighing;
-    } else if (phase_ == Phase::kWeighing && probed_at_ >= weigh_at_) {
+    } else if (phase_ == Phase::kWeighing && probed_at_ >= weigh_at_ && !is_clearing) {
       if (*round_trip_ > missed_bar_) thin_until_ = now;
       phase_ = Phase::kSteady;
     }
