@@ -418,7 +418,6 @@ def prepare_to_go_back(cluster, image):
         cluster.down()
         shutil.rmtree(data)
         shutil.copytree(image, data)
-        cluster.remove_pin("v0")
         for member in ("stub0", "stub1", "v0"):
             cluster.start(member)
 
