@@ -155,6 +155,28 @@ TEST_F(HotKeys, NeedNoReadsAndFewPagesEvenAfterARestart) {
   });
 }
 
+TEST_F(HotKeys, MakingRoomGivesUpTheBucketsThatHaveDeltas) {
+  constexpr std::size_t kKeys = 100'000;
+  KeyValues genesis;
+  for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
+  std::vector<std::string> keys;
+  for (std::size_t i = 0; i < 500; ++i) keys.push_back(Address(i));
+  Run(genesis, {.open = OpenPagedState, .draft_format = true}, [&] {
+    std::vector<Write> writes;
+    writes.reserve(keys.size());
+    for (const std::string& key : keys) writes.push_back({key, "changed!"});
+    ASSERT_OK(driver_->Apply(BlockOf(writes)));
+    ASSERT_OK(driver_->Commit(driver_->tip()));
+    ASSERT_OK(driver_->state().MakeRoom(1 << 30));
+
+    const std::uint64_t before = disk_->counters().reads;
+    for (const std::string& key : keys) {
+      EXPECT_EQ(driver_->state().Get(driver_->tip(), HashesOf({key}))->front(), "changed!");
+    }
+    EXPECT_GT(disk_->counters().reads - before, keys.size() * 3 / 4);
+  });
+}
+
 TEST_F(HotKeys, AnExportFindsChangedKeysInTheBase) {
   constexpr std::size_t kKeys = 32'000;
   KeyValues genesis;

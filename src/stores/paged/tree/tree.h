@@ -144,8 +144,8 @@ class Tree {
   Summary summary() const;
   // Takes memory that the shard holds elsewhere out of the cache's share.
   void SetAside(std::size_t bytes);
-  // Drops the recent versions and every clean bucket, and gives their memory back to the kernel.
-  // Dropping only some would leave a few in every slab.
+  // Drops the recent versions and all but the delta of every bucket that has a page, and gives
+  // their memory back to the kernel. Dropping only some would leave a few in every slab.
   void EmptyCache();
 
   // Whether every bucket is in memory, with room to spare.

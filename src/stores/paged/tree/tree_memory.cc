@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "stores/paged/format/packing.h"
+#include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -103,10 +104,10 @@ void Tree::EmptyCache() {
   ForgetRecent();
   std::unique_lock lock(mutex_);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    // Only a bucket that is all in its page can simply be read again.
     const Node& node = nodes_[id];
-    if (node.inner() || node.dirty() || !cache_.Find(node).delta().empty()) continue;
-    cache_.Remove(id);
+    if (node.inner() || node.dirty() || node.form() == Node::Form::kBare) continue;
+    // The rest of the bucket can be read again from its page.
+    cache_.Put(id, MakeBareBucket(pool_, cache_.Find(node).delta()));
   }
   Trim(std::move(lock));
   pool_.ReleaseEmpty();
