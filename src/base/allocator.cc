@@ -1,11 +1,15 @@
 #include "base/allocator.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/types.h>
 #include <unistd.h>
 
 #include <cstddef>
 #include <fstream>
+#include <string_view>
 
 // Null unless the program uses jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char*, void*, std::size_t*, void*, std::size_t);
@@ -43,6 +47,23 @@ std::uint64_t ResidentBytes() {
 
 void PurgeFreedPages() {
   if (mallctl != nullptr) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
+}
+
+void RefuseUnaskedHugePages() {
+  if (mallctl == nullptr) return;
+  // The environment can override the program's own setting.
+  const char* const mode = Setting<const char*>("opt.thp");
+  if (mode == nullptr || std::string_view(mode) != "never") prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+}
+
+void KeepStackInSmallPages() {
+  pthread_attr_t attributes;
+  if (pthread_getattr_np(pthread_self(), &attributes) != 0) return;
+  void* stack = nullptr;
+  std::size_t size_bytes = 0;
+  pthread_attr_getstack(&attributes, &stack, &size_bytes);
+  pthread_attr_destroy(&attributes);
+  madvise(stack, size_bytes, MADV_NOHUGEPAGE);
 }
 
 EagerPurging::EagerPurging() {

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/allocator.h"
 #include "tallyfold/runtime.h"
 #include "tallyfold/status.h"
 
@@ -22,6 +23,7 @@ class RealThread final : public Thread {
       // The kernel keeps 15 characters of a thread's name.
       : thread_([name = std::string(name.substr(0, 15)), body] {
           pthread_setname_np(pthread_self(), name.c_str());
+          KeepStackInSmallPages();
           std::exchange(*body, nullptr)();
         }) {}
 

@@ -9,14 +9,17 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/allocator.h"
+
 // Settings for jemalloc. Blocks are allocated on one thread and freed on another, and an allocator
 // that gives each thread an arena strands so much memory that the process passes its bound. So
 // there are few arenas, and free pages go back to the kernel within a second. Only allocations
-// drive that, so an idle process needs the background thread for it.
+// drive that, so an idle process needs the background thread for it. Given leave to make huge
+// pages, the kernel would fill those pages in again.
 extern "C" {
 const char* malloc_conf =
     "narenas:4,dirty_decay_ms:1000,muzzy_decay_ms:0,lg_tcache_max:12,"
-    "background_thread:true,max_background_threads:1";
+    "background_thread:true,max_background_threads:1,thp:never";
 }
 
 namespace tallyfold {
@@ -48,6 +51,7 @@ void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
   RaiseOpenFileLimit();
+  RefuseUnaskedHugePages();
   // A write past the limit on file sizes then fails like one on a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   const int exit_code = ParseAndRun(argc, argv, [&](Command program) {

@@ -5,6 +5,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/allocator.h"
 #include "base/check.h"
 
 namespace tallyfold {
@@ -30,7 +31,10 @@ Status CallThreads::Run(std::function<void()> job) {
     const auto thread = threads_.emplace(threads_.end());
     try {
       // Runtime::Spawn would wait for a thread, and keep the others from ending meanwhile.
-      *thread = std::jthread([this, thread] { Work(thread); });
+      *thread = std::jthread([this, thread] {
+        KeepStackInSmallPages();
+        Work(thread);
+      });
     } catch (const std::system_error& error) {
       threads_.erase(thread);
       return Error(Code::kOverloaded, "cannot start a thread: {}", error.what());

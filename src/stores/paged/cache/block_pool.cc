@@ -13,7 +13,6 @@
 namespace tallyfold::paged {
 namespace {
 
-constexpr std::size_t kHugePageBytes = 2 << 20;
 // Below this, partly used regions and slabs would be too much of the memory.
 constexpr std::size_t kLeastPooledBytes = 12 << 20;
 constexpr std::size_t kSlabPerHoleByte = 8;
@@ -63,6 +62,7 @@ void BlockPool::AddRegion() {
       mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   TF_CHECK(start != MAP_FAILED);
   regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
+  madvise(start, mapped_bytes, MADV_NOHUGEPAGE);
   std::size_t space_bytes = mapped_bytes;
   std::align(kHugePageBytes, size_bytes, start, space_bytes);
   // The first stays in small pages, so that a small state with much memory stays small. A refusal
