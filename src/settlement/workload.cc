@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/mix.h"
 
 namespace tallyfold {
 namespace {
@@ -25,24 +26,32 @@ std::uint64_t CoprimeStride(std::uint64_t count) {
 
 }  // namespace
 
-KeyPicker::KeyPicker(std::uint64_t count, Skew skew)
+KeyPicker::KeyPicker(std::uint64_t count, Skew skew, std::uint64_t drift_period)
     : count_(count),
       skew_(skew),
+      drift_period_(drift_period),
       stride_(CoprimeStride(count)),
       lowest_area_(AreaUpTo(1.5) - Height(1)),
       highest_area_(AreaUpTo(static_cast<double>(count) + 0.5)) {
   TF_CHECK(count > 0);
 }
 
-std::pair<std::uint64_t, std::uint64_t> KeyPicker::PickPair(std::mt19937_64& random) const {
+std::pair<std::uint64_t, std::uint64_t> KeyPicker::PickPair(std::mt19937_64& random,
+                                                            std::uint64_t time) const {
   TF_CHECK(count_ >= 2);
-  const std::uint64_t first = Pick(random);
-  std::uint64_t second = Pick(random);
-  while (second == first) second = Pick(random);
-  return {first, second};
+  const std::uint64_t first_rank = PickRank(random);
+  std::uint64_t second_rank = PickRank(random);
+  while (second_rank == first_rank) second_rank = PickRank(random);
+  const std::uint64_t first = ItemOfRank(first_rank, time);
+  const std::uint64_t second = ItemOfRank(second_rank, time);
+  // Ranks that drift may meet.
+  return {first, second != first ? second : (first + 1) % count_};
 }
 
-std::uint64_t KeyPicker::ItemOfRank(std::uint64_t rank) const {
+std::uint64_t KeyPicker::ItemOfRank(std::uint64_t rank, std::uint64_t time) const {
+  const std::uint64_t moves =
+      drift_period_ == 0 ? 0 : (time + Mix(rank) % drift_period_) / drift_period_;
+  if (moves > 0) return Mix(Mix(moves) + rank) % count_;
   return static_cast<std::uint64_t>(static_cast<__uint128_t>(rank + 1) * stride_ % count_);
 }
 

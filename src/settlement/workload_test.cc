@@ -34,5 +34,30 @@ TEST(KeyPicker, EveryItemHasOneRank) {
   }
 }
 
+TEST(KeyPicker, PopularItemsAreReplacedSteadilyWhenTheyDrift) {
+  constexpr std::uint64_t kPeriod = 1'000'000;
+  const KeyPicker picker(100'000'000, Skew::kZipf, kPeriod);
+  const auto kept = [&](std::uint64_t from, std::uint64_t to) {
+    int count = 0;
+    for (std::uint64_t rank = 0; rank < 1000; ++rank) {
+      if (picker.ItemOfRank(rank, from) == picker.ItemOfRank(rank, to)) ++count;
+    }
+    return count;
+  };
+  for (const std::uint64_t start : {std::uint64_t{0}, 7 * kPeriod + 5}) {
+    EXPECT_NEAR(kept(start, start + kPeriod / 4), 750, 60);
+    EXPECT_EQ(kept(start, start + kPeriod), 0);
+  }
+}
+
+TEST(KeyPicker, APairDiffersEvenWhereRanksMeet) {
+  const KeyPicker picker(2, Skew::kZipf, 1);
+  std::mt19937_64 random(1);
+  for (std::uint64_t time = 0; time < 100; ++time) {
+    const auto [first, second] = picker.PickPair(random, time);
+    EXPECT_EQ(first + second, 1);
+  }
+}
+
 }  // namespace
 }  // namespace tallyfold

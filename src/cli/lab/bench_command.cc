@@ -29,6 +29,7 @@ struct BenchOptions {
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
   std::string skew = "zipf";
   std::uint64_t block_transactions = 2000;
+  std::uint64_t drift_transactions = 0;
   double seconds = 10;
   double rate = 0;
   double reads_per_transaction = 0;
@@ -158,7 +159,7 @@ class Benchmark {
       member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
     TF_ASSIGN(const std::uint64_t engine_bytes,
-              EngineMemory(options_.memory_bytes, Blocks::kManyAtOnce));
+              MemberEngineMemory(options_.memory_bytes, member.genesis.validators.size()));
     TF_TRY(CheckTreeFits(options_.memory_bytes, options_.accounts));
     member.engine = {.directory = options_.directory,
                      .memory_bytes = engine_bytes,
@@ -246,6 +247,7 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
                                 .keys = options.accounts,
                                 .names = {options.name_digits},
                                 .skew = options.skew == "zipf" ? Skew::kZipf : Skew::kUniform,
+                                .drift_transactions = options.drift_transactions,
                                 .block_transactions = options.block_transactions,
                                 .seed = options.seed};
   if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
@@ -275,6 +277,8 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
       .Between(2, kMaxGenerated);
   command.AddSize("--memory", options->memory_bytes, "The bound on the whole process");
   command.Add("--skew", options->skew, "How keys are picked").OneOf({"zipf", "uniform"});
+  command.Add("--drift", options->drift_transactions,
+              "Each popular key gives way to another after this many transactions");
   command.Add("--block", options->block_transactions, "Transactions in a block")
       .Between(1, kMaxBlockTransactions);
   command.Add("--seconds", options->seconds, "How long to measure").Between(0, 1e7);

@@ -22,19 +22,23 @@ constexpr std::uint64_t kLargestAmount = 100;
 }  // namespace
 
 Traffic::Traffic(const TrafficOptions& options)
-    : options_(options), picker_(options.keys, options.skew) {
+    : options_(options), picker_(options.keys, options.skew, options.drift_transactions) {
   for (std::size_t i = 0; i < kClients; ++i) clients_.push_back(fmt::format("gate{:03}", i));
+}
+
+void Traffic::ChooseSample() {
   const auto sample = [this](std::uint64_t item) {
     if (sample_of_item_.emplace(item, sample_keys_.size()).second) {
       sample_keys_.push_back(KeyOf(item));
     }
   };
-  const std::uint64_t most = std::min(options.keys, 2 + kSampleBytes / (options.record_bytes + 1));
+  const std::uint64_t most =
+      std::min(options_.keys, 2 + kSampleBytes / (options_.record_bytes + 1));
   for (std::uint64_t rank = 0; rank < std::min(most, kHotSamples); ++rank) {
-    sample(picker_.ItemOfRank(rank));
+    sample(picker_.ItemOfRank(rank, earlier_));
   }
   const std::uint64_t spread = std::min(most, kSpreadSamples);
-  for (std::uint64_t i = 0; i < spread; ++i) sample(i * (options.keys / spread));
+  for (std::uint64_t i = 0; i < spread; ++i) sample(i * (options_.keys / spread));
 }
 
 std::string Traffic::KeyOf(std::uint64_t item) const {
@@ -48,7 +52,9 @@ Status Traffic::Begin(const Snapshot& snapshot) {
   for (const std::string& client : clients_) {
     TF_ASSIGN(const std::uint64_t last, LastSequence(snapshot, client));
     first_sequences_.push_back(last + 1);
+    earlier_ += last;
   }
+  ChooseSample();
   TF_ASSIGN(sample_values_, ReadProved(snapshot, sample_keys_));
   return {};
 }
@@ -89,7 +95,7 @@ void Traffic::Generate(std::uint64_t number, std::mt19937_64& random, Part& part
     part.transactions.EndItem();
   };
   if (options_.work == Work::kTransfers) {
-    const auto [from, to] = picker_.PickPair(random);
+    const auto [from, to] = picker_.PickPair(random, earlier_ + number);
     const auto amount = static_cast<std::int64_t>(1 + random() % kLargestAmount);
     add(Transfer{options_.names(from), options_.names(to), static_cast<std::uint64_t>(amount)});
     Note(from, {.added = -amount}, part);
@@ -97,7 +103,7 @@ void Traffic::Generate(std::uint64_t number, std::mt19937_64& random, Part& part
   } else if (options_.work == Work::kOpens) {
     add(OpenAccount{fmt::format("{}/{}", sender.client, sender.sequence), kLargestAmount});
   } else {
-    const std::uint64_t item = picker_.Pick(random);
+    const std::uint64_t item = picker_.Pick(random, earlier_ + number);
     const std::string key = options_.names(item);
     if (options_.work == Work::kDeletes && random() % 2 == 0) {
       add(WriteRecords{.deletes = {key}});

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -27,6 +28,7 @@ struct TrafficOptions {
   GeneratedNames names;
   std::size_t record_bytes = 0;
   Skew skew = Skew::kZipf;
+  std::uint64_t drift_transactions = 0;  // How long a key keeps its popularity. Zero is for ever.
   std::size_t block_transactions = 0;
   std::uint64_t seed = 0;
 
@@ -49,7 +51,9 @@ class Traffic {
   Status ReadAll(const Snapshot& snapshot, WorkerPool& workers) const;
 
   // The state key of an item, picked with the traffic's skew or evenly.
-  std::string PickKey(std::mt19937_64& random) const { return KeyOf(picker_.Pick(random)); }
+  std::string PickKey(std::mt19937_64& random) const {
+    return KeyOf(picker_.Pick(random, earlier_ + generated_));
+  }
   std::string PickAnyKey(std::mt19937_64& random) const { return KeyOf(random() % options_.keys); }
 
  private:
@@ -64,6 +68,7 @@ class Traffic {
     std::vector<Change> changes;
   };
 
+  void ChooseSample();
   std::string KeyOf(std::uint64_t item) const;
   void Generate(std::uint64_t number, std::mt19937_64& random, Part& part) const;
   void Note(std::uint64_t item, Change change, Part& part) const;
@@ -75,7 +80,8 @@ class Traffic {
   absl::flat_hash_map<std::uint64_t, std::size_t> sample_of_item_;
   std::vector<std::string> sample_keys_;
   std::vector<Value> sample_values_;
-  std::uint64_t generated_ = 0;
+  std::uint64_t earlier_ = 0;  // The transactions that the ledger had at the start.
+  std::atomic<std::uint64_t> generated_ = 0;
   Version version_{};
   Hash parent_;
 };

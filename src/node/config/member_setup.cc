@@ -12,11 +12,6 @@
 namespace tallyfold {
 namespace {
 
-// What gRPC, TLS and the requests in flight keep resident, beyond what every command needs.
-constexpr std::uint64_t kServerBytes = 48 << 20;
-constexpr std::uint64_t kBytesPerPeer = 160 << 10;
-constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
-
 Result<std::vector<std::string>> LoadAccessList(const std::vector<Path>& paths) {
   std::vector<std::string> certificates;
   for (const Path& path : paths) {
@@ -97,14 +92,11 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
 }
 
 Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup) {
-  TF_ASSIGN(const std::uint64_t share, EngineMemory(setup.config.memory_bytes, Blocks::kCutToFit));
   const std::uint64_t connections = setup.member().role == Role::kValidator
                                         ? setup.network.members.size()
                                         : setup.network.Count(Role::kValidator);
-  // The last part is for replies and pending submissions, whose limits grow with the bound.
-  const std::uint64_t serving = kServerBytes + kBytesPerPeer * connections + share / 12;
-  const std::uint64_t taken = serving + setup.network.long_lists.held_bytes();
-  return std::max(share - std::min(share, taken), kLeastEngineBytes);
+  return MemberEngineMemory(setup.config.memory_bytes, connections,
+                            setup.network.long_lists.held_bytes());
 }
 
 Result<BlockLimit> BlockLimitOf(const MemberSetup& setup) {

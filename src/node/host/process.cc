@@ -14,9 +14,8 @@ namespace {
 
 constexpr std::uint64_t kProgramBytes = 24 << 20;
 
-}  // namespace
-
-Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
+// What the program and its blocks in flight leave.
+Result<std::uint64_t> BesideBlocks(std::uint64_t process_bytes, std::uint64_t least_blocks_bytes) {
   constexpr std::uint64_t kLeastBytes = 48 << 20;
   if (process_bytes < kLeastBytes) {
     return Error(Code::kInvalid, "{} of memory is too little: the least is {}",
@@ -25,13 +24,30 @@ Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks) {
   // Blocks in flight need much the same room under any bound, so their share falls as it grows:
   // a half, then a quarter, then an eighth.
   constexpr std::uint64_t kAmpleBlocksBytes = 128 << 20;
-  std::uint64_t least_blocks_bytes = 0;
-  if (blocks == Blocks::kOfAnySize) least_blocks_bytes = 80 << 20;
-  if (blocks == Blocks::kManyAtOnce) least_blocks_bytes = kAmpleBlocksBytes;
   const std::uint64_t rest = process_bytes - kProgramBytes;
   const std::uint64_t blocks_bytes =
       std::max(std::clamp(rest / 4, least_blocks_bytes, kAmpleBlocksBytes), rest / 8);
   return rest - std::min(blocks_bytes, rest / 2);
+}
+
+}  // namespace
+
+Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes) {
+  // A member's blocks are cut to suit its memory, and those in a file are not.
+  constexpr std::uint64_t kAnyBlockBytes = 80 << 20;
+  return BesideBlocks(process_bytes, kAnyBlockBytes);
+}
+
+Result<std::uint64_t> MemberEngineMemory(std::uint64_t process_bytes, std::size_t peers,
+                                         std::uint64_t held_bytes) {
+  // What gRPC, TLS and the requests in flight keep resident, beyond what every command needs.
+  constexpr std::uint64_t kServerBytes = 48 << 20;
+  constexpr std::uint64_t kBytesPerPeer = 160 << 10;
+  constexpr std::uint64_t kLeastEngineBytes = 12 << 20;
+  TF_ASSIGN(const std::uint64_t share, BesideBlocks(process_bytes, 0));
+  // The last part is for replies and pending submissions, whose limits grow with the bound.
+  const std::uint64_t taken = held_bytes + kServerBytes + kBytesPerPeer * peers + share / 12;
+  return std::max(share - std::min(share, taken), kLeastEngineBytes);
 }
 
 Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys) {

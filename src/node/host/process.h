@@ -9,13 +9,13 @@
 
 namespace tallyfold {
 
-// A node's blocks are cut to suit its memory, and those in a file are not. A benchmark also keeps
-// many in flight.
-enum class Blocks : std::uint8_t { kOfAnySize, kCutToFit, kManyAtOnce };
-
-// The engine's share of a bound on the whole process. The rest is for code, stacks, blocks in
+// The engine's share of a bound on a command's process. The rest is for code, stacks, blocks in
 // flight and the allocator's slack. A bound that leaves too little is kInvalid.
-Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes, Blocks blocks = Blocks::kOfAnySize);
+Result<std::uint64_t> EngineMemory(std::uint64_t process_bytes);
+// The same for a member, which also serves its clients and this many peers, and holds `held_bytes`
+// for as long as it runs. The benchmark takes a validator's share too.
+Result<std::uint64_t> MemberEngineMemory(std::uint64_t process_bytes, std::size_t peers,
+                                         std::uint64_t held_bytes = 0);
 
 // The state's tree stays in memory. kInvalid if that of so many keys cannot fit the bound.
 Status CheckTreeFits(std::uint64_t process_bytes, std::uint64_t keys);
