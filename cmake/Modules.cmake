@@ -33,10 +33,3 @@ function(tallyfold_tests name)
                        TEST_PREFIX ${name}/ TEST_FILTER -${tallyfold_long_tests}
                        PROPERTIES TIMEOUT 1800)
 endfunction()
-
-# tallyfold_draft_tests(NAME FILTER) lists those of NAME_test's tests again, in the draft format.
-function(tallyfold_draft_tests name filter)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       TEST_PREFIX ${name}/draft/ TEST_FILTER ${filter}
-                       PROPERTIES TIMEOUT 1800 ENVIRONMENT TALLYFOLD_TEST_DRAFT_FORMAT=1)
-endfunction()

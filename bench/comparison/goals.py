@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from comparison.results import LATENCY_GOAL_MS, Run, Setting, median_of
 from comparison.runner import Runner, new_parser
-from comparison.systems import CASES, DRAFT, SYSTEMS, TALLYFOLD, build
+from comparison.systems import CASES, TALLYFOLD, build
 
 LARGE = Setting("large", "zipf", TALLYFOLD.name)
 CACHED = Setting("cached", "zipf", TALLYFOLD.name)
@@ -23,8 +23,6 @@ def parse_arguments() -> argparse.Namespace:
     parser = new_parser(__doc__, "goals")
     add = parser.add_argument
     rows = ["main", *FIXED_ROWS]
-    systems = [TALLYFOLD.name, DRAFT.name]
-    add("--system", choices=systems, default=TALLYFOLD.name, help="the data format to measure")
     add("--rows", nargs="+", choices=rows, default=rows, help="what to measure")
     add("--rate", type=int, default=100_000, help="where the search for the main number starts")
     add("--step", type=int, default=40_000, help="how far it moves until it can bisect")
@@ -34,9 +32,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def repeat(runner: Runner, setting: Setting) -> list[Run]:
     options = runner.options
-    system = SYSTEMS[options.system]
-    setting = replace(setting, system=system.name)
-    runs = [runner.measure(system, setting, options.seconds) for _ in range(options.runs)]
+    runs = [runner.measure(TALLYFOLD, setting, options.seconds) for _ in range(options.runs)]
     return [run for run in runs if run]
 
 
@@ -81,5 +77,4 @@ def main() -> None:
                 repeat(runner, FIXED_ROWS[row])
     finally:
         for case in CASES:
-            runner.unload(SYSTEMS[options.system], case)
     runner.finish()

@@ -8,7 +8,7 @@ from pathlib import Path
 from comparison import plot
 from comparison.results import Setting, by_setting, median_of
 from comparison.runner import Runner, new_parser
-from comparison.systems import CASES, DRAFT, SYSTEMS, TALLYFOLD, System, build
+from comparison.systems import CASES, SYSTEMS, TALLYFOLD, System, build
 
 
 def other_build(argument: str) -> System:
@@ -55,7 +55,7 @@ def take_turns(runner: Runner, settings: dict[System, Setting]) -> None:
     other_seconds = options.other_seconds or options.seconds
     for _ in range(options.runs):
         for system, setting in settings.items():
-            seconds = options.seconds if system in (TALLYFOLD, DRAFT) else other_seconds
+            seconds = options.seconds if system == TALLYFOLD else other_seconds
             if runner.measure(system, setting, seconds):
                 (options.out / "throughput-p99.svg").write_text(plot.draw(runner.runs))
 

@@ -11,7 +11,7 @@ PEERS_BUILD = Path(os.environ.get("CARGO_TARGET_DIR", BUILD / "peers"))
 MIB = 1 << 20
 # The peers are given keys of 32 random bytes, which is what ledgers use. These names hold the same.
 NAME_DIGITS = 64
-# The draft format learns its hot keys from traffic, which a freshly loaded state has not seen.
+# Tallyfold learns its hot keys from traffic, which a freshly loaded state has not seen.
 LEARNING_SECONDS = 90
 
 
@@ -41,7 +41,7 @@ class System:
     name: str
     program: Path
     is_peer: bool = False
-    is_draft: bool = False
+    learns_hot_keys: bool = False
     # The memory that a peer needs beside its caches.
     fixed_bytes: int = 0
     index_bytes_per_key: int = 0
@@ -49,7 +49,7 @@ class System:
     def runs(self, case: Case) -> bool:
         """Aging goes by time, so it would leave a slower system younger."""
         if case.aging_seconds:
-            return self in (TALLYFOLD, DRAFT)
+            return self == TALLYFOLD
         return case.record_bytes is None or not self.is_peer
 
     def memory_limit_bytes(self, case: Case) -> int:
@@ -63,8 +63,6 @@ class System:
         words += ["--memory", str(case.memory_bytes)]
         if not self.is_peer:
             words += ["--name-digits", str(NAME_DIGITS)]
-        if self.is_draft:
-            words += ["--draft-format"]
         if case.record_bytes is not None:
             words += ["--work", "writes", "--record-bytes", str(case.record_bytes)]
         return words
@@ -78,18 +76,16 @@ class System:
             age += ["--skew", "uniform", "--block", "20000", "--seconds", str(case.aging_seconds)]
             # The first start in less memory has more to recover than a later one.
             commands += [age, self.command(case, data) + ["--seconds", "1"]]
-        if self.is_draft and not case.is_cached():
+        if self.learns_hot_keys and not case.is_cached():
             commands += [self.command(case, data) + ["--seconds", str(LEARNING_SECONDS)]]
         return commands
 
 
-TALLYFOLD = System("tallyfold", BUILD / "tallyfold")
-DRAFT = System("tallyfold-draft", BUILD / "tallyfold", is_draft=True)
+TALLYFOLD = System("tallyfold", BUILD / "tallyfold", learns_hot_keys=True)
 SYSTEMS = {
     system.name: system
     for system in (
         TALLYFOLD,
-        DRAFT,
         System("tallyfold-rocksdb", BUILD / "tallyfold-rocksdb"),
         System("nomt", PEERS_BUILD / "release/peer-nomt", is_peer=True, fixed_bytes=768 * MIB),
         System(

@@ -71,11 +71,6 @@ struct EngineOptions {
   // any thread may call it.
   std::function<Result<std::unique_ptr<Pin>>(const MemoryNeed&)> lend;
   Tuning tuning;
-  // Makes a new directory in the draft of the next data format. One that exists keeps its format.
-  // The draft nearly doubles the rate of a state that is larger than memory, with a quarter of the
-  // writes. It is off because no later release need open it, so turn it on only for benchmarks and
-  // trials. See journal/decisions/deltas-and-hot-keys.md.
-  bool draft_format = false;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;
   // Only the restore of a backup sets this, and it holds the directory's lock itself. For anyone

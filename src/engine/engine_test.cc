@@ -260,15 +260,6 @@ TEST(Engine, ReadersBesideRollbacksGetTheirVersionOrAnError) {
   EXPECT_TRUE(HasCode(snapshot->Records(), Code::kNotReady));
 }
 
-TEST(Engine, ADiscardIsNoWayIntoTheDraftFormat) {
-  TestLedger ledger;
-  ledger.Start();
-  ledger.options.draft_format = true;
-  ledger.Reopen();
-  ASSERT_OK(ledger.engine->Discard());
-  EXPECT_FALSE(MarkerFiles::Read(*ledger.disk, ledger.options.directory)->found()->draft_format);
-}
-
 TEST(Engine, AReadOfTheTipBesideARollbackGetsAValueOrAnError) {
   TestLedger ledger;
   ledger.Start();

@@ -113,10 +113,10 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
   return marker;
 }
 
-// Formats 1 to 3 have no feature bits, and gave the draft layout two numbers of its own.
-Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
-  if (format <= 3) return 0;
-  if (format == 3001 || format == 3002) return kDraftLayoutFeature;
+// Only the features that this release knows may be set. Formats 1 to 3 have no such field, and nor
+// have 3001 and 3002, in which their releases wrote a draft of today's state layout.
+Status CheckFeatures(std::uint32_t format, Reader& contents) {
+  if (format <= 3 || format == 3001 || format == 3002) return {};
   if (format > kDataFormat) {
     return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
                  format, kDataFormat);
@@ -126,7 +126,7 @@ Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
     return Error(Code::kNewerFormat, "the data needs features {:#x}, which this release lacks",
                  unknown);
   }
-  return features;
+  return {};
 }
 
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
@@ -150,7 +150,7 @@ Status WriteAndSync(File& file, std::string_view pages) {
 std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence) {
   std::string contents;
   PutFixed64(contents, sequence);
-  PutFixed64(contents, marker.draft_format ? kDraftLayoutFeature : 0);
+  PutFixed64(contents, kKnownFeatures);
   PutBytes(contents, EncodeBody(marker));
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
@@ -176,9 +176,8 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
   MarkerCopy copy{.format = format, .sequence = contents.ReadFixed64()};
-  TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
+  TF_TRY(CheckFeatures(format, contents));
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
-  copy.marker.draft_format = (features & kDraftLayoutFeature) != 0;
   return copy;
 }
 

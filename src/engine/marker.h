@@ -32,8 +32,7 @@ namespace tallyfold {
 // is all that an earlier release looks at before it writes. So a release that changes any of those
 // files must raise it, or set a feature bit. A release refuses any bit that it does not know.
 inline constexpr std::uint32_t kDataFormat = 4;
-inline constexpr std::uint64_t kDraftLayoutFeature = 1;
-inline constexpr std::uint64_t kKnownFeatures = kDraftLayoutFeature;
+inline constexpr std::uint64_t kKnownFeatures = 0;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -70,7 +69,6 @@ struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
   std::map<std::string, std::string> store_directories;
-  bool draft_format = false;  // Written as kDraftLayoutFeature.
 
   // The commit point when live, and the target when restoring.
   Committed committed;

@@ -63,10 +63,9 @@ TEST(Marker, ALaterFormatOrAnUnknownFeatureIsRefused) {
   }
 }
 
-TEST(Marker, EachEarlierFormatIsReadAsItsFeatures) {
+TEST(Marker, EachEarlierFormatIsRead) {
   for (const std::uint32_t format : {1, 2, 3, 3001, 3002}) {
     OverallMarker marker = LiveAt(9);
-    marker.draft_format = format > 3;
     const std::string bytes = EncodeMarkerCopy(marker, 42);
     const Result<MarkerCopy> copy = DecodeMarkerCopy(InFormat(bytes, format));
     ASSERT_OK(copy);

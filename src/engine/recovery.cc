@@ -17,9 +17,7 @@ using Action = StorePlan::Action;
 using Standing = Store::Standing;
 
 OverallMarker EmptyMarker(const Site& site) {
-  return {.identity = site.identity(),
-          .store_directories = site.options.store_directories,
-          .draft_format = site.options.draft_format};
+  return {.identity = site.identity(), .store_directories = site.options.store_directories};
 }
 
 // A stamp that finds no room must not stop the steps that free some.
@@ -277,9 +275,7 @@ class Recovery {
   Status DiscardEverything() {
     result_.stores.reset();
     const std::optional<OverallMarker>& found = result_.marker_files.found();
-    // A discard is a way out of the draft format, and no way into it.
-    OverallMarker empty = EmptyMarker(site_);
-    if (found) empty.draft_format = empty.draft_format && found->draft_format;
+    const OverallMarker empty = EmptyMarker(site_);
     marker() = empty;
     if (found) marker().identity = found->identity;
     TF_TRY(MakeFolders());

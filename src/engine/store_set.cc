@@ -57,7 +57,6 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .floor = marker.commit_point() ? CommitPoint(marker.floor) : std::nullopt,
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
-                        .draft_format = marker.draft_format,
                         .tuning = options.tuning,
                         .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));

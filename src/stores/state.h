@@ -36,7 +36,6 @@ struct StateOptions {
   CommitPoint floor;  // The overall marker's, if it has a commit point.
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
-  bool draft_format = false;  // Whether the directory is of the draft format.
   Tuning tuning;
   // The state roots in the headers of some consecutive committed versions. If set, old versions
   // are checked against them.

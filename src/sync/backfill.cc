@@ -282,7 +282,6 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   // An earlier attempt failed after its marker had reached the disk.
   if (lowest->second.archive == ArchiveState::kAttached) return Attach(session, engine);
   EngineOptions archive_options = ArchiveOptions(lowest->first);
-  archive_options.draft_format = lowest->second.draft_format;
   const std::string& directory = archive_options.directory;
   if (disk.List(directory).status().code() == Code::kInvalid) {
     return Error(Code::kInvalid, "{} is a file, and is in the way of the older history: move it",

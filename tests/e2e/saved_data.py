@@ -8,8 +8,6 @@ import tarfile
 
 from harness import ROOT, tallyfold
 
-DRAFT_LAYOUT = 1
-
 
 def unpack(name, folder):
     with tarfile.open(ROOT / f"tests/fixtures/{name}.tar.xz") as archive:
@@ -48,7 +46,3 @@ def checksum(data):
 
 def formats_of(data):
     return [int.from_bytes((data / f"marker.{copy}").read_bytes()[8:12], "big") for copy in (0, 1)]
-
-
-def features_of(data):
-    return [int.from_bytes((data / f"marker.{copy}").read_bytes()[24:32], "big") for copy in (0, 1)]

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness import MISMATCH, block_lines, json_lines, open_account, tallyfold
-from saved_data import DRAFT_LAYOUT, features_of, formats_of, inspect, unpack
+from saved_data import formats_of, inspect, unpack
 
 
 @pytest.fixture(params=[1, 2], ids="format-{}".format)
@@ -70,29 +70,6 @@ def test_a_halt_record_still_halts_a_node(saved, make_cluster):
     cluster.wait_for_state("v2", "halted")
     shown = json.loads(cluster.run("halt", "show", "--node", "v2", "--json").stdout)
     assert shown.items() >= json.loads((saved / "halt/shown.json").read_text()).items()
-
-
-def test_only_a_new_directory_that_asks_is_in_the_draft_format(tmp_path):
-    def bench(data, *options):
-        size = ("--accounts", 5000, "--name-digits", 64, "--block", 100, "--seconds", 0.1)
-        tallyfold("bench", "--data", data, *size, *options)
-        tallyfold("verify", "--data", data)
-        return features_of(data)
-
-    assert bench(tmp_path / "released") == [0, 0]
-    assert bench(tmp_path / "released", "--draft-format") == [0, 0]
-    assert bench(tmp_path / "draft", "--draft-format") == [DRAFT_LAYOUT] * 2
-    assert bench(tmp_path / "draft") == [DRAFT_LAYOUT] * 2
-
-
-def test_a_cluster_in_the_draft_format_pays_and_proves(make_cluster):
-    cluster = make_cluster("--draft-format", "--accounts", 5000, "--name-digits", 64)
-    cluster.run("load", "--seconds", 1, "--rate", 2000, "--read-rate", 1000)
-    cluster.run("get", "--prove", "account", "nobody")
-    data = cluster.directory / "v0/data"
-    cluster.down()
-    assert features_of(data) == [DRAFT_LAYOUT] * 2
-    tallyfold("verify", "--data", data)
 
 
 def test_backups_of_format_4_restore_on_both_sides_of_their_gap(tmp_path):

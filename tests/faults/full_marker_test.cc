@@ -37,8 +37,7 @@ TEST(FullDisk, AMarkerOfAnEarlierFormatIsRewrittenBeforeTheEngineRuns) {
       rig.Stop();
       for (const std::string& name : names) {
         const std::string copy = *ReadRawFile(rig.files(), PathOf(name));
-        const bool draft = DecodeMarkerCopy(copy)->marker.draft_format;
-        ASSERT_OK(WriteRawFile(rig.files(), PathOf(name), InFormat(copy, draft ? 3002 : 3)));
+        ASSERT_OK(WriteRawFile(rig.files(), PathOf(name), InFormat(copy, 3)));
       }
       Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
       EXPECT_TRUE(HasCode(rig.Open(), Code::kDiskFull));

@@ -53,7 +53,7 @@ Status Downgrade(CrashRig& rig, std::uint32_t format) {
   const OverallMarker& marker = *markers.found();
   for (const char* name : {"marker.0", "marker.1"}) {
     TF_ASSIGN(const std::string copy, ReadRawFile(files, PathOf(name)));
-    TF_TRY(WriteRawFile(files, PathOf(name), InFormat(copy, marker.draft_format ? 3002 : format)));
+    TF_TRY(WriteRawFile(files, PathOf(name), InFormat(copy, format)));
   }
   TF_TRY(RemoveStamps(rig));
   for (const auto& [store, volume] : rig.engine_options().store_directories) {

@@ -10,7 +10,6 @@
 #include "replica/voting/permit.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
-#include "support/draft_format.h"
 #include "sync/engine_source.h"
 #include "tallyfold/directory.h"
 
@@ -318,7 +317,6 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   options.engine.threads = 2;
   options.engine.scrub_bytes_per_second = 0;
   options.engine.tuning = Tuning::Tiny();
-  options.engine.draft_format = TestsUseDraftFormat();
   options.engine.open_state = WrongState({}, members_.at(Number(id)).wrong);
   options.vote_log_bytes = 16 << 10;
   if (options_.adjust_replica) options_.adjust_replica(options);

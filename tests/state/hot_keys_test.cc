@@ -1,4 +1,4 @@
-// A state in the draft format that is several times its memory, so most buckets are thin or bare.
+// A state that is several times its memory, so most buckets are thin or bare.
 
 #include <chrono>
 #include <cmath>
@@ -53,8 +53,7 @@ TEST_P(HotKeys, EveryReadMatchesTheModelThroughPowerCutsAndPruning) {
   const Layout layout{
       .open = OpenPagedState,
       .tuning = {.segment_bytes = 8192, .bucket_keys = 16, .replay_bytes = 96 << 10},
-      .memory_bytes = (260 + 20 * GetParam()) << 10,
-      .draft_format = true};
+      .memory_bytes = (260 + 20 * GetParam()) << 10};
   std::mt19937_64 random(GetParam());
   const auto pick = [&] {
     return Address(std::pow(kKeys, std::uniform_real_distribution<>()(random)));
@@ -138,10 +137,8 @@ TEST_F(HotKeys, NeedNoReadsAndFewPagesEvenAfterARestart) {
   };
 
   // The hot keys' buckets would take 3.3 MB whole, and all the buckets 8 MB.
-  const Layout layout{.open = OpenPagedState,
-                      .tuning = {.replay_bytes = 512 << 10},
-                      .memory_bytes = 3'500'000,
-                      .draft_format = true};
+  const Layout layout{
+      .open = OpenPagedState, .tuning = {.replay_bytes = 512 << 10}, .memory_bytes = 3'500'000};
   Run(genesis, layout, [&] {
     for (int i = 0; i < 10; ++i) round(40);
     const std::uint64_t page_bytes_before = page_bytes();
@@ -161,7 +158,7 @@ TEST_F(HotKeys, MakingRoomGivesUpTheBucketsThatHaveDeltas) {
   for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
   std::vector<std::string> keys;
   for (std::size_t i = 0; i < 500; ++i) keys.push_back(Address(i));
-  Run(genesis, {.open = OpenPagedState, .draft_format = true}, [&] {
+  Run(genesis, {.open = OpenPagedState}, [&] {
     std::vector<Write> writes;
     writes.reserve(keys.size());
     for (const std::string& key : keys) writes.push_back({key, "changed!"});
@@ -177,11 +174,33 @@ TEST_F(HotKeys, MakingRoomGivesUpTheBucketsThatHaveDeltas) {
   });
 }
 
+// A repair makes frames again, and takes a log that ends as the marker says for the right one.
+TEST(Heat, LeavesNoTraceInTheLog) {
+  std::vector<std::optional<Progress>> ends;
+  for (const std::uint64_t memory_bytes : {1 << 18, 1 << 30}) {
+    StateDriver driver(
+        {.open = OpenPagedState, .tuning = {.bucket_keys = 8}, .memory_bytes = memory_bytes});
+    ASSERT_OK(driver.Load({{Address(0), "opening"}}));
+    // Each block changes the keys of the one before, and adds some that split their buckets.
+    for (std::size_t version = 1; version <= 40; ++version) {
+      std::vector<std::string> keys;
+      for (std::size_t i = 0; i < 50 * version; ++i) keys.push_back(Address(i));
+      std::vector<Write> writes;
+      writes.reserve(keys.size());
+      for (const std::string& key : keys) writes.push_back({key, "changed!"});
+      ASSERT_OK(driver.Apply(BlockOf(writes)));
+      ASSERT_OK(driver.Commit(driver.tip()));
+    }
+    ends.emplace_back(driver.state().stores().back()->ProgressAt(driver.tip()));
+  }
+  EXPECT_EQ(ends[0], ends[1]);
+}
+
 TEST_F(HotKeys, AnExportFindsChangedKeysInTheBase) {
   constexpr std::size_t kKeys = 32'000;
   KeyValues genesis;
   for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
-  Run(genesis, {.open = OpenPagedState, .draft_format = true}, [&] {
+  Run(genesis, {.open = OpenPagedState}, [&] {
     Hash root;
     for (std::size_t first = 0; first < 100; ++first) {
       std::vector<std::string> keys{Address(kKeys + first)};

@@ -17,12 +17,6 @@ std::vector<Layout> AllLayouts() {
        .open = OpenPagedState,
        .tuning = Tuning::Tiny(),
        .memory_bytes = kScarceBytes},
-      {.name = "Draft", .open = OpenPagedState, .draft_format = true},
-      {.name = "DraftTinyUncached",
-       .open = OpenPagedState,
-       .tuning = Tuning::Tiny(),
-       .memory_bytes = kScarceBytes,
-       .draft_format = true},
 #ifdef TALLYFOLD_BASELINES
       {.name = "Rocks", .open = OpenRocksState, .needs_real_files = true},
       {.name = "RocksUncached",

@@ -17,7 +17,6 @@ struct Layout {
   StateOpener open;
   Tuning tuning;
   std::uint64_t memory_bytes = std::uint64_t{64} << 20;
-  bool draft_format = false;
   bool needs_real_files = false;
 };
 

@@ -8,7 +8,6 @@
 #include "disk/memory_disk.h"
 #include "merkle/sha256.h"
 #include "stores/paged/paged_state.h"
-#include "support/draft_format.h"
 #include "support/sim_runtime.h"
 
 namespace tallyfold {
@@ -27,7 +26,6 @@ const std::vector<std::string>& RigKeys() {
 Layout RigLayout() {
   Layout layout{.open = OpenPagedState, .tuning = Tuning::Tiny(), .memory_bytes = 256 << 10};
   layout.tuning.replay_bytes = 256 << 10;
-  layout.draft_format = TestsUseDraftFormat();
   return layout;
 }
 

@@ -39,7 +39,6 @@ Status StateDriver::Open(bool read_only) {
                                   .ledger = ModelSha256("state-test"),
                                   .memory_bytes = layout_.memory_bytes,
                                   .read_only = read_only,
-                                  .draft_format = layout_.draft_format,
                                   .tuning = layout_.tuning}));
   return {};
 }

@@ -26,8 +26,7 @@ TEST(HotKeysBesideCommits, PrefetchesAndProofsRunBesideCommits) {
   };
   StateDriver driver({.open = OpenPagedState,
                       .tuning = {.segment_bytes = 64 << 10, .replay_bytes = 256 << 10},
-                      .memory_bytes = 300 << 10,
-                      .draft_format = true});
+                      .memory_bytes = 300 << 10});
   std::vector<Hash> roots(kVersions + 1);
   roots[0] = *driver.Load(genesis);
   std::atomic<std::uint64_t> committed = 0;
@@ -81,7 +80,7 @@ TEST(HotKeysBesideCommits, ARecentVersionOfAThinBucketOutlivesItsPage) {
     if (ShardOf(hash) > 0) continue;
     (hash.top() >> (64 - kBucketBits) == 0 ? together : elsewhere).push_back(key);
   }
-  StateDriver driver({.open = OpenPagedState, .memory_bytes = 2 << 20, .draft_format = true});
+  StateDriver driver({.open = OpenPagedState, .memory_bytes = 2 << 20});
   ASSERT_OK(driver.Load(genesis));
   const Result<Hash> root = driver.Apply(BlockOf({{together[0], "11111111"}}));
   ASSERT_OK(driver.Commit(Version{1}));

@@ -25,18 +25,15 @@ TestBlock WideBlock(std::size_t round) {
   return BlockOf(writes);
 }
 
-class WideBlocks : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(DraftFormat, WideBlocks, testing::Bool());
-
-TEST_P(WideBlocks, GiveTheSameRootsAndHistoryInLittleMemory) {
+TEST(WideBlocks, GiveTheSameRootsAndHistoryInLittleMemory) {
   KeyValues genesis;
   for (std::size_t index = 0; index < kKeys; ++index) genesis[KeyAt(index)] = "opening";
   std::vector<std::string> keys;
   for (std::size_t index = 0; index < kKeys + kKeys / 4; index += 501) keys.push_back(KeyAt(index));
   const std::vector<Hash> probes = HashesOf(keys);
 
-  StateDriver ample({.open = OpenPagedState, .memory_bytes = 1 << 30, .draft_format = GetParam()});
-  StateDriver small({.open = OpenPagedState, .memory_bytes = 32 << 20, .draft_format = GetParam()});
+  StateDriver ample({.open = OpenPagedState, .memory_bytes = 1 << 30});
+  StateDriver small({.open = OpenPagedState, .memory_bytes = 32 << 20});
   ASSERT_OK(ample.Load(genesis));
   ASSERT_OK(small.Load(genesis));
   Hash root;

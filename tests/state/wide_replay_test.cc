@@ -24,9 +24,8 @@ std::vector<std::string> Accounts(std::size_t count) {
   return keys;
 }
 
-// One shard with no checkpointer, so that its blocks stay in the log. The parameter asks for the
-// draft format.
-class WideReplay : public testing::TestWithParam<bool> {
+// One shard with no checkpointer, so that its blocks stay in the log.
+class WideReplay : public testing::Test {
  protected:
   void Load(std::span<const std::string> keys) {
     KeyValues genesis;
@@ -71,14 +70,13 @@ class WideReplay : public testing::TestWithParam<bool> {
       .disk = disk_.get(),
       .runtime = runtime_.get(),
       .directory_of = [](std::string_view name) { return JoinPath("/state", name); },
-      .memory_bytes = kMemoryBytes,
-      .draft_format = GetParam()};
+      .memory_bytes = kMemoryBytes};
   std::optional<paged::Shard> shard_;
   Version tip_{};
   Progress marked_;
 };
 
-TEST_P(WideReplay, StaysWithinItsMemory) {
+TEST_F(WideReplay, StaysWithinItsMemory) {
   const std::vector<std::string> keys = Accounts(kAccounts * 3 / 2);
   ASSERT_NO_FATAL_FAILURE(Load(std::span(keys).first(kAccounts)));
   // The new keys split buckets all through the block.
@@ -92,14 +90,12 @@ TEST_P(WideReplay, StaysWithinItsMemory) {
 }
 
 // Each lot puts thousands of keys in one bucket.
-TEST_P(WideReplay, WritesNoBucketBeforeItSplits) {
+TEST_F(WideReplay, WritesNoBucketBeforeItSplits) {
   const std::vector<std::string> keys = Accounts(kAccounts);
   ASSERT_NO_FATAL_FAILURE(Load(std::span(keys).first(300)));
   ASSERT_NO_FATAL_FAILURE(Commit(keys, "first"));
   ExpectRestartWithinMemory();
 }
-
-INSTANTIATE_TEST_SUITE_P(Formats, WideReplay, testing::Bool());
 
 }  // namespace
 }  // namespace tallyfold

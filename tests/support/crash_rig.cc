@@ -5,7 +5,6 @@
 #include "disk/memory_disk.h"
 #include "log/log.h"
 #include "stores/paged/paged_state.h"
-#include "support/draft_format.h"
 #include "support/expect.h"
 #include "support/model_checks.h"
 #include "tallyfold/directory.h"
@@ -52,7 +51,6 @@ EngineOptions SmallEngine(const RigOptions& rig) {
   options.retained_versions = rig.retained_versions;
   options.scrub_bytes_per_second = 0;
   options.tuning = Tuning::Tiny();
-  options.draft_format = TestsUseDraftFormat();
   options.open_state = OpenPagedState;
   return options;
 }

@@ -348,19 +348,6 @@ TEST(Backfill, SaysThatAFileIsInTheArchivesWay) {
   });
 }
 
-TEST(Backfill, AnArchiveHasTheFormatOfItsDirectory) {
-  Simulate(1, [&](Runtime& runtime) {
-    ServingLedger ledger(runtime, {.accounts = 20});
-    TestNode node(runtime, 1);
-    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
-    const bool draft = node.options().draft_format;
-    node.options().draft_format = !draft;
-    ASSERT_OK(FillIn(node, ledger.Peers(1)));
-    const std::string archive = ArchiveOptions(node.options()).directory;
-    EXPECT_EQ(MarkerFiles::Read(node.disk(), archive)->found()->draft_format, draft);
-  });
-}
-
 TEST(Backfill, WaitsForPeersThatAreSilentAndSkipsARetentionWindow) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20});

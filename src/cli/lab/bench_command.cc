@@ -35,7 +35,6 @@ struct BenchOptions {
   double reads_per_transaction = 0;
   std::uint64_t seed = 1;
   bool json = false;
-  bool draft_format = false;
   std::string work = "transfers";
   std::uint64_t record_bytes = 512;
   double warmup_seconds = 0;
@@ -165,7 +164,6 @@ class Benchmark {
                      .memory_bytes = engine_bytes,
                      .threads = options_.engine_threads(),
                      .retained_versions = options_.retained_versions,
-                     .draft_format = options_.draft_format,
                      .open_state = context.open_state};
     member.pin = options_.directory + "/bench.pin";  // Its key ends with the directory.
     TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
@@ -298,8 +296,6 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
       .Between(0, 1e7);
   command.Add("--retain-versions", options->retained_versions, "Prune all but the newest versions")
       .Between(1, 1e18);
-  command.AddFlag("--draft-format", options->draft_format,
-                  "Load DIR in the draft of the next data format");
   command.Add("--threads", options->threads, "The engine's worker threads").Between(1, 1024);
   command.Run([options, &context] { return Bench(*options, context); });
 }

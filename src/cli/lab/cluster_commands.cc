@@ -332,7 +332,6 @@ void AddShapeOptions(Command& command, ClusterShape& shape) {
       .Between(kLeastNameDigits, kMostNameDigits);
   command.Add("--retain", shape.retained_versions, "Keep only this many versions").Between(1, 1e18);
   command.AddSize("--segment-size", shape.segment_bytes, "The size of log files");
-  command.AddFlag("--draft-format", shape.draft_format, "Try the draft of the next data format");
   command.Add("--replay-limit", shape.replay_limit_versions,
               "With --retain, a node that is more versions behind fetches a snapshot");
   command.Add("--block-interval", shape.block_interval, "The least time between blocks");

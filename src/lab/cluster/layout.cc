@@ -119,7 +119,6 @@ NodeConfig ConfigOf(const Placed& placed, const ClusterShape& shape, std::uint64
   config.scrub_bytes_per_second /= std::bit_ceil(std::max<std::uint64_t>(host_members / 4, 1));
   config.retained_versions = shape.retained_versions;
   config.segment_bytes = shape.segment_bytes;
-  config.draft_format = shape.draft_format;
   config.replay_limit_versions = shape.replay_limit_versions.value_or(config.replay_limit_versions);
   if (shape.block_interval != Duration::zero()) config.block_interval = shape.block_interval;
   config.block_transactions = shape.block_transactions.value_or(
@@ -250,7 +249,6 @@ Status CheckSameShape(const Path& directory, const Network& network, const Clust
       compare("--threads", shape.threads, config.threads);
       compare("--retain", shape.retained_versions, config.retained_versions);
       compare("--segment-size", shape.segment_bytes, config.segment_bytes);
-      compare("--draft-format", shape.draft_format, config.draft_format);
       compare("--replay-limit", shape.replay_limit_versions, config.replay_limit_versions);
     }
   }

@@ -28,7 +28,6 @@ struct ClusterShape {
   std::optional<std::uint64_t> records;
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t segment_bytes = 0;
-  bool draft_format = false;
   std::optional<std::uint64_t> replay_limit_versions;
   Duration block_interval{};
   std::optional<std::uint64_t> block_transactions;

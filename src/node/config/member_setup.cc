@@ -117,7 +117,6 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
   options.retained_versions = config.retained_versions;
-  options.draft_format = config.draft_format;
   options.tuning.segment_bytes = SegmentBytesOf(config);
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;
   return options;

@@ -93,7 +93,6 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
   }
   table.ReadSize("segment_size", config.segment_bytes);
   table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
-  table.Read("draft_format", config.draft_format);
   table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
   table.Read("replay_limit_versions", config.replay_limit_versions);
   TomlTable paths = table.Table("paths");
@@ -170,8 +169,6 @@ data_dir = {}
 scrub_per_second = {}
 # With retain_versions, a node that is further behind than both fetches a snapshot.
 replay_limit_versions = {}
-# For trials only: make a new data directory in the draft of the next format, which is faster.
-{}
 
 # Any of the 22 stores may live under another directory, which must exist.
 [storage.paths]
@@ -182,8 +179,7 @@ replay_limit_versions = {}
       Line("retain_versions", config.retained_versions.has_value(),
            std::to_string(config.retained_versions.value_or(0)), "10000000"),
       Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
-      SizeText(config.scrub_bytes_per_second), config.replay_limit_versions,
-      Line("draft_format", config.draft_format, "true", "true"), StoreNames().back());
+      SizeText(config.scrub_bytes_per_second), config.replay_limit_versions, StoreNames().back());
 }
 
 std::string FormatOrdering(const NodeConfig& config) {

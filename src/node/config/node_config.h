@@ -46,7 +46,6 @@ struct NodeConfig {
   Path volume;    // If set, the mount point that `data_dir` must be on.
   std::map<std::string, Path> store_paths;
   std::optional<std::uint64_t> retained_versions;
-  bool draft_format = false;        // See EngineOptions.
   std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
   std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
   std::uint64_t replay_limit_versions = ReplicaOptions().replay_limit_versions;

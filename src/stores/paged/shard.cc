@@ -68,9 +68,7 @@ Shard::Shard(const StateOptions& options, std::size_t index)
       checkpoint_files_(FamilyOf(options, index, kMerkleStore, CheckpointStem(index))),
       pages_(FamilyOf(options, index, name(), kPagesStem), options.tuning),
       tree_(place_, pages_,
-            {.memory_bytes = memory_bytes_,
-             .bucket_keys = options.tuning.bucket_keys,
-             .format = options.draft_format ? Format::kDraft : Format::kReleased}),
+            {.memory_bytes = memory_bytes_, .bucket_keys = options.tuning.bucket_keys}),
       checkpoints_(checkpoint_files_, tree_, options.tuning),
       load_mutex_(*options.runtime) {}
 
@@ -147,8 +145,9 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
     const std::string outline = OutlineOfSplit(bucket, old.place, options_.tuning.bucket_keys);
     TF_ASSIGN(std::vector<PlacedBucket> parts,
               SplitBucket(bucket, old.place, outline, tree_.pool()));
-    splits.push_back(
-        {old.place, frame.AddSplit(old.place, outline, old.bucket->body()), std::move(parts)});
+    splits.push_back({old.place,
+                      frame.AddSplit(old.place, outline, WithoutHeat(old.bucket->body())),
+                      std::move(parts)});
   }
 
   Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));

@@ -19,8 +19,6 @@ constexpr std::size_t kFruitlessSamples = 16;
 constexpr std::size_t kLimitPerCleanWholeByte = 16;
 constexpr std::uint64_t kHotPerMeanHeat = 4;
 constexpr std::size_t kMostChosen = 64;
-// What a packed bucket takes beyond its page, on average.
-constexpr std::size_t kPackedExtraBytes = 128;
 // A key in a thin bucket takes about as much memory as this many do in a whole one.
 constexpr float kWholeKeysPerThinKey = 6;
 constexpr std::size_t kThinKeyBytes = 280;
@@ -28,10 +26,6 @@ constexpr std::size_t kThinKeyBytes = 280;
 constexpr float kSampleWeight = 1.0F / 128;
 
 }  // namespace
-
-BucketCache::~BucketCache() {
-  for (const PackedSlot& slot : packed_) pool_.Free(slot.block, slot.size_bytes);
-}
 
 void BucketCache::Put(NodeId id, BucketRef bucket) {
   Node& node = nodes_[id];
@@ -57,10 +51,6 @@ void BucketCache::Remove(NodeId id) {
   Node& node = nodes_[id];
   if (IsWhole(node)) {
     whole_bytes_ -= TakeSlot(whole_, nodes_, node).bucket->memory_bytes();
-  } else if (IsPacked(node)) {
-    const PackedSlot slot = TakeSlot(packed_, nodes_, node);
-    packed_bytes_ -= slot.memory_bytes();
-    pool_.Free(slot.block, slot.size_bytes);
   } else if (node.form() != Node::Form::kAbsent) {
     thin_.Remove(node);
   }
@@ -80,73 +70,20 @@ bool BucketCache::IsHot(const Node& node) const {
   return node.heat > kHotPerMeanHeat * (mean_heat + 1);
 }
 
-template <typename Slot, typename Eligible>
-const Slot* BucketCache::Coldest(const std::vector<Slot>& slots, std::size_t& next,
-                                 Eligible eligible) const {
-  const Slot* coldest = nullptr;
-  unsigned least_heat = UINT8_MAX + 1;
-  for (std::size_t i = std::min(kSampledSlots, slots.size()); i > 0; --i) {
-    if (++next >= slots.size()) next = 0;
-    const Slot& slot = slots[next];
-    const std::uint8_t heat = nodes_[slot.node].heat;
-    if (heat >= least_heat || !eligible(slot)) continue;
-    coldest = &slot;
-    least_heat = heat;
+const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
+  const WholeSlot* coldest = nullptr;
+  for (std::size_t sample = 0; coldest == nullptr && sample < kFruitlessSamples; ++sample) {
+    unsigned least_heat = UINT8_MAX + 1;
+    for (std::size_t i = std::min(kSampledSlots, whole_.size()); i > 0; --i) {
+      if (++next_whole_ >= whole_.size()) next_whole_ = 0;
+      const WholeSlot& slot = whole_[next_whole_];
+      const Node& node = nodes_[slot.node];
+      if (node.heat >= least_heat || node.dirty() || slot.bucket.use_count() > 1) continue;
+      coldest = &slot;
+      least_heat = node.heat;
+    }
   }
   return coldest;
-}
-
-const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
-  const auto idle = [this](const WholeSlot& slot) {
-    return !nodes_[slot.node].dirty() && slot.bucket.use_count() == 1;
-  };
-  for (std::size_t i = 0; i < kFruitlessSamples; ++i) {
-    if (const WholeSlot* coldest = Coldest(whole_, next_whole_, idle)) return coldest;
-  }
-  return nullptr;
-}
-
-// Packing begins before the cache is full. Blocks that are freed here and there leave no room for
-// blocks of another size, so a cache that first filled with whole buckets would pass its limit.
-std::size_t BucketCache::WholeLimit(const Budget& budget) const {
-  const std::size_t others_bytes =
-      (BucketCount() - whole_.size()) * (budget.page_bytes / BucketCount() + kPackedExtraBytes);
-  return std::max(budget.limit_bytes - std::min(budget.limit_bytes, others_bytes),
-                  budget.dirty_bytes + budget.limit_bytes / kLimitPerCleanWholeByte);
-}
-
-std::vector<Packing> BucketCache::Shrink(const Budget& budget) {
-  std::vector<Packing> chosen;
-  std::size_t chosen_bytes = 0;
-  const std::size_t whole_limit_bytes = std::min(WholeLimit(budget), budget.limit_bytes);
-  while (whole_bytes_ > whole_limit_bytes + chosen_bytes && chosen.size() < kMostChosen) {
-    const WholeSlot* coldest = ColdestIdle();
-    if (coldest == nullptr) break;
-    chosen.push_back({coldest->node, coldest->bucket});
-    chosen_bytes += coldest->bucket->memory_bytes();
-  }
-  while (chosen.empty() && !packed_.empty() && memory_bytes() > budget.limit_bytes) {
-    Remove(Coldest(packed_, next_packed_, [](const PackedSlot&) { return true; })->node);
-  }
-  return chosen;
-}
-
-void BucketCache::Pack(const Packing& packing) {
-  Node& node = nodes_[packing.node];
-  if (!Holds(node, packing.bucket)) return;
-  Remove(packing.node);
-  const PackedSlot slot{static_cast<char*>(pool_.Allocate(packing.packed.size())),
-                        static_cast<std::uint32_t>(packing.packed.size()), packing.node};
-  packing.packed.copy(slot.block, packing.packed.size());
-  packed_bytes_ += slot.memory_bytes();
-  node.SetSlot(Node::Form::kPacked, packed_.size());
-  packed_.push_back(slot);
-}
-
-void BucketCache::Offer(const Packing& packing, const Budget& budget) {
-  // The cache and the offer hold one reference each. Any other is a block that is about to use it.
-  const bool idle = packing.bucket.use_count() == 2;
-  if (idle && !IsHot(nodes_[packing.node]) && whole_bytes_ > WholeLimit(budget)) Pack(packing);
 }
 
 std::size_t BucketCache::HotKeyRoom(std::size_t limit_bytes) const {
@@ -204,6 +141,7 @@ void BucketCache::Gather(std::size_t node_count) {
 }
 
 void BucketCache::PutThinned(Thinning& thinning) {
+  has_thinned_ = true;
   if (thinning.bucket->whole != 0) {
     usual_heat_ = std::lerp(usual_heat_, thinning.mean_heat, kSampleWeight);
   }

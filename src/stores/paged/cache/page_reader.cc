@@ -28,14 +28,9 @@ Status BadPage(const PageHandle& page, std::string_view fault) {
            .length = page.address.length()});
 }
 
-// From the cache's packed copy if the handle has that, or else from `page`.
-Result<std::string> BodyOf(BucketHandle& handle, std::string_view page) {
-  const std::string cached = std::move(handle.packed);
-  std::string_view packed = cached;
-  if (packed.empty()) {
-    TF_ASSIGN(packed, handle.tree->pages().Unseal(handle.page, page));
-    if (!handle.page.address.packed()) return std::string(packed);
-  }
+Result<std::string> BodyOf(const BucketHandle& handle, std::string_view page) {
+  TF_ASSIGN(const std::string_view packed, handle.tree->pages().Unseal(handle.page, page));
+  if (!handle.page.address.packed()) return std::string(packed);
   std::optional<std::string> body = UnpackBody(packed, kLargestBodyBytes);
   if (body) return *std::move(body);
   return BadPage(handle.page, "does not unpack");
@@ -60,20 +55,15 @@ Status Decode(std::span<BucketHandle* const> handles, std::span<const std::strin
   return AdoptBodies(handles, bodies);
 }
 
-// The pages point into the buffer. A handle that has a packed copy needs none.
+// The pages point into the buffer.
 Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
                                 std::size_t gap_bytes, std::vector<std::string_view>& pages) {
   std::vector<Extent> extents;
   extents.reserve(handles.size());
-  for (const BucketHandle* handle : handles) {
-    if (handle->packed.empty()) extents.push_back(handle->page.extent());
-  }
+  for (const BucketHandle* handle : handles) extents.push_back(handle->page.extent());
   TF_ASSIGN(AlignedBuffer buffer, ReadExtents(disk, extents, gap_bytes));
-  pages.resize(handles.size());
-  auto extent = extents.begin();
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    if (handles[i]->packed.empty()) pages[i] = extent++->bytes;
-  }
+  pages.reserve(extents.size());
+  for (const Extent& extent : extents) pages.push_back(extent.bytes);
   return buffer;
 }
 

@@ -31,7 +31,7 @@ bool MayFitWhole(Shard& shard) {
 // A scan pays only if it finds more keys to keep than it takes reads.
 bool MayHaveHotKeys(Shard& shard) {
   const Tree::Summary summary = shard.tree().summary();
-  return shard.tree().format() == Format::kDraft && summary.key_count >= kLeastShardKeys &&
+  return summary.key_count >= kLeastShardKeys &&
          summary.tip.log_position > shard.tree().pages().live_bytes() / kPageBytesPerLogByte;
 }
 

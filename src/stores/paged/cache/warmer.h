@@ -2,7 +2,7 @@
 
 // Fills the cache after a start. Left to the traffic, each bucket would be a read of its own on the
 // path of a commit. Here they are read in runs, beside the commits: all of them if they fit whole,
-// and otherwise, in the draft format, for the sake of their hot keys.
+// and otherwise for the sake of their hot keys.
 
 #include <atomic>
 #include <cstddef>

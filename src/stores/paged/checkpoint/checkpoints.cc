@@ -146,12 +146,13 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
   return {};
 }
 
-Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<Packing> buckets) {
+Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<DirtyBucket> buckets) {
   std::vector<PageFiles::Page> pages;
   pages.reserve(buckets.size());
-  for (Packing& dirty : buckets) {
-    dirty.packed = PackBody(dirty.bucket->body());
-    pages.push_back({dirty.node, dirty.packed, /*packed=*/true});
+  std::vector<std::string> packed(buckets.size());
+  for (std::size_t i = 0; i < buckets.size(); ++i) {
+    packed[i] = PackBody(buckets[i].bucket->body());
+    pages.push_back({buckets[i].node, packed[i], /*packed=*/true});
   }
   TF_ASSIGN(std::vector<PageAddress> addresses, pages_.Write(pages));
   tree_.Written(buckets, addresses);
@@ -165,13 +166,13 @@ bool Checkpoints::ShouldWriteEarly(const Tree::Summary& tree) const {
 }
 
 Status Checkpoints::WriteEarly() {
-  std::vector<Packing> dirty = tree_.TakeDirty(kPagesPerRound);
+  std::vector<DirtyBucket> dirty = tree_.TakeDirty(kPagesPerRound);
   return WritePages(dirty).status();
 }
 
 Status Checkpoints::WriteAllEarly() {
   for (std::size_t next = 0;;) {
-    std::vector<Packing> dirty = tree_.TakeAnyDirty(next, kPagesPerRound);
+    std::vector<DirtyBucket> dirty = tree_.TakeAnyDirty(next, kPagesPerRound);
     if (dirty.empty()) return {};
     TF_TRY(WritePages(dirty).status());
   }
@@ -193,12 +194,12 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end),
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
-  for (std::span<Packing> rest = draft.capture.dirty; !rest.empty();) {
+  for (std::span<DirtyBucket> rest = draft.capture.dirty; !rest.empty();) {
     const auto round = rest.first(std::min(rest.size(), kPagesPerRound));
     rest = rest.subspan(round.size());
     TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
     for (std::size_t i = 0; i < round.size(); ++i) {
-      const Packing written = std::move(round[i]);
+      const DirtyBucket written = std::move(round[i]);
       Nodes::EncodeBucket(written.node, written.root, addresses[i], {}, draft.capture.nodes);
     }
   }

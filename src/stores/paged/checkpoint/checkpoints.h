@@ -78,7 +78,7 @@ class Checkpoints {
   };
 
   Result<Draft> WriteSlice(std::size_t least_nodes);
-  Result<std::vector<PageAddress>> WritePages(std::span<Packing> buckets);
+  Result<std::vector<PageAddress>> WritePages(std::span<DirtyBucket> buckets);
   Status RemoveUnneeded();
   Status Clean(std::uint64_t budget_bytes);
 

@@ -37,15 +37,13 @@ class BucketCutter {
         places_(std::move(places)),
         bucket_keys_(bucket_keys),
         pool_(tree.pool()),
-        format_(tree.format()),
         widest_(shard) {}
 
   void Add(const EntryList& entries) {
     Compact();
     std::vector<std::string_view> outside;
     for (std::size_t i = 0; i < entries.size(); ++i) {
-      if (!HoldsValue(format_, entries.keys[i], entries.values[i]))
-        outside.push_back(entries.values[i]);
+      if (!HoldsValue(entries.keys[i], entries.values[i])) outside.push_back(entries.values[i]);
     }
     // One more, so that there is a hash to pass for the inline entries after the last of them.
     std::vector<Hash> value_hashes(outside.size() + 1);
@@ -53,9 +51,8 @@ class BucketCutter {
     auto value_hash = value_hashes.begin();
     for (std::size_t i = 0; i < entries.size(); ++i) {
       pending_.push_back({entries.key_hashes[i].top(), bytes_.size()});
-      PutEntry(bytes_, format_, {}, entries.key_hashes[i], entries.keys[i], entries.values[i],
-               *value_hash);
-      if (!HoldsValue(format_, entries.keys[i], entries.values[i])) ++value_hash;
+      PutEntry(bytes_, {}, entries.key_hashes[i], entries.keys[i], entries.values[i], *value_hash);
+      if (!HoldsValue(entries.keys[i], entries.values[i])) ++value_hash;
     }
   }
 
@@ -114,7 +111,6 @@ class BucketCutter {
   const std::vector<Place> places_;
   const std::size_t bucket_keys_;
   BlockPool& pool_;
-  const Format format_;
   Place widest_;  // The largest place that starts where the last bucket ended.
   std::size_t cut_count_ = 0;
   bool done_ = false;

@@ -41,7 +41,7 @@ class DeltaTest : public testing::TestWithParam<std::uint64_t> {
       PutDeletedEntry(entry, chain, key_hash);
     } else {
       const std::string value(kind == 1 ? 8 : 100, static_cast<char>(position_));
-      PutEntry(entry, Format::kDraft, chain, key_hash, std::string(66, 'k'), value, {});
+      PutEntry(entry, chain, key_hash, std::string(66, 'k'), value, {});
     }
     return entry;
   }

@@ -14,18 +14,14 @@ namespace {
 enum class Coding : std::uint8_t { kKeyAndValue, kTwoHashes, kDeleted, kOneHash };
 constexpr int kCodingBits = 2;
 
-// A small value is worth a longer entry, since it would otherwise take a read of its own.
 constexpr std::size_t kInlineBytes = 72;
-constexpr std::size_t kInlineBytesWithSmallValue = 144;
-
-bool IsSmall(std::string_view value) { return value.size() <= sizeof(Hash); }
 
 bool IsInline(std::string_view key, std::string_view value) {
-  return key.size() + value.size() <= (IsSmall(value) ? kInlineBytesWithSmallValue : kInlineBytes);
+  return key.size() + value.size() <= kInlineBytes;
 }
 
-bool IsKeyless(Format format, std::string_view key, std::string_view value) {
-  return format == Format::kDraft && key.size() >= sizeof(Hash) && IsSmall(value);
+bool IsKeyless(std::string_view key, std::string_view value) {
+  return key.size() >= sizeof(Hash) && value.size() <= sizeof(Hash);
 }
 
 Coding ReadStart(Reader& reader, std::string_view& chain) {
@@ -70,13 +66,13 @@ void HashPresent(std::span<Entry> entries, std::string_view Entry::* field, Hash
 
 }  // namespace
 
-bool HoldsValue(Format format, std::string_view key, std::string_view value) {
-  return IsKeyless(format, key, value) || IsInline(key, value);
+bool HoldsValue(std::string_view key, std::string_view value) {
+  return IsKeyless(key, value) || IsInline(key, value);
 }
 
-void PutEntry(std::string& out, Format format, std::string_view chain, const Hash& key_hash,
-              std::string_view key, std::string_view value, const Hash& value_hash) {
-  if (IsKeyless(format, key, value)) {
+void PutEntry(std::string& out, std::string_view chain, const Hash& key_hash, std::string_view key,
+              std::string_view value, const Hash& value_hash) {
+  if (IsKeyless(key, value)) {
     PutStart(out, Coding::kOneHash, chain);
     PutVarint(out, key.size());
     PutHash(out, key_hash);
@@ -152,6 +148,22 @@ std::string_view ReadEntryStart(Reader& reader) {
     ReadEntry(reader, entries.emplace_back(kBlank));
   }
   return reader.ok() ? Status() : reader.Finish("a bucket");
+}
+
+std::string WithoutHeat(std::string_view body) {
+  std::string out;
+  out.reserve(body.size());
+  for (Reader reader(body); !reader.done();) {
+    Entry entry;
+    ReadEntry(reader, entry);
+    Reader parts(entry.encoded);
+    const Coding coding = ReadStart(parts, entry.chain);
+    // A chain that could be misread without its first byte keeps it.
+    if (HasHeat(entry.chain) && !HasHeat(entry.chain.substr(1))) entry.chain.remove_prefix(1);
+    PutStart(out, coding, entry.chain);
+    out.append(parts.rest());
+  }
+  return out;
 }
 
 void HashKeys(std::span<Entry> entries) { HashPresent(entries, &Entry::key, &Entry::key_hash); }

@@ -1,7 +1,9 @@
 #pragma once
 
 // What a bucket holds for one key. A small key and value are stored as they are, and no hash is:
-// hashing them again across lanes costs less than reading and caching 64 more bytes a key.
+// hashing them again across lanes costs less than reading and caching 64 more bytes a key. Beside
+// a small value, a long key's hash stands for the key. Formats 1 to 3 stored that key too, and such
+// an entry stays as it is until its key changes.
 
 #include <cstddef>
 #include <cstdint>
@@ -18,11 +20,8 @@
 
 namespace tallyfold::paged {
 
-// The released data format, or the draft of the next. Readers take either as it comes.
-enum class Format : std::uint8_t { kReleased, kDraft };
-
 // Whether the entry holds the value itself. Any other stays in the change log or the base.
-bool HoldsValue(Format format, std::string_view key, std::string_view value);
+bool HoldsValue(std::string_view key, std::string_view value);
 
 // A decoded entry. The views point into the bytes that it was decoded from.
 struct Entry {
@@ -49,8 +48,8 @@ struct Entry {
   std::uint64_t source() const { return chain.empty() ? position : HeadOf(chain); }
 };
 
-void PutEntry(std::string& out, Format format, std::string_view chain, const Hash& key_hash,
-              std::string_view key, std::string_view value, const Hash& value_hash);
+void PutEntry(std::string& out, std::string_view chain, const Hash& key_hash, std::string_view key,
+              std::string_view value, const Hash& value_hash);
 void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_hash);
 
 // Sets only the fields that the entry has.
@@ -68,6 +67,9 @@ struct EntryParts {
 };
 EntryParts CutEntry(std::string_view encoded);
 std::string_view ReadEntryStart(Reader& reader);
+
+// The same entries without their heat, which depends on the node's memory.
+std::string WithoutHeat(std::string_view body);
 
 // These set the hashes of the keys, or values, that the entries have.
 void HashKeys(std::span<Entry> entries);

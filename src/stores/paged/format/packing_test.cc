@@ -30,8 +30,7 @@ std::string RandomBody(std::mt19937_64& random) {
     if (random() % 8 == 0) {
       PutDeletedEntry(body, chain, Hash{});
     } else {
-      PutEntry(body, Format::kReleased, chain, Hash{},
-               RandomBytes(random, 1 + random() % shapes * 9, span),
+      PutEntry(body, chain, Hash{}, RandomBytes(random, 1 + random() % shapes * 9, span),
                RandomBytes(random, random() % shapes * 20, span), Hash{});
     }
   }
@@ -44,8 +43,7 @@ std::string Accounts(std::size_t count) {
   for (std::size_t i = 0; i < count; ++i) {
     std::string balance;
     PutFixed64(balance, random() % 10'000'000);
-    PutEntry(body, Format::kReleased, {}, Hash{},
-             fmt::format("a/GB29-{:08}", random() % 100'000'000), balance, {});
+    PutEntry(body, {}, Hash{}, fmt::format("a/GB29-{:08}", random() % 100'000'000), balance, {});
   }
   return body;
 }
@@ -67,16 +65,14 @@ TEST(Packing, BytesWithNoPatternBarelyGrow) {
   std::mt19937_64 random(1);
   std::string body;
   for (int i = 0; i < 48; ++i) {
-    PutEntry(body, Format::kReleased, {}, Hash{}, RandomBytes(random, 32, 256),
-             RandomBytes(random, 32, 256), {});
+    PutEntry(body, {}, Hash{}, RandomBytes(random, 32, 256), RandomBytes(random, 32, 256), {});
   }
   EXPECT_LT(PackBody(body).size(), body.size() * 1.03);
 }
 
 TEST(Packing, TheStoredBytesDoNotChange) {
   std::string body;
-  for (const char* key : {"k0", "k1", "k2", "k3"})
-    PutEntry(body, Format::kReleased, {}, Hash{}, key, "", {});
+  for (const char* key : {"k0", "k1", "k2", "k3"}) PutEntry(body, {}, Hash{}, key, "", {});
   // Four heads of one byte, and four tails of four in which only the digit varies.
   EXPECT_EQ(PackBody(body), std::string_view("\4\0\1\0\4\0\0\0\2\0k\2\x30\xe4\0\0", 16));
 }

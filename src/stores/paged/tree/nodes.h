@@ -26,7 +26,7 @@ inline constexpr NodeId kRootNode = 0;
 struct Node {
   // A tier node becomes kChained when its first record is logged.
   enum class Kind : std::uint8_t { kBucket, kInner, kChained };
-  enum class Form : std::uint8_t { kWhole, kPacked, kThin, kBare, kAbsent };
+  enum class Form : std::uint8_t { kWhole, kThin, kBare, kAbsent };
   static constexpr int kSlotBits = 30;
 
   Subtree subtree;

@@ -169,14 +169,13 @@ class Rewriter {
     const bool was_present = old != nullptr && old->present();
     const Hash* value_hash = was_present ? &old->value_hash : nullptr;
     chain_.assign(old != nullptr ? old->chain : std::string_view());
-    const bool heats = tree_->format() == Format::kDraft;
     const Update* last = nullptr;
     for (; next_update_ < updates_end && job_.updates[next_update_].key_hash == key_hash;
          ++next_update_) {
       last = &job_.updates[next_update_];
       std::optional<Digest> replaced;
       if (value_hash != nullptr) replaced = DigestOf(*value_hash);
-      const Warmth warmth = heats ? tree_->heat_scale().Of(chain_) : kNeverChanged;
+      const Warmth warmth = tree_->heat_scale().Of(chain_);
       if (job_.frame == nullptr) {
         const Logged& logged = job_.logged[next_update_];
         if (logged.replaced != replaced || logged.position <= HeadOf(chain_)) diverged_ = true;
@@ -186,13 +185,13 @@ class Rewriter {
       } else {
         continue;  // Deleting an absent key is no change.
       }
-      if (heats) tree_->heat_scale().Count(chain_, warmth);
+      tree_->heat_scale().Count(chain_, warmth);
       value_hash = last->value ? &value_hashes_[next_update_ - first_update_] : nullptr;
     }
 
     result_.added_keys += (value_hash != nullptr ? 1 : 0) - (was_present ? 1 : 0);
     if (value_hash != nullptr) {
-      PutEntry(body_, tree_->format(), chain_, key_hash, last->key, *last->value, *value_hash);
+      PutEntry(body_, chain_, key_hash, last->key, *last->value, *value_hash);
       leaves_.push_back({&key_hash, value_hash});
     } else if (chain_.empty() && old == nullptr) {
       return;  // A key that never was has nothing to leave behind.

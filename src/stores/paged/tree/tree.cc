@@ -20,7 +20,6 @@ Tree::Tree(const Place& place, PageFiles& pages, const TreeOptions& options)
       pages_(pages),
       memory_bytes_(options.memory_bytes),
       bucket_keys_(options.bucket_keys),
-      format_(options.format),
       heat_scale_(kHalfLifePerMemoryByte * options.memory_bytes + 1) {}
 
 Tree::Summary Tree::summary() const {
@@ -62,7 +61,6 @@ BucketHandle Tree::HandleOf(NodeId id, const Place& place, std::span<const std::
   handle.page = pages_.Hold(id, node.page());
   handle.partial = cached;
   handle.root = node.subtree;
-  handle.packed = cache_.FindPacked(node);
   return handle;
 }
 

@@ -34,9 +34,8 @@ struct BucketHandle {
   BucketRef bucket;  // It holds the keys that were asked for, and is whole if none were.
   // Its address is zero while the bucket is dirty. The rest is set only if the bucket is not.
   PageHandle page;
-  BucketRef partial;   // What the cache has of the bucket, which includes any delta.
-  Subtree root;        // What the page and the delta must give.
-  std::string packed;  // The cache's packed copy of the page, if it has one.
+  BucketRef partial;  // What the cache has of the bucket, which includes any delta.
+  Subtree root;       // What the page and the delta must give.
 };
 
 // The buckets of some ascending hashes, each once. The Nth holds hashes starts[N] to starts[N + 1].
@@ -97,12 +96,19 @@ struct OldPiece {
   std::uint64_t split_position = 0;    // It has split, and this record holds its last body.
 };
 
+// A bucket on its way to a page. The work is done without the tree's lock.
+struct DirtyBucket {
+  NodeId node;
+  BucketRef bucket;
+  Subtree root;  // Set only by a checkpoint's capture.
+};
+
 // What a checkpoint must write.
 struct Capture {
   Tip tip;
   std::uint64_t key_count = 0;
   std::size_t node_count = 0;
-  std::vector<Packing> dirty;
+  std::vector<DirtyBucket> dirty;
   std::string nodes;               // The records of all but the dirty buckets.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
 };
@@ -110,7 +116,6 @@ struct Capture {
 struct TreeOptions {
   std::size_t memory_bytes = 0;
   std::size_t bucket_keys = 0;
-  Format format = Format::kReleased;
 };
 
 class Tree {
@@ -119,7 +124,6 @@ class Tree {
 
   PageFiles& pages() const { return pages_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
-  Format format() const { return format_; }
   const HeatScale& heat_scale() const { return heat_scale_; }
   BlockPool& pool() { return pool_; }
 
@@ -157,7 +161,7 @@ class Tree {
   // Offers the cache buckets that were read from their pages.
   // Returns those that are out of date only because their deltas have grown.
   std::vector<BucketHandle*> Admit(std::span<BucketHandle* const> handles);
-  // The same for only the keys that are warmer than the bar, in the draft format.
+  // The same for only the keys that are warmer than the bar.
   void AdmitHotKeys(std::span<BucketHandle* const> handles, Warmth bar);
   // Makes them wait to be loaded again from the same pages, as they are at the tip. Returns false
   // for one that the tip no longer has on that page.
@@ -213,11 +217,11 @@ class Tree {
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
   // Up to `limit` dirty buckets that are not hot, in the order that they first changed. Between two
   // checkpoints it gives each only once, so one that keeps changing is not written again and again.
-  std::vector<Packing> TakeDirty(std::size_t limit);
+  std::vector<DirtyBucket> TakeDirty(std::size_t limit);
   // The same without sparing hot buckets, or those that were taken before. `next` starts at zero.
-  std::vector<Packing> TakeAnyDirty(std::size_t& next, std::size_t limit);
+  std::vector<DirtyBucket> TakeAnyDirty(std::size_t& next, std::size_t limit);
   // Marks as clean each bucket that has not changed again.
-  void Written(std::span<const Packing> buckets, std::span<const PageAddress> pages);
+  void Written(std::span<const DirtyBucket> buckets, std::span<const PageAddress> pages);
   // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.
   std::vector<PageHandle> PagesIn(const FileSet& files, NodeId& next, std::size_t limit_bytes);
   void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
@@ -254,15 +258,13 @@ class Tree {
   BucketCache::Budget CacheBudget() const;
   // Brings the cache within its limit, and releases the lock.
   void Trim(std::unique_lock<std::mutex> lock);
-  // Each does one round of that, and returns whether there may be more to do.
-  bool PackSome(std::unique_lock<std::mutex>& lock);
+  // Does one round of that, and returns whether there may be more to do.
   bool ThinSome(std::unique_lock<std::mutex>& lock);
 
   const Place place_;
   PageFiles& pages_;
   const std::size_t memory_bytes_;
   const std::size_t bucket_keys_;
-  const Format format_;
   const HeatScale heat_scale_;
   BlockPool pool_{memory_bytes_};
 

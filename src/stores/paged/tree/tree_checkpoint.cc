@@ -28,7 +28,7 @@ void Tree::EncodeNodes(std::span<const NodeId> ids, std::string& out) const {
       return nodes_[id].inner() ? nullptr : cache_.Find(nodes_[id]).get();
     };
     const auto delta_of = [&](NodeId id) {
-      return format_ == Format::kDraft && bucket_of(id) != nullptr ? bucket_of(id)->delta() : "";
+      return bucket_of(id) != nullptr ? bucket_of(id)->delta() : "";
     };
     for (const NodeId id : group) PrefetchLine(bucket_of(id));
     for (const NodeId id : group) PrefetchMemory(delta_of(id).data(), delta_of(id).size());
@@ -65,8 +65,8 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
   return capture;
 }
 
-std::vector<Packing> Tree::TakeDirty(std::size_t limit) {
-  std::vector<Packing> taken;
+std::vector<DirtyBucket> Tree::TakeDirty(std::size_t limit) {
+  std::vector<DirtyBucket> taken;
   const std::lock_guard lock(mutex_);
   while (taken_nodes_ < changed_.size() && taken.size() < limit) {
     const NodeId id = changed_[taken_nodes_++];
@@ -76,8 +76,8 @@ std::vector<Packing> Tree::TakeDirty(std::size_t limit) {
   return taken;
 }
 
-std::vector<Packing> Tree::TakeAnyDirty(std::size_t& next, std::size_t limit) {
-  std::vector<Packing> taken;
+std::vector<DirtyBucket> Tree::TakeAnyDirty(std::size_t& next, std::size_t limit) {
+  std::vector<DirtyBucket> taken;
   const std::lock_guard lock(mutex_);
   for (; next < changed_.size() && taken.size() < limit; ++next) {
     const Node& node = nodes_[changed_[next]];
@@ -86,15 +86,13 @@ std::vector<Packing> Tree::TakeAnyDirty(std::size_t& next, std::size_t limit) {
   return taken;
 }
 
-void Tree::Written(std::span<const Packing> buckets, std::span<const PageAddress> pages) {
+void Tree::Written(std::span<const DirtyBucket> buckets, std::span<const PageAddress> pages) {
   const std::lock_guard lock(mutex_);
-  BucketCache::Budget budget = CacheBudget();
   for (std::size_t i = 0; i < buckets.size(); ++i) {
     Node& node = nodes_[buckets[i].node];
     if (cache_.Holds(node, buckets[i].bucket)) {
-      budget.dirty_bytes = dirty_bytes_ -= buckets[i].bucket->memory_bytes();
+      dirty_bytes_ -= buckets[i].bucket->memory_bytes();
       node.location = pages[i].word;
-      if (format_ == Format::kReleased) cache_.Offer(buckets[i], budget);
     } else {
       freed_.push_back(pages[i]);
     }

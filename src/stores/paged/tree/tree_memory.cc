@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "stores/paged/format/packing.h"
 #include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
 
@@ -32,14 +31,12 @@ std::size_t Tree::CacheLimit() const {
 }
 
 BucketCache::Budget Tree::CacheBudget() const {
-  return {
-      .limit_bytes = CacheLimit(), .dirty_bytes = dirty_bytes_, .page_bytes = pages_.live_bytes()};
+  return {.limit_bytes = CacheLimit(), .dirty_bytes = dirty_bytes_};
 }
 
 // A delta is half of this on average, and there are two nodes for each bucket. So deltas take about
 // a third of the cache, with their headers.
 std::size_t Tree::DeltaLimit() const {
-  if (format_ == Format::kReleased) return 0;
   return std::min(kLongestWholeDeltaBytes, CacheLimit() / nodes_.size());
 }
 
@@ -96,7 +93,7 @@ bool Tree::Renew(BucketHandle& handle) {
 }
 
 void Tree::Trim(std::unique_lock<std::mutex> lock) {
-  while (format_ == Format::kDraft ? ThinSome(lock) : PackSome(lock)) {
+  while (ThinSome(lock)) {
   }
 }
 
@@ -111,16 +108,6 @@ void Tree::EmptyCache() {
   }
   Trim(std::move(lock));
   pool_.ReleaseEmpty();
-}
-
-bool Tree::PackSome(std::unique_lock<std::mutex>& lock) {
-  std::vector<Packing> chosen = cache_.Shrink(CacheBudget());
-  if (chosen.empty()) return false;
-  lock.unlock();
-  for (Packing& one : chosen) one.packed = PackBody(one.bucket->body());
-  lock.lock();
-  for (const Packing& one : chosen) cache_.Pack(one);
-  return true;
 }
 
 bool Tree::ThinSome(std::unique_lock<std::mutex>& lock) {

@@ -1,4 +1,4 @@
-// A state whose buckets fit in memory only when they are packed.
+// A state whose buckets do not all fit in memory, so dirty ones are written between checkpoints.
 
 #include <chrono>
 
@@ -15,12 +15,26 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kAccounts = 100'000;
-// The buckets take 3.2 MB whole, and 0.8 MB packed.
+// The buckets take 3.2 MB whole.
 constexpr std::uint64_t kMemoryBytes = 2'500'000;
 
 std::string Account(std::size_t index) { return fmt::format("a/{:09}", index); }
 
-class PackedCache : public testing::Test {
+std::vector<std::string> Every(std::size_t stride) {
+  std::vector<std::string> keys;
+  for (std::size_t i = 0; i < kAccounts; i += stride) keys.push_back(Account(i));
+  return keys;
+}
+
+// All the accounts of a few buckets in each shard, which is too much for their deltas.
+std::vector<std::string> Neighbours() {
+  std::vector<std::string> keys = Every(1);
+  std::erase_if(
+      keys, [](const std::string& key) { return ModelSha256(key).top() << kShardBits >> 60 != 0; });
+  return keys;
+}
+
+class SmallCache : public testing::Test {
  protected:
   void Run(const std::function<void(StateDriver&)>& body) {
     KeyValues genesis;
@@ -36,10 +50,9 @@ class PackedCache : public testing::Test {
     });
   }
 
-  // Sets every `stride`th account, and lets the background work finish.
-  Result<Hash> Commit(StateDriver& driver, std::size_t stride, std::string_view value) {
-    std::vector<std::string> keys;
-    for (std::size_t i = 0; i < kAccounts; i += stride) keys.push_back(Account(i));
+  // Sets these accounts, and lets the background work finish.
+  Result<Hash> Commit(StateDriver& driver, const std::vector<std::string>& keys,
+                      std::string_view value) {
     std::vector<Write> writes;
     writes.reserve(keys.size());
     for (const std::string& key : keys) writes.push_back({key, value});
@@ -59,11 +72,12 @@ class PackedCache : public testing::Test {
     return total;
   }
 
-  static void ExpectValues(StateDriver& driver, std::size_t stride, std::string_view value) {
-    for (std::size_t i = 0; i < kAccounts; i += stride) {
-      const auto values = driver.state().Get(driver.tip(), HashesOf({Account(i)}));
+  static void ExpectValues(StateDriver& driver, const std::vector<std::string>& keys,
+                           std::string_view value) {
+    for (const std::string& key : keys) {
+      const auto values = driver.state().Get(driver.tip(), HashesOf({key}));
       ASSERT_OK(values);
-      ASSERT_EQ(values->front(), value) << i;
+      ASSERT_EQ(values->front(), value) << key;
     }
   }
 
@@ -72,21 +86,11 @@ class PackedCache : public testing::Test {
   const std::unique_ptr<FaultDisk> disk_ = NewFaultDisk(*memory_disk_, *runtime_, {});
 };
 
-TEST_F(PackedCache, EachPageIsReadOnlyOnce) {
-  Run([&](StateDriver& driver) {
-    ExpectValues(driver, 10, "00000000");
-    const std::uint64_t reads = disk_->counters().reads;
-    EXPECT_GT(reads, 2000);
-    ExpectValues(driver, 10, "00000000");
-    EXPECT_EQ(disk_->counters().reads, reads);
-  });
-}
-
-TEST_F(PackedCache, APackedCopyNeverOutlivesAChange) {
+TEST_F(SmallCache, ACachedCopyNeverOutlivesAChange) {
   Run([&](StateDriver& driver) {
     for (const char* value : {"00000001", "00000002", "00000001"}) {
-      ASSERT_OK(Commit(driver, 50, value));
-      ExpectValues(driver, 50, value);
+      ASSERT_OK(Commit(driver, Every(50), value));
+      ExpectValues(driver, Every(50), value);
     }
     const auto changes = driver.state().Changes(driver.tip(), HashesOf({Account(0)})[0], 10);
     ASSERT_OK(changes);
@@ -94,12 +98,12 @@ TEST_F(PackedCache, APackedCopyNeverOutlivesAChange) {
   });
 }
 
-TEST_F(PackedCache, PagesWrittenBetweenCheckpointsAreNotNeededAfterAPowerCut) {
+TEST_F(SmallCache, PagesWrittenBetweenCheckpointsAreNotNeededAfterAPowerCut) {
   Run([&](StateDriver& driver) {
-    ExpectValues(driver, 10, "00000000");
+    ExpectValues(driver, Every(10), "00000000");
     const std::vector<std::string> checkpoints = *disk_->List("/state/merkle");
     const std::uint64_t loaded_bytes = PageBytes();
-    const Result<Hash> root = Commit(driver, 1000, "00000001");
+    const Result<Hash> root = Commit(driver, Neighbours(), "00000001");
     ASSERT_OK(root);
     EXPECT_GT(PageBytes(), loaded_bytes);
     EXPECT_EQ(*disk_->List("/state/merkle"), checkpoints);
@@ -108,7 +112,7 @@ TEST_F(PackedCache, PagesWrittenBetweenCheckpointsAreNotNeededAfterAPowerCut) {
     driver.Close();
     disk_->Restart();
     EXPECT_EQ(*driver.Recover(), *root);
-    ExpectValues(driver, 1000, "00000001");
+    ExpectValues(driver, Neighbours(), "00000001");
     EXPECT_EQ(*driver.state().Verify(driver.tip()), *root);
   });
 }
