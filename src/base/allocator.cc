@@ -23,7 +23,7 @@ template <typename T>
 T Setting(const char* name) {
   T value{};
   std::size_t size = sizeof(value);
-  mallctl(name, &value, &size, nullptr, 0);
+  mallctl(name, static_cast<void*>(&value), &size, nullptr, 0);
   return value;
 }
 

@@ -157,6 +157,7 @@ TEST_F(HotKeys, MakingRoomGivesUpTheBucketsThatHaveDeltas) {
   KeyValues genesis;
   for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
   std::vector<std::string> keys;
+  keys.reserve(500);
   for (std::size_t i = 0; i < 500; ++i) keys.push_back(Address(i));
   Run(genesis, {.open = OpenPagedState}, [&] {
     std::vector<Write> writes;
@@ -184,6 +185,7 @@ TEST(Heat, LeavesNoTraceInTheLog) {
     // Each block changes the keys of the one before, and adds some that split their buckets.
     for (std::size_t version = 1; version <= 40; ++version) {
       std::vector<std::string> keys;
+      keys.reserve(50 * version);
       for (std::size_t i = 0; i < 50 * version; ++i) keys.push_back(Address(i));
       std::vector<Write> writes;
       writes.reserve(keys.size());
