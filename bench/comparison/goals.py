@@ -77,4 +77,5 @@ def main() -> None:
                 repeat(runner, FIXED_ROWS[row])
     finally:
         for case in CASES:
+            runner.unload(TALLYFOLD, case)
     runner.finish()
