@@ -72,6 +72,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Comparing with the peers and the RocksDB layout](decisions/comparison.md)
 - [The first cluster](decisions/first-cluster.md)
 - [Running on separate machines](decisions/network-runs.md)
+- [Network runs of earlier releases](decisions/network-runs-of-earlier-releases.md)
 
 ## Testing
 

@@ -193,7 +193,7 @@ node as much to check as any.
 | Opening after a clean stop, large | | 1.1 (1.3) s | |
 | Peak memory, large, the worst of these runs | 1,024 MiB | 962 MiB | met |
 
-The goals through gRPC are in [network-runs.md](../../docs/network-runs.md#four-validators).
+The goals through gRPC are in [the runs of earlier releases](network-runs-of-earlier-releases.md#four-validators).
 
 | Miss | What limits it |
 |---|---|

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files that a run leaves for the checker. docs/chaos.md gives their format.
+// The files that a run leaves for the checker. tools/checker/README.md gives their format.
 
 #include <google/protobuf/io/gzip_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl.h>

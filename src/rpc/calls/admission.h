@@ -8,6 +8,22 @@
 //   - Each kind of request has its own part of the memory, so that none can starve another.
 //   - One request of over half its part runs beside it, so that every legal request can succeed.
 //   - A request that has stalled on its way in gives up its room once another needs it.
+//
+// Each kind of work has its own part of the member's memory, here and in the services:
+//
+//   part     for                                        counted
+//   a 16th   submissions                                from the first byte to the answer
+//   a 32nd   other requests of over 64 KiB              from the first byte to the answer
+//   a 64th   smaller requests                           likewise, or up to 1 KiB to the last byte
+//   a 32nd   parsing submissions                        while it lasts
+//   a 32nd   reading a version for a receipt or proof   while it lasts
+//   a 32nd   replies of reads                           until they have left
+//   a 16th   versions of streams                        until they have left
+//   a 64th   replies of Submit, and again of GetStatus  until they have left
+//
+// Work that needs more borrows from rpc/memory/headroom.h. A reply borrows twice its size, and a
+// large version two or three times its records. Parsing borrows twice the request's size, and 256
+// bytes for each transaction, put and delete.
 
 #include <array>
 #include <cstddef>
