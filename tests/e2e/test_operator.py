@@ -180,3 +180,13 @@ def test_a_genesis_cannot_list_a_member_twice(network):
     genesis.write_text(genesis.read_text() + entry.replace('"north"', '"south"'))
     error = tallyfold("config", "check", network / "north/node.toml", code=harness.INVALID).stderr
     assert "another member" in error
+
+
+def test_init_does_not_promise_a_new_validator_that_it_can_join(tmp_path):
+    said = {
+        role: tallyfold("init", "--dir", tmp_path / role, "--name", "late", "--role", role).stdout
+        for role in ("validator", "follower")
+    }
+    assert "cannot add a validator" in said["validator"]
+    assert "join" not in said["validator"]
+    assert "cannot add" not in said["follower"]

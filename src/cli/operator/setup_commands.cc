@@ -56,9 +56,11 @@ Status Keygen(const MemberArguments& arguments) {
   TF_ASSIGN(const MemberKeys keys, GenerateMemberKeys(role, arguments.name, arguments.address));
   TF_TRY(SaveMemberKeys(directory, keys));
   TF_TRY(WriteNewFile(directory / kEntryFile, FormatMember(keys.member)));
-  PrintLine(fmt::format(
-      "Made the keys of {}. Append {}, which holds no secret, to the network's {}.", arguments.name,
-      (directory / kEntryFile).string(), role == Role::kFollower ? kFollowersFile : kGenesisFile));
+  PrintLine(fmt::format("Made the keys of {}. Append {}, which holds no secret, to {} {}.",
+                        arguments.name, (directory / kEntryFile).string(),
+                        role == Role::kValidator ? "a new network's" : "the network's",
+                        role == Role::kFollower ? kFollowersFile : kGenesisFile));
+  if (role == Role::kValidator) PrintLine("A ledger that has started cannot add a validator.");
   return {};
 }
 
@@ -95,8 +97,9 @@ Status Init(const MemberArguments& arguments) {
                         (directory / kConfigFile).string(), kGenesisFile));
   if (role == Role::kValidator && !arguments.new_ledger) {
     PrintLine(
-        "It will join a ledger that exists. If this one is new, as --new-ledger would have said, "
-        "start every member and then run `permit --version 0`.");
+        "Its disk is blank. With the keys of a validator that the ledger already has, it takes "
+        "that one's place. If the ledger is new, as --new-ledger would have said, start every "
+        "member and then run `permit --version 0`.");
   }
   return {};
 }
