@@ -1,0 +1,54 @@
+"""Every link in the Markdown files, and every page that the sources name, exists."""
+
+import re
+
+from harness import ROOT
+
+FOLDERS = (
+    "bench clients conformance deploy docs examples include journal proto src tests tools".split()
+)
+SOURCES = (".cc", ".go", ".h", ".proto", ".py", ".service", ".yml")
+
+
+def files(*suffixes):
+    paths = [*ROOT.iterdir(), *(path for name in FOLDERS for path in (ROOT / name).rglob("*"))]
+    return [
+        path
+        for path in paths
+        if path.suffix in suffixes and "/." not in f"/{path.relative_to(ROOT)}"
+    ]
+
+
+def prose(page):
+    return re.sub(r"^ *```.*?^ *```", "", page.read_text(), flags=re.MULTILINE | re.DOTALL)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.+)", prose(page), flags=re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def resolves(page, link):
+    name, _, anchor = link.partition("#")
+    target = page.parent / name if name else page
+    return target.exists() and (not anchor or anchor in anchors(target))
+
+
+def test_every_relative_link_and_anchor_resolves():
+    links = [
+        (page, link)
+        for page in files(".md")
+        for link in re.findall(r"\]\((?!\w+:)([^)\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page)))
+    ]
+    assert links
+    assert [f"{page}: {link}" for page, link in links if not resolves(page, link)] == []
+
+
+def test_every_page_that_a_source_names_exists():
+    named = [
+        (source, name)
+        for source in files(*SOURCES)
+        for name in re.findall(r"\bdocs/[\w/-]+\.md", source.read_text())
+    ]
+    assert named
+    assert [f"{source}: {name}" for source, name in named if not (ROOT / name).exists()] == []
