@@ -1,4 +1,4 @@
-# Prometheus alert rules, for a scrape job named "tallyfold". docs/operations.md says what to do.
+# Prometheus alert rules, for a scrape job named "tallyfold". docs/guide/operations.md says what to do.
 groups:
   - name: tallyfold
     rules:

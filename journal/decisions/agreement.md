@@ -1,6 +1,6 @@
 # Agreement: terms, the vote log and retries
 
-docs/agreement.md states rules A1 to A7. These are the choices made inside them. Unless a figure is quoted, an
+docs/design/agreement.md states rules A1 to A7. These are the choices made inside them. Unless a figure is quoted, an
 option was reasoned about and not built.
 
 ## One loop, and level-triggered parts

@@ -132,7 +132,7 @@ the builds, took 189 s.
 
 ## Long runs, at bcb5eb4
 
-The medians are in [docs/performance.md](../../docs/performance.md). Both machines turned out to be Zen 3,
+The medians are in [docs/evidence/performance.md](../../docs/evidence/performance.md). Both machines turned out to be Zen 3,
 and a large transfer took 84 µs of processor at 150,000 tx/s, against 48 µs in a trial on the development
 machine, which has AVX-512. That may be why 150,000 missed its p99, but no quiet machine with AVX-512 was
 measured. The virtual processors waited for their host for 49 s in all during the main number's runs, 384 s
@@ -201,7 +201,7 @@ The goals through gRPC are in [the runs of earlier releases](network-runs-of-ear
 | Uniform traffic's p99 | The median block already takes 87 ms. It and its proofs need 3,300 reads, which all come at once |
 | Blocks of 150 | The cost of each block: checking 81 signatures is 23% of the processor's time, and the 22 syncs are 20% |
 
-The large case depends on how well [pages pack](../../docs/state-layout.md), and the benchmark's numbered account
+The large case depends on how well [pages pack](../../docs/design/state-layout.md), and the benchmark's numbered account
 names pack well. Random names need more reads.
 
 ### Against other stores

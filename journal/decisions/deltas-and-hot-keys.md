@@ -40,7 +40,7 @@ logic, and the crash sweeps run on both formats unchanged.
 Medians of three, and the worst, taking turns on 16 cores. The draft's runs were 10 s after a start,
 while the first warmer still took a quarter of the disk and 2.4 cores. More prefetching threads only took
 that share back, and cost 35 MiB. The warmer was then made to hash only the buckets that it keeps.
-`docs/performance.md` has the figures since.
+`docs/evidence/performance.md` has the figures since.
 
 The parts of each row were not timed apart. What the counters show of each:
 

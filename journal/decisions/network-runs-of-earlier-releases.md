@@ -1,7 +1,7 @@
 # Network runs of earlier releases
 
 These are the set-ups and figures that the manual gave for releases before 0.4.0. [Running on separate machines](network-runs.md)
-tells how they came about, and [the manual](../../docs/network-runs.md) has the latest.
+tells how they came about, and [the manual](../../docs/evidence/network-runs.md) has the latest.
 
 ## Release 0.2.0
 
@@ -16,7 +16,7 @@ From here to [On one machine](#on-one-machine), the figures are of release 0.2.0
 | The stub's machine is lost | Commits resume within 2 s | 1.5 s |
 | 41 validators cut off, then healed | Commits resume within 2 s | 1.0 s |
 | 4 to 120 validators | Saturation rate falls by 20% at most | 5% by the medians of three rounds: 141,000 tx/s at 4, and 135,000 at 120. **One round missed,** with 23% |
-| 300 nodes under faults | No violation in an hour | None in 46.7 minutes on five machines and 15.5 [on one](../../docs/chaos.md#chaos-runs), through 19,763 faults |
+| 300 nodes under faults | No violation in an hour | None in 46.7 minutes on five machines and 15.5 [on one](../../docs/evidence/chaos.md#chaos-runs), through 19,763 faults |
 | A full disk at each of the 22 writers, and a real one | Same root, and the others never pause | Same root. The longest pause was 91 ms |
 
 ## Machines and method
@@ -95,7 +95,7 @@ saturation rate is given for each. The rest are medians of the three at 15,000 t
 | 120 | 126, 136, 135 | 0.61 | 0.69 | 0.01, 7.6 | 0.81 | 1.5, 7.6 | 61 ms |
 
 A relay sends the most, 11 copies of each block, and no node sends more as the network grows past that.
-What the stub receives is [bounded](../../docs/timings.md#how-blocks-spread) by the pace of blocks. Flat out, the slowest
+What the stub receives is [bounded](../../docs/reference/timings.md#how-blocks-spread) by the pace of blocks. Flat out, the slowest
 validators fall seconds behind the quorum.
 
 ## 300 nodes under faults
@@ -112,7 +112,7 @@ minutes. A fault counts once for each member that it strikes.
 The longest pauses are blackouts, after which 60 nodes recover on each host's eight cores. The hosts stay
 nearly saturated, so these waits show a starved network, and not the product's latency.
 A run ended with up to 15 nodes whose flipped bit had not yet been repaired, which the checker
-[allows](../../docs/chaos.md#what-is-not-checked). The run on one machine is [with the checker](../../docs/chaos.md#chaos-runs).
+[allows](../../docs/evidence/chaos.md#what-is-not-checked). The run on one machine is [with the checker](../../docs/evidence/chaos.md#chaos-runs).
 
 Set `TALLYFOLD_BINARY` to the unpacked program, and give each host a seed of its own.
 

@@ -1,7 +1,7 @@
 # Running on separate machines
 
 Everything had passed on one machine. These are the runs on rented VMs, in order, with the failed
-ones. The current figures are in [the manual](../../docs/network-runs.md), with their commits. All of this was measured, unless it says
+ones. The current figures are in [the manual](../../docs/evidence/network-runs.md), with their commits. All of this was measured, unless it says
 "reasoned".
 
 ## Every connection took 3 to 5 seconds
@@ -203,7 +203,7 @@ power 4 s before the next load began, and ten disks were emptied 2 s before the 
 ## Ordinary links and sick machines
 
 Three networks of 15 validators ran side by side on their own machines, so each row's three figures are in the same order of machines.
-[The manual](../../docs/network-runs.md#ordinary-links-and-sick-machines) has the set-up. Build A is f64d90c, B is a draft of
+[The manual](../../docs/evidence/network-runs.md#ordinary-links-and-sick-machines) has the set-up. Build A is f64d90c, B is a draft of
 [the stub's handover](stub-handover.md), and C is the handover as it was committed. Times are in milliseconds. Faults began about 5 s into a run.
 
 | Run | Build | tx/s | Median | p99 | Longest wait | Longest pause |

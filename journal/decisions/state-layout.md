@@ -163,7 +163,7 @@ not been measured aged.
 
 ## Three sizes, and 2 TB
 
-The projection is in [the layout's page](../../docs/state-layout.md#three-sizes-and-2-tb).
+The projection is in [the layout's page](../../docs/design/state-layout.md#three-sizes-and-2-tb).
 
 ## What the fault tests found
 

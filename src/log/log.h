@@ -1,6 +1,7 @@
 #pragma once
 
-// The one append-only log, under all 22 stores and the vote log. docs/log-format.md has the bytes.
+// The one append-only log, under all 22 stores and the vote log. docs/reference/log-format.md has
+// the bytes.
 //
 // - A version is one frame. Versions are consecutive, and the first may be any version.
 // - A frame starts on a fresh sector, so a torn write never touches an earlier frame, and the log

@@ -1,6 +1,7 @@
 #pragma once
 
-// Votes and certificates (A1). docs/member-formats.md has the bytes. Any thread may call these.
+// Votes and certificates (A1). docs/reference/member-formats.md has the bytes. Any thread may call
+// these.
 
 #include <cstdint>
 #include <span>

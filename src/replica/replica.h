@@ -1,7 +1,7 @@
 #pragma once
 
 // A validator or a follower: it takes ordered blocks, executes and stores them, confirms the roots
-// with the validators, and answers clients. docs/agreement.md has the rules that it keeps.
+// with the validators, and answers clients. docs/design/agreement.md has the rules that it keeps.
 
 #include <cstddef>
 #include <cstdint>

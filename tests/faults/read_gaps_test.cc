@@ -1,4 +1,5 @@
-// Gaps 33 and 34 of docs/fault-tests.md, and the half of 15 that forges a log: wrong reads.
+// Gaps 33 and 34 of docs/evidence/fault-tests.md, and the half of 15 that forges a log: wrong
+// reads.
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-"""The ledger's rules and its state root, from docs/commands.md and docs/proofs.md alone."""
+"""The ledger's rules and its state root, from the pages in docs/reference alone."""
 
 import bisect
 import hashlib

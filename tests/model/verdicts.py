@@ -11,7 +11,7 @@ PATIENCE_SECONDS = 120
 
 
 class Violation(Exception):
-    """The product broke a rule. README.md lists the rules by these names."""
+    """The product broke a rule. tests/model/README.md lists the rules by these names."""
 
     def __init__(self, rule: str, evidence: str) -> None:
         super().__init__(f"{rule}: {evidence}")

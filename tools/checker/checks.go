@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// A check is one thing that must hold. README.md lists them with their promises.
+// A check is one thing that must hold. tools/checker/README.md lists them with their promises.
 type check int
 
 const (

@@ -1,6 +1,6 @@
 package main
 
-// The canonical bytes of docs/proofs.md.
+// The canonical bytes of docs/reference/proofs.md.
 
 import (
 	"crypto/sha256"

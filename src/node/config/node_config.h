@@ -1,6 +1,6 @@
 #pragma once
 
-// One member's configuration file. docs/configuration.md describes each key.
+// One member's configuration file. docs/reference/configuration.md describes each key.
 
 #include <cstdint>
 #include <map>

@@ -8,7 +8,7 @@
 
 namespace tallyfold {
 
-// The Prometheus text format. docs/monitoring.md lists the metrics.
+// The Prometheus text format. docs/guide/monitoring.md lists the metrics.
 std::string MetricsText(const v1::NodeStatus& status);
 
 // Protobuf's JSON mapping, with the field names of status.proto and no field left out for being

@@ -7,7 +7,8 @@
 
 namespace tallyfold {
 
-// The built-in layout of the state shards and the Merkle store. docs/state-layout.md describes it.
+// The built-in layout of the state shards and the Merkle store. docs/design/state-layout.md
+// describes it.
 Result<std::unique_ptr<State>> OpenPagedState(const StateOptions& options);
 
 // Whether it gives this name to one of its files, other than the segments of its logs.

@@ -5,7 +5,7 @@
 //
 // A backup directory belongs to one ledger. Its first backup holds a snapshot, and each later one
 // holds the blocks since the one before. Damage costs only the versions that cannot be restored
-// without the damaged file. docs/formats.md has the format.
+// without the damaged file. docs/reference/formats.md has the format.
 
 #include <cstdint>
 #include <functional>
