@@ -1,6 +1,8 @@
 """Every link in the Markdown files, and every page that the sources name, exists."""
 
+import os
 import re
+from pathlib import Path
 
 from harness import ROOT
 
@@ -11,12 +13,13 @@ SOURCES = (".cc", ".go", ".h", ".proto", ".py", ".service", ".yml")
 
 
 def files(*suffixes):
-    paths = [*ROOT.iterdir(), *(path for name in FOLDERS for path in (ROOT / name).rglob("*"))]
-    return [
-        path
-        for path in paths
-        if path.suffix in suffixes and "/." not in f"/{path.relative_to(ROOT)}"
-    ]
+    paths = [*ROOT.iterdir()]
+    for name in FOLDERS:
+        for folder, below, names in os.walk(ROOT / name):
+            # Other stages generate Go into api/, which may be stale or changing.
+            below[:] = [each for each in below if each != "api" and not each.startswith(".")]
+            paths += [Path(folder, each) for each in names]
+    return [path for path in paths if path.suffix in suffixes]
 
 
 def prose(page):
