@@ -44,7 +44,7 @@ std::string BodyOf(const Shape& shape, Random& random) {
     if (changed) ExtendChain(chain, 1 + random() % (1 << 30), random() % 2, 0);
     std::string value;
     PutFixed64(value, shape.balance(random, changed));
-    PutEntry(body, Format::kReleased, chain, {}, "a/" + shape.key(random), value, {});
+    PutEntry(body, chain, {}, "a/" + shape.key(random), value, {});
   }
   return body;
 }
