@@ -1,12 +1,10 @@
 #include "stores/ledger/record_codec.h"
 
-#include <zstd.h>
-
 #include <algorithm>
-#include <mutex>
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "stores/ledger/zstd_contexts.h"
 #include "tallyfold/block.h"
 
 namespace tallyfold {
@@ -20,35 +18,6 @@ constexpr std::size_t kRoundBytes = 2 << 20;
 constexpr std::size_t kMostFramingBytes = 8;
 constexpr std::size_t kIndexLengthBytes = 4;
 constexpr int kCompressionLevel = 1;
-
-// Setting up a zstd context costs more than packing a small block, so contexts are reused.
-template <typename Context, Context* (*Create)(), std::size_t (*Free)(Context*)>
-class ContextPool {
- public:
-  template <typename Body>
-  std::size_t With(Body body) {
-    Owned context = Take();
-    const std::size_t result = body(context.get());
-    const std::lock_guard lock(mutex_);
-    idle_.push_back(std::move(context));
-    return result;
-  }
-
- private:
-  using Owned = std::unique_ptr<Context, std::size_t (*)(Context*)>;
-
-  Owned Take() {
-    const std::lock_guard lock(mutex_);
-    if (idle_.empty()) idle_.emplace_back(Create(), Free);
-    Owned context = std::move(idle_.back());
-    idle_.pop_back();
-    TF_CHECK(context != nullptr);
-    return context;
-  }
-
-  std::mutex mutex_;
-  std::vector<Owned> idle_;  // Guarded by mutex_.
-};
 
 // Where a piece starts.
 struct Bound {
@@ -95,13 +64,8 @@ struct RecordCodec::Piece {
   std::uint64_t offset = 0;
 };
 
-struct RecordCodec::Contexts {
-  ContextPool<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> compressors;
-  ContextPool<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx> decompressors;
-};
-
 RecordCodec::RecordCodec(WorkerPool& workers)
-    : workers_(workers), contexts_(std::make_unique<Contexts>()) {}
+    : workers_(workers), contexts_(std::make_unique<ZstdContexts>()) {}
 
 RecordCodec::~RecordCodec() = default;
 
@@ -124,7 +88,7 @@ std::string RecordCodec::Encode(std::span<const ByteList* const> lists) {
       plain.reserve(to.bytes - from.bytes + kMostFramingBytes * (to.item - from.item + 1));
       for (const ByteList* list : lists) PutItems(plain, *list, from.item, to.item);
       plain_bytes[i] = plain.size();
-      stored[i] = Compress(std::move(plain));
+      stored[i] = contexts_->Compress(std::move(plain), kCompressionLevel);
     });
 
     std::size_t round_bytes = 0;
@@ -216,30 +180,13 @@ Result<std::vector<RecordCodec::Piece>> RecordCodec::ReadIndex(const PayloadRead
   return pieces;
 }
 
-std::string RecordCodec::Compress(std::string plain) {
-  const std::size_t room = ZSTD_compressBound(plain.size());
-  const auto packed = std::make_unique_for_overwrite<char[]>(room);
-  const std::size_t length = contexts_->compressors.With([&](ZSTD_CCtx* context) {
-    return ZSTD_compressCCtx(context, packed.get(), room, plain.data(), plain.size(),
-                             kCompressionLevel);
-  });
-  TF_CHECK(ZSTD_isError(length) == 0);
-  if (length >= plain.size()) return plain;
-  return {packed.get(), length};
-}
-
 Result<std::vector<ByteList>> RecordCodec::DecodePiece(const Piece& piece, std::string_view stored,
                                                        std::size_t list_count) {
   std::unique_ptr<char[]> buffer;
   std::string_view plain = stored;
   if (piece.stored_bytes < piece.plain_bytes) {
-    buffer = std::make_unique_for_overwrite<char[]>(piece.plain_bytes);
-    const std::size_t length = contexts_->decompressors.With([&](ZSTD_DCtx* context) {
-      return ZSTD_decompressDCtx(context, buffer.get(), piece.plain_bytes, stored.data(),
-                                 stored.size());
-    });
-    if (length != piece.plain_bytes) return Error(Code::kCorrupt, "a piece does not decompress");
-    plain = {buffer.get(), length};
+    TF_ASSIGN(buffer, contexts_->Decompress(stored, piece.plain_bytes));
+    plain = {buffer.get(), piece.plain_bytes};
   }
   Reader reader(plain);
   std::vector<ByteList> lists(list_count);

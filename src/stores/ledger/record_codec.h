@@ -23,6 +23,8 @@
 
 namespace tallyfold {
 
+class ZstdContexts;
+
 // Gives exactly `length` bytes from `offset` in a frame's payload, or an error.
 using PayloadReader = std::function<Result<std::string>(std::uint64_t offset, std::size_t length)>;
 
@@ -52,15 +54,13 @@ class RecordCodec {
 
  private:
   struct Piece;
-  struct Contexts;
 
   static Result<std::vector<Piece>> ReadIndex(const PayloadReader& read);
-  std::string Compress(std::string plain);
   Result<std::vector<ByteList>> DecodePiece(const Piece& piece, std::string_view stored,
                                             std::size_t list_count);
 
   WorkerPool& workers_;
-  const std::unique_ptr<Contexts> contexts_;
+  const std::unique_ptr<ZstdContexts> contexts_;
 };
 
 }  // namespace tallyfold

@@ -1,0 +1,2 @@
+add_executable(sealed_benchmark sealed_benchmark.cc)
+target_link_libraries(sealed_benchmark PRIVATE tallyfold_sealed tallyfold_settlement)

@@ -1,0 +1,158 @@
+#include "sealed/catalog.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+constexpr std::string_view kMagic = "TFCATLOG";
+constexpr std::uint32_t kFormat = 1;
+
+std::pair<Kind, std::size_t> SeriesOf(const ListedFile& file) {
+  return {file.description.kind, file.description.shard};
+}
+
+auto OrderOf(const ListedFile& file) { return std::pair(SeriesOf(file), file.description.first); }
+
+// Moves the file of that identity out of the list, if it is there.
+std::optional<ListedFile> Take(std::vector<ListedFile>& files, const Identity& identity) {
+  const auto found = std::ranges::find(files, identity, &ListedFile::identity);
+  if (found == files.end()) return std::nullopt;
+  const ListedFile file = *found;
+  files.erase(found);
+  return file;
+}
+
+bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFile> others) {
+  std::map<Version, Hash> headers;
+  for (const auto files : {some, others}) {
+    for (const ListedFile& file : files) {
+      const Description& one = file.description;
+      if (headers.emplace(one.last, one.last_header).first->second != one.last_header) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string Catalog::Encode() const {
+  std::string out(kMagic);
+  PutFixed32(out, kFormat);
+  PutFixed64(out, sequence_);
+  for (const std::vector<ListedFile>* files : {&listed_, &retired_}) {
+    PutVarint(out, files->size());
+    for (const ListedFile& file : *files) {
+      PutIdentity(out, file.identity);
+      PutDescription(out, file.description);
+      PutVarint(out, file.file_bytes);
+    }
+  }
+  return out;
+}
+
+Result<Catalog> Catalog::Decode(std::string_view bytes) {
+  Reader reader(bytes);
+  if (reader.ReadRaw(kMagic.size()) != kMagic) reader.Fail();
+  const std::uint32_t format = reader.ReadFixed32();
+  if (format > kFormat) {
+    return Error(Code::kNewerFormat, "the catalog has format {}, from a later release", format);
+  }
+  if (format != kFormat) reader.Fail();
+  Catalog catalog;
+  catalog.sequence_ = reader.ReadFixed64();
+  for (std::vector<ListedFile>* files : {&catalog.listed_, &catalog.retired_}) {
+    files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
+    for (ListedFile& file : *files) {
+      file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
+    }
+  }
+  TF_TRY(reader.Finish("the catalog"));
+  if (const auto rule = catalog.BrokenRule()) {
+    return Error(Code::kCorrupt, "the catalog has {}", *rule);
+  }
+  return catalog;
+}
+
+std::optional<std::string_view> Catalog::BrokenRule() const {
+  std::set<Identity> identities;
+  for (const std::vector<ListedFile>* files : {&listed_, &retired_}) {
+    for (const ListedFile& file : *files) {
+      const ListedFile& first = listed_.empty() ? retired_.front() : listed_.front();
+      if (!file.description.IsValid()) return "a file that no writer makes";
+      if (file.description.ledger != first.description.ledger) return "files of two ledgers";
+      if (!identities.insert(file.identity).second) return "one file twice";
+    }
+  }
+  const auto clash = [](const ListedFile& a, const ListedFile& b) {
+    return std::pair(SeriesOf(a), a.description.last) >= OrderOf(b);
+  };
+  if (std::ranges::adjacent_find(listed_, clash) != listed_.end()) return "files that overlap";
+  if (!NamesOneHistory(listed_, {})) return "files of two histories";
+  return std::nullopt;
+}
+
+bool Catalog::Covers(const Description& file, Version expired_through) const {
+  for (Version done = std::max(Previous(file.first), expired_through); done < file.last;) {
+    const ListedFile* const cover = Find(file.kind, file.shard, Next(done));
+    if (cover == nullptr) return false;
+    done = cover->description.last;
+  }
+  return true;
+}
+
+Result<Catalog> Catalog::With(const CatalogChange& change) const {
+  const auto refuse = [](std::string_view what) {
+    return Error(Code::kInvalid, "the next catalog would have {}", what);
+  };
+  Catalog next = *this;
+  ++next.sequence_;
+  for (const Identity& identity : change.deleted) {
+    if (!Take(next.retired_, identity)) return refuse("deleted a file that was not retired");
+  }
+  for (const Identity& identity : change.retired) {
+    const std::optional<ListedFile> file = Take(next.listed_, identity);
+    if (!file) return refuse("retired a file that was not listed");
+    next.retired_.push_back(*file);
+  }
+  next.listed_.insert(next.listed_.end(), change.added.begin(), change.added.end());
+  std::ranges::sort(next.listed_, {}, OrderOf);
+  if (const auto rule = next.BrokenRule()) return refuse(*rule);
+  if (!NamesOneHistory(listed_, change.added)) return refuse("files of two histories");
+  for (const ListedFile& file : next.retired().last(change.retired.size())) {
+    if (!next.Covers(file.description, change.expired_through)) {
+      return refuse("retired a file that nothing replaces");
+    }
+  }
+  return next;
+}
+
+std::span<const ListedFile> Catalog::Series(Kind kind, std::size_t shard) const {
+  const auto series = std::ranges::equal_range(listed_, std::pair(kind, shard), {}, SeriesOf);
+  return {series.begin(), series.end()};
+}
+
+const ListedFile* Catalog::Find(Kind kind, std::size_t shard, Version version) const {
+  const std::span<const ListedFile> series = Series(kind, shard);
+  const auto found = std::ranges::partition_point(
+      series, [&](const ListedFile& file) { return file.description.last < version; });
+  return found != series.end() && found->description.Holds(version) ? &*found : nullptr;
+}
+
+std::optional<Version> Catalog::sealed_point() const {
+  const auto end_of = [](std::span<const ListedFile> series) {
+    return series.empty() ? std::nullopt : std::optional(series.back().description.last);
+  };
+  std::optional<Version> point = end_of(Series(Kind::kRecords));
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    point = std::min(point, end_of(Series(Kind::kTable, shard)));
+  }
+  return point;
+}
+
+}  // namespace tallyfold::sealed

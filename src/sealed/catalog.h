@@ -1,0 +1,80 @@
+#pragma once
+
+// The catalog says which sealed files count, and which may be deleted. It is a plain value with
+// pure functions: storing it, and publishing its hash in the overall marker, is the engine's job.
+//
+//   catalog = "TFCATLOG", format (fixed32, now 1), sequence (fixed64), listed files, retired files
+//   files   = a varint count, and for each its identity, description and size (varint)
+//
+// The files of one kind and shard form a series. These rules hold in every catalog:
+//
+//   - No two listed files of a series share a version. A range between two of them is a gap.
+//   - All files are of one ledger, and listed files that end at one version name one header.
+//   - No identity appears twice.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sealed/file/description.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold::sealed {
+
+struct ListedFile {
+  Identity identity;
+  Description description;
+  std::uint64_t file_bytes = 0;
+
+  friend bool operator==(const ListedFile&, const ListedFile&) = default;
+};
+
+struct CatalogChange {
+  std::vector<ListedFile> added;  // Each has been read back and proved.
+  // Listed files that are no longer needed. The files that stay must cover each one's versions.
+  std::vector<Identity> retired;
+  // Retention's licence: versions up to this one need no cover.
+  Version expired_through{};
+  // Retired files whose removal is durable.
+  std::vector<Identity> deleted;
+};
+
+// Any thread may call its const methods.
+class Catalog {
+ public:
+  // kNewerFormat for a later release's, and kCorrupt for bytes that break the format or the rules.
+  static Result<Catalog> Decode(std::string_view bytes);
+  std::string Encode() const;
+
+  // The next catalog. kInvalid if it would break a rule, or lose a version that has not expired.
+  Result<Catalog> With(const CatalogChange& change) const;
+
+  std::uint64_t sequence() const { return sequence_; }
+  // In order of kind, shard and version.
+  std::span<const ListedFile> listed() const { return listed_; }
+  // The only files that may be deleted, once this catalog is durable. In order of retirement.
+  std::span<const ListedFile> retired() const { return retired_; }
+
+  // Oldest first.
+  std::span<const ListedFile> Series(Kind kind, std::size_t shard = 0) const;
+  // Null in a gap, and beyond either end.
+  const ListedFile* Find(Kind kind, std::size_t shard, Version version) const;
+  // The newest version that the records and every shard's tables have all reached.
+  std::optional<Version> sealed_point() const;
+
+  friend bool operator==(const Catalog&, const Catalog&) = default;
+
+ private:
+  // The rule that is broken, or nothing.
+  std::optional<std::string_view> BrokenRule() const;
+  bool Covers(const Description& file, Version expired_through) const;
+
+  std::uint64_t sequence_ = 0;
+  std::vector<ListedFile> listed_;
+  std::vector<ListedFile> retired_;
+};
+
+}  // namespace tallyfold::sealed

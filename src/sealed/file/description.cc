@@ -1,0 +1,59 @@
+#include "sealed/file/description.h"
+
+#include <fmt/core.h>
+
+#include <limits>
+
+#include "base/text.h"
+#include "disk/files.h"
+
+namespace tallyfold::sealed {
+
+void PutIdentity(std::string& out, const Identity& identity) {
+  PutFixed64(out, identity.high);
+  PutFixed64(out, identity.low);
+}
+
+Identity ReadIdentity(Reader& reader) { return {reader.ReadFixed64(), reader.ReadFixed64()}; }
+
+std::string NameOf(const Identity& identity) {
+  return fmt::format("{:016x}{:016x}.sealed", identity.high, identity.low);
+}
+
+std::optional<Identity> IdentityOf(std::string_view name) {
+  const Result<std::string> bytes = FromHex(name.substr(0, 2 * sizeof(Identity)));
+  if (!bytes.ok()) return std::nullopt;
+  Reader reader(*bytes);
+  const Identity identity = ReadIdentity(reader);
+  if (NameOf(identity) != WithoutDraftSuffix(name)) return std::nullopt;
+  return identity;
+}
+
+bool Description::IsValid() const {
+  const bool placed =
+      (kind == Kind::kRecords && shard == 0) || (kind == Kind::kTable && shard < kShardCount);
+  return placed && Version{0} < first && first <= last &&
+         Number(last) < std::numeric_limits<std::uint64_t>::max();
+}
+
+void PutDescription(std::string& out, const Description& description) {
+  PutByte(out, static_cast<std::uint8_t>(description.kind));
+  PutByte(out, description.shard);
+  PutHash(out, description.ledger);
+  PutFixed64(out, Number(description.first));
+  PutFixed64(out, Number(description.last));
+  PutHash(out, description.last_header);
+}
+
+Description ReadDescription(Reader& reader) {
+  const Description description{.kind = Kind{reader.ReadByte()},
+                                .shard = reader.ReadByte(),
+                                .ledger = reader.ReadHash(),
+                                .first = Version{reader.ReadFixed64()},
+                                .last = Version{reader.ReadFixed64()},
+                                .last_header = reader.ReadHash()};
+  if (!description.IsValid()) reader.Fail();
+  return description;
+}
+
+}  // namespace tallyfold::sealed

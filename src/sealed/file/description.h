@@ -1,0 +1,57 @@
+#pragma once
+
+// What a sealed file is called, and what it says of itself. These are plain values.
+//
+//   name        = the identity as 32 hex digits, ".sealed", and ".new" until a catalog lists it
+//   description = kind (byte), shard (byte), ledger (hash), first and last version (fixed64 each),
+//                 the last version's header hash
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/coding.h"
+#include "tallyfold/runtime.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold::sealed {
+
+// Drawn afresh for every file that is begun, so that no two attempts share a name or a checksum.
+struct Identity {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+
+  static Identity Random(Runtime& runtime) { return {runtime.Random(), runtime.Random()}; }
+  friend auto operator<=>(const Identity&, const Identity&) = default;
+};
+void PutIdentity(std::string& out, const Identity& identity);
+Identity ReadIdentity(Reader& reader);
+
+// The final name. `DraftOf` gives the other.
+std::string NameOf(const Identity& identity);
+// Takes either name. There is none for a name that no sealed file has.
+std::optional<Identity> IdentityOf(std::string_view name);
+
+enum class Kind : std::uint8_t { kRecords = 1, kTable = 2 };
+
+struct Description {
+  Kind kind = Kind::kRecords;
+  std::uint8_t shard = 0;  // Zero for records.
+  Hash ledger;
+  Version first{1};  // Never the genesis, which has neither records nor writes.
+  Version last{1};
+  Hash last_header;  // Going back reuses version numbers, so this names the history.
+
+  bool Holds(Version version) const { return first <= version && version <= last; }
+  bool IsValid() const;
+  friend bool operator==(const Description&, const Description&) = default;
+};
+inline constexpr std::size_t kDescriptionBytes = 82;
+void PutDescription(std::string& out, const Description& description);
+// Fails the reader unless the result is valid.
+Description ReadDescription(Reader& reader);
+
+}  // namespace tallyfold::sealed

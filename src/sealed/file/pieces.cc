@@ -1,0 +1,128 @@
+#include "sealed/file/pieces.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+void PutItem(std::string& list, std::string_view label, Extent extent) {
+  list += label;
+  PutVarint(list, extent.offset);
+  PutVarint(list, extent.length);
+}
+
+std::size_t CountAtOrBefore(const ByteList& labels, std::string_view bound,
+                            std::size_t skip_bytes) {
+  const auto numbers = std::views::iota(std::size_t{0}, labels.size());
+  const auto end = std::ranges::partition_point(
+      numbers, [&](std::size_t i) { return labels[i].substr(skip_bytes, bound.size()) <= bound; });
+  return end - numbers.begin();
+}
+
+}  // namespace
+
+Result<IndexList> IndexList::Decode(std::string_view bytes, std::size_t label_bytes) {
+  IndexList list;
+  Reader reader(bytes);
+  while (!reader.done()) {
+    const std::string_view label = reader.ReadRaw(label_bytes);
+    if (!list.labels.empty() && label <= list.labels[list.labels.size() - 1]) reader.Fail();
+    list.labels.Add(label);
+    list.extents.push_back({.offset = reader.ReadVarint(), .length = reader.ReadVarint()});
+  }
+  TF_TRY(reader.Finish("an index list"));
+  return list;
+}
+
+Status PieceWriter::Add(std::string_view label, std::string_view piece) {
+  TF_ASSIGN(const Extent extent, file_.Append(piece));
+  if (list_size_ == 0) first_label_ = label;
+  PutItem(list_, label, extent);
+  return ++list_size_ == kPiecesPerList ? EndList() : Status();
+}
+
+Status PieceWriter::EndList() {
+  TF_ASSIGN(const Extent extent, file_.Append(list_));
+  PutItem(root_, first_label_, extent);
+  list_.clear();
+  list_size_ = 0;
+  return {};
+}
+
+Status PieceWriter::Finish(const Description& description) {
+  if (list_size_ > 0) TF_TRY(EndList());
+  return file_.Finish(root_, description);
+}
+
+Result<PieceFile> PieceFile::Open(Disk& disk, const Address& address, Kind kind,
+                                  std::size_t label_bytes) {
+  PieceFile file;
+  file.label_bytes_ = label_bytes;
+  TF_ASSIGN(file.sectors_, SectorReader::Open(disk, address));
+  if (file.sectors_->description().kind != kind) {
+    return file.Blame(Error(Code::kMismatch, "the file is of another kind"));
+  }
+  TF_ASSIGN(const std::string bytes, file.sectors_->Read(file.sectors_->root()));
+  Result<IndexList> root = IndexList::Decode(bytes, label_bytes);
+  TF_TRY(file.Blame(root.status()));
+  file.root_ = *std::move(root);
+  return file;
+}
+
+Status PieceFile::Blame(const Status& error) const {
+  if (error.ok()) return error;
+  return error.During(sectors_->path()).At({.file = sectors_->path()});
+}
+
+Status PieceCursor::Load(std::size_t list) {
+  if (list_number_ == list) return {};
+  TF_ASSIGN(const std::string bytes, file_->sectors_->Read(file_->root_.extents[list]));
+  Result<IndexList> loaded = IndexList::Decode(bytes, file_->label_bytes_);
+  TF_TRY(file_->Blame(loaded.status()));
+  const ByteList& labels = loaded->labels;
+  const ByteList& firsts = file_->root_.labels;
+  if (labels.empty() || labels[0] != firsts[list] ||
+      (list + 1 < firsts.size() && labels[labels.size() - 1] >= firsts[list + 1])) {
+    return file_->Blame(Error(Code::kCorrupt, "index list {} does not fit the root", list));
+  }
+  list_ = *std::move(loaded);
+  list_number_ = list;
+  return {};
+}
+
+Result<bool> PieceCursor::SeekAtOrBefore(std::string_view bound, std::size_t skip_bytes) {
+  const std::size_t lists = CountAtOrBefore(file_->root_.labels, bound, skip_bytes);
+  if (lists == 0) return false;
+  TF_TRY(Load(lists - 1));
+  // The first label is the root's, so it counts even if that part of the others is out of order.
+  piece_ = std::max<std::size_t>(CountAtOrBefore(list_.labels, bound, skip_bytes), 1) - 1;
+  return true;
+}
+
+Result<bool> PieceCursor::Next() {
+  if (piece_ + 1 < list_.labels.size()) {
+    ++piece_;
+    return true;
+  }
+  const std::size_t list = list_number_ ? *list_number_ + 1 : 0;
+  if (list == file_->root_.labels.size()) return false;
+  TF_TRY(Load(list));
+  piece_ = 0;
+  return true;
+}
+
+Result<bool> PieceCursor::Previous() {
+  if (piece_ == 0) {
+    if (list_number_.value_or(0) == 0) return false;
+    TF_TRY(Load(*list_number_ - 1));
+    piece_ = list_.labels.size();
+  }
+  --piece_;
+  return true;
+}
+
+}  // namespace tallyfold::sealed

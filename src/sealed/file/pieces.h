@@ -1,0 +1,98 @@
+#pragma once
+
+// The content of a sealed file: pieces in ascending order of a label, and a two-level index of
+// them. A label says where its piece starts. All of a file's labels have one length, and order as
+// their bytes do.
+//
+//   content = for each 256 pieces, the pieces and then their list; at the end, the root list
+//   list    = for each piece, or in the root for each list: its first label, offset and length
+//             (varints)
+//
+// Writer and reader keep the root in memory, which is about 70 bytes for each 256 pieces. A seek
+// reads one list and one piece.
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sealed/file/sectors.h"
+
+namespace tallyfold::sealed {
+
+inline constexpr std::size_t kPiecesPerList = 256;
+
+struct IndexList {
+  ByteList labels;
+  std::vector<Extent> extents;
+
+  // kCorrupt unless the labels ascend.
+  static Result<IndexList> Decode(std::string_view bytes, std::size_t label_bytes);
+};
+
+// One thread at a time may call it. After an error the file can only be abandoned.
+class PieceWriter {
+ public:
+  explicit PieceWriter(SectorWriter file) : file_(std::move(file)) {}
+
+  Status Add(std::string_view label, std::string_view piece);
+  // As SectorWriter::Finish.
+  Status Finish(const Description& description);
+
+ private:
+  Status EndList();
+
+  SectorWriter file_;
+  std::string root_;
+  std::string list_;
+  std::string first_label_;  // Of list_.
+  std::size_t list_size_ = 0;
+};
+
+// It never changes, and any thread may call it.
+class PieceFile {
+ public:
+  // kMismatch if the file is of another kind.
+  static Result<PieceFile> Open(Disk& disk, const Address& address, Kind kind,
+                                std::size_t label_bytes);
+
+  const SectorReader& sectors() const { return *sectors_; }
+  // The error for content that passes its checksums and makes no sense.
+  Status Blame(const Status& error) const;
+
+ private:
+  friend class PieceCursor;
+
+  std::unique_ptr<SectorReader> sectors_;
+  std::size_t label_bytes_ = 0;
+  IndexList root_;
+};
+
+// Stands at one piece of a file, which must outlive it. A move that returns false or an error
+// leaves it where it was, which at first is nowhere. One thread at a time may call it.
+class PieceCursor {
+ public:
+  explicit PieceCursor(const PieceFile& file) : file_(&file) {}
+
+  // Goes to the last piece whose label is at most `bound`. Only as many bytes as `bound` has are
+  // compared, from `skip_bytes` on, and that part of the labels must ascend too.
+  Result<bool> SeekAtOrBefore(std::string_view bound, std::size_t skip_bytes = 0);
+  // From nowhere, this goes to the first piece.
+  Result<bool> Next();
+  Result<bool> Previous();
+
+  std::string_view label() const { return list_.labels[piece_]; }
+  Result<std::string> Read() const { return file_->sectors_->Read(list_.extents[piece_]); }
+
+ private:
+  Status Load(std::size_t list);
+
+  const PieceFile* file_;
+  std::optional<std::size_t> list_number_;
+  IndexList list_;
+  std::size_t piece_ = 0;
+};
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,122 @@
+#pragma once
+
+// The bytes of a sealed file: a stream that is written once, and survives one bad sector in 65.
+//
+//   file   = groups, of which only the last may be short
+//   group  = up to 64 data sectors, then their XOR as a parity sector
+//   sector = 4,088 bytes of the stream, then a checksum (fixed64)
+//   stream = the content, zeros, and a footer that ends with the last data sector
+//   footer = description, the root's offset and length, format (fixed32, now 1), "TFSEALED"
+//
+// A checksum is XXH3, seeded with the XXH3 of the identity, the data sector's number (fixed64) and
+// whether it is the last (bool). So a sector of another file or place fails, and so does a file
+// that was cut short. Parity covers the checksums too, so a mended sector is checked like any
+// other, and wrong parity cannot give wrong bytes. Every later format keeps the sectors, and the
+// footer's last two fields.
+//
+// The root is the end of the content, and leads to the rest of it: see pieces.h.
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/aligned_buffer.h"
+#include "sealed/file/description.h"
+#include "tallyfold/disk.h"
+
+namespace tallyfold::sealed {
+
+inline constexpr std::size_t kSectorBytes = kPageBytes;
+inline constexpr std::size_t kSectorPayloadBytes = kSectorBytes - sizeof(std::uint64_t);
+inline constexpr std::size_t kGroupDataSectors = 64;
+inline constexpr std::size_t kGroupBytes = (kGroupDataSectors + 1) * kSectorBytes;
+
+// A run of a file's content.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+// Where a file is, under either of its names.
+struct Address {
+  std::string folder;
+  Identity identity;
+
+  std::string path() const;
+};
+
+// Takes ".new" off a file's name, or finds that done. The caller then syncs the folder.
+Status GiveFinalName(Disk& disk, const Address& address);
+
+// Writes a file under its ".new" name, in the memory of one group. It never removes the file. The
+// first error latches. One thread at a time may call it.
+class SectorWriter {
+ public:
+  // kExists if either name is taken.
+  static Result<SectorWriter> Create(Disk& disk, const Address& address);
+
+  Result<Extent> Append(std::string_view bytes);
+  // The last call. On success the file and its ".new" name are durable.
+  Status Finish(std::string_view root, const Description& description);
+
+ private:
+  SectorWriter(Disk& disk, std::unique_ptr<File> file, const Identity& identity);
+  Status WriteGroup(bool is_last);
+
+  Disk* disk_;
+  std::unique_ptr<File> file_;
+  Identity identity_;
+  AlignedBuffer group_{kGroupBytes};
+  std::uint64_t groups_written_ = 0;
+  std::uint64_t stream_bytes_ = 0;
+  Status status_;
+};
+
+// Reads a finished file. Damage beyond parity is kCorrupt, with its location, and fails only the
+// reads that need it. Any thread may call it.
+class SectorReader {
+ public:
+  // Takes the file under either name, even while it is being renamed.
+  static Result<std::unique_ptr<SectorReader>> Open(Disk& disk, const Address& address);
+
+  const Description& description() const { return description_; }
+  Extent root() const { return root_; }
+  const std::string& path() const { return file_->path(); }
+  std::uint64_t file_bytes() const { return (data_sectors_ + group_count()) * kSectorBytes; }
+  std::uint64_t group_count() const {
+    return RoundUp(data_sectors_, kGroupDataSectors) / kGroupDataSectors;
+  }
+
+  // Mends bad sectors in memory, and leaves the file alone. An extent beyond the content is
+  // kCorrupt.
+  Result<std::string> Read(Extent extent) const;
+  // How often a read has needed parity. If it rises, the file is worth scrubbing.
+  std::uint64_t mended_count() const { return mended_count_; }
+
+  // Checks a whole group, its parity too, and returns whether a sector was bad. Given this file
+  // opened for writing, it also rewrites that sector durably.
+  Result<bool> Scrub(std::uint64_t group, File* writable = nullptr) const;
+
+ private:
+  SectorReader(std::unique_ptr<File> file, const Identity& identity, std::uint64_t data_sectors);
+
+  Status ReadFooter();
+  bool IsSound(std::uint64_t sector, std::span<const char> bytes) const;
+  // Fills `out` with sound data sectors of one group, from `first` on.
+  Status ReadSectors(std::uint64_t first, std::span<char> out) const;
+  Status Mend(std::uint64_t sector, std::span<char> out) const;
+  std::size_t DataSectorsIn(std::uint64_t group) const;
+
+  const std::unique_ptr<File> file_;
+  const Identity identity_;
+  const std::uint64_t data_sectors_;
+  Description description_;
+  Extent root_;
+  mutable std::atomic<std::uint64_t> mended_count_ = 0;
+};
+
+}  // namespace tallyfold::sealed

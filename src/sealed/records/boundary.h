@@ -1,0 +1,60 @@
+#pragma once
+
+// Headers are not stored. A reader starts from a boundary, and derives them by hashing what follows
+// it. These are plain values.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "merkle/accumulator.h"
+#include "merkle/sparse_tree.h"
+#include "tallyfold/block.h"
+
+namespace tallyfold::sealed {
+
+// No hash covers a shape, so a header proves these only as far as they are inner nodes.
+using ShardRoots = std::array<Subtree, kShardCount>;
+
+// What a version adds to its header, apart from its transactions.
+struct VersionEnd {
+  Hash block;
+  ShardRoots shard_roots;
+
+  friend bool operator==(const VersionEnd&, const VersionEnd&) = default;
+};
+
+// Consecutive transactions of one version, which may be all of them.
+struct Slice {
+  Version version{};
+  std::uint32_t first_index = 0;
+  BlockRecords records;
+  std::optional<VersionEnd> end;  // Set if the version has no more.
+
+  std::size_t size() const { return records.transactions.size(); }
+  friend bool operator==(const Slice&, const Slice&) = default;
+};
+
+// A place in the history: between two versions, or between two transactions of one.
+struct Boundary {
+  Header header;           // Of the last version that has ended.
+  ShardRoots shard_roots;  // Of that version too.
+  Frontier frontier;       // With every leaf up to this place.
+
+  // Of the transaction that comes next.
+  Version version() const { return Next(header.version); }
+  std::uint64_t index() const;
+  bool is_between_versions() const { return frontier.size() == header.accumulator_size; }
+  // Whether it is between versions, and its header commits to the roots and the frontier.
+  bool MatchesHeader() const;
+
+  // Moves past a slice that starts here, and returns the accumulator nodes that this completed.
+  CompletedNodes Pass(const Slice& slice);
+  // Ends the version whose leaves have all been appended to the frontier.
+  void EndVersion(const VersionEnd& end);
+
+  friend bool operator==(const Boundary&, const Boundary&) = default;
+};
+
+}  // namespace tallyfold::sealed

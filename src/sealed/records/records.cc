@@ -1,0 +1,260 @@
+#include "sealed/records/records.h"
+
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+constexpr std::size_t kPlaceBytes = sizeof(Version) + sizeof(std::uint32_t);
+constexpr std::size_t kLabelBytes = kPlaceBytes + sizeof(std::uint64_t);
+
+std::string PlaceOf(Version version, std::uint32_t index) {
+  std::string place;
+  PutFixed64(place, Number(version));
+  PutFixed32(place, index);
+  return place;
+}
+
+std::string LabelOf(const Boundary& start) {
+  std::string label = PlaceOf(start.version(), start.index());
+  PutFixed64(label, start.frontier.size());
+  return label;
+}
+
+bool IsWellFormed(const BlockRecords& records) {
+  for (const ByteList* list :
+       {&records.transactions, &records.outcomes, &records.events, &records.write_sets}) {
+    if (list->size() != records.transactions.size()) return false;
+    for (std::size_t i = 0; i < list->size(); ++i) {
+      if ((*list)[i].size() > kMaxRecordBytes) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+RecordsWriter::RecordsWriter(SectorWriter file, const Boundary& start, Compressor& compressor,
+                             std::size_t piece_bytes)
+    : pieces_(std::move(file)),
+      compressor_(&compressor),
+      piece_bytes_(piece_bytes),
+      first_(start.version()),
+      boundary_(start),
+      encoder_(start),
+      label_(LabelOf(start)) {}
+
+Result<RecordsWriter> RecordsWriter::Create(Disk& disk, const Address& address,
+                                            const Boundary& start, Compressor& compressor,
+                                            std::size_t piece_bytes) {
+  TF_CHECK(0 < piece_bytes && piece_bytes <= kRecordsPieceBytes);
+  if (!start.MatchesHeader()) {
+    return Error(Code::kMismatch, "the roots or the frontier of version {} do not match its header",
+                 Number(start.header.version));
+  }
+  TF_ASSIGN(SectorWriter file, SectorWriter::Create(disk, address));
+  return RecordsWriter(std::move(file), start, compressor, piece_bytes);
+}
+
+Status RecordsWriter::NextPiece() {
+  const std::string piece = encoder_.Finish(*compressor_);
+  encoder_ = RecordsPieceEncoder(boundary_);
+  return pieces_.Add(std::exchange(label_, LabelOf(boundary_)), piece);
+}
+
+Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
+                          const BlockRecords& records) {
+  const auto differs = [&] {
+    return Error(Code::kMismatch,
+                 "the records of version {} do not give its header after version {}",
+                 Number(header.version), Number(boundary_.header.version));
+  };
+  if (header.version != boundary_.version() || !IsWellFormed(records)) return differs();
+  if (IsFull()) TF_TRY(NextPiece());
+  const std::vector<Hash> leaves = VersionLeafHashes(boundary_.header, records);
+  std::size_t appended = 0;
+  for (std::size_t i = 0; i < records.transactions.size(); ++i) {
+    if (IsFull()) {
+      boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended));
+      appended = 1 + i;
+      TF_TRY(NextPiece());
+    }
+    encoder_.Add(
+        {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]});
+  }
+  boundary_.frontier.Append(std::span(leaves).subspan(appended));
+  const VersionEnd end{header.block, shard_roots};
+  Boundary after = boundary_;
+  after.EndVersion(end);
+  if (after.header != header) return differs();
+  encoder_.EndVersion(end);
+  boundary_ = std::move(after);
+  return {};
+}
+
+Result<Description> RecordsWriter::Finish() {
+  TF_CHECK(boundary_.is_between_versions());
+  const Description description{.kind = Kind::kRecords,
+                                .ledger = boundary_.header.ledger,
+                                .first = first_,
+                                .last = boundary_.header.version,
+                                .last_header = HeaderHash(boundary_.header)};
+  TF_TRY(NextPiece());
+  TF_TRY(pieces_.Finish(description));
+  return description;
+}
+
+Result<Records> Records::Open(Disk& disk, const Address& address, Compressor& compressor) {
+  TF_ASSIGN(PieceFile file, PieceFile::Open(disk, address, Kind::kRecords, kLabelBytes));
+  return Records(std::move(file), compressor);
+}
+
+Result<RecordsPiece> Records::ReadPiece(const PieceCursor& cursor) const {
+  TF_ASSIGN(const std::string bytes, cursor.Read());
+  Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_);
+  TF_TRY(file_.Blame(piece.status()));
+  if (LabelOf(piece->start) == cursor.label()) return piece;
+  return file_.Blame(Error(Code::kCorrupt, "a piece is not the one that the index names"));
+}
+
+Status Records::Prove(const Hash& last_header,
+                      const std::function<Status(const Slice&)>& take) const {
+  const Description& claim = description();
+  if (claim.last_header != last_header) {
+    return file_.Blame(Error(Code::kMismatch, "the file is of another history"));
+  }
+  const Status wrong = file_.Blame(Error(Code::kCorrupt, "the records do not give their header"));
+  PieceCursor cursor(file_);
+  std::optional<Boundary> at;
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found) {
+    TF_ASSIGN(const RecordsPiece piece, ReadPiece(cursor));
+    const Boundary& start = piece.start;
+    if (at ? start != *at : start.version() != claim.first || !start.MatchesHeader()) return wrong;
+    at = start;
+    for (const Slice& slice : piece.slices) {
+      at->Pass(slice);
+      TF_TRY(take(slice));
+    }
+    TF_ASSIGN(found, cursor.Next());
+  }
+  // Each header holds its parent's hash, so the last proves them all.
+  if (!at || !at->is_between_versions() || HeaderHash(at->header) != last_header ||
+      at->header.version != claim.last || at->header.ledger != claim.ledger) {
+    return wrong;
+  }
+  return {};
+}
+
+Status RecordsCursor::Load() {
+  if (pieces_.label() == label_) return {};
+  TF_ASSIGN(RecordsPiece piece, records_->ReadPiece(pieces_));
+  slices_ = std::move(piece.slices);
+  starts_.assign(1, piece.start);
+  label_ = pieces_.label();
+  return {};
+}
+
+const Boundary& RecordsCursor::StartOf(std::size_t slice) {
+  while (starts_.size() <= slice) {
+    Boundary next = starts_.back();
+    next.Pass(slices_[starts_.size() - 1]);
+    starts_.push_back(std::move(next));
+  }
+  return starts_[slice];
+}
+
+Result<std::size_t> RecordsCursor::Seek(Version version, std::uint32_t index) {
+  if (!records_->description().Holds(version)) {
+    return Error(Code::kNotFound, "{} does not hold version {}", records_->sectors().path(),
+                 Number(version));
+  }
+  TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
+  if (found) {
+    TF_TRY(Load());
+    const std::uint64_t number = Number(version) - Number(slices_.front().version);
+    if (number < slices_.size()) {
+      const Slice& slice = slices_[number];
+      if (slice.end || index - slice.first_index < slice.size()) return number;
+    }
+  }
+  return records_->file_.Blame(
+      Error(Code::kCorrupt, "part of version {} is missing", Number(version)));
+}
+
+Result<Boundary> RecordsCursor::Start() {
+  TF_ASSIGN(const std::size_t number, Seek(records_->description().first, 0));
+  return StartOf(number);
+}
+
+Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint32_t index) {
+  TF_ASSIGN(const std::size_t number, Seek(version, index));
+  const std::size_t i = index - slices_[number].first_index;
+  if (i >= slices_[number].size()) {
+    return Error(Code::kNotFound, "version {} has no transaction {}", Number(version), index);
+  }
+  const BlockRecords& records = slices_[number].records;
+  return StoredTransaction{.transaction = std::string(records.transactions[i]),
+                           .outcome = std::string(records.outcomes[i]),
+                           .events = std::string(records.events[i]),
+                           .write_set = std::string(records.write_sets[i])};
+}
+
+Result<RecordsCursor::Summary> RecordsCursor::Summarise(Version version) {
+  TF_ASSIGN(const std::size_t number, Seek(version, std::numeric_limits<std::uint32_t>::max()));
+  return Summary{.end = StartOf(number + 1),
+                 .transaction_count = slices_[number].first_index + slices_[number].size()};
+}
+
+Result<Hash> RecordsCursor::Node(AccumulatorNode node) {
+  const auto missing = [&] {
+    return Error(Code::kNotFound, "{} does not complete node {} of level {}",
+                 records_->sectors().path(), node.index, node.level);
+  };
+  if (node.level >= 63 || node.index >> (63 - node.level) != 0) return missing();
+  const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
+  std::string bound;
+  PutFixed64(bound, last_leaf);
+  TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(bound, kPlaceBytes));
+  if (!found) return missing();
+  TF_TRY(Load());
+  for (std::size_t number = 0; number < slices_.size(); ++number) {
+    Boundary at = StartOf(number);
+    const std::size_t leaves = slices_[number].size() + (at.is_between_versions() ? 1 : 0);
+    if (last_leaf - at.frontier.size() >= leaves) continue;
+    const CompletedNodes completed = at.Pass(slices_[number]);
+    const CompletedNodes::Level& level = completed.levels.at(node.level);
+    return level.hashes.at(node.index - level.first_index);
+  }
+  return missing();
+}
+
+Result<VersionRecords> RecordsCursor::Read(Version version) {
+  VersionRecords whole;
+  BlockRecords& records = whole.records;
+  while (true) {
+    TF_ASSIGN(const std::size_t number, Seek(version, records.transactions.size()));
+    const Slice& slice = slices_[number];
+    if (slice.first_index != records.transactions.size()) {
+      return records_->file_.Blame(
+          Error(Code::kCorrupt, "the parts of version {} do not fit", Number(version)));
+    }
+    if (slice.first_index == 0) {
+      whole.parent = StartOf(number).header;
+      whole.parent_frontier = StartOf(number).frontier.peaks();
+    }
+    records.transactions.Append(slice.records.transactions);
+    records.outcomes.Append(slice.records.outcomes);
+    records.events.Append(slice.records.events);
+    records.write_sets.Append(slice.records.write_sets);
+    if (slice.end) {
+      whole.header = StartOf(number + 1).header;
+      return whole;
+    }
+  }
+}
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,119 @@
+#pragma once
+
+// The records of a range of whole versions, as a sealed file of the pieces of records_piece.h. A
+// piece's label is where it starts: the version (fixed64), the transaction's index (fixed32) and
+// the accumulator's size (fixed64).
+//
+// No accumulator node is stored beyond each piece's frontier. The piece that holds a node's last
+// leaf gives that node, at any level.
+//
+// Reads trust the checksums. Records::Prove ties a file to a header, and must have passed before
+// anything that was read from it is believed.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sealed/file/pieces.h"
+#include "sealed/records/records_piece.h"
+
+namespace tallyfold::sealed {
+
+// Streams versions to a ".new" name, in the memory of one piece and 32 bytes for each transaction
+// of one version. After an error the file can only be abandoned. One thread at a time may call it.
+class RecordsWriter {
+ public:
+  // The file starts after `start`, which must match its header, or this is kMismatch. Tests and
+  // benchmarks may ask for pieces smaller than the usual.
+  static Result<RecordsWriter> Create(Disk& disk, const Address& address, const Boundary& start,
+                                      Compressor& compressor,
+                                      std::size_t piece_bytes = kRecordsPieceBytes);
+
+  // Adds the next version. kMismatch unless the records and the roots give exactly this header.
+  Status Add(const Header& header, const ShardRoots& shard_roots, const BlockRecords& records);
+  // Where the next version, or the next file, starts.
+  const Boundary& end() const { return boundary_; }
+  // The last call, after at least one version. On success the file and its name are durable.
+  Result<Description> Finish();
+
+ private:
+  RecordsWriter(SectorWriter file, const Boundary& start, Compressor& compressor,
+                std::size_t piece_bytes);
+  bool IsFull() const { return encoder_.plain_bytes() >= piece_bytes_; }
+  Status NextPiece();
+
+  PieceWriter pieces_;
+  Compressor* compressor_;
+  std::size_t piece_bytes_;
+  Version first_;
+  Boundary boundary_;
+  RecordsPieceEncoder encoder_;
+  std::string label_;  // Of the encoder's piece.
+};
+
+// An open file of records, which is read through cursors. It never changes, and any thread may use
+// it.
+class Records {
+ public:
+  static Result<Records> Open(Disk& disk, const Address& address, Compressor& compressor);
+
+  const SectorReader& sectors() const { return file_.sectors(); }
+  const Description& description() const { return sectors().description(); }
+
+  // Hashes the whole file, through its index. It succeeds only if every version in it leads to the
+  // header with this hash, which the caller trusts. `take` sees each slice in order, before the
+  // result is known, and its error ends the walk.
+  Status Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take) const;
+
+ private:
+  friend class RecordsCursor;
+  Records(PieceFile file, Compressor& compressor)
+      : file_(std::move(file)), compressor_(&compressor) {}
+  Result<RecordsPiece> ReadPiece(const PieceCursor& cursor) const;
+
+  PieceFile file_;
+  Compressor* compressor_;
+};
+
+// Reads one file, which must outlive it and stay in place. It keeps one index list and one piece,
+// so nearby reads cost nothing. What the file does not hold is kNotFound. One thread at a time may
+// call it.
+class RecordsCursor {
+ public:
+  explicit RecordsCursor(const Records& records) : records_(&records), pieces_(records.file_) {}
+
+  // Where the file starts. It has the header of the version before its first.
+  Result<Boundary> Start();
+  // One piece, and no hashing.
+  Result<StoredTransaction> Transaction(Version version, std::uint32_t index);
+
+  struct Summary {
+    Boundary end;  // It has the version's header, shard roots and frontier.
+    std::uint64_t transaction_count = 0;
+  };
+  // One piece, hashed as far as the version's end.
+  Result<Summary> Summarise(Version version);
+  // One piece, hashed as far as the node's last leaf, which must be in this file.
+  Result<Hash> Node(AccumulatorNode node);
+  // A whole version, in the form that nodes exchange.
+  Result<VersionRecords> Read(Version version);
+
+ private:
+  // Loads the piece that holds this transaction, or else the version's end. Returns the slice's
+  // number.
+  Result<std::size_t> Seek(Version version, std::uint32_t index);
+  Status Load();
+  // Where a slice of the piece starts. One more than the last slice gives the piece's end.
+  const Boundary& StartOf(std::size_t slice);
+
+  const Records* records_;
+  PieceCursor pieces_;
+  std::string label_;  // Of slices_.
+  std::vector<Slice> slices_;
+  std::vector<Boundary> starts_;  // Of as many of them as have been needed.
+};
+
+}  // namespace tallyfold::sealed

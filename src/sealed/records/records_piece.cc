@@ -1,0 +1,245 @@
+#include "sealed/records/records_piece.h"
+
+#include <bit>
+#include <cstring>
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+enum Column : std::size_t { kHashes = kSharedColumns, kSlices, kWrites, kCuts, kColumns };
+
+// What counts towards a piece's plain bytes, beside the records themselves.
+constexpr std::size_t kTransactionBytes = 4;
+constexpr std::size_t kVersionBytes = kHeaderBytes + kShardCount * sizeof(Hash);
+// The most that the columns hold beside the records: a boundary, and the last version's end.
+constexpr std::size_t kFixedColumnBytes = 8 << 10;
+
+// A shorter name costs less than a reference to it.
+constexpr std::size_t kLeastNameBytes = 4;
+// How far ahead a name is sought, beyond the length of the value that was written before it.
+constexpr std::size_t kSearchBytes = 128;
+
+std::string_view NameIn(std::string_view key) { return key.substr(key.find('/') + 1); }
+
+void PutChangedRoots(std::string& out, const ShardRoots& before, const ShardRoots& after) {
+  std::uint64_t changed = 0;
+  std::string roots;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (after[shard] == before[shard]) continue;
+    changed |= std::uint64_t{1} << shard;
+    PutByte(roots, static_cast<std::uint8_t>(after[shard].shape));
+    if (!after[shard].empty()) PutHash(roots, after[shard].hash);
+  }
+  PutVarint(out, changed);
+  out += roots;
+}
+
+void ReadChangedRoots(Reader& reader, ShardRoots& roots) {
+  const std::uint64_t changed = reader.ReadVarint();
+  if (changed >> kShardCount != 0) reader.Fail();
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if ((changed >> shard & 1) == 0) continue;
+    roots[shard] = {.shape = Subtree::Shape{reader.ReadByte()}};
+    if (roots[shard].shape > Subtree::Shape::kInner) reader.Fail();
+    if (!roots[shard].empty()) roots[shard].hash = reader.ReadHash();
+  }
+}
+
+Result<Boundary> ReadBoundary(Reader& reader) {
+  Boundary start;
+  TF_ASSIGN(start.header, DecodeHeader(reader.ReadRaw(kHeaderBytes)));
+  const std::uint64_t index = reader.ReadVarint();
+  // These leave room for all that a piece can add.
+  constexpr std::uint64_t kMostIndex = std::numeric_limits<std::int32_t>::max();
+  constexpr std::uint64_t kMostCount = std::uint64_t{1} << 62;
+  if (index > kMostIndex || start.header.accumulator_size > kMostCount ||
+      Number(start.header.version) > kMostCount) {
+    return Error(Code::kCorrupt, "a piece of records starts beyond any history");
+  }
+  const std::uint64_t size = start.header.accumulator_size + (index == 0 ? 0 : 1 + index);
+  std::vector<Hash> peaks(std::popcount(size));
+  for (Hash& peak : peaks) peak = reader.ReadHash();
+  TF_ASSIGN(start.frontier, Frontier::FromPeaks(size, std::move(peaks)));
+  ReadChangedRoots(reader, start.shard_roots);
+  return start;
+}
+
+class Decoder {
+ public:
+  Decoder(ColumnReader columns, std::size_t limit_bytes)
+      : columns_(std::move(columns)), limit_bytes_(limit_bytes) {}
+
+  Result<RecordsPiece> Run() {
+    RecordsPiece piece;
+    TF_ASSIGN(piece.start, ReadBoundary(columns_[kHashes]));
+    ShardRoots roots = piece.start.shard_roots;
+    Version version = piece.start.version();
+    auto index = static_cast<std::uint32_t>(piece.start.index());
+    Reader& slices = columns_[kSlices];
+    do {
+      const std::uint64_t word = slices.ReadVarint();
+      const bool ends = word % 2 == 1;
+      if (!ends && (word == 0 || !slices.done())) Fail();
+      if (plain_bytes_ >= kRecordsPieceBytes) Fail();
+      Slice& slice = piece.slices.emplace_back(Slice{version, std::exchange(index, 0)});
+      for (std::uint64_t i = 0; i < word / 2 && ok(); ++i) ReadTransaction(slice.records);
+      if (!ends) break;
+      const Hash block = columns_[kHashes].ReadHash();
+      ReadChangedRoots(columns_[kHashes], roots);
+      slice.end = {block, roots};
+      Spend(kVersionBytes);
+      version = Next(version);
+    } while (!slices.done());
+    TF_TRY(columns_.Finish("a piece of records"));
+    return piece;
+  }
+
+ private:
+  bool ok() { return columns_[kSlices].ok(); }
+  void Fail() { columns_[kSlices].Fail(); }
+  // A reference is short and may stand for much, so what is produced is counted as it grows.
+  void Spend(std::size_t bytes) {
+    plain_bytes_ += bytes;
+    if (plain_bytes_ > limit_bytes_) Fail();
+  }
+
+  void ReadTransaction(BlockRecords& records) {
+    if (plain_bytes_ >= kRecordsPieceBytes) return Fail();
+    Spend(kTransactionBytes);
+    written_.clear();
+    const std::uint64_t count = columns_[kWrites].ReadVarint();
+    if (count == 0) ReadText(records.write_sets.buffer());
+    for (std::uint64_t i = 1; i < count && ok(); ++i) ReadWrite(records.write_sets.buffer());
+    records.write_sets.EndItem();
+    for (ByteList* list : {&records.transactions, &records.outcomes, &records.events}) {
+      ReadText(list->buffer());
+      list->EndItem();
+    }
+  }
+
+  void ReadWrite(std::string& out) {
+    std::uint64_t number = columns_[kWrites].ReadVarint();
+    if (number > keys_.size() || !columns_[kWrites].ok()) return Fail();
+    if (number == 0) {
+      columns_.AppendKey(keys_.buffer());
+      keys_.EndItem();
+      numbers_.emplace_back();
+      number = keys_.size();
+    }
+    const std::size_t before = out.size();
+    AppendWrite(out, keys_[number - 1], columns_.ReadValue(numbers_[number - 1]));
+    written_.push_back(number - 1);
+    Spend(out.size() - before);
+  }
+
+  void ReadText(std::string& out) {
+    for (std::size_t passed = 0; ok();) {
+      const std::string_view literal = columns_[kLiterals].ReadRaw(columns_[kCuts].ReadVarint());
+      out += literal;
+      Spend(literal.size());
+      const std::uint64_t step = columns_[kCuts].ReadVarint();
+      if (step == 0) return;
+      if (step > written_.size() - passed) return Fail();
+      passed += step;
+      const std::string_view name = NameIn(keys_[written_[passed - 1]]);
+      out += name;
+      Spend(name.size());
+    }
+  }
+
+  ColumnReader columns_;
+  const std::size_t limit_bytes_;
+  std::size_t plain_bytes_ = 0;
+  ByteList keys_;
+  std::vector<LastNumber> numbers_;     // For each key.
+  std::vector<std::uint32_t> written_;  // The keys of the transaction at hand.
+};
+
+}  // namespace
+
+RecordsPieceEncoder::RecordsPieceEncoder(const Boundary& start)
+    : columns_(kColumns), shard_roots_(start.shard_roots) {
+  std::string& out = columns_[kHashes];
+  out = EncodeHeader(start.header);
+  PutVarint(out, start.index());
+  for (const Hash& peak : start.frontier.peaks()) PutHash(out, peak);
+  PutChangedRoots(out, {}, start.shard_roots);
+}
+
+void RecordsPieceEncoder::Add(const TransactionRecords& transaction) {
+  TF_CHECK(plain_bytes_ < kRecordsPieceBytes);
+  // The coding is canonical, so writes that parse give the same bytes again.
+  const Result<std::vector<Write>> parsed = DecodeWriteSet(transaction.write_set);
+  const std::span<const Write> writes = parsed.ok() ? *parsed : std::span<const Write>();
+  PutVarint(columns_[kWrites], parsed.ok() ? writes.size() + 1 : 0);
+  if (!parsed.ok()) PutText(transaction.write_set, {});
+  for (const Write& write : writes) {
+    auto known = keys_.find(write.key);
+    PutVarint(columns_[kWrites], known == keys_.end() ? 0 : known->second.number);
+    if (known == keys_.end()) {
+      columns_.PutKey(write.key);
+      known =
+          keys_.emplace(write.key, KeyState{static_cast<std::uint32_t>(keys_.size() + 1)}).first;
+    }
+    columns_.PutValue(write.value, known->second.last);
+  }
+  plain_bytes_ += kTransactionBytes + transaction.write_set.size();
+  for (const std::string_view text :
+       {transaction.transaction, transaction.outcome, transaction.events}) {
+    PutText(text, writes);
+    plain_bytes_ += text.size();
+  }
+  ++slice_size_;
+}
+
+void RecordsPieceEncoder::PutText(std::string_view text, std::span<const Write> writes) {
+  const auto put_literal = [this](std::string_view literal, std::size_t step) {
+    columns_[kLiterals] += literal;
+    PutVarint(columns_[kCuts], literal.size());
+    PutVarint(columns_[kCuts], step);
+  };
+  std::size_t passed = 0;
+  for (std::size_t i = 0; i < writes.size(); ++i) {
+    const std::string_view name = NameIn(writes[i].key);
+    if (name.size() < kLeastNameBytes || name.size() > text.size()) continue;
+    const std::size_t value_bytes = i == 0 ? 0 : writes[i - 1].value.value_or("").size();
+    const std::string_view near = text.substr(0, value_bytes + kSearchBytes + name.size());
+    // Unlike string_view::find, this is not quadratic on text that repeats itself.
+    const void* const found = memmem(near.data(), near.size(), name.data(), name.size());
+    if (found == nullptr) continue;
+    const std::size_t offset = static_cast<const char*>(found) - text.data();
+    put_literal(text.substr(0, offset), i + 1 - passed);
+    passed = i + 1;
+    text.remove_prefix(offset + name.size());
+  }
+  put_literal(text, 0);
+}
+
+void RecordsPieceEncoder::EndVersion(const VersionEnd& end) {
+  TF_CHECK(slice_size_ > 0 || plain_bytes_ < kRecordsPieceBytes);
+  PutVarint(columns_[kSlices], 2 * std::exchange(slice_size_, 0) + 1);
+  PutHash(columns_[kHashes], end.block);
+  PutChangedRoots(columns_[kHashes], shard_roots_, end.shard_roots);
+  shard_roots_ = end.shard_roots;
+  plain_bytes_ += kVersionBytes;
+}
+
+std::string RecordsPieceEncoder::Finish(Compressor& compressor) {
+  TF_CHECK(plain_bytes_ > 0);
+  if (slice_size_ > 0) PutVarint(columns_[kSlices], 2 * slice_size_);
+  return columns_.Finish(compressor);
+}
+
+Result<RecordsPiece> RecordsPiece::Decode(std::string_view piece, Compressor& compressor,
+                                          std::size_t limit_bytes) {
+  // No write or transaction takes three times its plain bytes in the columns.
+  const std::size_t column_bytes = 3 * limit_bytes + kFixedColumnBytes;
+  TF_ASSIGN(ColumnReader columns, ColumnReader::Open(piece, kColumns, column_bytes, compressor));
+  return Decoder(std::move(columns), limit_bytes).Run();
+}
+
+}  // namespace tallyfold::sealed

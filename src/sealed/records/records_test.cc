@@ -1,0 +1,175 @@
+#include "sealed/records/records.h"
+
+#include "sealed/test_rig.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+Status Ignore(const Slice&) { return {}; }
+
+class RecordsTest : public testing::Test, public Rig {
+ protected:
+  std::string Encode(const BlockRecords& records) {
+    RecordsPieceEncoder encoder({});
+    for (std::size_t i = 0; i < records.transactions.size(); ++i) {
+      encoder.Add(
+          {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]});
+    }
+    return encoder.Finish(compressor);
+  }
+
+  // The file's pieces again, under a new identity, after `change` has had each.
+  Records Forge(const ListedFile& file, const std::function<void(int, std::string&)>& change) {
+    const PieceFile source = *PieceFile::Open(*disk, workshop.AddressOf(file), Kind::kRecords, 20);
+    const Address address = NewAddress();
+    PieceWriter writer(*SectorWriter::Create(*disk, address));
+    PieceCursor cursor(source);
+    for (int number = 0; *cursor.Next(); ++number) {
+      std::string piece = *cursor.Read();
+      change(number, piece);
+      if (!piece.empty()) {
+        EXPECT_OK(writer.Add(cursor.label(), piece));
+      }
+    }
+    EXPECT_OK(writer.Finish(file.description));
+    return *Records::Open(*disk, address, compressor);
+  }
+};
+
+TEST_F(RecordsTest, EveryReadMatchesTheModel) {
+  Grow(70);
+  for (const std::size_t piece_bytes : {std::size_t{1}, std::size_t{2500}, kRecordsPieceBytes}) {
+    SCOPED_TRACE(piece_bytes);
+    workshop.records_piece_bytes = piece_bytes;
+    const auto records = Open<Records>(Seal(4, 70)->front());
+    RecordsCursor cursor(*records);
+    EXPECT_TRUE(*cursor.Start() == After(3));
+    for (std::uint64_t number = 70; number >= 4; --number) {
+      const Version version{number};
+      const BlockRecords& lists = model.block(version).records;
+      const std::uint32_t count = lists.transactions.size();
+      const RecordsCursor::Summary summary = *cursor.Summarise(version);
+      EXPECT_TRUE(summary.end == After(number));
+      EXPECT_EQ(summary.transaction_count, count);
+      EXPECT_EQ(*cursor.Read(version),
+                (VersionRecords{model.header(version), After(number - 1).header,
+                                After(number - 1).frontier.peaks(), lists}));
+      for (std::uint32_t i = 0; i < count; ++i) {
+        const StoredTransaction stored = *cursor.Transaction(version, i);
+        EXPECT_TRUE(stored.transaction == lists.transactions[i] &&
+                    stored.outcome == lists.outcomes[i] && stored.events == lists.events[i] &&
+                    stored.write_set == lists.write_sets[i]);
+      }
+      EXPECT_TRUE(HasCode(cursor.Transaction(version, count), Code::kNotFound));
+    }
+    EXPECT_TRUE(HasCode(cursor.Summarise(Version{3}), Code::kNotFound));
+    EXPECT_TRUE(HasCode(cursor.Read(Version{71}), Code::kNotFound));
+
+    const std::vector<Hash>& leaves = model.leaf_hashes();
+    for (std::uint32_t level = 0; level < 11; ++level) {
+      for (std::uint64_t index = 0; index <= leaves.size() >> level; ++index) {
+        const std::uint64_t end = (index + 1) << level;
+        const Result<Hash> node = cursor.Node({level, index});
+        if (end <= After(3).frontier.size() || end > leaves.size()) {
+          EXPECT_TRUE(HasCode(node, Code::kNotFound));
+        } else {
+          EXPECT_EQ(*node, ModelAccumulatorRoot({&leaves[index << level], leaves.data() + end}));
+        }
+      }
+    }
+  }
+}
+
+// Few distinct bytes make names that overlap and repeat, and write sets that nearly parse.
+TEST_F(RecordsTest, AnyBytesComeBackExactly) {
+  const auto text = [&](std::size_t most) {
+    std::string bytes(random() % most, '\0');
+    const std::string_view letters("00af/F\0\1\x09\x80", 1 + random() % 10);
+    for (char& byte : bytes) byte = letters[random() % letters.size()];
+    return bytes;
+  };
+  for (int round = 0; round < 60; ++round) {
+    BlockRecords records;
+    for (int i = 0; i < 30; ++i) {
+      std::string writes;
+      while (random() % 4 != 0)
+        AppendWrite(writes, text(40), random() % 5 == 0 ? Value() : text(11));
+      records.write_sets.Add(random() % 4 == 0 ? writes + text(4) : writes);
+      records.transactions.Add(text(300));
+      records.outcomes.Add(text(10));
+      records.events.Add(writes + text(30));
+    }
+    ASSERT_EQ(RecordsPiece::Decode(Encode(records), compressor)->slices.at(0).records, records);
+  }
+}
+
+TEST_F(RecordsTest, ANameOrAValueIsStoredOnce) {
+  TestBlock block;
+  for (int i = 0; i < 50; ++i) {
+    const std::string name = ToHex(RandomBytes(random, 32));
+    const std::string value = RandomBytes(random, 512);
+    block.AddTransaction({{"r/" + name, "\1" + value}}, name + value, "", "\4" + name);
+  }
+  EXPECT_LT(Encode(block.records).size(), 50 * (32 + 512 + 16));
+}
+
+TEST_F(RecordsTest, TheDecoderStopsAtItsLimit) {
+  const std::string key(2000, 'k');
+  TestBlock block;
+  block.AddTransaction(std::vector<Write>(1000, {key, "v"}));
+  const std::string piece = Encode(block.records);
+  EXPECT_LT(piece.size(), 1000);
+  EXPECT_OK(RecordsPiece::Decode(piece, compressor, 3 << 20));
+  EXPECT_TRUE(HasCode(RecordsPiece::Decode(piece, compressor, 1 << 20), Code::kCorrupt));
+}
+
+TEST_F(RecordsTest, TheWriterRefusesWhatDoesNotGiveTheHeader) {
+  Grow(20);
+  const auto add = [&](const Header& header, const ShardRoots& roots, const BlockRecords& records) {
+    TF_ASSIGN(auto writer, RecordsWriter::Create(*disk, NewAddress(), After(19), compressor));
+    return writer.Add(header, roots, records);
+  };
+  const Boundary end = After(20);
+  TestBlock block = model.block(Version{20});
+  EXPECT_OK(add(end.header, end.shard_roots, block.records));
+  EXPECT_TRUE(HasCode(add(end.header, {}, block.records), Code::kMismatch));
+  EXPECT_TRUE(HasCode(add(After(19).header, end.shard_roots, block.records), Code::kMismatch));
+  block.AddTransaction({});
+  EXPECT_TRUE(HasCode(add(end.header, end.shard_roots, block.records), Code::kMismatch));
+  block.records.events.Add("stray");
+  EXPECT_TRUE(HasCode(add(end.header, end.shard_roots, block.records), Code::kMismatch));
+  const Boundary wrong{end.header, end.shard_roots, After(19).frontier};
+  EXPECT_TRUE(
+      HasCode(RecordsWriter::Create(*disk, NewAddress(), wrong, compressor), Code::kMismatch));
+}
+
+TEST_F(RecordsTest, NoChangedOrMissingPiecePassesTheProof) {
+  Grow(12);
+  workshop.records_piece_bytes = 1500;
+  const ListedFile file = Seal(2, 12)->front();
+  const Hash& header = file.description.last_header;
+  int pieces = 0;
+  const Records copy = Forge(file, [&](int, std::string&) { ++pieces; });
+  EXPECT_OK(copy.Prove(header, Ignore));
+  EXPECT_TRUE(HasCode(copy.Prove({}, Ignore), Code::kMismatch));
+  ASSERT_GT(pieces, 4);
+  for (int trial = 0; trial < 40 * pieces; ++trial) {
+    const Records forged = Forge(file, [&](int number, std::string& piece) {
+      if (number != trial % pieces) return;
+      piece[random() % piece.size()] ^= static_cast<char>(1 << random() % 8);
+      if (trial < pieces) piece.clear();
+    });
+    const Status proof = forged.Prove(header, Ignore);
+    EXPECT_TRUE(trial >= pieces || HasCode(proof, Code::kCorrupt));
+    // A zstd frame has bits that mean nothing. Reads of a false file must merely end.
+    RecordsCursor cursor(forged);
+    for (Version version{2}; version <= model.tip(); version = Next(version)) {
+      const Result<VersionRecords> read = cursor.Read(version);
+      EXPECT_TRUE(!proof.ok() || (read->header == model.header(version) &&
+                                  read->records == model.block(version).records));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::sealed

@@ -1,0 +1,65 @@
+#pragma once
+
+// The first two steps of sealing and of merging: write new files, then read them back from the
+// device through the ordinary readers, and prove them (H6). What these return is fit to be listed
+// in a catalog. The files keep their ".new" names, and the inputs are not touched.
+//
+// Nothing here removes a file. After an error or a crash, the ".new" files that no catalog lists
+// are the caller's to remove.
+
+#include <array>
+#include <cstddef>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sealed/catalog.h"
+#include "sealed/records/records.h"
+#include "sealed/table/table_builder.h"
+
+namespace tallyfold::sealed {
+
+// Where files go, and with what. It must outlive what it is given to. Any thread may use it.
+struct Workshop {
+  Disk& disk;
+  Runtime& runtime;
+  Compressor& compressor;
+  std::string records_folder;
+  std::array<std::string, kShardCount> table_folders;
+  std::size_t records_piece_bytes = kRecordsPieceBytes;
+  std::size_t table_piece_bytes = kTablePieceBytes;
+
+  Address AddressOf(const ListedFile& file) const;
+};
+
+// Turns consecutive versions into one file of records and a table for every shard. After an error
+// it can only be abandoned. One thread at a time may call it.
+class RangeSealer {
+ public:
+  static Result<RangeSealer> Begin(const Workshop& workshop, const Boundary& start);
+
+  // As RecordsWriter::Add. The caller trusts the last header that it adds, which proves the rest.
+  Status Add(const Header& header, const ShardRoots& shard_roots, const BlockRecords& records);
+  // It grows with the writes, so the caller ends the range when this reaches its budget.
+  std::size_t memory_bytes() const { return tables_.memory_bytes(); }
+  const Boundary& end() const { return records_.end(); }
+
+  // The last call, after at least one version. Returns the records, and then the tables by shard.
+  Result<std::vector<ListedFile>> Finish();
+
+ private:
+  RangeSealer(const Workshop& workshop, const Identity& identity, RecordsWriter records)
+      : workshop_(&workshop), identity_(identity), records_(std::move(records)) {}
+
+  const Workshop* workshop_;
+  Identity identity_;  // Of the records.
+  RecordsWriter records_;
+  TableBuilder tables_;
+};
+
+// Each writes one file in place of consecutive ones, which are oldest first. Any thread may call
+// them. A table is proved against a second reading of its inputs, and records are hashed afresh.
+Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables);
+Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files);
+
+}  // namespace tallyfold::sealed

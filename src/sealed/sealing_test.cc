@@ -1,0 +1,144 @@
+#include "sealed/sealing.h"
+
+#include "sealed/test_rig.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+using Writes = std::vector<FoundWrite>;
+
+Stack::Visitor Into(Writes& writes) {
+  return [&writes](const Entry& entry) {
+    writes.push_back(Keep(entry));
+    return true;
+  };
+}
+
+Stack StackOf(Rig& rig, const Catalog& catalog, std::size_t shard) {
+  std::vector<std::shared_ptr<const Table>> tables;
+  for (const ListedFile& file : catalog.Series(Kind::kTable, shard)) {
+    tables.push_back(rig.Open<Table>(file));
+  }
+  return *Stack::Of(std::move(tables));
+}
+
+void ExpectStackMatches(const Rig& rig, const Stack& stack, const Writes& all, Version version) {
+  const Prefix shard = Prefix::Nth(stack.description().shard, kShardBits);
+  std::map<Hash, Writes> newest_first;
+  for (const FoundWrite& write : all) {
+    if (!shard.Contains(write.position.key_hash)) continue;
+    Writes& writes = newest_first[write.position.key_hash];
+    if (write.position.version <= version) writes.insert(writes.begin(), write);
+  }
+  for (const auto& [hash, expected] : newest_first) {
+    const std::optional<FoundWrite> found = *stack.Find(hash, version);
+    ASSERT_TRUE(found == (expected.empty() ? std::nullopt : std::optional(expected.front())));
+    EXPECT_TRUE(!found || found->value == rig.model.Get(version, found->key));
+    Writes walked;
+    EXPECT_OK(stack.Writes(Position::EndOf(hash, version), Into(walked)));
+    EXPECT_TRUE(walked == expected);
+  }
+  for (const Prefix& prefix : {shard, shard.Child(true), shard.Child(false).Child(true)}) {
+    Writes expected;
+    for (const auto& [hash, writes] : newest_first) {
+      if (prefix.Contains(hash) && !writes.empty()) expected.push_back(writes.front());
+    }
+    Writes scanned;
+    EXPECT_OK(stack.Scan(prefix, version, Into(scanned)));
+    EXPECT_TRUE(scanned == expected);
+  }
+}
+
+void ExpectMatchesModel(Rig& rig, const Catalog& catalog, std::uint64_t version_step) {
+  ASSERT_EQ(catalog.sealed_point(), rig.model.tip());
+  Writes all;
+  for (const auto& [position, write] : WritesOf(rig.model)) all.push_back(write);
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Stack stack = StackOf(rig, catalog, shard);
+    for (auto number = std::int64_t(rig.model.tip()); number > 0; number -= version_step) {
+      ExpectStackMatches(rig, stack, all, Version(number));
+    }
+  }
+  for (Version version{1}; version <= rig.model.tip(); version = Next(version)) {
+    const auto records = rig.Open<Records>(*catalog.Find(Kind::kRecords, 0, version));
+    const VersionRecords read = *RecordsCursor(*records).Read(version);
+    EXPECT_EQ(read.header, rig.model.header(version));
+    EXPECT_EQ(read.records, rig.model.block(version).records);
+  }
+}
+
+template <typename Opened>
+Result<Catalog> Merged(Rig& rig, const Catalog& catalog, std::span<const ListedFile> files) {
+  CatalogChange change;
+  std::vector<std::shared_ptr<const Opened>> opened;
+  std::vector<const Opened*> inputs;
+  for (const ListedFile& file : files) {
+    inputs.push_back(opened.emplace_back(rig.Open<Opened>(file)).get());
+    change.retired.push_back(file.identity);
+  }
+  TF_ASSIGN(change.added.emplace_back(), Merge(rig.workshop, inputs));
+  return catalog.With(change);
+}
+
+TEST(SealingTest, EveryVersionReadsAsTheModelBeforeAndAfterMerging) {
+  Rig rig;
+  rig.workshop.records_piece_bytes = 3000;
+  rig.workshop.table_piece_bytes = 100;
+  rig.Grow(40);
+  Catalog catalog;
+  for (const auto& [first, last] : {std::pair{1, 17}, {18, 18}, {19, 30}, {31, 40}}) {
+    catalog = *catalog.With({.added = *rig.Seal(first, last)});
+  }
+  ExpectMatchesModel(rig, catalog, 1);
+  catalog = *Merged<Records>(rig, catalog, catalog.Series(Kind::kRecords).last(3));
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    catalog = *Merged<Table>(rig, catalog, catalog.Series(Kind::kTable, shard).last(1 + shard % 4));
+  }
+  for (const ListedFile& file : catalog.retired()) {
+    ASSERT_OK(rig.disk->Remove(DraftOf(rig.workshop.AddressOf(file).path())));
+  }
+  ExpectMatchesModel(rig, catalog, 1);
+}
+
+TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {
+  Rig rig;
+  rig.Grow(9);
+  const std::vector<ListedFile> early = *rig.Seal(1, 3);
+  const std::vector<ListedFile> late = *rig.Seal(5, 9);
+  EXPECT_TRUE(HasCode(Merged<Records>(rig, {}, {{early[0], late[0]}}), Code::kMismatch));
+  EXPECT_TRUE(HasCode(Merged<Table>(rig, {}, {{early[1], late[1]}}), Code::kInvalid));
+  EXPECT_TRUE(HasCode(Table::Open(*rig.disk, rig.workshop.AddressOf(late[0]), rig.compressor),
+                      Code::kMismatch));
+  const Stack stack = *Stack::Of({rig.Open<Table>(late[1])});
+  EXPECT_TRUE(HasCode(stack.Find({}, Version{4}), Code::kNotFound));
+  EXPECT_TRUE(HasCode(stack.Find({}, Version{10}), Code::kNotFound));
+  EXPECT_TRUE(HasCode(stack.Find(Prefix::Nth(1, kShardBits).bits, Version{5}), Code::kInvalid));
+}
+
+// A fault that the disk reports or hides must fail the sealing, or leave files that are whole.
+TEST(SealingTest, WhatItReturnsIsWholeAndDurableUnderAFaultAtAnyOperation) {
+  Rig rig;
+  rig.Grow(6);
+  const std::uint64_t before = rig.disk->tally().changes;
+  ASSERT_OK(rig.Seal(1, 6));
+  const std::uint64_t changes = rig.disk->tally().changes - before;
+  for (const Fault::Kind kind :
+       {Fault::Kind::kFail, Fault::Kind::kFlipBit, Fault::Kind::kLoseWrite}) {
+    const bool is_silent = kind != Fault::Kind::kFail;
+    for (std::uint64_t after = 0; after < (is_silent ? 1 + kShardCount : changes); ++after) {
+      rig.disk->Inject({.kind = kind,
+                        .operations = is_silent ? Operations::kWrite : Operations::kChanges,
+                        .after = after});
+      EXPECT_TRUE(HasCode(rig.Seal(1, 6), is_silent ? Code::kCorrupt : Code::kIo)) << after;
+      ASSERT_OK(RemoveOwnFiles(*rig.disk, Rig::kFolder,
+                               [](std::string_view name) { return IdentityOf(name).has_value(); }));
+    }
+  }
+  const Catalog catalog = *Catalog().With({.added = *rig.Seal(1, 6)});
+  rig.disk->CutPower();
+  rig.disk->Restart();
+  ExpectMatchesModel(rig, catalog, 5);
+}
+
+}  // namespace
+}  // namespace tallyfold::sealed

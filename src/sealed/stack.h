@@ -1,0 +1,54 @@
+#pragma once
+
+// Reads one shard's consecutive tables as one. It knows only the writes within their versions. A
+// key that it does not find has the value that it had before the first table, which the caller
+// takes from the shard's base.
+//
+// It never changes, and any thread may call it. It keeps its tables open.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sealed/table/table.h"
+
+namespace tallyfold::sealed {
+
+struct FoundWrite {
+  Position position;
+  std::string key;
+  Value value;  // Empty for a deletion.
+
+  friend bool operator==(const FoundWrite&, const FoundWrite&) = default;
+};
+
+// A version that its tables do not hold is kNotFound, and a key of another shard is kInvalid.
+class Stack {
+ public:
+  // The entry lasts for the call. Returning false ends the walk.
+  using Visitor = std::function<bool(const Entry&)>;
+
+  // The tables are oldest first, and must join as DescribeMerged says.
+  static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables);
+  const Description& description() const { return description_; }
+
+  // The key's last write at or before the version. It probes the newest table first.
+  Result<std::optional<FoundWrite>> Find(const Hash& key_hash, Version version) const;
+  // The key's writes at or before the position, newest first. A statement resumes by passing the
+  // position of the first write that it did not take.
+  Status Writes(const Position& from, const Visitor& visit) const;
+  // For each key under the prefix in order of hash, its last write at or before the version, which
+  // may be a deletion. It seeks past the long histories of busy keys.
+  Status Scan(const Prefix& prefix, Version version, const Visitor& visit) const;
+
+ private:
+  Status CheckHolds(const Hash& key_hash, Version version) const;
+
+  std::vector<std::shared_ptr<const Table>> tables_;
+  Description description_;
+};
+
+}  // namespace tallyfold::sealed

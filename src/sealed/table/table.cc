@@ -1,0 +1,163 @@
+#include "sealed/table/table.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+constexpr std::size_t kLabelBytes = sizeof(Hash) + sizeof(Version) + sizeof(std::uint32_t);
+
+std::string LabelOf(const Position& position) {
+  std::string label;
+  label.reserve(kLabelBytes);
+  PutHash(label, position.key_hash);
+  PutFixed64(label, Number(position.version));
+  PutFixed32(label, position.index);
+  return label;
+}
+
+}  // namespace
+
+TableWriter::TableWriter(SectorWriter file, const Description& description, Compressor& compressor,
+                         std::size_t piece_bytes)
+    : pieces_(std::move(file)),
+      description_(description),
+      compressor_(&compressor),
+      piece_bytes_(piece_bytes) {}
+
+Result<TableWriter> TableWriter::Create(Disk& disk, const Address& address,
+                                        const Description& description, Compressor& compressor,
+                                        std::size_t piece_bytes) {
+  TF_CHECK(description.kind == Kind::kTable && description.IsValid());
+  TF_CHECK(piece_bytes <= kTablePieceBytes);
+  TF_ASSIGN(SectorWriter file, SectorWriter::Create(disk, address));
+  return TableWriter(std::move(file), description, compressor, piece_bytes);
+}
+
+Status TableWriter::Add(const Entry& entry) {
+  const Position& position = entry.position;
+  if ((last_ && position <= *last_) || ShardOf(position.key_hash) != description_.shard ||
+      !description_.Holds(position.version) ||
+      entry.key.size() + entry.value.value_or("").size() > kMaxRecordBytes) {
+    return Error(Code::kInvalid, "a write of version {} is out of place in a table of shard {}",
+                 Number(position.version), description_.shard);
+  }
+  last_ = position;
+  if (encoder_.empty()) label_ = LabelOf(position);
+  encoder_.Add(entry);
+  if (encoder_.plain_bytes() < piece_bytes_) return {};
+  return pieces_.Add(label_, encoder_.Finish(*compressor_));
+}
+
+Status TableWriter::Finish() {
+  if (!encoder_.empty()) TF_TRY(pieces_.Add(label_, encoder_.Finish(*compressor_)));
+  return pieces_.Finish(description_);
+}
+
+Result<Table> Table::Open(Disk& disk, const Address& address, Compressor& compressor) {
+  TF_ASSIGN(PieceFile file, PieceFile::Open(disk, address, Kind::kTable, kLabelBytes));
+  return Table(std::move(file), compressor);
+}
+
+Result<bool> TableCursor::Load(const Result<bool>& moved) {
+  if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
+  TF_ASSIGN(const std::string bytes, pieces_.Read());
+  Result<TablePiece> piece = TablePiece::Decode(bytes, *table_->compressor_);
+  TF_TRY(table_->file_.Blame(piece.status()));
+  if (LabelOf((*piece)[0].position) != pieces_.label()) {
+    return table_->file_.Blame(
+        Error(Code::kCorrupt, "a piece is not the one that the index names"));
+  }
+  piece_ = *std::move(piece);
+  label_ = pieces_.label();
+  return true;
+}
+
+Result<bool> TableCursor::SeekAtOrBefore(const Position& position) {
+  TF_ASSIGN(const bool found, Load(pieces_.SeekAtOrBefore(LabelOf(position))));
+  if (found) row_ = piece_->CountAtOrBefore(position) - 1;
+  return found;
+}
+
+Result<bool> TableCursor::SeekAfter(const Position& position) {
+  TF_ASSIGN(const bool found, SeekAtOrBefore(position));
+  return found ? Next() : SeekFirst();
+}
+
+Result<bool> TableCursor::SeekFirst() {
+  pieces_ = PieceCursor(table_->file_);
+  row_ = 0;
+  return Load(pieces_.Next());
+}
+
+Result<bool> TableCursor::Find(const Hash& key_hash, Version version) {
+  TF_ASSIGN(const bool found, SeekAtOrBefore(Position::EndOf(key_hash, version)));
+  return found && entry().position.key_hash == key_hash;
+}
+
+Result<bool> TableCursor::Next() {
+  if (++row_ < piece_->size()) return true;
+  row_ = 0;
+  return Load(pieces_.Next());
+}
+
+Result<bool> TableCursor::Previous() {
+  if (row_ == 0) {
+    TF_ASSIGN(const bool found, Load(pieces_.Previous()));
+    if (!found) return false;
+    row_ = piece_->size();
+  }
+  --row_;
+  return true;
+}
+
+Result<Description> DescribeMerged(std::span<const Table* const> tables) {
+  if (tables.empty()) return Error(Code::kInvalid, "there are no tables to join");
+  Description merged = tables.front()->description();
+  for (const Table* table : tables.subspan(1)) {
+    const Description& next = table->description();
+    if (next.ledger != merged.ledger || next.shard != merged.shard ||
+        next.first != Next(merged.last)) {
+      return Error(Code::kInvalid, "{} does not follow version {} of shard {}",
+                   table->sectors().path(), Number(merged.last), merged.shard);
+    }
+    merged.last = next.last;
+    merged.last_header = next.last_header;
+  }
+  return merged;
+}
+
+Status MergeTables(std::span<const Table* const> tables, TableWriter& out) {
+  struct Head {
+    Position position;
+    TableCursor* cursor = nullptr;
+  };
+  std::vector<TableCursor> cursors;
+  cursors.reserve(tables.size());
+  std::vector<Head> heap;
+  const auto push = [&](TableCursor& cursor, const Result<bool>& moved) {
+    if (moved.ok() && *moved) {
+      heap.push_back({cursor.entry().position, &cursor});
+      std::ranges::push_heap(heap, std::greater(), &Head::position);
+    }
+    return moved.status();
+  };
+  for (const Table* table : tables) {
+    TableCursor& cursor = cursors.emplace_back(*table);
+    TF_TRY(push(cursor, cursor.SeekFirst()));
+  }
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, std::greater(), &Head::position);
+    TableCursor& cursor = *heap.back().cursor;
+    heap.pop_back();
+    TF_TRY(out.Add(cursor.entry()));
+    TF_TRY(push(cursor, cursor.Next()));
+  }
+  return {};
+}
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,102 @@
+#include "sealed/table/table_piece.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "merkle/sha256_lanes.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+enum Column : std::size_t { kCounts = kSharedColumns, kVersions, kIndexes, kColumns };
+
+constexpr std::size_t kMaxPlainBytes = 2 * kTablePieceBytes + kMaxRecordBytes;
+
+}  // namespace
+
+TablePieceEncoder::TablePieceEncoder() : columns_(kColumns) {}
+
+void TablePieceEncoder::Add(const Entry& entry) {
+  const Position& position = entry.position;
+  TF_CHECK(empty() || last_ < position);
+  if (empty() || position.key_hash != last_.key_hash) {
+    if (!empty()) PutVarint(columns_[kCounts], count_);
+    columns_.PutKey(entry.key);
+    count_ = 0;
+    last_ = {};
+    number_.reset();
+  }
+  const bool same_version = count_ > 0 && position.version == last_.version;
+  PutVarint(columns_[kVersions], Number(position.version) - Number(last_.version));
+  PutVarint(columns_[kIndexes], same_version ? position.index - last_.index - 1 : position.index);
+  columns_.PutValue(entry.value, number_);
+  last_ = position;
+  ++count_;
+}
+
+std::string TablePieceEncoder::Finish(Compressor& compressor) {
+  TF_CHECK(!empty());
+  PutVarint(columns_[kCounts], std::exchange(count_, 0));
+  return columns_.Finish(compressor);
+}
+
+Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compressor) {
+  TF_ASSIGN(ColumnReader columns, ColumnReader::Open(bytes, kColumns, kMaxPlainBytes, compressor));
+  Reader& counts = columns[kCounts];
+  // Each entry takes a byte of this column, and several of the piece.
+  const std::size_t most_rows = columns[kVersions].rest().size();
+  if (most_rows == 0 || most_rows > kTablePieceBytes) {
+    return Error(Code::kCorrupt, "a piece of a table has no entries, or too many");
+  }
+  TablePiece piece;
+  piece.rows_.reserve(most_rows);
+  piece.values_.Reserve(most_rows, most_rows * sizeof(std::uint64_t));
+  for (std::uint32_t key = 0; !counts.done(); ++key) {
+    const std::uint64_t count = counts.ReadVarint();
+    if (count == 0 || count > most_rows - piece.rows_.size()) {
+      counts.Fail();
+      break;
+    }
+    columns.AppendKey(piece.keys_.buffer());
+    piece.keys_.EndItem();
+    LastNumber number;
+    Row row{.key = key};
+    for (std::uint64_t i = 0; i < count; ++i) {
+      const std::uint64_t step = columns[kVersions].ReadVarint();
+      const std::uint64_t least_index = i > 0 && step == 0 ? std::uint64_t{row.index} + 1 : 0;
+      std::uint64_t version = 0;
+      if (__builtin_add_overflow(Number(row.version), step, &version) ||
+          __builtin_add_overflow(least_index, columns[kIndexes].ReadVarint(), &row.index)) {
+        counts.Fail();
+      }
+      const std::optional<std::string_view> value = columns.ReadValue(number);
+      row.version = Version{version};
+      row.is_deletion = !value;
+      piece.rows_.push_back(row);
+      piece.values_.Add(value.value_or(""));
+    }
+  }
+  TF_TRY(columns.Finish("a piece of a table"));
+  piece.key_hashes_.resize(piece.keys_.size());
+  Sha256Many(piece.keys_, piece.key_hashes_);
+  if (std::ranges::adjacent_find(piece.key_hashes_, std::greater_equal()) !=
+      piece.key_hashes_.end()) {
+    return Error(Code::kCorrupt, "the keys in a piece of a table are out of order");
+  }
+  return piece;
+}
+
+Entry TablePiece::operator[](std::size_t index) const {
+  const Row& row = rows_[index];
+  return {.position = PositionOf(row),
+          .key = keys_[row.key],
+          .value = row.is_deletion ? std::nullopt : std::optional(values_[index])};
+}
+
+std::size_t TablePiece::CountAtOrBefore(const Position& position) const {
+  const auto end = std::ranges::partition_point(
+      rows_, [&](const Row& row) { return PositionOf(row) <= position; });
+  return end - rows_.begin();
+}
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,40 @@
+#pragma once
+
+// Proves a table against write sets, or a merged table against its inputs, without sorting either
+// side. Each side adds up a keyed hash of its entries. The sums are equal only if the entries are,
+// whatever their order. Sums are never stored, so they are no part of the format.
+//
+// The two sides must be read separately. A sum that was taken from the writer's own buffer would
+// agree with whatever had gone wrong in it.
+
+#include <array>
+#include <cstdint>
+
+#include "sealed/table/table.h"
+
+namespace tallyfold::sealed {
+
+// One thread at a time may call it.
+class WriteSum {
+ public:
+  // Draws a key, so that nobody can choose writes whose hashes cancel.
+  explicit WriteSum(Runtime& runtime) : key_(Identity::Random(runtime)) {}
+
+  void Add(const Entry& entry);
+  // Reads the whole table through its index. kCorrupt unless its entries ascend, and are of its
+  // shard and versions. Every seek in a table that passes gives the right entry.
+  Status Add(const Table& table);
+
+  // kCorrupt unless the table passes that check, and holds exactly the entries added so far.
+  Status Prove(const Table& table);
+
+ private:
+  explicit WriteSum(const Identity& key) : key_(key) {}
+  void HashPending();
+
+  Identity key_;
+  ByteList pending_;
+  std::array<std::uint64_t, 4> sum_{};
+};
+
+}  // namespace tallyfold::sealed

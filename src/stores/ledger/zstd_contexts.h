@@ -1,0 +1,75 @@
+#pragma once
+
+#include <zstd.h>
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/check.h"
+
+namespace tallyfold {
+
+// Setting up a zstd context costs more than packing a small block, so contexts are reused.
+template <typename Context, Context* (*Create)(), std::size_t (*Free)(Context*)>
+class ContextPool {
+ public:
+  template <typename Body>
+  std::size_t With(Body body) {
+    Owned context = Take();
+    const std::size_t result = body(context.get());
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(context));
+    return result;
+  }
+
+ private:
+  using Owned = std::unique_ptr<Context, std::size_t (*)(Context*)>;
+
+  Owned Take() {
+    const std::lock_guard lock(mutex_);
+    if (idle_.empty()) idle_.emplace_back(Create(), Free);
+    Owned context = std::move(idle_.back());
+    idle_.pop_back();
+    TF_CHECK(context != nullptr);
+    return context;
+  }
+
+  std::mutex mutex_;
+  std::vector<Owned> idle_;  // Guarded by mutex_.
+};
+
+// Any thread may call it.
+class ZstdContexts {
+ public:
+  // One zstd frame, or `plain` itself if that is no longer.
+  std::string Compress(std::string plain, int level) {
+    const std::size_t room = ZSTD_compressBound(plain.size());
+    const auto packed = std::make_unique_for_overwrite<char[]>(room);
+    const std::size_t length = compressors_.With([&](ZSTD_CCtx* context) {
+      return ZSTD_compressCCtx(context, packed.get(), room, plain.data(), plain.size(), level);
+    });
+    TF_CHECK(ZSTD_isError(length) == 0);
+    if (length >= plain.size()) return plain;
+    return {packed.get(), length};
+  }
+
+  // kCorrupt unless the frame gives exactly `plain_bytes`.
+  Result<std::unique_ptr<char[]>> Decompress(std::string_view frame, std::size_t plain_bytes) {
+    auto plain = std::make_unique_for_overwrite<char[]>(plain_bytes);
+    const std::size_t length = decompressors_.With([&](ZSTD_DCtx* context) {
+      return ZSTD_decompressDCtx(context, plain.get(), plain_bytes, frame.data(), frame.size());
+    });
+    if (length != plain_bytes) return Error(Code::kCorrupt, "a piece does not decompress");
+    return plain;
+  }
+
+ private:
+  ContextPool<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> compressors_;
+  ContextPool<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx> decompressors_;
+};
+
+}  // namespace tallyfold
