@@ -45,7 +45,8 @@ class Ledger {
   }
 
   const Boundary& tip() const { return tip_; }
-  Hash PickKey() { return Sha256(AccountKey(opening_.generated_names(picker_.Pick(random_)))); }
+  Hash PickKey() { return KeyOf(picker_.Pick(random_)); }
+  Hash KeyOfRank(std::uint64_t rank) const { return KeyOf(picker_.ItemOfRank(rank)); }
 
   BlockRecords Execute(std::size_t transfers) {
     ByteList transactions;
@@ -77,6 +78,9 @@ class Ledger {
   }
 
  private:
+  Hash KeyOf(std::uint64_t account) const {
+    return Sha256(AccountKey(opening_.generated_names(account)));
+  }
   Hash RandomHash() { return Sha256(std::to_string(random_())); }
 
   Value Get(const BlockPlan& plan, Slot slot) const {
@@ -101,6 +105,27 @@ using Tables = std::vector<std::shared_ptr<const Table>>;
 std::shared_ptr<const Table> OpenTable(const Workshop& workshop, const ListedFile& file) {
   return std::make_shared<Table>(
       *Table::Open(workshop.disk, workshop.AddressOf(file), workshop.compressor));
+}
+
+// Each write must be in the transaction that the table names.
+void TimeStatement(const Hash& key, std::uint64_t rank, const Records& records,
+                   std::span<const Stack> stacks) {
+  RecordsCursor cursor(records);
+  std::size_t count = 0;
+  const auto check = [&](const Entry& entry) {
+    if (!records.description().Holds(entry.position.version)) return false;
+    std::string write;
+    AppendWrite(write, entry.key, entry.value);
+    const auto stored = cursor.Transaction(entry.position.version, entry.position.index);
+    TF_CHECK(stored->write_set.find(write) != std::string::npos);
+    ++count;
+    return true;
+  };
+  const Position end = Position::EndOf(key, records.description().last);
+  const double all = Microseconds([&] { Must(stacks[ShardOf(key)].Writes(end, check)); });
+  if (count == 0) return;
+  fmt::print("{:<28} {:8.1f} us an entry\n", fmt::format("a statement of rank {}", rank),
+             all / count);
 }
 
 void TimeReads(Ledger& ledger, const Records& records, std::span<const Stack> stacks,
@@ -129,6 +154,9 @@ void TimeReads(Ledger& ledger, const Records& records, std::span<const Stack> st
     const std::uint64_t leaf = (Number(any_version()) - 1) * (1 + per_block);
     return RecordsCursor(records).Node({.index = leaf}).status();
   });
+  for (const std::uint64_t rank : {0, 100}) {
+    TimeStatement(ledger.KeyOfRank(rank), rank, records, stacks);
+  }
 }
 
 void Run(std::span<char*> arguments) {

@@ -100,6 +100,20 @@ TEST(SealingTest, EveryVersionReadsAsTheModelBeforeAndAfterMerging) {
   ExpectMatchesModel(rig, catalog, 1);
 }
 
+TEST(SealingTest, KeysAndValuesMayBeLargerThanAnyPieceOrGroup) {
+  Rig rig;
+  rig.Grow(2);
+  const std::string key = ToHex(RandomBytes(rig.random, 50'000));
+  const std::string value = RandomBytes(rig.random, 2 * kGroupBytes);
+  TestBlock block;
+  for (const std::string& text : {key + value, std::string(), key}) {
+    block.AddTransaction({{key, value}, {"", ""}}, text);
+  }
+  rig.model.Apply(block);
+  rig.Grow(2);
+  ExpectMatchesModel(rig, *Catalog().With({.added = *rig.Seal(1, 5)}), 2);
+}
+
 TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {
   Rig rig;
   rig.Grow(9);

@@ -74,7 +74,17 @@ void ReadRecordsFile(std::string_view input, const RecordsPiece& piece) {
 
 void DecodeRecords(std::string_view input) {
   const Result<RecordsPiece> piece = RecordsPiece::Decode(input, SharedCompressor(), kLimitBytes);
+  // The versions and indexes at which the seeds start.
+  for (const Version version : {Version{4}, Version{5}}) {
+    static_cast<void>(RecordsPiece::DecodeOne(input, version, 0, SharedCompressor(), kLimitBytes));
+  }
   if (!piece.ok()) return;
+  if (const Slice& slice = piece->slices.back(); slice.size() > 0) {
+    const BlockRecords one =
+        *RecordsPiece::DecodeOne(input, slice.version, slice.first_index, SharedCompressor());
+    TF_CHECK(one.events[0] == slice.records.events[0] &&
+             one.write_sets[0] == slice.records.write_sets[0]);
+  }
   CheckRoundTrip(piece->start, piece->slices);
   ReadRecordsFile(input, *piece);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 
@@ -100,14 +101,18 @@ Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t coun
   return result;
 }
 
-void ColumnReader::AppendKey(std::string& out) {
-  out += columns_[kKeyHeads].ReadBytes();
-  const std::string_view packed = columns_[kKeyDigits].ReadRaw(columns_[kKeyHeads].ReadVarint());
-  out.resize(out.size() + 2 * packed.size());
-  char* digits = out.data() + out.size() - 2 * packed.size();
-  for (const char byte : packed) {
-    std::memcpy(digits, kDigitsOfByte[static_cast<std::uint8_t>(byte)].data(), 2);
-    digits += 2;
+PackedKey ColumnReader::ReadKey() {
+  return {.head = columns_[kKeyHeads].ReadBytes(),
+          .digits = columns_[kKeyDigits].ReadRaw(columns_[kKeyHeads].ReadVarint())};
+}
+
+void PackedKey::AppendTo(std::string& out) const {
+  out += head;
+  out.resize(out.size() + 2 * digits.size());
+  char* next = out.data() + out.size() - 2 * digits.size();
+  for (const char byte : digits) {
+    std::memcpy(next, kDigitsOfByte[static_cast<std::uint8_t>(byte)].data(), 2);
+    next += 2;
   }
 }
 

@@ -67,6 +67,13 @@ class ColumnWriter {
   std::vector<std::string> columns_;
 };
 
+struct PackedKey {
+  std::string_view head;
+  std::string_view digits;  // Two a byte.
+
+  void AppendTo(std::string& out) const;
+};
+
 // Like Reader, it latches failures, and is checked once at the end.
 class ColumnReader {
  public:
@@ -75,7 +82,8 @@ class ColumnReader {
                                    std::size_t limit_bytes, Compressor& compressor);
 
   Reader& operator[](std::size_t column) { return columns_[column]; }
-  void AppendKey(std::string& out);
+  // The result lasts as long as the reader.
+  PackedKey ReadKey();
   // The result lasts until the next call. It is empty for a deletion.
   std::optional<std::string_view> ReadValue(LastNumber& last);
 

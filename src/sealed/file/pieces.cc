@@ -94,6 +94,31 @@ Status PieceCursor::Load(std::size_t list) {
   return {};
 }
 
+Result<std::string> PieceCursor::Read() {
+  const SectorReader& sectors = *file_->sectors_;
+  const Extent piece = list_.extents[piece_];
+  run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
+  run_end_ = piece.offset + piece.length;
+  const auto is_ahead = [&] {
+    return piece.length <= ahead_.size() && piece.offset >= ahead_offset_ &&
+           piece.offset - ahead_offset_ <= ahead_.size() - piece.length;
+  };
+  if (run_length_ > 2 && piece.length < kGroupBytes && !is_ahead()) {
+    const std::uint64_t left =
+        list_.extents.back().offset + list_.extents.back().length - piece.offset;
+    // Damage further on must not fail this piece.
+    if (auto bytes = sectors.Read({piece.offset, std::min<std::uint64_t>(left, kGroupBytes)});
+        bytes.ok()) {
+      ahead_ = *std::move(bytes);
+      ahead_offset_ = piece.offset;
+    } else {
+      run_length_ = 0;
+    }
+  }
+  if (is_ahead()) return ahead_.substr(piece.offset - ahead_offset_, piece.length);
+  return sectors.Read(piece);
+}
+
 Result<bool> PieceCursor::SeekAtOrBefore(std::string_view bound, std::size_t skip_bytes) {
   const std::size_t lists = CountAtOrBefore(file_->root_.labels, bound, skip_bytes);
   if (lists == 0) return false;

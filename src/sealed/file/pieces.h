@@ -84,7 +84,8 @@ class PieceCursor {
   Result<bool> Previous();
 
   std::string_view label() const { return list_.labels[piece_]; }
-  Result<std::string> Read() const { return file_->sectors_->Read(list_.extents[piece_]); }
+  // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
+  Result<std::string> Read();
 
  private:
   Status Load(std::size_t list);
@@ -93,6 +94,10 @@ class PieceCursor {
   std::optional<std::size_t> list_number_;
   IndexList list_;
   std::size_t piece_ = 0;
+  std::uint64_t run_end_ = 0;  // Where the last piece that was read ends.
+  std::size_t run_length_ = 0;
+  std::uint64_t ahead_offset_ = 0;
+  std::string ahead_;
 };
 
 }  // namespace tallyfold::sealed

@@ -1,7 +1,7 @@
 #include "sealed/file/sectors.h"
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 #include <utility>
 
 #include "base/check.h"
@@ -236,25 +236,33 @@ Result<bool> SectorReader::Scrub(std::uint64_t group, File* writable) const {
     return Error(Code::kMismatch, "{} is not the file that was opened", writable->path());
   }
   const std::size_t count = DataSectorsIn(group);
-  const AlignedBuffer right((count + 1) * kSectorBytes);
-  const std::span<char> data = right.span().first(count * kSectorBytes);
-  TF_TRY(ReadSectors(group * kGroupDataSectors, data));
-  XorSectors(data, SectorOf(right.span(), count));
+  const std::uint64_t offset = group * kGroupBytes;
+  const AlignedBuffer sectors((count + 1) * kSectorBytes);
+  const std::span<char> data = sectors.span().first(count * kSectorBytes);
+  const std::span<char> parity = SectorOf(sectors.span(), count);
+  const AlignedBuffer scratch(kSectorBytes);
 
-  const auto is_stored = [&](std::size_t first, std::size_t sectors) -> Result<bool> {
-    const AlignedBuffer stored(sectors * kSectorBytes);
-    const Status read =
-        ReadExactly(*file_, group * kGroupBytes + first * kSectorBytes, stored.span());
-    if (!IsDamage(read)) TF_TRY(read);
-    return read.ok() && stored.view() == right.view().substr(first * kSectorBytes, stored.size());
-  };
-  TF_ASSIGN(const bool all_stored, is_stored(0, count + 1));
-  if (all_stored || writable == nullptr) return !all_stored;
+  const Status all = ReadExactly(*file_, offset, sectors.span());
+  if (!IsDamage(all)) TF_TRY(all);
+  if (all.ok()) {
+    XorSectors(data, scratch.span());
+    bool is_whole = std::ranges::equal(scratch.span(), parity);
+    for (std::size_t i = 0; i < count; ++i) {
+      is_whole = is_whole && IsSound(group * kGroupDataSectors + i, SectorOf(data, i));
+    }
+    if (is_whole) return false;
+  }
+
+  TF_TRY(ReadSectors(group * kGroupDataSectors, data));
+  if (writable == nullptr) return true;
+  XorSectors(data, parity);
   // Only what is wrong is written, so that a torn write cannot spoil a second sector.
   for (std::size_t i = 0; i <= count; ++i) {
-    TF_ASSIGN(const bool stored, is_stored(i, 1));
-    if (stored) continue;
-    TF_TRY(writable->Write(group * kGroupBytes + i * kSectorBytes, SectorOf(right.span(), i)));
+    const std::span<char> right = SectorOf(sectors.span(), i);
+    const Status read = ReadExactly(*file_, offset + i * kSectorBytes, scratch.span());
+    if (!IsDamage(read)) TF_TRY(read);
+    if (read.ok() && std::ranges::equal(scratch.span(), right)) continue;
+    TF_TRY(writable->Write(offset + i * kSectorBytes, right));
   }
   TF_TRY(writable->Sync());
   return true;

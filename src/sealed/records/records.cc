@@ -35,6 +35,13 @@ bool IsWellFormed(const BlockRecords& records) {
   return true;
 }
 
+StoredTransaction TransactionOf(const BlockRecords& records, std::size_t index) {
+  return {.transaction = std::string(records.transactions[index]),
+          .outcome = std::string(records.outcomes[index]),
+          .events = std::string(records.events[index]),
+          .write_set = std::string(records.write_sets[index])};
+}
+
 }  // namespace
 
 RecordsWriter::RecordsWriter(SectorWriter file, const Boundary& start, Compressor& compressor,
@@ -112,7 +119,7 @@ Result<Records> Records::Open(Disk& disk, const Address& address, Compressor& co
   return Records(std::move(file), compressor);
 }
 
-Result<RecordsPiece> Records::ReadPiece(const PieceCursor& cursor) const {
+Result<RecordsPiece> Records::ReadPiece(PieceCursor& cursor) const {
   TF_ASSIGN(const std::string bytes, cursor.Read());
   Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_);
   TF_TRY(file_.Blame(piece.status()));
@@ -191,16 +198,22 @@ Result<Boundary> RecordsCursor::Start() {
 }
 
 Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint32_t index) {
+  if (records_->description().Holds(version)) {
+    TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
+    if (found && pieces_.label() != label_ && pieces_.label() != skimmed_label_) {
+      skimmed_label_ = pieces_.label();
+      TF_ASSIGN(const std::string piece, pieces_.Read());
+      const auto one = RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_);
+      // Otherwise the whole piece tells what is wrong.
+      if (one.ok()) return TransactionOf(*one, 0);
+    }
+  }
   TF_ASSIGN(const std::size_t number, Seek(version, index));
   const std::size_t i = index - slices_[number].first_index;
   if (i >= slices_[number].size()) {
     return Error(Code::kNotFound, "version {} has no transaction {}", Number(version), index);
   }
-  const BlockRecords& records = slices_[number].records;
-  return StoredTransaction{.transaction = std::string(records.transactions[i]),
-                           .outcome = std::string(records.outcomes[i]),
-                           .events = std::string(records.events[i]),
-                           .write_set = std::string(records.write_sets[i])};
+  return TransactionOf(slices_[number].records, i);
 }
 
 Result<RecordsCursor::Summary> RecordsCursor::Summarise(Version version) {

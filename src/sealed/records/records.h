@@ -72,7 +72,7 @@ class Records {
   friend class RecordsCursor;
   Records(PieceFile file, Compressor& compressor)
       : file_(std::move(file)), compressor_(&compressor) {}
-  Result<RecordsPiece> ReadPiece(const PieceCursor& cursor) const;
+  Result<RecordsPiece> ReadPiece(PieceCursor& cursor) const;
 
   PieceFile file_;
   Compressor* compressor_;
@@ -87,7 +87,7 @@ class RecordsCursor {
 
   // Where the file starts. It has the header of the version before its first.
   Result<Boundary> Start();
-  // One piece, and no hashing.
+  // One piece, and no hashing. A piece is decoded whole only when it is asked for a second time.
   Result<StoredTransaction> Transaction(Version version, std::uint32_t index);
 
   struct Summary {
@@ -111,7 +111,8 @@ class RecordsCursor {
 
   const Records* records_;
   PieceCursor pieces_;
-  std::string label_;  // Of slices_.
+  std::string skimmed_label_;  // Of the piece that last gave one transaction alone.
+  std::string label_;          // Of slices_.
   std::vector<Slice> slices_;
   std::vector<Boundary> starts_;  // Of as many of them as have been needed.
 };

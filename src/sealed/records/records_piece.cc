@@ -14,6 +14,7 @@ enum Column : std::size_t { kHashes = kSharedColumns, kSlices, kWrites, kCuts, k
 
 // What counts towards a piece's plain bytes, beside the records themselves.
 constexpr std::size_t kTransactionBytes = 4;
+constexpr std::size_t kLeastWriteBytes = 2;
 constexpr std::size_t kVersionBytes = kHeaderBytes + kShardCount * sizeof(Hash);
 // The most that the columns hold beside the records: a boundary, and the last version's end.
 constexpr std::size_t kFixedColumnBytes = 8 << 10;
@@ -73,7 +74,7 @@ class Decoder {
   Decoder(ColumnReader columns, std::size_t limit_bytes)
       : columns_(std::move(columns)), limit_bytes_(limit_bytes) {}
 
-  Result<RecordsPiece> Run() {
+  Result<RecordsPiece> ReadAll() {
     RecordsPiece piece;
     TF_ASSIGN(piece.start, ReadBoundary(columns_[kHashes]));
     ShardRoots roots = piece.start.shard_roots;
@@ -86,7 +87,7 @@ class Decoder {
       if (!ends && (word == 0 || !slices.done())) Fail();
       if (plain_bytes_ >= kRecordsPieceBytes) Fail();
       Slice& slice = piece.slices.emplace_back(Slice{version, std::exchange(index, 0)});
-      for (std::uint64_t i = 0; i < word / 2 && ok(); ++i) ReadTransaction(slice.records);
+      for (std::uint64_t i = 0; i < word / 2 && ok(); ++i) ReadTransaction(&slice.records);
       if (!ends) break;
       const Hash block = columns_[kHashes].ReadHash();
       ReadChangedRoots(columns_[kHashes], roots);
@@ -98,7 +99,31 @@ class Decoder {
     return piece;
   }
 
+  Result<BlockRecords> ReadOne(Version version, std::uint32_t index) {
+    TF_ASSIGN(const Boundary start, ReadBoundary(columns_[kHashes]));
+    Version at = start.version();
+    std::uint64_t next = start.index();
+    BlockRecords records;
+    for (; ok() && !columns_[kSlices].done(); at = Next(at), next = 0) {
+      const std::uint64_t end = next + columns_[kSlices].ReadVarint() / 2;
+      for (; next < end && ok(); ++next) {
+        const bool is_wanted = at == version && next == index;
+        ReadTransaction(is_wanted ? &records : nullptr);
+        if (is_wanted && columns_.ok()) return records;
+      }
+    }
+    return Error(columns_.ok() ? Code::kNotFound : Code::kCorrupt,
+                 "a piece of records does not give transaction {} of version {}", index,
+                 Number(version));
+  }
+
  private:
+  struct Key {
+    PackedKey packed;
+    LastNumber last;
+    std::optional<std::uint32_t> unpacked;  // Its place in unpacked_.
+  };
+
   bool ok() { return columns_[kSlices].ok(); }
   void Fail() { columns_[kSlices].Fail(); }
   // A reference is short and may stand for much, so what is produced is counted as it grows.
@@ -107,57 +132,77 @@ class Decoder {
     if (plain_bytes_ > limit_bytes_) Fail();
   }
 
-  void ReadTransaction(BlockRecords& records) {
+  // With null for their output, these three only move past what they would read.
+  void ReadTransaction(BlockRecords* out) {
     if (plain_bytes_ >= kRecordsPieceBytes) return Fail();
     Spend(kTransactionBytes);
     written_.clear();
     const std::uint64_t count = columns_[kWrites].ReadVarint();
-    if (count == 0) ReadText(records.write_sets.buffer());
-    for (std::uint64_t i = 1; i < count && ok(); ++i) ReadWrite(records.write_sets.buffer());
-    records.write_sets.EndItem();
-    for (ByteList* list : {&records.transactions, &records.outcomes, &records.events}) {
-      ReadText(list->buffer());
-      list->EndItem();
+    if (count == 0) ReadText(out != nullptr ? &out->write_sets : nullptr);
+    for (std::uint64_t i = 1; i < count && ok(); ++i) ReadWrite(out);
+    if (count > 0 && out != nullptr) out->write_sets.EndItem();
+    for (const auto list :
+         {&BlockRecords::transactions, &BlockRecords::outcomes, &BlockRecords::events}) {
+      ReadText(out != nullptr ? &(out->*list) : nullptr);
     }
   }
 
-  void ReadWrite(std::string& out) {
+  void ReadWrite(BlockRecords* out) {
     std::uint64_t number = columns_[kWrites].ReadVarint();
     if (number > keys_.size() || !columns_[kWrites].ok()) return Fail();
     if (number == 0) {
-      columns_.AppendKey(keys_.buffer());
-      keys_.EndItem();
-      numbers_.emplace_back();
+      keys_.push_back({columns_.ReadKey()});
       number = keys_.size();
     }
-    const std::size_t before = out.size();
-    AppendWrite(out, keys_[number - 1], columns_.ReadValue(numbers_[number - 1]));
-    written_.push_back(number - 1);
-    Spend(out.size() - before);
+    Key& key = keys_[number - 1];
+    const std::optional<std::string_view> value = columns_.ReadValue(key.last);
+    if (out == nullptr) {
+      written_.emplace_back();
+      return Spend(kLeastWriteBytes);
+    }
+    if (!key.unpacked) {
+      key.unpacked = unpacked_.size();
+      key.packed.AppendTo(unpacked_.buffer());
+      unpacked_.EndItem();
+    }
+    written_.push_back(*key.unpacked);
+    std::string& write_set = out->write_sets.buffer();
+    const std::size_t before = write_set.size();
+    AppendWrite(write_set, unpacked_[*key.unpacked], value);
+    Spend(write_set.size() - before);
   }
 
-  void ReadText(std::string& out) {
+  void ReadText(ByteList* out) {
+    const auto append = [&](std::string_view bytes) {
+      out->buffer() += bytes;
+      Spend(bytes.size());
+    };
     for (std::size_t passed = 0; ok();) {
       const std::string_view literal = columns_[kLiterals].ReadRaw(columns_[kCuts].ReadVarint());
-      out += literal;
-      Spend(literal.size());
+      if (out != nullptr) append(literal);
       const std::uint64_t step = columns_[kCuts].ReadVarint();
-      if (step == 0) return;
+      if (step == 0) break;
       if (step > written_.size() - passed) return Fail();
       passed += step;
-      const std::string_view name = NameIn(keys_[written_[passed - 1]]);
-      out += name;
-      Spend(name.size());
+      if (out != nullptr) append(NameIn(unpacked_[written_[passed - 1]]));
     }
+    if (out != nullptr) out->EndItem();
   }
 
   ColumnReader columns_;
   const std::size_t limit_bytes_;
   std::size_t plain_bytes_ = 0;
-  ByteList keys_;
-  std::vector<LastNumber> numbers_;     // For each key.
-  std::vector<std::uint32_t> written_;  // The keys of the transaction at hand.
+  std::vector<Key> keys_;
+  ByteList unpacked_;
+  std::vector<std::uint32_t> written_;  // In unpacked_, the keys of the transaction at hand.
 };
+
+Result<Decoder> DecoderOf(std::string_view piece, Compressor& compressor, std::size_t limit_bytes) {
+  // No write or transaction takes three times its plain bytes in the columns.
+  const std::size_t column_bytes = 3 * limit_bytes + kFixedColumnBytes;
+  TF_ASSIGN(ColumnReader columns, ColumnReader::Open(piece, kColumns, column_bytes, compressor));
+  return Decoder(std::move(columns), limit_bytes);
+}
 
 }  // namespace
 
@@ -236,10 +281,15 @@ std::string RecordsPieceEncoder::Finish(Compressor& compressor) {
 
 Result<RecordsPiece> RecordsPiece::Decode(std::string_view piece, Compressor& compressor,
                                           std::size_t limit_bytes) {
-  // No write or transaction takes three times its plain bytes in the columns.
-  const std::size_t column_bytes = 3 * limit_bytes + kFixedColumnBytes;
-  TF_ASSIGN(ColumnReader columns, ColumnReader::Open(piece, kColumns, column_bytes, compressor));
-  return Decoder(std::move(columns), limit_bytes).Run();
+  TF_ASSIGN(Decoder decoder, DecoderOf(piece, compressor, limit_bytes));
+  return decoder.ReadAll();
+}
+
+Result<BlockRecords> RecordsPiece::DecodeOne(std::string_view piece, Version version,
+                                             std::uint32_t index, Compressor& compressor,
+                                             std::size_t limit_bytes) {
+  TF_ASSIGN(Decoder decoder, DecoderOf(piece, compressor, limit_bytes));
+  return decoder.ReadOne(version, index);
 }
 
 }  // namespace tallyfold::sealed

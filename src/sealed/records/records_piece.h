@@ -20,7 +20,8 @@
 // encoder looks for each name once, in order and nearby, so its time is linear. Values that are not
 // numbers share kLiterals with the rest, where zstd finds a record's second copy.
 //
-// A piece ends with the transaction or version that brings it to 128 KiB of plain bytes.
+// A piece ends with the transaction or version that brings it to 128 KiB of plain bytes, and
+// the decoder refuses one that goes on.
 
 #include <cstddef>
 #include <cstdint>
@@ -75,10 +76,15 @@ struct RecordsPiece {
   std::vector<Slice> slices;  // At least one. Only the last may leave its version open.
 
   // It hashes nothing, so a piece that decodes is not yet known to be true. kCorrupt if it is
-  // malformed, or has more than `limit_bytes` of plain bytes. Memory stays within a small multiple
-  // of that. Any thread may call it.
+  // malformed, or has more than `limit_bytes` of plain bytes. Memory is in proportion to
+  // that, whatever the bytes say. Any thread may call it.
   static Result<RecordsPiece> Decode(std::string_view piece, Compressor& compressor,
                                      std::size_t limit_bytes = kMaxRecordsPieceBytes);
+  // Lists of just that transaction, in a fraction of the time, or kNotFound. It checks only as much
+  // of the piece as it needs.
+  static Result<BlockRecords> DecodeOne(std::string_view piece, Version version,
+                                        std::uint32_t index, Compressor& compressor,
+                                        std::size_t limit_bytes = kMaxRecordsPieceBytes);
 };
 
 }  // namespace tallyfold::sealed

@@ -56,11 +56,12 @@ TEST_F(RecordsTest, EveryReadMatchesTheModel) {
                                 After(number - 1).frontier.peaks(), lists}));
       for (std::uint32_t i = 0; i < count; ++i) {
         const StoredTransaction stored = *cursor.Transaction(version, i);
+        EXPECT_EQ(stored, *RecordsCursor(*records).Transaction(version, i));
         EXPECT_TRUE(stored.transaction == lists.transactions[i] &&
                     stored.outcome == lists.outcomes[i] && stored.events == lists.events[i] &&
                     stored.write_set == lists.write_sets[i]);
       }
-      EXPECT_TRUE(HasCode(cursor.Transaction(version, count), Code::kNotFound));
+      EXPECT_TRUE(HasCode(RecordsCursor(*records).Transaction(version, count), Code::kNotFound));
     }
     EXPECT_TRUE(HasCode(cursor.Summarise(Version{3}), Code::kNotFound));
     EXPECT_TRUE(HasCode(cursor.Read(Version{71}), Code::kNotFound));
@@ -99,7 +100,12 @@ TEST_F(RecordsTest, AnyBytesComeBackExactly) {
       records.outcomes.Add(text(10));
       records.events.Add(writes + text(30));
     }
-    ASSERT_EQ(RecordsPiece::Decode(Encode(records), compressor)->slices.at(0).records, records);
+    const std::string piece = Encode(records);
+    ASSERT_EQ(RecordsPiece::Decode(piece, compressor)->slices.at(0).records, records);
+    const std::uint32_t index = round / 2;
+    const BlockRecords one = *RecordsPiece::DecodeOne(piece, Version{1}, index, compressor);
+    EXPECT_EQ(one.transactions.bytes(), records.transactions[index]);
+    EXPECT_EQ(one.write_sets.bytes(), records.write_sets[index]);
   }
 }
 

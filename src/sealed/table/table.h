@@ -95,7 +95,7 @@ class TableCursor {
 // The description of one table in place of these, which are oldest first. kInvalid unless they are
 // of one ledger and shard, and each starts at the version after the last one's end.
 Result<Description> DescribeMerged(std::span<const Table* const> tables);
-// Adds all their entries to `out` in order, in the memory of one piece for each table.
+// Adds all their entries to `out` in order, in about half a MiB of memory for each table.
 Status MergeTables(std::span<const Table* const> tables, TableWriter& out);
 
 }  // namespace tallyfold::sealed

@@ -1,6 +1,8 @@
 #include "sealed/table/table_piece.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "base/check.h"
 #include "merkle/sha256_lanes.h"
@@ -10,7 +12,9 @@ namespace {
 
 enum Column : std::size_t { kCounts = kSharedColumns, kVersions, kIndexes, kColumns };
 
-constexpr std::size_t kMaxPlainBytes = 2 * kTablePieceBytes + kMaxRecordBytes;
+// These are part of the format, and leave room for larger pieces than are written today.
+constexpr std::size_t kMaxPlainBytes = (64 << 10) + kMaxRecordBytes;
+constexpr std::size_t kMaxEntries = 32 << 10;
 
 }  // namespace
 
@@ -43,9 +47,9 @@ std::string TablePieceEncoder::Finish(Compressor& compressor) {
 Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compressor) {
   TF_ASSIGN(ColumnReader columns, ColumnReader::Open(bytes, kColumns, kMaxPlainBytes, compressor));
   Reader& counts = columns[kCounts];
-  // Each entry takes a byte of this column, and several of the piece.
+  // Each entry takes a byte of this column.
   const std::size_t most_rows = columns[kVersions].rest().size();
-  if (most_rows == 0 || most_rows > kTablePieceBytes) {
+  if (most_rows == 0 || most_rows > kMaxEntries) {
     return Error(Code::kCorrupt, "a piece of a table has no entries, or too many");
   }
   TablePiece piece;
@@ -57,7 +61,7 @@ Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compre
       counts.Fail();
       break;
     }
-    columns.AppendKey(piece.keys_.buffer());
+    columns.ReadKey().AppendTo(piece.keys_.buffer());
     piece.keys_.EndItem();
     LastNumber number;
     Row row{.key = key};

@@ -9,7 +9,7 @@
 //             indexes between the two
 //
 // Key hashes are not stored. The decoder computes them, so an entry cannot lie under a wrong one.
-// A piece ends with the entry that brings its columns to 32 KiB, even within a key's entries.
+// A piece ends with the entry that brings its columns to 16 KiB, even within a key's entries.
 
 #include <cstddef>
 #include <cstdint>
@@ -23,7 +23,7 @@
 
 namespace tallyfold::sealed {
 
-inline constexpr std::size_t kTablePieceBytes = 32 << 10;
+inline constexpr std::size_t kTablePieceBytes = 16 << 10;
 
 // One thread at a time may call it.
 class TablePieceEncoder {
