@@ -1,5 +1,6 @@
 #include "sealed/catalog.h"
 
+#include "sealed/current_catalog.h"
 #include "support/expect.h"
 
 namespace tallyfold::sealed {
@@ -60,6 +61,21 @@ TEST(CatalogTest, RetiresOnlyWhatIsCoveredOrExpired) {
   EXPECT_EQ(merged.listed().size(), 2);
   EXPECT_EQ(merged.retired().size(), 2);
   EXPECT_TRUE(merged.With({.deleted = both})->retired().empty());
+}
+
+TEST(CatalogTest, DeletionWaitsOnlyForThePinsThatListAFile) {
+  CurrentCatalog current(WithAGap());
+  const auto replace = [&](const ListedFile& added, std::vector<Identity> retired) {
+    current.Publish(*current.Pin()->With({.added = {added}, .retired = std::move(retired)}));
+  };
+  std::shared_ptr<const Catalog> pin = current.Pin();
+  replace(FileOf(1, 9), {FileOf(1, 4).identity, FileOf(5, 9).identity});
+  EXPECT_TRUE(current.Deletable().empty());
+  replace(FileOf(1, 19), {FileOf(1, 9).identity});
+  EXPECT_TRUE(current.Deletable() == std::vector{FileOf(1, 9)});
+  EXPECT_TRUE(*pin == WithAGap());
+  pin = current.Pin();
+  EXPECT_EQ(current.Deletable().size(), 3);
 }
 
 TEST(CatalogTest, DecodesOnlyItsOwnEncoding) {

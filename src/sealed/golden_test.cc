@@ -94,7 +94,8 @@ TEST_F(GoldenTest, TheTable) {
   std::size_t row = 0;
   for (const auto& [position, write] : WritesOf(model)) {
     sum.Add({position, write.key, write.value});
-    EXPECT_TRUE(row >= first.size() || Keep(first[row++]) == write);
+    EXPECT_TRUE(row >= first.size() || Keep(first[row]) == write);
+    ++row;
   }
   EXPECT_OK(sum.Prove(*table));
 }

@@ -54,7 +54,7 @@ bool IsDamage(const Status& status) {
 std::string Address::path() const { return JoinPath(folder, NameOf(identity)); }
 
 Status GiveFinalName(Disk& disk, const Address& address) {
-  const Status named = disk.Stat(address.path()).status();
+  Status named = disk.Stat(address.path()).status();
   if (named.code() != Code::kNotFound) return named;
   return disk.Rename(DraftOf(address.path()), address.path());
 }

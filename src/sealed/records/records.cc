@@ -133,7 +133,7 @@ Status Records::Prove(const Hash& last_header,
   if (claim.last_header != last_header) {
     return file_.Blame(Error(Code::kMismatch, "the file is of another history"));
   }
-  const Status wrong = file_.Blame(Error(Code::kCorrupt, "the records do not give their header"));
+  Status wrong = file_.Blame(Error(Code::kCorrupt, "the records do not give their header"));
   PieceCursor cursor(file_);
   std::optional<Boundary> at;
   TF_ASSIGN(bool found, cursor.Next());
