@@ -129,6 +129,30 @@ TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {
   EXPECT_TRUE(HasCode(stack.Find(Prefix::Nth(1, kShardBits).bits, Version{5}), Code::kInvalid));
 }
 
+// As if memory had flipped during the merge: its two readings of a table give different values.
+TEST(SealingTest, AMergeFailsUnlessItHoldsWhatItsInputsDid) {
+  Rig rig;
+  const ListedFile file{{1, 2}, {.kind = Kind::kTable, .shard = 14}};
+  const Address address = rig.workshop.AddressOf(file);
+  const std::string path = DraftOf(address.path());
+  const auto write = [&](std::string_view value) {
+    TableWriter writer = *TableWriter::Create(*rig.disk, address, file.description, rig.compressor);
+    EXPECT_OK(writer.Add({{ModelSha256(""), Version{1}}, "", value}));
+    EXPECT_OK(writer.Finish());
+    return *ReadRawFile(*rig.disk, path);
+  };
+  const std::string flipped = write("3");
+  ASSERT_OK(RemoveFile(*rig.disk, path));
+  write("1");
+  const auto table = rig.Open<Table>(file);
+  EXPECT_OK(Merge(rig.workshop, std::vector{table.get()}));
+  rig.on_operation = [&](Operations operation) {
+    if (operation != Operations::kCreate) return;
+    EXPECT_OK(WriteRawFile(*rig.base_disk, path, flipped));
+  };
+  EXPECT_TRUE(HasCode(Merge(rig.workshop, std::vector{table.get()}), Code::kCorrupt));
+}
+
 // A fault that the disk reports or hides must fail the sealing, or leave files that are whole.
 TEST(SealingTest, WhatItReturnsIsWholeAndDurableUnderAFaultAtAnyOperation) {
   Rig rig;

@@ -107,7 +107,12 @@ class Rig {
   std::mt19937_64 random;
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   const std::unique_ptr<Disk> base_disk = NewMemoryDisk();
-  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*base_disk, *runtime, {.seed = random()});
+  std::function<void(Operations)> on_operation = [](Operations) {};
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(
+      *base_disk, *runtime,
+      {.seed = random(),
+       .survival = Survival::kNothing,
+       .observe = [this](Operations operation, const std::string&) { on_operation(operation); }});
   Compressor compressor;
   Workshop workshop{*disk, *runtime, compressor, kFolder};
   Model model{{{"m/ledger", "test"}}, ModelSha256("ledger"), ModelSha256("validators")};
