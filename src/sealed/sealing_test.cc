@@ -129,6 +129,22 @@ TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {
   EXPECT_TRUE(HasCode(stack.Find(Prefix::Nth(1, kShardBits).bits, Version{5}), Code::kInvalid));
 }
 
+TEST(SealingTest, AScanEndsOnAFalseTableWithEntriesBeyondItsVersions) {
+  Rig rig;
+  const ListedFile file{{1, 2}, {.kind = Kind::kTable, .shard = 14}};
+  const Position late{ModelSha256(""), Version{2}};
+  TablePieceEncoder encoder;
+  encoder.Add({late, "", "late"});
+  PieceWriter writer(*SectorWriter::Create(*rig.disk, rig.workshop.AddressOf(file)));
+  const std::string label = std::string(late.key_hash.view()) + EightBytes(2) + std::string(4, 0);
+  ASSERT_OK(writer.Add(label, encoder.Finish(rig.compressor)));
+  ASSERT_OK(writer.Finish(file.description));
+  const Stack stack = *Stack::Of({rig.Open<Table>(file)});
+  Writes scanned;
+  EXPECT_OK(stack.Scan(Prefix::Nth(14, kShardBits), Version{1}, Into(scanned)));
+  EXPECT_TRUE(scanned.empty());
+}
+
 // As if memory had flipped during the merge: its two readings of a table give different values.
 TEST(SealingTest, AMergeFailsUnlessItHoldsWhatItsInputsDid) {
   Rig rig;

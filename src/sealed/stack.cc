@@ -1,5 +1,6 @@
 #include "sealed/stack.h"
 
+#include <limits>
 #include <utility>
 
 #include "base/check.h"
@@ -7,15 +8,20 @@
 namespace tallyfold::sealed {
 namespace {
 
+// After all of a key's entries, even those of a false table that lie beyond its versions.
+Position Past(const Hash& key_hash) {
+  return Position::EndOf(key_hash, Version{std::numeric_limits<std::uint64_t>::max()});
+}
+
 // Moves on to the next key that was written by `version`, and stands at its last such write. The
 // cursor has just been moved to a key's first entry, if `moved` says so.
 Result<bool> SettleOnKey(TableCursor& cursor, Result<bool> moved, const Prefix& prefix,
-                         Version version, Version last) {
+                         Version version) {
   while (moved.ok() && *moved) {
     const Position first = cursor.entry().position;
     if (!prefix.Contains(first.key_hash)) return false;
     if (first.version <= version) return cursor.Find(first.key_hash, version);
-    moved = cursor.SeekAfter(Position::EndOf(first.key_hash, last));
+    moved = cursor.SeekAfter(Past(first.key_hash));
   }
   return moved;
 }
@@ -71,7 +77,7 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
   std::vector<TableCursor> cursors;
   const auto settle = [&](std::size_t i, const Position& after) {
     const Result<bool> found =
-        SettleOnKey(cursors[i], cursors[i].SeekAfter(after), prefix, version, description_.last);
+        SettleOnKey(cursors[i], cursors[i].SeekAfter(after), prefix, version);
     if (found.ok() && !*found) cursors.erase(cursors.begin() + i);
     return found.status();
   };
@@ -86,7 +92,7 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
       if (cursor.entry().position.key_hash <= least.position.key_hash) least = cursor.entry();
     }
     if (!visit(least)) return {};
-    const Position done = Position::EndOf(least.position.key_hash, description_.last);
+    const Position done = Past(least.position.key_hash);
     for (std::size_t i = cursors.size(); i-- > 0;) {
       if (cursors[i].entry().position.key_hash == done.key_hash) TF_TRY(settle(i, done));
     }
