@@ -1,5 +1,6 @@
 #include "sealed/records/records_piece.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <limits>
@@ -23,6 +24,13 @@ constexpr std::size_t kFixedColumnBytes = 8 << 10;
 constexpr std::size_t kLeastNameBytes = 4;
 // How far ahead a name is sought, beyond the length of the value that was written before it.
 constexpr std::size_t kSearchBytes = 128;
+
+// A key is listed once, and all but a few are of three bytes or more.
+std::size_t MostKeys(std::size_t limit_bytes) {
+  constexpr std::size_t kShortKeys = 1 + (1 << 8) + (1 << 16);
+  const std::size_t write_bytes = std::min(limit_bytes, kRecordsPieceBytes + kMaxRecordBytes);
+  return kShortKeys + write_bytes / (kLeastWriteBytes + 3);
+}
 
 std::string_view NameIn(std::string_view key) { return key.substr(key.find('/') + 1); }
 
@@ -105,12 +113,14 @@ class Decoder {
     std::uint64_t next = start.index();
     BlockRecords records;
     for (; ok() && !columns_[kSlices].done(); at = Next(at), next = 0) {
+      if (plain_bytes_ >= kRecordsPieceBytes) Fail();
       const std::uint64_t end = next + columns_[kSlices].ReadVarint() / 2;
       for (; next < end && ok(); ++next) {
         const bool is_wanted = at == version && next == index;
         ReadTransaction(is_wanted ? &records : nullptr);
         if (is_wanted && columns_.ok()) return records;
       }
+      plain_bytes_ += kVersionBytes;
     }
     return Error(columns_.ok() ? Code::kNotFound : Code::kCorrupt,
                  "a piece of records does not give transaction {} of version {}", index,
@@ -151,6 +161,7 @@ class Decoder {
     std::uint64_t number = columns_[kWrites].ReadVarint();
     if (number > keys_.size() || !columns_[kWrites].ok()) return Fail();
     if (number == 0) {
+      if (keys_.size() == MostKeys(limit_bytes_)) return Fail();
       keys_.push_back({columns_.ReadKey()});
       number = keys_.size();
     }

@@ -18,6 +18,18 @@ class RecordsTest : public testing::Test, public Rig {
     return encoder.Finish(compressor);
   }
 
+  // The columns of a piece with one empty transaction, for a test to falsify.
+  enum Column : std::size_t { kSlices = kSharedColumns + 1, kWrites, kCuts, kColumns };
+  ColumnWriter ColumnsOfOneTransaction() {
+    TestBlock block;
+    block.AddTransaction({}, "");
+    const std::string piece = Encode(block.records);
+    ColumnReader reader = *ColumnReader::Open(piece, kColumns, kRecordsPieceBytes, compressor);
+    ColumnWriter columns(kColumns);
+    for (std::size_t i = 0; i < kColumns; ++i) columns[i] = reader[i].rest();
+    return columns;
+  }
+
   // The file's pieces again, under a new identity, after `change` has had each.
   Records Forge(const ListedFile& file, const std::function<void(int, std::string&)>& change) {
     const PieceFile source = *PieceFile::Open(*disk, workshop.AddressOf(file), Kind::kRecords, 20);
@@ -127,6 +139,56 @@ TEST_F(RecordsTest, TheDecoderStopsAtItsLimit) {
   EXPECT_LT(piece.size(), 1000);
   EXPECT_OK(RecordsPiece::Decode(piece, compressor, 3 << 20));
   EXPECT_TRUE(HasCode(RecordsPiece::Decode(piece, compressor, 1 << 20), Code::kCorrupt));
+}
+
+TEST_F(RecordsTest, ATransactionOfSixteenMebibytesComesBack) {
+  Grow(1);
+  const std::string name = ToHex(RandomBytes(random, 32));
+  const std::string key = "r/" + name;
+  const std::string text = name + std::string((16 << 20) - 2 * name.size(), 'a') + name;
+  TestBlock block;
+  block.AddTransaction({}, "before");
+  block.AddTransaction({{key, name}}, text);
+  block.AddTransaction({}, "after");
+  model.Apply(block);
+  const auto records = Open<Records>(Seal(1, 2)->front());
+  EXPECT_TRUE(RecordsCursor(*records).Read(Version{2})->records == block.records);
+  EXPECT_TRUE(RecordsCursor(*records).Transaction(Version{2}, 1)->transaction == text);
+}
+
+// The decoder keeps some sixty bytes for each key, and an empty one counts as two plain bytes.
+TEST_F(RecordsTest, TheDecoderTakesNoMoreKeysThanCouldDiffer) {
+  constexpr std::size_t kCount = 200'000;
+  std::string write_set;
+  for (std::size_t i = 0; i < kCount; ++i) {
+    const std::string number = EightBytes(i);
+    AppendWrite(write_set, number.substr(i < 256 ? 7 : i < 65'536 ? 6 : 5), std::nullopt);
+  }
+  RecordsPieceEncoder encoder({});
+  encoder.Add({.write_set = write_set});
+  const std::size_t limit = encoder.plain_bytes();
+  const std::string dense = encoder.Finish(compressor);
+  EXPECT_OK(RecordsPiece::Decode(dense, compressor, limit));
+
+  // One transaction deletes the empty key, which is listed as new each time.
+  ColumnWriter columns = ColumnsOfOneTransaction();
+  columns[kWrites].clear();
+  PutVarint(columns[kWrites], 1 + 2 * kCount);
+  columns[kWrites].append(2 * kCount, 0);
+  columns[kKeyHeads].assign(4 * kCount, 0);
+  columns[kValueTags].assign(2 * kCount, 0);
+  const std::string piece = columns.Finish(compressor);
+  EXPECT_TRUE(HasCode(RecordsPiece::Decode(piece, compressor, limit), Code::kCorrupt));
+  EXPECT_TRUE(
+      HasCode(RecordsPiece::DecodeOne(piece, Version{1}, 0, compressor, limit), Code::kCorrupt));
+}
+
+TEST_F(RecordsTest, OneTransactionIsNotSoughtAmongMoreVersionsThanAPieceHolds) {
+  ColumnWriter columns = ColumnsOfOneTransaction();
+  columns[kSlices].insert(0, 1000, 1);
+  EXPECT_TRUE(
+      HasCode(RecordsPiece::DecodeOne(columns.Finish(compressor), Version{1001}, 0, compressor),
+              Code::kCorrupt));
 }
 
 TEST_F(RecordsTest, TheWriterRefusesWhatDoesNotGiveTheHeader) {
