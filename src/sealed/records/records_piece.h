@@ -25,9 +25,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "merkle/ledger_leaves.h"
@@ -55,9 +55,6 @@ class RecordsPieceEncoder {
   std::string Finish(Compressor& compressor);
 
  private:
-  struct KeyHash : std::hash<std::string_view> {
-    using is_transparent = void;
-  };
   struct KeyState {
     std::uint32_t number = 0;
     LastNumber last;
@@ -65,7 +62,8 @@ class RecordsPieceEncoder {
   void PutText(std::string_view text, std::span<const Write> writes);
 
   ColumnWriter columns_;
-  std::unordered_map<std::string, KeyState, KeyHash, std::equal_to<>> keys_;
+  // Ordered, since clients choose the keys and could make them collide in a hash table.
+  std::map<std::string, KeyState, std::less<>> keys_;
   ShardRoots shard_roots_;
   std::uint64_t slice_size_ = 0;
   std::size_t plain_bytes_ = 0;
