@@ -73,12 +73,12 @@ A busy account needs many transactions from each piece, so a cursor decodes it w
 **Accumulator nodes.** The design kept nodes from level 8 up in the index. None is stored. A piece starts
 with the frontier, so the piece that holds a node's last leaf completes that node at any level. A proof's
 left siblings are in one piece, and each right sibling costs at most one more, so twenty take 6 ms of
-processor time. That removes a second index. It may need another look for spinning disks.
+processor time by estimate. That removes a second index. The last section says what it leaves to do.
 
 **Parity.** A parity sector with a checksum of its own would vouch for itself, even if memory had flipped
 while it was computed, and a mended sector would then be wrong with nothing to show it. So parity is the XOR of
 whole sectors, checksums included, and a mended sector must pass its own. Two bad sectors in one group
-lose those two and no others. Neighbours often fail together, and interleaving two groups would mend such
+lose those two and no others, unless one holds the footer or the index. Neighbours often fail together, and interleaving two groups would mend such
 a pair at twice the writer's memory. It was not built.
 
 **The end of a file.** The footer is found from the file's size. A value could hold a false footer that a
@@ -96,3 +96,45 @@ buffer, it would agree with any fault in that buffer.
 
 **Reading back** also checks parity. A proof alone passes a file that was written with one bad sector,
 since the reader mends it, and that file would start life with no protection.
+
+## What a model's review found
+
+- A scan never ended on a false table with an entry beyond the table's versions. It sought past a key
+  only as far as the last version, and found the same entry again. It now seeks past every version.
+- A false piece of records could list one empty key as new millions of times, at two plain bytes and 56
+  bytes of memory each. One of 4 KB took 4.2 GB. The decoder now takes no more keys than could
+  differ, and that piece is refused within 1.2 GB. That is still large, because a true piece may hold
+  four records of 64 MiB. Reading one transaction also stepped over any number of empty versions.
+- The encoder kept keys in a hash table with a fixed seed, so a client's colliding names could make it
+  quadratic. This was found by reading, and has no test. An ordered map took 3.7 to 4.6 µs a transfer to
+  hash and encode, against 3.6 to 4.1 µs in alternate runs.
+
+All three departures from the design stand. Settlement writes no key twice in a transaction: it refuses a
+transfer to the payer, and a write that names a record twice. So a statement loses no line. An embedder's
+earlier write is never part of any state, and stays in the records. A statement must compare an entry with
+the **last** write to that key in its transaction.
+
+## What the next stage must add
+
+No node has stored these files, so the first three may still change the format without a migration.
+
+1. **Each file's first and last leaf, in its description.** `Node` needs the file that holds a leaf, and
+   the catalog can find files only by version.
+2. **The hash of the header before each file.** The catalog compares histories only where two files end
+   at one version, and a merge of tables compares none. After going back, it would list a file of the old
+   history beside one of the new, or accept it as cover.
+3. **A second way to a file's root,** such as its extent in the catalog. The footer and its parity are
+   neighbours, so one 8 KiB fault there loses the whole file.
+4. **A check of write sets against the state.** Tables are proved against write sets, and no header ties
+   those to the state root. The engine takes a block's updates on trust, and never parses its write sets.
+   If an embedder's two disagree, old values would silently change at sealing, and a write set that does
+   not parse would stop sealing for good. Compare each version's last writes with what the shards logged
+   before any read uses a table, and keep the logs where they differ.
+5. **Inclusion proofs that take their left siblings from the leaf's own piece.** `ProveInclusion` over
+   `Node` looks for each in the piece that completed it, which may be pruned or in a gap. Right siblings
+   come from later files, the live accumulator, or a bridge across a gap. An old proof may touch twenty
+   files at four reads each, which is most of a second on a spinning disk by estimate. High nodes are
+   few and shared by many proofs, so they need a cache. One lost piece also fails every proof that needs
+   a right sibling from it, until it is fetched again.
+6. **A memory bound for peers' pieces.** The filler must pass the decoder a limit of its own, and raise it
+   for one piece at a time. `RecordsCursor::Read` holds a whole version, of up to 1 GiB.

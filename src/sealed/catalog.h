@@ -36,7 +36,8 @@ struct CatalogChange {
   std::vector<ListedFile> added;  // Each has been read back and proved.
   // Listed files that are no longer needed. The files that stay must cover each one's versions.
   std::vector<Identity> retired;
-  // Retention's licence: versions up to this one need no cover.
+  // Retention's licence: versions up to this one need no cover. For tables it is not the floor, but
+  // the version of the shard's base, since a key's last write may lie far below the floor.
   Version expired_through{};
   // Retired files whose removal is durable.
   std::vector<Identity> deleted;
