@@ -39,6 +39,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Spreading blocks to 300 nodes](decisions/dissemination.md)
 - [The transport between members, and the gRPC server](decisions/peer-transport.md)
 - [Links over long paths that lose packets](decisions/long-links.md)
+- [Simulating 120 validators on ordinary links](decisions/simulated-links.md)
 - [Who is on the other end of a connection](decisions/identities.md)
 
 ## History, syncing and backups

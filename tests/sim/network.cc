@@ -1,5 +1,7 @@
 #include "sim/network.h"
 
+#include <zstd.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,23 @@ namespace tallyfold::sim {
 namespace {
 
 constexpr std::size_t kRememberedBulletins = 32;
+// Waking for each packet would cost more than all else.
+constexpr Duration kPacketTick = std::chrono::microseconds(200);
+
+// What a far link makes of these bytes, as in rpc/links/lane.cc.
+std::size_t CompressedSize(std::string_view bytes) {
+  constexpr std::size_t kPieceBytes = 32 << 10;
+  if (bytes.size() < 512) return bytes.size();
+  std::string buffer(kPieceBytes, 0);
+  std::size_t total = 0;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kPieceBytes) {
+    const std::string_view piece = bytes.substr(offset, kPieceBytes);
+    // An error is a larger number than any size.
+    total += std::min(piece.size(),
+                      ZSTD_compress(buffer.data(), piece.size(), piece.data(), piece.size(), 1));
+  }
+  return total;
+}
 
 }  // namespace
 
@@ -82,6 +101,17 @@ void Network::SetWeather(const Weather& weather) {
   weather_ = weather;
 }
 
+void Network::SetTopology(Topology topology) {
+  const std::lock_guard lock(mutex_);
+  TF_CHECK(!packets_ && topology.hosts.size() == members_.size());
+  packets_.emplace(std::move(topology), random_(), runtime_.Now());
+}
+
+std::uint64_t Network::WireBytesFrom(NodeId member) const {
+  const std::lock_guard lock(mutex_);
+  return packets_->sent_bytes(member);
+}
+
 void Network::SetFilter(Filter filter) {
   const std::lock_guard lock(mutex_);
   filter_ = std::move(filter);
@@ -128,33 +158,46 @@ Result<std::string> Network::Call(NodeId from, NodeId to, std::string_view reque
   Result<std::string> reply = Error(Code::kUnavailable, "member {} is down", Number(to));
   const Status silence = Error(Code::kUnavailable, "member {} did not answer", Number(to));
   std::unique_lock lock(mutex_);
-  const auto travel = [&](NodeId start, NodeId end) {
+  const auto travel = [&](NodeId start, NodeId end, std::string_view bytes) {
     const bool passes = Passes(start, end, nullptr);
-    const Time arrival =
-        passes ? std::min(deadline, runtime_.Now() + DelayOf(start, end)) : deadline;
+    const auto arrival = std::make_shared<Time>(deadline);
+    const auto arrived = [arrival](Time time) { *arrival = std::min(*arrival, time); };
+    if (passes && packets_) {
+      Carry(start, end, Lane::kCalls, std::make_shared<std::string>(bytes), arrived);
+    } else if (passes) {
+      arrived(runtime_.Now() + DelayOf(start, end));
+    }
+    const Duration step = std::chrono::milliseconds(packets_ ? 2 : 50);
     // A caller that has crashed must not wait out its timeout, since a dead process does not.
-    while (members_[Number(from)].plugged_in && runtime_.Now() < arrival) {
+    while (members_[Number(from)].plugged_in && runtime_.Now() < *arrival) {
+      const Duration left = *arrival - runtime_.Now();
       lock.unlock();
-      runtime_.Sleep(std::min<Duration>(arrival - runtime_.Now(), std::chrono::milliseconds(50)));
+      runtime_.Sleep(std::min(left, step));
       lock.lock();
     }
-    return members_[Number(from)].plugged_in && arrival < deadline;
+    return members_[Number(from)].plugged_in && *arrival < deadline;
   };
 
-  if (!travel(from, to)) return silence;
+  if (!travel(from, to, request)) return silence;
   Visit(lock, to, [&](Receiver& receiver) { reply = receiver.OnCall(from, request); });
   if (!members_[Number(to)].plugged_in) reply = silence;
-  if (!travel(to, from)) return silence;
+  if (!travel(to, from, reply.ok() ? *reply : std::string_view())) return silence;
   return reply;
 }
 
 void Network::Deliver() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
-    if (in_flight_.empty()) {
+    const Time now = runtime_.Now();
+    if (packets_) packets_->AdvanceTo(now);
+    wakes_at_ = in_flight_.empty() ? Time::max() : in_flight_.begin()->first;
+    if (packets_) {
+      wakes_at_ = std::min(wakes_at_, std::max(packets_->next_event(), now + kPacketTick));
+    }
+    if (wakes_at_ == Time::max()) {
       posted_->Block(lock);
-    } else if (const Time due = in_flight_.begin()->first; runtime_.Now() < due) {
-      posted_->BlockUntil(lock, due);
+    } else if (now < wakes_at_) {
+      posted_->BlockUntil(lock, Time(wakes_at_));
     } else {
       const Parcel parcel = std::move(in_flight_.extract(in_flight_.begin()).mapped());
       Visit(lock, parcel.to,
@@ -179,11 +222,18 @@ Duration Network::DelayOf(NodeId from, NodeId to) {
 bool Network::IsSending(NodeId from, NodeId to) const {
   const std::lock_guard lock(mutex_);
   const Member& sender = members_.at(Number(from));
+  if (packets_) return sender.plugged_in && packets_->IsCarrying(from, to, Lane::kBlocks);
   const auto until = sender.sending_until.find(to);
   return sender.plugged_in && until != sender.sending_until.end() && runtime_.Now() < until->second;
 }
 
 void Network::Enqueue(const Parcel& parcel) {
+  if (packets_) {
+    const Lane lane = wire::IsPrompt(*parcel.bytes) ? Lane::kVotes : Lane::kBlocks;
+    return Carry(parcel.from, parcel.to, lane, parcel.bytes, [this, parcel](Time time) {
+      if (members_[Number(parcel.from)].plugged_in) in_flight_.emplace(time, parcel);
+    });
+  }
   Time leaves = runtime_.Now();
   if (const auto uplink = weather_.uplinks.find(parcel.from); uplink != weather_.uplinks.end()) {
     if (!wire::IsPrompt(*parcel.bytes)) {
@@ -197,6 +247,18 @@ void Network::Enqueue(const Parcel& parcel) {
   }
   const auto queued = in_flight_.emplace(leaves + DelayOf(parcel.from, parcel.to), parcel);
   if (queued == in_flight_.begin()) posted_->NotifyOne();
+}
+
+void Network::Carry(NodeId from, NodeId to, Lane lane, const wire::Bytes& bytes,
+                    PacketModel::Arrived arrived) {
+  std::size_t size = bytes->size();
+  if (lane != Lane::kVotes && packets_->topology().IsFar(from, to)) {
+    if (last_compressed_.first != bytes) last_compressed_ = {bytes, CompressedSize(*bytes)};
+    size = last_compressed_.second;
+  }
+  const Time now = runtime_.Now();
+  packets_->Send(from, to, lane, size, now, std::move(arrived));
+  if (wakes_at_ > now + kPacketTick) posted_->NotifyOne();
 }
 
 void Network::Visit(std::unique_lock<std::mutex>& lock, NodeId member,

@@ -1,6 +1,7 @@
 #pragma once
 
 // A network inside one process, on any Runtime. It delays, loses, repeats and reorders messages.
+// Given a topology, it carries them over a model of TCP instead.
 
 #include <cstddef>
 #include <cstdint>
@@ -9,11 +10,13 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <vector>
 
 #include "base/transport.h"
 #include "protocol/wire.h"
+#include "sim/packet_model.h"
 
 namespace tallyfold::sim {
 
@@ -56,6 +59,10 @@ class Network {
   void Drain(NodeId member);
 
   void SetWeather(const Weather& weather);
+  // Takes the place of the weather's delays. Call it once, before any member starts.
+  void SetTopology(Topology topology);
+  // Needs a topology.
+  std::uint64_t WireBytesFrom(NodeId member) const;
   void SetFilter(Filter filter);
   // Hands over a message that nobody sent.
   void Inject(NodeId from, NodeId to, wire::Bytes bytes);
@@ -89,6 +96,8 @@ class Network {
   bool Passes(NodeId from, NodeId to, const wire::Message* message);
   Duration DelayOf(NodeId from, NodeId to);
   void Enqueue(const Parcel& parcel);
+  void Carry(NodeId from, NodeId to, Lane lane, const wire::Bytes& bytes,
+             PacketModel::Arrived arrived);
   // Runs `visit` without the lock, if the member is listening.
   void Visit(std::unique_lock<std::mutex>& lock, NodeId member,
              const std::function<void(Receiver&)>& visit);
@@ -103,6 +112,9 @@ class Network {
   std::mt19937_64 random_;
   std::vector<Member> members_;
   Weather weather_;
+  std::optional<PacketModel> packets_;
+  std::pair<wire::Bytes, std::size_t> last_compressed_;  // A message, and its size on a far link.
+  Time wakes_at_ = Time::max();                          // The courier does.
   Filter filter_;
   std::multimap<Time, Parcel> in_flight_;
   std::deque<Decoded> decoded_;  // The same bulletin is sent many times, and checked here once.

@@ -1,0 +1,187 @@
+#include "sim/wide_area.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "settlement/transaction.h"
+#include "sim/cluster.h"
+#include "support/sim_runtime.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+constexpr std::size_t kSites = 3;
+constexpr std::size_t kTransferBytes = 150;
+// The load goes on for this long after the measured time, so that its last waits are usual ones.
+constexpr Duration kCoolDown = 1s;
+
+// Submits at a fixed rate, whatever the answers, and tries each refused submission elsewhere.
+class Load {
+ public:
+  Load(const WideAreaCase& given, Time begins)
+      : given_(given),
+        begins_(begins),
+        from_(begins + given.warm_up),
+        until_(from_ + given.measured),
+        random_(given.seed) {}
+
+  void RunUntil(Cluster& cluster, Time end) {
+    Runtime& runtime = cluster.runtime();
+    for (Time now = runtime.Now(); now < end; runtime.Sleep(1ms), now = runtime.Now()) {
+      const double due = Seconds(now - begins_).count() * given_.transfers_per_second;
+      while (static_cast<double>(made_ * kTransfersEach) < due) {
+        open_.emplace(made_, now);
+        to_send_.push_back(made_++);
+      }
+      for (const std::uint64_t id : std::exchange(to_send_, {})) Submit(cluster, id);
+    }
+  }
+
+  void Describe(Time now, WideAreaFigures& figures) const {
+    std::vector<Duration> waits = waits_;
+    for (const auto& [id, due] : open_) {
+      if (IsMeasured(due)) waits.push_back(now - due);
+    }
+    std::ranges::sort(waits);
+    figures.median = waits.at(waits.size() / 2);
+    figures.p99 = waits.at(waits.size() * 99 / 100);
+    figures.transfers_per_second =
+        static_cast<double>(acknowledged_ * kTransfersEach) / Seconds(given_.measured).count();
+  }
+
+ private:
+  bool IsMeasured(Time time) const { return from_ <= time && time < until_; }
+
+  std::string RandomName() {
+    std::string name;
+    while (name.size() < kTransfersEach * kTransferBytes / 2) {
+      name += fmt::format("{:016x}", random_());
+    }
+    return name;
+  }
+
+  void Submit(Cluster& cluster, std::uint64_t id) {
+    const auto replica = cluster.replica(Genesis::Validator(random_() % given_.validators));
+    if (replica == nullptr) return to_send_.push_back(id);
+    const std::string from = RandomName();
+    const std::string to = RandomName();
+    Submission submission;
+    submission.transactions.Add(EncodeTransaction({Transfer{from, to, 1}}));
+    replica->Submit(std::move(submission), 30s,
+                    [this, id, &runtime = cluster.runtime()](const auto& answer) {
+                      if (!answer.ok()) return to_send_.push_back(id);
+                      const Time due = open_.extract(id).mapped();
+                      if (IsMeasured(runtime.Now())) ++acknowledged_;
+                      if (IsMeasured(due)) waits_.push_back(runtime.Now() - due);
+                    });
+  }
+
+  const WideAreaCase& given_;
+  const Time begins_;
+  const Time from_;
+  const Time until_;
+  std::mt19937_64 random_;
+  std::uint64_t made_ = 0;
+  std::map<std::uint64_t, Time> open_;  // When each was due.
+  std::vector<std::uint64_t> to_send_;
+  std::uint64_t acknowledged_ = 0;
+  std::vector<Duration> waits_;
+};
+
+ClusterOptions OptionsOf(const WideAreaCase& given) {
+  ClusterOptions options{.seed = given.seed,
+                         .validators = given.validators,
+                         .stubs = 2,
+                         .disk_latency = 4ms,
+                         .log = given.log};
+  options.adjust_stub = [&given](OrdererOptions& stub) {
+    stub.block_transactions /= kTransfersEach;
+    stub.fan_out = given.fan_out;
+  };
+  options.adjust_replica = [](ReplicaOptions& replica) {
+    replica.engine.memory_bytes = 512 << 20;
+    replica.engine.tuning = {};
+    replica.vote_log_bytes = 4 << 20;
+  };
+  return options;
+}
+
+Topology TopologyOf(const WideAreaCase& given) {
+  Topology topology{.hosts = std::vector(given.validators, given.validator),
+                    .far_loss = given.loss};
+  topology.hosts.insert(topology.hosts.end(), 2, given.stub);
+  for (std::size_t i = 0; i < topology.hosts.size(); ++i) topology.hosts[i].site = i % kSites;
+  return topology;
+}
+
+Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
+  const double seconds = Seconds(given.measured).count();
+  WideAreaFigures figures;
+  bool is_measuring = false;
+  ClusterOptions options = OptionsOf(given);
+  options.observer = [&](NodeId from, NodeId, const wire::Message& message) {
+    const auto* const supply = std::get_if<wire::Supply>(&message);
+    if (supply == nullptr || !is_measuring) return;
+    for (const BlockPointer& block : supply->blocks) {
+      (Number(from) < given.validators ? figures.validator_repairs : figures.stub_repairs) +=
+          static_cast<double>(block->transactions.size() * kTransfersEach) /
+          (given.transfers_per_second * seconds);
+    }
+  };
+  std::optional<Load> load;  // The replicas answer it as they stop.
+  Cluster cluster(runtime, std::move(options));
+  cluster.network().SetTopology(TopologyOf(given));
+  cluster.StartAll();
+  if (!cluster.WaitFor(60s, [&] { return cluster.Serve(cluster.replicas()); })) {
+    TF_TRY(cluster.oracle().verdict());
+    return Error(Code::kUnavailable, "the network did not start");
+  }
+
+  load.emplace(given, runtime.Now());
+  load->RunUntil(cluster, runtime.Now() + given.warm_up);
+  std::vector<NodeId> dying = cluster.replicas();
+  std::ranges::shuffle(dying, std::mt19937_64(given.seed));
+  dying.resize(given.dying_validators);
+  for (const NodeId validator : dying) cluster.CutPower(validator);
+  for (const NodeId validator : dying) cluster.Stop(validator, Cluster::Ending::kPowerCut);
+
+  std::vector<double> sent(given.validators + cluster.stubs().size());
+  const auto add_sent = [&](double sign) {
+    for (std::uint32_t i = 0; i < sent.size(); ++i) {
+      sent[i] +=
+          sign * 8e-6 * static_cast<double>(cluster.network().WireBytesFrom(NodeId{i})) / seconds;
+    }
+  };
+  add_sent(-1);
+  is_measuring = true;
+  load->RunUntil(cluster, runtime.Now() + given.measured);
+  is_measuring = false;
+  add_sent(1);
+  load->RunUntil(cluster, runtime.Now() + kCoolDown);
+
+  load->Describe(runtime.Now(), figures);
+  figures.stub_sends = sent[given.validators] + sent[given.validators + 1];
+  sent.resize(given.validators);
+  std::ranges::sort(sent);
+  figures.busiest_validator_sends = sent.back();
+  figures.median_validator_sends = sent[sent.size() / 2];
+  TF_TRY(cluster.oracle().verdict());
+  return figures;
+}
+
+}  // namespace
+
+Result<WideAreaFigures> RunWideArea(const WideAreaCase& given) {
+  const std::unique_ptr<SimRuntime> runtime = SimRuntime::Create({.seed = given.seed});
+  Result<WideAreaFigures> figures = WideAreaFigures{};
+  runtime->Run([&] { figures = Measure(*runtime, given); });
+  return figures;
+}
+
+}  // namespace tallyfold::sim

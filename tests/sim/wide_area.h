@@ -1,0 +1,53 @@
+#pragma once
+
+// A steady load on real replicas and stubs at three sites, over the packet model.
+//
+// One transaction stands for kTransfersEach transfers with names of 64 hex digits. It has as many
+// bytes, and they are random hex digits, so every size, limit and compression is the real one. Its
+// accounts do not exist, which makes it cheap to execute. Processor time is not charged, and each
+// client sits beside a random validator.
+
+#include <cstddef>
+#include <cstdint>
+
+#include "sim/packet_model.h"
+#include "tallyfold/status.h"
+
+namespace tallyfold::sim {
+
+inline constexpr std::size_t kTransfersEach = 50;
+
+struct WideAreaCase {
+  std::uint64_t seed = 1;
+  std::size_t validators = 120;
+  std::size_t fan_out = 11;
+  // Members are dealt to the sites in turn.
+  Host validator;
+  Host stub;
+  double loss = 0.001;
+  double transfers_per_second = 15'000;
+  // These lose power when the measured time begins.
+  std::size_t dying_validators = 0;
+  Duration warm_up = std::chrono::seconds(2);
+  Duration measured = std::chrono::seconds(4);
+  LogSink log;
+};
+
+struct WideAreaFigures {
+  double transfers_per_second = 0;
+  // From a submission's first try. One that is never answered counts with its age at the end.
+  Duration median{};
+  Duration p99{};
+  // In Mbit/s on the wire.
+  double stub_sends = 0;
+  double busiest_validator_sends = 0;
+  double median_validator_sends = 0;
+  // The blocks in answers to Wants, in copies of the load before compression.
+  double stub_repairs = 0;
+  double validator_repairs = 0;
+};
+
+// Fails if the network does not start, or the oracle finds a violation.
+Result<WideAreaFigures> RunWideArea(const WideAreaCase& given);
+
+}  // namespace tallyfold::sim

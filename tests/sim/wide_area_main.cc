@@ -1,0 +1,83 @@
+// Prints the simulated figures of 120 validators at three sites. See wide_area.h.
+//
+//   wide_area CASE [SEED]
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <fmt/ranges.h>
+#include <xxhash.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <ranges>
+#include <string>
+#include <unordered_map>
+
+#include "sim/wide_area.h"
+
+// Every validator checks the same signatures and compresses the same records. The linker sends
+// those calls here, where each is done once, with the same result. The program has one thread.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,google-runtime-int)
+extern "C" {
+
+int __real_crypto_sign_verify_detached(const void*, const void*, unsigned long long, const void*);
+int __wrap_crypto_sign_verify_detached(const void* signature, const void* message,
+                                       unsigned long long bytes, const void* key) {
+  static std::unordered_map<std::uint64_t, int> results;
+  const auto [result, is_new] = results.try_emplace(XXH3_64bits_withSeed(
+      message, bytes, XXH3_64bits_withSeed(signature, 64, XXH3_64bits(key, 32))));
+  if (is_new) result->second = __real_crypto_sign_verify_detached(signature, message, bytes, key);
+  return result->second;
+}
+
+std::size_t __real_ZSTD_compressCCtx(ZSTD_CCtx*, char*, std::size_t, const void*, std::size_t, int);
+std::size_t __wrap_ZSTD_compressCCtx(ZSTD_CCtx* context, char* out, std::size_t room,
+                                     const void* plain, std::size_t bytes, int level) {
+  static std::unordered_map<std::uint64_t, std::string> results;
+  const std::uint64_t key = XXH3_64bits_withSeed(plain, bytes, room * 64 + level);
+  if (const auto found = results.find(key); found != results.end()) {
+    return found->second.copy(out, room);
+  }
+  const std::size_t size = __real_ZSTD_compressCCtx(context, out, room, plain, bytes, level);
+  if (ZSTD_isError(size) == 0) results.try_emplace(key, out, size);
+  return size;
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,google-runtime-int)
+
+int main(int argc, char** argv) {
+  using namespace std::chrono_literals;
+  using namespace tallyfold::sim;
+  const std::map<std::string, WideAreaCase> cases = {
+      {"healthy", {}},
+      {"weak",
+       {.validator = {.megabits_per_second = 150, .pause = 100ms},
+        .stub = {.megabits_per_second = 400}}},
+      {"lossy", {.loss = 0.01}},
+      {"dying", {.dying_validators = 39}},
+      {"national", {.transfers_per_second = 100'000, .measured = 3s}},
+  };
+  std::uint64_t seed = 1;
+  if (argc < 2 || argc > 3 || !cases.contains(argv[1]) ||
+      (argc == 3 && !absl::SimpleAtoi(argv[2], &seed))) {
+    fmt::print(stderr, "usage: wide_area {} [SEED]\n", fmt::join(std::views::keys(cases), "|"));
+    return 2;
+  }
+  WideAreaCase chosen = cases.at(argv[1]);
+  chosen.seed = seed;
+  const tallyfold::Result<WideAreaFigures> figures = RunWideArea(chosen);
+  if (!figures.ok()) {
+    fmt::print(stderr, "{}\n", figures.status().message());
+    return 1;
+  }
+  fmt::print(
+      "{} {}: {:.0f} tx/s, p50 {} ms, p99 {} ms; Mbit/s from the stubs {:.0f}, the busiest "
+      "validator {:.0f}, the median one {:.0f}; copies repaired by stubs {:.1f}, by validators "
+      "{:.1f}\n",
+      argv[1], seed, figures->transfers_per_second, figures->median / 1ms, figures->p99 / 1ms,
+      figures->stub_sends, figures->busiest_validator_sends, figures->median_validator_sends,
+      figures->stub_repairs, figures->validator_repairs);
+  return 0;
+}
