@@ -59,7 +59,7 @@ class ThreadedOrderer final : public Orderer {
                              !CheckBlock(offer->transactions).ok())) {
       return;
     }
-    loop_.Offer(bytes->size(), [this, from, message = *std::move(message)]() mutable {
+    loop_.Offer(wire::PlainSize(*bytes), [this, from, message = *std::move(message)]() mutable {
       if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
         OnBulletin(*bulletin);
       } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {

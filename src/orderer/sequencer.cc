@@ -438,7 +438,9 @@ void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
   bulletin.head = head_;
   bulletin.route = roster_.route();
   bulletin.fan_out = static_cast<std::uint32_t>(Fed().size());
-  const wire::Bytes bytes = Sign(std::move(bulletin));
+  const bool has_block = bulletin.block != nullptr;
+  wire::Bytes bytes = Sign(std::move(bulletin));
+  if (has_block) bytes = wire::Pack(std::move(bytes));
   for (const NodeId validator : Fed()) context_.messenger.Send(validator, bytes);
   heartbeat_at_ = now + context_.timing.heartbeat;
 }

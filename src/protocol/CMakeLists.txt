@@ -1,2 +1,3 @@
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-tallyfold_module(protocol tallyfold_engine tallyfold_settlement tallyfold_sync PkgConfig::sodium)
+tallyfold_module(protocol tallyfold_engine tallyfold_settlement tallyfold_sync PkgConfig::sodium
+                 PkgConfig::zstd)

@@ -1,5 +1,7 @@
 #include "protocol/wire.h"
 
+#include <zstd.h>
+
 #include <type_traits>
 #include <utility>
 
@@ -149,6 +151,13 @@ class Parser {
 // A message's first byte is this plus its protocol, and the second is its index in Message.
 constexpr std::uint8_t kProtocolMark = 0x80;
 constexpr std::uint8_t kBulletinKind = 0;
+// This kind is followed by a whole bulletin's size, in 4 bytes, and by that bulletin in zstd.
+constexpr std::uint8_t kPackedKind = 0xff;
+constexpr std::size_t kPackedHeadBytes = 6;
+// A smaller bulletin fits in one packet anyway.
+constexpr std::size_t kLeastPackedBytes = 1400;
+// The lowest level that has an entropy coder, which is what halves hex digits.
+constexpr int kPackingLevel = 1;
 
 template <std::size_t kKind = 0>
 Message EmptyMessage(std::uint8_t kind) {
@@ -193,6 +202,20 @@ Status CheckBulletin(const PublicKey& key, const Bulletin& bulletin, std::string
   return {};
 }
 
+Result<std::string> Unpack(std::string_view packed) {
+  const std::size_t size = PlainSize(packed);
+  const std::string_view frame = packed.substr(kPackedHeadBytes);
+  if (size > kMostPackedBytes || frame.size() > ZSTD_compressBound(size)) {
+    return Error(Code::kCorrupt, "a packed bulletin is too large");
+  }
+  std::string plain(size, '\0');
+  if (ZSTD_decompress(plain.data(), size, frame.data(), frame.size()) != size ||
+      !plain.starts_with(Opening(kBulletinKind))) {
+    return Error(Code::kCorrupt, "a packed bulletin is damaged");
+  }
+  return plain;
+}
+
 }  // namespace
 
 Bytes Encode(const Message& message) {
@@ -211,6 +234,29 @@ Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
   return std::make_shared<const std::string>(std::move(out));
 }
 
+Bytes Pack(Bytes bulletin) {
+  const std::size_t size = bulletin->size();
+  if (size < kLeastPackedBytes || size > kMostPackedBytes) return bulletin;
+  std::string out = Opening(kPackedKind);
+  PutFixed32(out, static_cast<std::uint32_t>(size));
+  // What does not shrink is stored as it is, so that no link tries again.
+  const std::size_t room = ZSTD_compressBound(size);
+  const auto frame = std::make_unique_for_overwrite<char[]>(room);
+  const std::size_t length =
+      ZSTD_compress(frame.get(), room, bulletin->data(), size, kPackingLevel);
+  if (ZSTD_isError(length) != 0) return bulletin;
+  out.append(frame.get(), length);
+  return std::make_shared<const std::string>(std::move(out));
+}
+
+bool IsPacked(std::string_view bytes) {
+  return bytes.size() >= kPackedHeadBytes && bytes.starts_with(Opening(kPackedKind));
+}
+
+std::size_t PlainSize(std::string_view bytes) {
+  return IsPacked(bytes) ? Reader(bytes.substr(2)).ReadFixed32() : bytes.size();
+}
+
 bool IsPrompt(std::string_view bytes) {
   Reader reader(bytes);
   const Result<std::uint8_t> kind = ReadKind(reader);
@@ -224,6 +270,11 @@ bool IsPrompt(std::string_view bytes) {
 }
 
 Result<Message> Decode(const Genesis& genesis, std::string_view bytes) {
+  std::string plain;
+  if (IsPacked(bytes)) {
+    TF_ASSIGN(plain, Unpack(bytes));
+    bytes = plain;
+  }
   Reader reader(bytes);
   Parser read(reader);
   TF_ASSIGN(const std::uint8_t kind, ReadKind(reader));

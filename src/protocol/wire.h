@@ -305,6 +305,17 @@ using Bytes = std::shared_ptr<const std::string>;
 Bytes Encode(const Message& message);
 Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
 
+// No block limit is below this, and links take a message of this size without finding room for it.
+// A larger one is never packed, so that its size on a link shows the memory that it needs.
+inline constexpr std::size_t kMostPackedBytes = std::size_t{4} << 20;
+
+// Compresses a signed bulletin, which relays then pass on as it is. One that is tiny or too large
+// comes back unchanged.
+Bytes Pack(Bytes bulletin);
+bool IsPacked(std::string_view bytes);
+// The size of a message before it was packed, if it was. Decode holds it to that.
+std::size_t PlainSize(std::string_view bytes);
+
 // Whether an encoded message is small, and may overtake those that carry blocks.
 bool IsPrompt(std::string_view bytes);
 

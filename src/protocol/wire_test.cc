@@ -1,7 +1,12 @@
 #include "protocol/wire.h"
 
 #include <gmock/gmock.h>
+#include <zstd.h>
 
+#include <algorithm>
+#include <random>
+
+#include "base/text.h"
 #include "support/expect.h"
 
 namespace tallyfold::wire {
@@ -109,6 +114,84 @@ TEST_F(Wire, NoByteOfABulletinCanBeChanged) {
     std::string changed = bytes;
     changed[i] ^= 1;
     EXPECT_FALSE(Decode(genesis_, changed).ok()) << "byte " << i;
+  }
+}
+
+class Packing : public Wire {
+ protected:
+  static std::string RandomBytes(std::size_t size) {
+    std::string bytes(size, 0);
+    std::ranges::generate(bytes, [random = std::mt19937(1)]() mutable { return random(); });
+    return bytes;
+  }
+  Bytes BulletinOf(std::string_view transaction) const {
+    ByteList transactions;
+    transactions.Add(transaction);
+    const BlockPointer block = MakeBlock(Version{4}, {}, transactions);
+    return SignBulletin({.head = IdOf(*block), .block = block}, stub_key_);
+  }
+  // Packs anything, and claims any size for it.
+  std::string Forge(std::string_view plain, std::size_t claimed_bytes) const {
+    std::string forged = Pack(BulletinOf(std::string(2'000, 'x')))->substr(0, 2);
+    PutFixed32(forged, static_cast<std::uint32_t>(claimed_bytes));
+    std::string frame(ZSTD_compressBound(plain.size()), 0);
+    frame.resize(ZSTD_compress(frame.data(), frame.size(), plain.data(), plain.size(), 1));
+    return forged + frame;
+  }
+};
+
+TEST_F(Packing, HexDigitsShrinkByHalfAndNoiseHardlyGrows) {
+  const std::string noise = RandomBytes(100'000);
+  for (const std::string& transaction : {noise, ToHex(noise)}) {
+    const Bytes plain = BulletinOf(transaction);
+    const Bytes packed = Pack(plain);
+    EXPECT_TRUE(IsPacked(*packed));
+    EXPECT_FALSE(IsPrompt(*packed));
+    EXPECT_EQ(PlainSize(*packed), plain->size());
+    EXPECT_LT(packed->size(), transaction == noise ? plain->size() + 32 : 105'000);
+    EXPECT_EQ(std::get<Bulletin>(*Decode(genesis_, *packed)).block->transactions[0], transaction);
+  }
+}
+
+TEST_F(Packing, TinyAndLargeBulletinsStayAsTheyAre) {
+  for (const std::size_t size : {std::size_t{100}, kMostPackedBytes}) {
+    const Bytes plain = BulletinOf(std::string(size, 'x'));
+    EXPECT_EQ(Pack(plain), plain);
+    EXPECT_EQ(PlainSize(*plain), plain->size());
+  }
+  EXPECT_LE(kMostPackedBytes, BlockLimit(/*least_memory_bytes=*/48 << 20).most_bytes());
+}
+
+TEST_F(Packing, DamageNeverGivesAnotherBulletin) {
+  const Bytes plain = BulletinOf(ToHex(RandomBytes(1'000)));
+  const std::string packed = *Pack(plain);
+  for (std::size_t i = 0; i < packed.size(); ++i) {
+    EXPECT_FALSE(Decode(genesis_, packed.substr(0, i)).ok());
+    std::string changed = packed;
+    changed[i] ^= 1;
+    // A frame has bits that mean nothing.
+    if (const Result<Message> decoded = Decode(genesis_, changed); decoded.ok()) {
+      EXPECT_EQ(*SignBulletin(std::get<Bulletin>(*decoded), stub_key_), *plain);
+    }
+  }
+}
+
+TEST_F(Packing, OnlyABulletinOfTheClaimedSizeAndWithinTheBoundIsTaken) {
+  const std::string plain = *BulletinOf(std::string(2'000, 'x'));
+  const std::string large = *BulletinOf(std::string(kMostPackedBytes, 'x'));
+  const std::string packed = Forge(plain, plain.size());
+  const std::string other = *Encode(Subscribe{});
+  std::string padded = packed;
+  PutFixed32(padded, ZSTD_MAGIC_SKIPPABLE_START);
+  PutFixed32(padded, 1 << 20);
+  padded.append(1 << 20, 'x');
+
+  EXPECT_OK(Decode(genesis_, packed));
+  for (const std::string& forged :
+       {Forge(plain, plain.size() - 1), Forge(plain, plain.size() + 1), Forge(plain, UINT32_MAX),
+        Forge(large, large.size()), Forge(large, kMostPackedBytes), Forge(packed, packed.size()),
+        Forge(other, other.size()), padded}) {
+    EXPECT_EQ(Decode(genesis_, forged).status().code(), Code::kCorrupt);
   }
 }
 

@@ -60,6 +60,11 @@ class ThreadedReplica final : public Replica {
   ~ThreadedReplica() override { Stop(); }
 
   void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
+    // A validator takes no blocks from a follower, and so spends no memory on expanding them.
+    if (context_.is_validator() && context_.genesis.IsFollower(from) && wire::IsPacked(*bytes)) {
+      ++messages_dropped_;
+      return;
+    }
     Result<wire::Message> message =
         context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
     // A copy of a dear block for each who asks would not fit beside its commit. They ask again.
@@ -68,14 +73,14 @@ class ThreadedReplica final : public Replica {
         want != nullptr && !HasRoomForLargeMessage() && !context_.genesis.IsStub(from)) {
       want->block = {};
     }
-    const int dear = context_.genesis.block_limit.IsSurelyDear(bytes->size()) ? 1 : 0;
+    const int dear = context_.genesis.block_limit.IsSurelyDear(wire::PlainSize(*bytes)) ? 1 : 0;
     dear_unjudged_ += dear;
-    const bool taken = message.ok() &&
-                       context_.loop.Offer(
-                           bytes->size(), [this, from, bytes, dear, message = *std::move(message)] {
-                             protocol_.OnMessage(from, message, bytes);
-                             dear_handled_ += dear;
-                           });
+    const std::size_t held = bytes->size() + (wire::IsPacked(*bytes) ? wire::PlainSize(*bytes) : 0);
+    const bool taken = message.ok() && context_.loop.Offer(held, [this, from, bytes, dear,
+                                                                  message = *std::move(message)] {
+      protocol_.OnMessage(from, message, bytes);
+      dear_handled_ += dear;
+    });
     if (taken) return;
     dear_unjudged_ -= dear;
     ++messages_dropped_;

@@ -17,7 +17,7 @@ constexpr Duration kPacketTick = std::chrono::microseconds(200);
 // What a far link makes of these bytes, as in rpc/links/lane.cc.
 std::size_t CompressedSize(std::string_view bytes) {
   constexpr std::size_t kPieceBytes = 32 << 10;
-  if (bytes.size() < 512) return bytes.size();
+  if (bytes.size() < 512 || wire::IsPacked(bytes)) return bytes.size();
   std::string buffer(kPieceBytes, 0);
   std::size_t total = 0;
   for (std::size_t offset = 0; offset < bytes.size(); offset += kPieceBytes) {
@@ -241,7 +241,7 @@ void Network::Enqueue(const Parcel& parcel) {
                         .sending_until.try_emplace(parcel.to, leaves)
                         .first->second;
       leaves = until =
-          std::max(until, leaves) + uplink->second.time_per_byte * parcel.bytes->size();
+          std::max(until, leaves) + uplink->second.time_per_byte * wire::PlainSize(*parcel.bytes);
     }
     leaves += uplink->second.delay;
   }

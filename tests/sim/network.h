@@ -26,7 +26,8 @@ class Network {
   // What holds up everything that one member sends.
   struct Uplink {
     Duration delay{};
-    // As on a real link, blocks queue for each receiver, and prompt messages pass them.
+    // As on a real link, blocks queue for each receiver, and prompt messages pass them. A packed
+    // block counts at its plain size, so that a test's filler need not be random.
     Duration time_per_byte{};
   };
   struct Weather {

@@ -97,6 +97,7 @@ std::string LaneWriter::NextPiece(Time now, PieceCodec* codec) {
     }
     const auto part = std::string_view(*record.body).substr(*cut_bytes_, end - piece.size());
     piece.append(part);
+    if (record.is_packed) codec = nullptr;
     *cut_bytes_ += part.size();
     queued_bytes_ -= part.size();
     if (*cut_bytes_ == record.body->size()) PopFront();

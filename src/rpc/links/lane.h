@@ -46,6 +46,7 @@ struct OutgoingRecord {
   std::shared_ptr<const std::string> body;
   Time queued;
   Time expiry = Time::max();  // It is dropped if it has not begun to leave by then.
+  bool is_packed = false;     // No piece that holds any of it is compressed again.
 };
 
 // Each piece is compressed by itself, so all of a thread's lanes can share one of these.

@@ -68,6 +68,11 @@ TEST_F(LaneTest, HexDigitsShrinkByHalf) {
   EXPECT_THAT(Cut(&codec_), testing::ElementsAre(testing::SizeIs(testing::Lt(8'500))));
 }
 
+TEST_F(LaneTest, APackedRecordIsNotCompressedAgain) {
+  writer_.Add({.body = std::make_shared<const std::string>(8'000, 'x'), .is_packed = true});
+  EXPECT_THAT(Cut(&codec_), testing::ElementsAre(testing::SizeIs(testing::Gt(8'000))));
+}
+
 TEST_F(LaneTest, ARecordExpiresOnlyUntilItBeginsToLeave) {
   const std::string begun(2 * kMaxPieceBytes, 'x');
   Add(begun, Time(1s));

@@ -6,7 +6,7 @@
 //   - The first strand is the votes' lane, which has no other. The other lanes get theirs when
 //     either end first has something for them.
 //   - One connection's rate falls with its round trip, and unless it has BBR, with loss too. So a
-//     lane that backs up on a long path gets more strands, and its pieces are compressed.
+//     lane that backs up on a long path gets more strands, and what is not packed is compressed.
 //   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
 //   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
 //     long. So only a whole lane that takes nothing counts as stuck.

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "protocol/wire.h"
 
 namespace tallyfold::links {
 namespace {
@@ -30,6 +31,8 @@ constexpr int kMostCrawlersGivenUp = 2;
 constexpr std::size_t kReplySlackBytes = 1 << 20;
 // The clock may be set meanwhile.
 constexpr auto kLongestBetweenDateChecks = 60s;
+
+static_assert(wire::kMostPackedBytes <= kLargeMessageBytes);
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
 
@@ -115,7 +118,8 @@ void Peer::Send(Lane lane, std::shared_ptr<const std::string> message) {
     ++traffic_.dropped_messages;
     return;
   }
-  Route(lane, {.body = std::move(message), .queued = loop_.Now()});
+  const bool is_packed = wire::IsPacked(*message);
+  Route(lane, {.body = std::move(message), .queued = loop_.Now(), .is_packed = is_packed});
 }
 
 std::future<Result<std::string>> Peer::Call(std::uint64_t id,
