@@ -55,6 +55,21 @@ std::vector<NodeId> Roster::Review(const Due& due, Time now) {
   return to_remind;
 }
 
+std::vector<NodeId> Roster::Holders(Version version) const {
+  std::vector<NodeId> holders;
+  const auto add_from = [&](std::span<const NodeId> validators) {
+    for (const NodeId validator : validators) {
+      const Member& member = members_[Number(validator)];
+      if (!member.late && std::max(member.voted, member.committed) >= version) {
+        holders.push_back(validator);
+      }
+    }
+  };
+  add_from(std::span(route_).subspan(relays()));
+  if (holders.empty()) add_from(std::span(route_).first(relays()));
+  return holders;
+}
+
 Version Roster::QuorumCommitted() const {
   std::vector<Version> markers;
   markers.reserve(members_.size());
@@ -80,8 +95,7 @@ std::size_t Roster::ReadySince(Time time) const {
 }
 
 void Roster::ReplaceSlowRelays() {
-  const std::size_t relays = (route_.size() - 1) / context_.options.fan_out;
-  const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays);
+  const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays());
   const auto slowness = [this](NodeId validator) {
     const Member& member = members_[Number(validator)];
     // One that has not voted yet has shown nothing, and may be catching up.

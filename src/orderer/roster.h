@@ -3,7 +3,7 @@
 // What the stub knows of each validator in its term, and the tree that its bulletins travel by.
 //
 // The first few validators of the route relay to the rest. When a relay dies, it and those below
-// it fall late. The stub reminds each directly, which lets them fetch what they missed, and puts a
+// it fall late. The stub reminds each directly, naming peers that have what it missed, and puts a
 // prompt validator in the relay's place. Relays are also traded for much faster validators, so
 // across sites they gather near the stub.
 
@@ -38,6 +38,10 @@ class Roster {
   std::vector<NodeId> Review(const Due& due, Time now);
 
   const std::vector<NodeId>& route() const { return route_; }
+  std::size_t relays() const { return wire::RelayCount(route_.size(), context_.options.fan_out); }
+  // Validators that are on time and have this version. Relays are named only if no other has it,
+  // since their answers would delay new blocks.
+  std::vector<NodeId> Holders(Version version) const;
   // The highest version whose marker a quorum holds (A6).
   Version QuorumCommitted() const;
   std::size_t HeardSince(Time time) const;

@@ -26,6 +26,7 @@
 #include "orderer/roster.h"
 #include "orderer/stub_context.h"
 #include "orderer/tally.h"
+#include "protocol/repair_budget.h"
 
 namespace tallyfold::orderer {
 
@@ -76,6 +77,7 @@ class Sequencer {
   bool EndIfClosed(NodeId validator, Term its_term);
   void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
+  bool LeavesToPeers(const Slot& slot, Time now) const;
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void OrderInherited(Time now);
   void CutBlocks(Time now);
@@ -107,6 +109,7 @@ class Sequencer {
   const Version inherited_head_;
   Fence fence_;
   Roster roster_;
+  RepairBudget repairs_{context_.timing, kSupplyBytes};
   Intake intake_;
   bool ready_ = false;
   std::optional<std::string> ended_;

@@ -14,6 +14,8 @@ namespace tallyfold {
 // A stub cuts no block while this much is ordered and not yet acknowledged.
 inline constexpr std::size_t kWindowVersions = 64;
 inline constexpr std::size_t kWindowBytes = std::size_t{8} << 20;
+// An answer to a Want ends with the block that brings it to this size.
+inline constexpr std::size_t kSupplyBytes = std::size_t{1} << 20;
 
 // Roughly the memory that transactions take.
 inline std::size_t ListBytes(const ByteList& list) {
@@ -26,7 +28,6 @@ inline std::size_t BlockBytes(const Block& block) {
 // The wanted blocks that `find` has, newest first, as many as suit one message.
 inline std::vector<BlockPointer> GatherWanted(
     const wire::Want& want, const std::function<BlockPointer(const wire::BlockId&)>& find) {
-  constexpr std::size_t kSupplyBytes = std::size_t{1} << 20;
   std::vector<BlockPointer> blocks;
   std::size_t bytes = 0;
   for (wire::BlockId id = want.block; id.version > want.above && bytes < kSupplyBytes;) {

@@ -64,7 +64,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // The stub signs these and its key. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route, m.certificate,
-    m.dissent, m.origins, m.fence, m.seatings, m.ready);
+    m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders);
 }
 
 template <typename T>

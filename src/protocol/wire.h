@@ -108,7 +108,14 @@ struct Bulletin {
   std::vector<Seating> seatings;  // Only in a term's first.
   // A quorum that can vote has reported lately, and the stub has every block that it inherited.
   bool ready = false;
+  // In a reminder, where there are relays: validators that are on time, and so hold `head`.
+  std::vector<NodeId> holders;
 };
+
+// How many validators at the front of a route pass bulletins on to others.
+inline std::size_t RelayCount(std::size_t validators, std::size_t fan_out) {
+  return validators == 0 || fan_out == 0 ? 0 : (validators - 1) / fan_out;
+}
 
 struct Ballot {
   struct Signed {

@@ -57,7 +57,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
   } else if (const auto* want = std::get_if<wire::Want>(&message)) {
     OnWant(from, *want);
   } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
-    fetcher_->OnSupply(*supply);
+    fetcher_->OnSupply(from, *supply);
     if (Startup* const startup = lifecycle_.startup()) startup->OnSupply(*supply);
   } else if (const auto* inventory = std::get_if<wire::Inventory>(&message)) {
     census_.OnInventory(from, *inventory);
@@ -155,6 +155,7 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
   voter_.LearnSeats(bulletin.seatings);
   if (bulletin.term < fences_.fence().term) return;
   if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
+  if (bulletin.block != nullptr) repairs_.Earn(*bulletin.block);
   // A stub signs only once a quorum has granted its term.
   voter_.RaiseTerm(bulletin.term);
   committer_.OnBulletin(bulletin, voter_.term());
@@ -234,10 +235,15 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
 }
 
 void Protocol::OnWant(NodeId from, const wire::Want& want) {
-  wire::Supply supply{GatherWanted(want, [this](const BlockId& id) {
+  const Time now = context_.runtime.Now();
+  // Nothing commits until a new stub has the blocks that it inherits.
+  const bool may_send =
+      !relay_.is_relayed() || context_.genesis.IsStub(from) || repairs_.Allows(now);
+  wire::Supply supply{GatherWanted(may_send ? want : wire::Want{}, [this](const BlockId& id) {
     const BlockPointer block = committer_.chain().Find(id);
     return block != nullptr ? block : voter_.Find(id);
   })};
+  repairs_.Spend(supply.blocks, now);
   if (want.certificate_above && committer_.certified() > *want.certificate_above) {
     supply.certificate = *committer_.newest();
   }

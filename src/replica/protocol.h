@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "protocol/repair_budget.h"
 #include "replica/clients/fresh_reads.h"
 #include "replica/clients/submitter.h"
 #include "replica/commit/ancestor_check.h"
@@ -57,6 +58,7 @@ class Protocol {
   Context& context_;
   Storage& storage_;
   Relay relay_;
+  RepairBudget repairs_{context_.timing, kWindowBytes};
   FenceKeeper fences_;
   Committer committer_;
   AncestorCheck ancestors_;

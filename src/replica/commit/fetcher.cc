@@ -12,6 +12,8 @@ namespace {
 
 // After this many Wants in vain, the blocks have probably left peers' memory.
 constexpr std::size_t kAttemptsBeforeHistory = 3;
+// After this many to helpers, it tries the stub and any validator in turn.
+constexpr std::size_t kAttemptsAtHelpers = 3;
 // In takeover times.
 constexpr int kStrandedRest = 5;
 
@@ -149,7 +151,7 @@ void Fetcher::NoteCommitted(NodeId validator, Version version) {
   reported_ = version;
 }
 
-void Fetcher::OnSupply(const wire::Supply& supply) {
+void Fetcher::OnSupply(NodeId from, const wire::Supply& supply) {
   bool useful = false;
   if (supply.certificate && LacksCertificate() &&
       supply.certificate->header.version > committer_.certified()) {
@@ -161,6 +163,7 @@ void Fetcher::OnSupply(const wire::Supply& supply) {
     if (wire::IdOf(*block) != wanted) continue;
     committer_.AddBlock(block);
     wanted = wire::ParentOf(*block);
+    supplier_ = from;
     useful = true;
   }
   if (useful) attempts_ = 0;
@@ -173,11 +176,36 @@ void Fetcher::Drive(Time now) {
   PollPeer(now);
   if (!committer_.missing() && !LacksCertificate()) {
     attempts_ = 0;
-  } else if (!IsFull() && (attempts_ == 0 || now >= want_at_)) {
-    SendWant();
-    want_at_ = now + context_.timing.Backoff(std::min<std::size_t>(1 + attempts_ / 3, 4));
-    ++attempts_;
+    gap_.reset();
+    return;
   }
+  if (RepairsFromPeers(now)) {
+    NoteGap(now);
+    if (now < gap_->ask_from) return;
+  }
+  if (IsFull() || (attempts_ > 0 && now < want_at_)) return;
+  SendWant();
+  const Duration backoff = context_.timing.Backoff(std::min<std::size_t>(1 + attempts_ / 3, 4));
+  want_at_ = now + std::max(backoff, RepairsFromPeers(now) ? Grace() : Duration{});
+  ++attempts_;
+}
+
+bool Fetcher::RepairsFromPeers(Time now) const {
+  return context_.is_validator() && relay_.is_relayed() && relay_.LiveStub(now);
+}
+
+// A lost packet costs a round trip, and a commit takes at least one. So there is little to wait for
+// at one site, and a node that has committed nothing since it started does not wait at all.
+Duration Fetcher::Grace() const {
+  return std::min(2 * context_.timing.retry, committer_.latency().Quantile(0.5));
+}
+
+void Fetcher::NoteGap(Time now) {
+  const Version tip = committer_.chain().tip().version;
+  if (gap_ && (tip < gap_->block || committer_.certified() < gap_->certificate)) return;
+  const std::optional<BlockId>& missing = committer_.missing();
+  gap_ = {missing ? std::max(missing->version, Next(tip)) : Version{0}, Announced(), now + Grace()};
+  attempts_ = 0;
 }
 
 bool Fetcher::IsFull() const {
@@ -200,9 +228,12 @@ void Fetcher::PollPeer(Time now) {
   }
 }
 
+Version Fetcher::Announced() const {
+  return std::max(relay_.news() ? relay_.news()->certified : Version{0}, reported_);
+}
+
 bool Fetcher::LacksCertificate() const {
-  const Version announced = relay_.news() ? relay_.news()->certified : Version{0};
-  return committer_.attached() && std::max(announced, reported_) > committer_.certified();
+  return committer_.attached() && Announced() > committer_.certified();
 }
 
 void Fetcher::SendWant() {
@@ -219,8 +250,18 @@ void Fetcher::SendWant() {
   if (const std::optional<NodeId> source = NextSource()) context_.messenger.Send(*source, want);
 }
 
+std::optional<NodeId> Fetcher::NextHelper(Time now) {
+  const std::span helpers = relay_.Helpers(now);
+  if (helpers.empty()) return relay_.LiveStub(now);
+  const std::optional<NodeId> supplier = std::exchange(supplier_, std::nullopt);
+  if (std::ranges::find(helpers, supplier) != helpers.end()) return supplier;
+  return helpers[context_.runtime.Random() % helpers.size()];
+}
+
 std::optional<NodeId> Fetcher::NextSource() {
-  const std::optional<NodeId> stub = relay_.LiveStub(context_.runtime.Now());
+  const Time now = context_.runtime.Now();
+  if (RepairsFromPeers(now) && attempts_ < kAttemptsAtHelpers) return NextHelper(now);
+  const std::optional<NodeId> stub = relay_.LiveStub(now);
   if (stub && attempts_ == 0) return relay_.news()->sender;
   if (stub && attempts_ % 2 == 1 && context_.is_validator()) return stub;
   if (reporter_ && attempts_ == 0) return reporter_;

@@ -4,6 +4,9 @@
 // peers' memory and vote logs, which also hold what nobody has committed yet. A long or stubborn
 // one is filled from their committed history, in parallel (S4). A validator that hears no stub
 // asks its peers what they have committed, and so finds its gaps.
+//
+// Where there are relays, a block that seems lost is mostly on its way, and too many validators
+// could want it for the stub to serve them. So a validator there first waits, and then asks peers.
 
 #include <cstddef>
 #include <memory>
@@ -25,7 +28,7 @@ class Fetcher {
 
   // A validator has said that it committed this version.
   void NoteCommitted(NodeId validator, Version version);
-  void OnSupply(const wire::Supply& supply);
+  void OnSupply(NodeId from, const wire::Supply& supply);
   void Drive(Time now);
 
   // Whether a dear block has the node's memory, so that no other large one may be fetched or taken
@@ -40,8 +43,13 @@ class Fetcher {
   class HistoryFetch;
 
   void PollPeer(Time now);
+  Version Announced() const;
   bool LacksCertificate() const;
+  bool RepairsFromPeers(Time now) const;
+  Duration Grace() const;
+  void NoteGap(Time now);
   void SendWant();
+  std::optional<NodeId> NextHelper(Time now);
   std::optional<NodeId> NextSource();
   void DriveHistory(Time now);
 
@@ -56,6 +64,15 @@ class Fetcher {
 
   std::size_t attempts_ = 0;  // Wants sent since one was last of use.
   Time want_at_ = Time::min();
+  std::optional<NodeId> supplier_;  // Its blocks were the last of use, so its lane is open.
+
+  // What it lacked when it last began to wait. A gap that is left once those have come is new.
+  struct Gap {
+    Version block{};
+    Version certificate{};
+    Time ask_from;
+  };
+  std::optional<Gap> gap_;
 
   std::unique_ptr<HistoryFetch> history_;
   Time history_at_ = Time::min();

@@ -12,6 +12,7 @@ constexpr std::size_t kRememberedBulletins = 256;
 
 // These count heartbeats.
 constexpr int kParentSilence = 3;
+constexpr int kReminderLife = 3;
 constexpr int kRenewal = 4;
 constexpr int kSubscription = 10;
 
@@ -33,6 +34,7 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
     parent_heard_ = now;
     if (bulletin.ready) ready_at_ = now;
   }
+  if (bulletin.term == news_->term) NoteHelpers(bulletin, now);
   return true;
 }
 
@@ -66,6 +68,23 @@ void Relay::Drive(Time now) {
 std::optional<NodeId> Relay::LiveStub(Time now) const {
   if (!news_ || now > news_->heard + context_.timing.takeover) return std::nullopt;
   return news_->stub;
+}
+
+std::span<const NodeId> Relay::Helpers(Time now) const {
+  return now < reminded_at_ + kReminderLife * context_.timing.heartbeat ? holders_ : leaves_;
+}
+
+void Relay::NoteHelpers(const wire::Bulletin& bulletin, Time now) {
+  const std::span route = bulletin.route;
+  if (route.empty()) {
+    holders_ = bulletin.holders;
+    reminded_at_ = now;
+  } else {
+    const std::size_t relays = wire::RelayCount(route.size(), bulletin.fan_out);
+    const std::span leaves = route.subspan(relays > 0 ? relays : route.size());
+    leaves_.assign(leaves.begin(), leaves.end());
+  }
+  for (std::vector<NodeId>* list : {&holders_, &leaves_}) std::erase(*list, context_.options.self);
 }
 
 void Relay::PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes) {

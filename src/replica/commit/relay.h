@@ -10,7 +10,9 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "replica/context.h"
 
@@ -41,15 +43,24 @@ class Relay {
   std::optional<NodeId> LiveStub(Time now) const;
   // When a stub last said that it could commit a block.
   Time ready_at() const { return ready_at_; }
+  // Whether blocks are known to reach some validators through others.
+  bool is_relayed() const { return !leaves_.empty() || !holders_.empty(); }
+  // The validators to ask for a block: those that a fresh reminder names, or else all that relay
+  // nothing. Empty if the stub knows of none that has it.
+  std::span<const NodeId> Helpers(Time now) const;
 
  private:
   void PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes);
+  void NoteHelpers(const wire::Bulletin& bulletin, Time now);
   NodeId FirstParent() const;
   NodeId AnyParent();
 
   Context& context_;
   std::set<std::pair<Term, std::uint64_t>> seen_;
   std::optional<News> news_;
+  std::vector<NodeId> leaves_;   // Of the newest route, if it has relays.
+  std::vector<NodeId> holders_;  // From the newest reminder.
+  Time reminded_at_ = Time::min();
   Time ready_at_ = Time::min();
   std::map<NodeId, Time> subscribers_;  // When each last renewed.
 
