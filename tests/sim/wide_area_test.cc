@@ -17,12 +17,14 @@ WideAreaCase WeakHosts() {
           .transfers_per_second = 3'000};
 }
 
-TEST(WideArea, WeakHostsCollapse) {
+// With plain copies and repair from the stub, these hosts gave 1,400 tx/s, with repairs of seven
+// times the load.
+TEST(WideArea, WeakHostsDoNotCollapse) {
   const Result<WideAreaFigures> figures = RunWideArea(WeakHosts());
   ASSERT_OK(figures);
-  EXPECT_LT(figures->transfers_per_second, 2'500);
-  EXPECT_GT(figures->p99, 2s);
-  EXPECT_GT(figures->stub_repairs, 2);
+  EXPECT_GT(figures->transfers_per_second, 2'800);
+  EXPECT_LT(figures->p99, 1s);
+  EXPECT_LT(figures->stub_repairs, 1);
 }
 
 }  // namespace

@@ -1,0 +1,145 @@
+// Packed blocks, and the repair of gaps in a network that has relays.
+
+#include <set>
+
+#include "settlement/transaction.h"
+#include "sim/scenario.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Ten validators, of which the first three of the route relay.
+class Relayed : public testing::Test {
+ protected:
+  void Run(const std::function<void(Scenario&)>& body) {
+    const auto adjust = [](OrdererOptions& options) { options.fan_out = 3; };
+    Scenario::Run({.validators = 10, .adjust_stub = adjust}, [&](Scenario& s) {
+      s.on_message = [this](NodeId from, NodeId, const wire::Message& message) {
+        if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+          if (!bulletin->route.empty()) route_ = bulletin->route;
+        } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
+          if (!supply->blocks.empty()) suppliers_.insert(from);
+        }
+      };
+      s.BringAll();
+      s.AwaitServing(s.replicas(), s.Pay(kA));
+      s.Sleep(1s);
+      suppliers_.clear();
+      body(s);
+    });
+  }
+
+  static bool HasBlock(const wire::Message* message) {
+    return Is<wire::Bulletin>(message) && std::get<wire::Bulletin>(*message).block != nullptr;
+  }
+
+  static constexpr NodeId kItsStub{10};
+  std::vector<NodeId> route_;
+  std::set<NodeId> suppliers_;
+};
+
+TEST_F(Relayed, ALostBlockComesFromAPeerThatRelaysNothing) {
+  Run([this](Scenario& s) {
+    const std::vector<NodeId> route = route_;
+    s.network().SetFilter([&](NodeId, NodeId to, const wire::Message* message) {
+      return to != route.back() || !HasBlock(message);
+    });
+    for (int block = 0; block < 20; ++block) s.AwaitServing(s.replicas(), s.Pay(route.front()));
+    EXPECT_FALSE(suppliers_.empty());
+    for (const NodeId busy : {kItsStub, route[0], route[1], route[2]}) {
+      EXPECT_FALSE(suppliers_.contains(busy));
+    }
+  });
+}
+
+TEST_F(Relayed, TheStubResendsABlockThatNoValidatorHas) {
+  Run([this](Scenario& s) {
+    s.network().SetFilter(
+        [](NodeId, NodeId, const wire::Message* message) { return !HasBlock(message); });
+    const Time began = s.runtime().Now();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    EXPECT_LT(s.runtime().Now() - began, 250ms);
+    EXPECT_TRUE(suppliers_.contains(kItsStub));
+  });
+}
+
+TEST_F(Relayed, AValidatorThatReachesOnlyTheStubKeepsUp) {
+  Run([this](Scenario& s) {
+    const NodeId lonely = route_.back();
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message*) {
+      return (from != lonely && to != lonely) || from == kItsStub || to == kItsStub;
+    });
+    for (int block = 0; block < 3; ++block) s.AwaitServing({lonely}, s.Pay(route_.front(), 10));
+  });
+}
+
+TEST_F(Relayed, ABlockThatIsOnlyOvertakenIsNotFetched) {
+  Run([this](Scenario& s) {
+    const auto pay = [&] {
+      for (int tick = 0; tick < 100; ++tick, s.Sleep(20ms)) s.PayLater(kA);
+    };
+    s.network().SetWeather({.delay = 40ms});
+    pay();
+    suppliers_.clear();
+    s.network().SetWeather({.delay = 25ms, .jitter = 30ms});
+    pay();
+    EXPECT_TRUE(suppliers_.empty());
+  });
+}
+
+Submission LargeWrite() {
+  Submission write;
+  write.transactions.Add(EncodeTransaction({WriteRecords{{{"key", std::string(100'000, 'x')}}}}));
+  return write;
+}
+
+TEST_F(Relayed, TheStubAndItsRelaysSendPackedBlocks) {
+  Run([this](Scenario& s) {
+    const auto sent = [&, relay = route_.front()] {
+      return s.StubStatusOf(kItsStub).bytes_sent + s.StatusOf(relay).counters.bytes_sent;
+    };
+    const std::uint64_t before = sent();
+    const Result<Acknowledgement> answer =
+        s.replica(route_.back())->Submit(LargeWrite(), kPatience);
+    ASSERT_OK(answer);
+    s.AwaitServing(s.replicas(), answer->version);
+    EXPECT_LT(sent() - before, 50'000);
+  });
+}
+
+TEST_F(Relayed, ADamagedBlockCostsARetry) {
+  Run([this](Scenario& s) {
+    const NodeId relay = route_.front();
+    std::string damaged;
+    s.network().SetFilter([&](NodeId, NodeId to, const wire::Message* message) {
+      if (to != relay || !HasBlock(message)) return true;
+      const auto& bulletin = std::get<wire::Bulletin>(*message);
+      damaged = *wire::Pack(wire::SignBulletin(bulletin, Cluster::KeyOf(kItsStub)));
+      damaged[damaged.size() / 2] ^= 1;
+      return false;
+    });
+    const Version next = Next(s.oracle().certified());
+    s.replica(kA)->Submit(LargeWrite(), kPatience, [](const auto& answer) { EXPECT_OK(answer); });
+    s.Await([&] { return !damaged.empty(); });
+    s.network().Inject(kItsStub, relay, std::make_shared<std::string>(damaged));
+    s.AwaitServing(s.replicas(), next);
+    EXPECT_EQ(s.StatusOf(relay).counters.messages_dropped, 1);
+  });
+}
+
+TEST(PackedBlocks, AValidatorExpandsNoneForAFollower) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kD});
+    const BlockPointer block = MakeBlock(Version{1}, {}, LargeWrite().transactions);
+    const wire::Bulletin bulletin{.term = Term{1}, .head = wire::IdOf(*block), .block = block};
+    s.network().Inject(kFollower, kA,
+                       wire::Pack(wire::SignBulletin(bulletin, Cluster::KeyOf(kStub))));
+    s.Sleep(1s);
+    EXPECT_EQ(s.StatusOf(kA).counters.messages_dropped, 1);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
