@@ -41,8 +41,9 @@ std::vector<NodeId> Roster::Review(const Due& due, Time now) {
   std::vector<NodeId> to_remind;
   for (std::size_t i = 0; i < members_.size(); ++i) {
     Member& member = members_[i];
+    member.silent = now > member.heard + heartbeat + due.patience;
     member.late = std::max(member.voted, member.committed) < due.voted ||
-                  member.committed < due.committed || now > member.heard + heartbeat + due.patience;
+                  member.committed < due.committed || member.silent;
     if (!member.late) {
       member.reminders = 0;
     } else if (now >= member.remind_at) {
@@ -51,7 +52,7 @@ std::vector<NodeId> Roster::Review(const Due& due, Time now) {
       member.remind_at = now + (quick ? std::min(due.patience, 2 * heartbeat) : 2 * heartbeat);
     }
   }
-  ReplaceSlowRelays();
+  ReplaceSlowRelays(due.patience);
   return to_remind;
 }
 
@@ -60,7 +61,7 @@ std::vector<NodeId> Roster::Holders(Version version) const {
   const auto add_from = [&](std::span<const NodeId> validators) {
     for (const NodeId validator : validators) {
       const Member& member = members_[Number(validator)];
-      if (!member.late && std::max(member.voted, member.committed) >= version) {
+      if (!member.silent && std::max(member.voted, member.committed) >= version) {
         holders.push_back(validator);
       }
     }
@@ -94,12 +95,13 @@ std::size_t Roster::ReadySince(Time time) const {
                                [&](const Member& member) { return member.ready_at >= time; });
 }
 
-void Roster::ReplaceSlowRelays() {
+void Roster::ReplaceSlowRelays(Duration patience) {
   const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays());
   const auto slowness = [this](NodeId validator) {
     const Member& member = members_[Number(validator)];
     // One that has not voted yet has shown nothing, and may be catching up.
-    return std::tuple{member.late, member.voted == Version{0}, member.delay};
+    const std::uint64_t behind = member.late ? UINT64_MAX - Number(member.voted) : 0;
+    return std::tuple{behind, member.voted == Version{0}, member.delay};
   };
   for (auto relay = route_.begin(); relay != leaves; ++relay) {
     const auto fastest = std::ranges::min_element(leaves, route_.end(), {}, slowness);
@@ -107,7 +109,12 @@ void Roster::ReplaceSlowRelays() {
     const Member& candidate = members_[Number(*fastest)];
     const bool much_faster = candidate.voted != Version{0} &&
                              current.delay > 2 * candidate.delay + context_.timing.retry / 2;
-    if (!candidate.late && (current.late || much_faster)) std::iter_swap(relay, fastest);
+    // While many relays are dead everyone is late, and would stay so until they were replaced.
+    const bool outlives =
+        candidate.voted > current.voted && candidate.heard > current.heard + patience;
+    if (candidate.late ? current.late && outlives : current.late || much_faster) {
+      std::iter_swap(relay, fastest);
+    }
   }
 }
 

@@ -39,7 +39,7 @@ class Roster {
 
   const std::vector<NodeId>& route() const { return route_; }
   std::size_t relays() const { return wire::RelayCount(route_.size(), context_.options.fan_out); }
-  // Validators that are on time and have this version. Relays are named only if no other has it,
+  // Validators that are up and have this version. Relays are named only if no other has it,
   // since their answers would delay new blocks.
   std::vector<NodeId> Holders(Version version) const;
   // The highest version whose marker a quorum holds (A6).
@@ -58,12 +58,13 @@ class Roster {
     Version committed{};
     Duration delay{};  // Smoothed.
     bool can_vote = true;
+    bool silent = false;
     bool late = false;
     std::size_t reminders = 0;  // Since it was last on time.
     Time remind_at = Time::min();
   };
 
-  void ReplaceSlowRelays();
+  void ReplaceSlowRelays(Duration patience);
 
   const StubContext& context_;
   std::vector<Member> members_;

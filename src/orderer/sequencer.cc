@@ -140,8 +140,11 @@ void Sequencer::NoteClients(NodeId from) {
 
 void Sequencer::OnWant(NodeId from, const wire::Want& want) {
   const Time now = context_.runtime.Now();
-  wire::Supply supply{
-      GatherWanted(want, [&](const wire::BlockId& id) { return TakeForSupply(id, from, now); })};
+  // Without relays the stub has few to serve, and is their quickest source.
+  const bool may_send = roster_.relays() == 0 || repairs_.Allows(now);
+  wire::Supply supply{GatherWanted(may_send ? want : wire::Want{}, [&](const wire::BlockId& id) {
+    return TakeForSupply(id, from, now);
+  })};
   repairs_.Spend(supply.blocks, now);
   if (want.certificate_above && certified() > *want.certificate_above) {
     supply.certificate = certificate_;
@@ -206,19 +209,11 @@ bool Sequencer::WindowHasRoom(Time now) {
          now < oldest->ordered_at + context_.timing.takeover;
 }
 
-// Without relays the stub has few to serve, and is their quickest source. A validator that has
-// lacked a block for long may be able to reach only the stub.
-bool Sequencer::LeavesToPeers(const Slot& slot, Time now) const {
-  if (roster_.relays() == 0) return false;
-  return !repairs_.Allows(now) || (now < slot.ordered_at + context_.timing.takeover &&
-                                   !roster_.Holders(slot.block->version).empty());
-}
-
 // On a slow network a member asks again before the answer has reached it. So it gets a block again
 // only once the block is twice as old as when it was last sent.
 BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Time now) {
   Slot* const slot = SlotAt(id.version);
-  if (slot == nullptr || slot->block->hash != id.hash || LeavesToPeers(*slot, now)) return nullptr;
+  if (slot == nullptr || slot->block->hash != id.hash) return nullptr;
   Time& again_at = slot->supply_again_at.try_emplace(asker, now).first->second;
   if (now < again_at) return nullptr;
   again_at = now + std::min(now - slot->ordered_at, 2 * context_.timing.takeover);

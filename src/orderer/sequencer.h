@@ -77,7 +77,6 @@ class Sequencer {
   bool EndIfClosed(NodeId validator, Term its_term);
   void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
-  bool LeavesToPeers(const Slot& slot, Time now) const;
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void OrderInherited(Time now);
   void CutBlocks(Time now);

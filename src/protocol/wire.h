@@ -108,7 +108,7 @@ struct Bulletin {
   std::vector<Seating> seatings;  // Only in a term's first.
   // A quorum that can vote has reported lately, and the stub has every block that it inherited.
   bool ready = false;
-  // In a reminder, where there are relays: validators that are on time, and so hold `head`.
+  // In a reminder, where there are relays: validators that are up and hold `head`.
   std::vector<NodeId> holders;
 };
 

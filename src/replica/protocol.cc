@@ -89,7 +89,7 @@ Time Protocol::Drive() {
   fences_.Drive(now);
   ancestors_.Drive(now);
   seat_probe_.Drive(now, relay_.LiveStub(now).has_value());
-  fetcher_->Drive(now);
+  const Time fetch_at = fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
 
@@ -104,7 +104,7 @@ Time Protocol::Drive() {
 
   const Time clients_at = DriveClients(now);
   if (committer_.attached() && !was_attached) return now;
-  return std::min(clients_at, now + context_.timing.retry / 2);
+  return std::min({clients_at, fetch_at, now + context_.timing.retry / 2});
 }
 
 void Protocol::Describe(ReplicaStatus& status) const {

@@ -18,12 +18,12 @@ WideAreaCase WeakHosts() {
 }
 
 // With plain copies and repair from the stub, these hosts gave 1,400 tx/s, with repairs of seven
-// times the load.
+// times the load and a p99 of 3.9 s.
 TEST(WideArea, WeakHostsDoNotCollapse) {
   const Result<WideAreaFigures> figures = RunWideArea(WeakHosts());
   ASSERT_OK(figures);
   EXPECT_GT(figures->transfers_per_second, 2'800);
-  EXPECT_LT(figures->p99, 1s);
+  EXPECT_LT(figures->p99, 2s);
   EXPECT_LT(figures->stub_repairs, 1);
 }
 

@@ -169,7 +169,7 @@ void Fetcher::OnSupply(NodeId from, const wire::Supply& supply) {
   if (useful) attempts_ = 0;
 }
 
-void Fetcher::Drive(Time now) {
+Time Fetcher::Drive(Time now) {
   const Chain::Link* const next = committer_.chain().At(Next(committer_.chain().base().version));
   if (next == nullptr || !next->header) unsynced_at_ = now;
   DriveHistory(now);
@@ -177,17 +177,18 @@ void Fetcher::Drive(Time now) {
   if (!committer_.missing() && !LacksCertificate()) {
     attempts_ = 0;
     gap_.reset();
-    return;
+    return Time::max();
   }
   if (RepairsFromPeers(now)) {
     NoteGap(now);
-    if (now < gap_->ask_from) return;
+    if (now < gap_->ask_from) return gap_->ask_from;
   }
-  if (IsFull() || (attempts_ > 0 && now < want_at_)) return;
+  if (IsFull() || (attempts_ > 0 && now < want_at_)) return Time::max();
   SendWant();
   const Duration backoff = context_.timing.Backoff(std::min<std::size_t>(1 + attempts_ / 3, 4));
   want_at_ = now + std::max(backoff, RepairsFromPeers(now) ? Grace() : Duration{});
   ++attempts_;
+  return Time::max();
 }
 
 bool Fetcher::RepairsFromPeers(Time now) const {

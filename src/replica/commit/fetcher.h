@@ -29,7 +29,8 @@ class Fetcher {
   // A validator has said that it committed this version.
   void NoteCommitted(NodeId validator, Version version);
   void OnSupply(NodeId from, const wire::Supply& supply);
-  void Drive(Time now);
+  // Returns when its wait for a missing block ends, if it waits.
+  Time Drive(Time now);
 
   // Whether a dear block has the node's memory, so that no other large one may be fetched or taken
   // in. That ends without any other node's help: a block waits for votes only for so long.
