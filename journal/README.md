@@ -40,6 +40,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [The transport between members, and the gRPC server](decisions/peer-transport.md)
 - [Links over long paths that lose packets](decisions/long-links.md)
 - [Simulating 120 validators on ordinary links](decisions/simulated-links.md)
+- [Compressing a block once](decisions/compress-once.md)
+- [Repairing gaps from peers](decisions/repair-from-peers.md)
 - [Who is on the other end of a connection](decisions/identities.md)
 
 ## History, syncing and backups
