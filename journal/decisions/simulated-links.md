@@ -17,9 +17,9 @@ pauses, its timers run on. No processor time is charged.
 |---|---|
 | Real transfers | Not run. 1.8 million executions for each simulated second |
 | A small transaction that the network charges as 40 to 250, with a modelled size after compression | A throwaway prototype did this, at 7 to 20 core-seconds a simulated second and 2 GB. It had to change how production code counts bytes, since the stub's window and patience go by them |
-| **One transaction with the bytes of 50 transfers, as random hex digits, between accounts that do not exist** | Every size, limit and compression is the real one, and production code is untouched. A run of 7 s takes 35 to 60 core-seconds and 5 GB, and one of 6 s at 100,000 tx/s takes 100 and 10 GB |
+| **One transaction with the bytes of 50 transfers, as random hex digits, between accounts that do not exist** | Every size, limit and compression is the real one, and production code is untouched. A run of 7 s takes 35 to 75 core-seconds and 5 GB, and one of 6 s at 100,000 tx/s takes 100 to 170, and 12 GB |
 
-Random hex digits compress to just over half, or 77 bytes a transfer. Synthetic blocks of transfers gave 53 to 75, so this errs on the dear side.
+Random hex digits compress to half, or 75 bytes a transfer. Synthetic blocks of transfers gave 53 to 75, so this errs on the dear side.
 
 The prototype skipped signatures. Here the linker sends the `wide_area` program's signature checks and compressions through a cache,
 so each is done once and not 120 times, with its true result. The oracle watches every message, as in any other simulation.
