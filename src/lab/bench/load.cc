@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <mutex>
+#include <optional>
 #include <random>
+#include <utility>
 
 #include "base/check.h"
 #include "base/seconds.h"
@@ -49,27 +51,42 @@ class Load {
   }
 
  private:
+  // The next block is made while one is packed and delivered, or this thread would set the pace.
   void OrderBlocks(Time start) {
     WorkerPool generators(runtime_, "bench-make", kGeneratingThreads);
+    WorkerPool stages(runtime_, "bench-order", 2);
     const Time end = start + options_.duration;
-    const bool is_paced = options_.transactions_per_second > 0;
-    for (bool is_last = false; !is_last;) {
-      const BlockPointer block = traffic_.NextBlock(generators);
+    BlockPointer next = traffic_.NextBlock(generators);
+    for (bool ok = true; ok && next != nullptr;) {
+      BlockPointer block = std::exchange(next, nullptr);
       result_.transactions += options_.block_transactions;
-      Time due = start;
-      if (is_paced) {
-        due += FromSeconds(static_cast<double>(result_.transactions) /
-                           options_.transactions_per_second);
-        runtime_.Sleep(due - runtime_.Now());
+      std::optional<Time> due;
+      if (options_.transactions_per_second > 0) {
+        due = start + FromSeconds(static_cast<double>(result_.transactions) /
+                                  options_.transactions_per_second);
       }
-      if (!TakeRoom()) return;
-      if (!is_paced) due = runtime_.Now();
-      is_last = runtime_.Now() >= end;
-      replica_.WaitForVersion(
-          block->version, kCommitTimeout,
-          [this, due](const Result<Version>& reached) { OnCommit(reached, due); });
-      network_.Order(block);
+      const bool is_last = std::max(runtime_.Now(), due.value_or(start)) >= end;
+      stages.ForEach(is_last ? 1 : 2, [&](std::size_t stage) {
+        if (stage == 0) {
+          ok = OrderBlock(std::move(block), due);
+        } else {
+          next = traffic_.NextBlock(generators);
+        }
+      });
     }
+  }
+
+  // Without a time, it is due once there is room. Returns false once the run has failed.
+  bool OrderBlock(BlockPointer block, std::optional<Time> due) {
+    Network::Prepared prepared = network_.Prepare(block);
+    block.reset();
+    if (due) runtime_.Sleep(*due - runtime_.Now());
+    if (!TakeRoom()) return false;
+    replica_.WaitForVersion(prepared.head.version, kCommitTimeout,
+                            [this, due = due.value_or(runtime_.Now())](
+                                const Result<Version>& reached) { OnCommit(reached, due); });
+    network_.Order(std::move(prepared));
+    return true;
   }
 
   // Returns false once the run has failed.

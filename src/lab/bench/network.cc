@@ -54,7 +54,21 @@ void Network::StartOrdering(const ReplicaStatus& status) {
                .ready = true};
 }
 
-void Network::Order(const BlockPointer& block) { Announce(block, std::nullopt); }
+Network::Prepared Network::Prepare(const BlockPointer& block) {
+  std::unique_lock lock(bulletin_mutex_);
+  ++bulletin_->serial;
+  wire::Bulletin bulletin = *bulletin_;
+  lock.unlock();
+  bulletin.head = wire::IdOf(*block);
+  bulletin.block = block;
+  return {bulletin.head, wire::Pack(wire::SignBulletin(bulletin, stub_key_))};
+}
+
+void Network::Order(Prepared block) {
+  const std::lock_guard lock(bulletin_mutex_);
+  bulletin_->head = block.head;
+  replica_->OnMessage(bulletin_->stub, std::move(block.bulletin));
+}
 
 void Network::Send(NodeId to, std::shared_ptr<const std::string> message) {
   const std::lock_guard lock(mutex_);
@@ -78,7 +92,7 @@ void Network::Serve() {
     if (woken) {
       Answer(batch);
     } else {
-      Announce(nullptr, std::nullopt);
+      Announce(std::nullopt);
     }
   }
 }
@@ -98,7 +112,7 @@ void Network::Answer(const std::deque<Sent>& batch) {
       newest = std::move(*ballot);
     }
   }
-  if (newest) Announce(nullptr, Certify(newest->votes.back(), newest->term));
+  if (newest) Announce(Certify(newest->votes.back(), newest->term));
 }
 
 Certificate Network::Certify(const wire::Ballot::Signed& vote, Term term) const {
@@ -113,15 +127,13 @@ Certificate Network::Certify(const wire::Ballot::Signed& vote, Term term) const 
   return certificate;
 }
 
-void Network::Announce(const BlockPointer& block, const std::optional<Certificate>& certificate) {
+void Network::Announce(const std::optional<Certificate>& certificate) {
   const std::lock_guard lock(bulletin_mutex_);
   if (!bulletin_) return;
   ++bulletin_->serial;
-  if (block) bulletin_->head = wire::IdOf(*block);
   if (certificate)
     bulletin_->certified = std::max(bulletin_->certified, certificate->header.version);
   wire::Bulletin bulletin = *bulletin_;
-  bulletin.block = block;
   bulletin.certificate = certificate;
   replica_->OnMessage(bulletin.stub, wire::SignBulletin(bulletin, stub_key_));
 }

@@ -29,7 +29,14 @@ class Network final : public Transport {
 
   // Takes the term after the replica's. Called once the replica serves.
   void StartOrdering(const ReplicaStatus& status);
-  void Order(const BlockPointer& block);
+
+  // Signing and packing a block is a stub's work, so it is done before the block is due.
+  struct Prepared {
+    wire::BlockId head;
+    wire::Bytes bulletin;
+  };
+  Prepared Prepare(const BlockPointer& block);
+  void Order(Prepared block);
 
   void Send(NodeId to, std::shared_ptr<const std::string> message) override;
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override;
@@ -43,7 +50,7 @@ class Network final : public Transport {
   void Serve();
   void Answer(const std::deque<Sent>& batch);
   Certificate Certify(const wire::Ballot::Signed& vote, Term term) const;
-  void Announce(const BlockPointer& block, const std::optional<Certificate>& certificate);
+  void Announce(const std::optional<Certificate>& certificate);
 
   Runtime& runtime_;
   std::vector<StandIn> validators_;
