@@ -44,4 +44,9 @@ Four validators ran as real processes at 30,000 tx/s on 64-digit names, three ti
 | Both stubs | 5.5, 4.7 and 5.8 µs | 5.5, 5.3 and 5.4 µs |
 | A validator | 25.3, 22.0 and 24.5 µs | 23.4, 23.1 and 23.8 µs |
 
-The highest rate at four validators was not measured. `tallyfold bench` feeds its replica plain bulletins, so it leaves the expanding out.
+The highest rate at four validators was not measured.
+
+`tallyfold bench` at first fed its replica plain bulletins, which left out work that a validator now does. It now packs each block before that is due,
+while the next is made. In a profile on 64-digit names, packing and expanding together took 0.5 µs a transfer, or 3.4% of the process, and the packing is not a validator's cost.
+Flat out on an overloaded machine, four pairs of 3 s runs gave 398,000 to 501,000 tx/s before and 389,000 to 429,000 after. That is more than the profile explains,
+and it has not been repeated on a quiet machine.

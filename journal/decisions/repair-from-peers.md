@@ -42,7 +42,14 @@ The first budget kept no debt, so each small block paid for an answer of 1 MiB. 
 
 Beside compression it does not shorten waits in these cases. It takes the repairs off the stub, whose link then has room to spare.
 By itself it holds the rate, but peers then carry 45 to 71 copies, since the relays' links are too thin for plain blocks.
-Losing 39 still misses the goal of 1 s, and why was not looked into.
+Weak hosts and 100,000 tx/s still miss the goal of 500 ms. Losing 39 misses the goal of 1 s even at 15,000 tx/s, and why was not looked into.
+The goals for 300 validators, for twice the load that a network can take, and for runs on separate machines were not tried.
+
+## With real processes (measured)
+
+A model's review ran 30 validators and two followers with a fan-out of 4, on one overloaded machine, at 1,500 tx/s for 45 s. It killed the 2, 7 and 9
+validators that sent most, paused five for 3 s, and killed four with the ordering stub. All 67,263 transfers were acknowledged, and every node ended on one root.
+The longest pause was 1.1 s. That was one run on loopback, so it shows that repair works, and not how fast.
 
 ## What the throwaway prototype showed beyond this
 
