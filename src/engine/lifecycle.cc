@@ -8,6 +8,8 @@
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/archive.h"
+#include "engine/history/at_stake.h"
+#include "engine/history/space_margin.h"
 #include "engine/repair/frame_source.h"
 
 namespace tallyfold {
@@ -229,7 +231,7 @@ Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
   }
   Status status;
   if (repair) {
-    status = RepairArchive(archive_site, request.peers);
+    status = RepairAttachedArchive(archive_site, *session_->stores, request.peers);
     const std::lock_guard lock(mutex_);
     if (status.ok()) ++repairs_;
   }
@@ -267,7 +269,7 @@ Status Lifecycle::GiveUpNextArchive() {
   Archives archives = gate_->archives();
   if (archives.open.empty()) {
     // Only markers are left. Calling it dropped would delete an archive that came back in time.
-    TF_TRY(RemoveArchive(site_->options, site_->disk, site_->options.ledger));
+    TF_TRY(RemoveArchive(site_->options, site_->disk, site_->identity()));
     return session_->committer->Amend(
         [](OverallMarker& marker) { marker.archive = ArchiveState::kNone; });
   }
@@ -307,6 +309,10 @@ Status Lifecycle::AttachArchive() {
 Status Lifecycle::DropArchive() {
   const std::lock_guard restart_lock(restart_mutex_);
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
+  if (gate_->marker()->archive == ArchiveState::kAttached) {
+    TF_ASSIGN(const auto archives, FindArchives(site_->disk, site_->options.directory));
+    TF_TRY(CheckArchivesAreOwn(archives, site_->identity()));
+  }
   TF_TRY(session->committer->Amend([](OverallMarker& marker) {
     if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
   }));

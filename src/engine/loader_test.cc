@@ -244,6 +244,32 @@ TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
   EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
 }
 
+TEST_F(Restore, AWindowSparesTheArchiveOfAnotherValidatorSet) {
+  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  options.retained_versions = 5;
+  options.validators.bytes[0] ^= 1;
+  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
+  EXPECT_TRUE(HasCode(CheckArchivesAreOwn(*FindArchives(*ledger.disk, options.directory),
+                                          {options.ledger, options.validators}),
+                      Code::kMismatch));
+}
+
+TEST_F(Restore, AnOldCopyRefusesToDropAnArchiveThatANewerOneHasExtended) {
+  ledger.RestoreInto(*node, kTarget);
+  BuildArchive(kTarget);
+  ASSERT_OK(node->AttachArchive());
+  node.reset();
+  const EngineOptions archive = ArchiveOptions(options);
+  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Next(kTarget));
+  Reopen();
+  EXPECT_TRUE(HasCode(node->DropArchive(), Code::kMismatch));
+  EXPECT_EQ(FindArchives(*ledger.disk, options.directory)->at(0).marker->version(), Next(kTarget));
+
+  ASSERT_OK(ledger.disk->Rename(archive.directory, options.directory + "/moved"));
+  EXPECT_OK(node->DropArchive());
+}
+
 TEST_F(Restore, ALostArchiveCostsOnlyTheOlderHistory) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);

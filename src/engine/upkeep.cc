@@ -50,7 +50,7 @@ Status RemoveArchiveUpTo(const Site& site, Version floor) {
   const Result<MarkerFiles> files =
       MarkerFiles::Read(site.disk, ArchiveOptions(site.options).directory);
   if (files.ok() && files->found() && files->found()->commit_point() > floor) return {};
-  return RemoveArchive(site.options, site.disk, site.options.ledger);
+  return RemoveArchive(site.options, site.disk, site.identity());
 }
 
 }  // namespace

@@ -8,11 +8,11 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/text.h"
 #include "disk/stoppable_disk.h"
 #include "engine/directory/folders.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
+#include "engine/history/space_margin.h"
 #include "engine/marker.h"
 #include "engine/store_set.h"
 #include "sync/history_fetch.h"
@@ -35,24 +35,6 @@ Result<std::optional<std::pair<EngineOptions, OverallMarker>>> FindEngine(Disk& 
     if (files.found()->floor == floor) return std::pair(std::move(options), *files.found());
     if (files.found()->archive != ArchiveState::kAttached) return std::nullopt;
   }
-}
-
-// Rule H4. `room_bytes` counts the unfinished archive's own bytes as well as the free ones, so the
-// margin does not shrink as it grows.
-std::uint64_t MarginBytes(const Engine& engine, std::uint64_t room_bytes) {
-  constexpr std::uint64_t kShare = 10;
-  const EngineStatistics statistics = engine.statistics();
-  std::uint64_t state_bytes = 0;
-  for (std::size_t store = kFirstStateStore; store < statistics.stores.size(); ++store) {
-    state_bytes += statistics.stores[store].disk_bytes;
-  }
-  return std::max((room_bytes + statistics.disk_bytes) / kShare, state_bytes);
-}
-
-Status LacksRoom(std::uint64_t needed_bytes) {
-  return Error(Code::kDiskFull,
-               "it would take the disk space that commits need, and is tried again once {} is free",
-               FormatSize(needed_bytes));
 }
 
 using Floors = std::set<Version>;
@@ -201,26 +183,6 @@ Status FindDamage(SyncSession& session, Engine& archive) {
   return {};
 }
 
-// Rule H4. A repair may have whole stores to fetch again.
-class RepairWithinRoom final : public RepairSource {
- public:
-  RepairWithinRoom(SyncSession& session, const Goal& goal)
-      : peers_(session, goal.anchor), goal_(goal) {}
-
-  Result<VersionRecords> FetchRecords(Version version) override {
-    TF_TRY(goal_.check_room());
-    return peers_.FetchRecords(version);
-  }
-  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
-    TF_TRY(goal_.check_room());
-    return peers_.FetchEntries(header, prefix);
-  }
-
- private:
-  PeerRepair peers_;
-  const Goal& goal_;
-};
-
 // Repairs an archive like any engine, from its own stores and from the sources.
 Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Goal& goal) {
   constexpr int kMostRepairs = 8;
@@ -230,7 +192,8 @@ Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Goal&
   options.await_repair = true;
   options.should_stop = [&session] { return session.pool().cancelled(); };
   TF_ASSIGN(const std::unique_ptr<Engine> archive, Engine::Open(options, disk, session.runtime()));
-  RepairWithinRoom peers(session, goal);
+  PeerRepair sources(session, goal.anchor);
+  RepairWithinRoom peers(sources, goal.check_room);
   for (int repairs = 0; repairs < kMostRepairs; ++repairs) {
     TF_TRY(FindDamage(session, *archive));
     if (archive->statistics().damage.empty()) break;
@@ -307,15 +270,13 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
   TF_ASSIGN(std::uint64_t room_bytes, disk.FreeBytes(volume));
   TF_ASSIGN(const std::uint64_t fetched_bytes, ArchiveBytes(disk, directory));
   room_bytes += fetched_bytes;
-  const std::uint64_t margin_bytes = MarginBytes(engine, room_bytes);
+  const EngineStatistics statistics = engine.statistics();
+  const std::uint64_t margin_bytes =
+      MarginBytes(room_bytes + statistics.disk_bytes, statistics.stores);
   // What did not fit once would not fit again.
   const std::uint64_t needed_bytes = margin_bytes + limits.dropped_bytes + limits.dropped_bytes / 4;
   if (fetched_bytes == 0 && room_bytes < needed_bytes) return LacksRoom(needed_bytes);
-  const auto check_room = [&]() -> Status {
-    TF_ASSIGN(const std::uint64_t free_bytes, disk.FreeBytes(volume));
-    if (free_bytes >= margin_bytes) return {};
-    return LacksRoom(margin_bytes);
-  };
+  const auto check_room = [&] { return CheckMargin(disk, volume, margin_bytes); };
   // Every version pads a sector in each store, so even a small batch may write a great deal.
   const std::size_t versions_per_check = 1 + margin_bytes / (4 * kStoreCount * kPageBytes);
   const auto build = [&]() -> Status {

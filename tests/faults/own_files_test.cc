@@ -69,7 +69,8 @@ struct OwnFiles : SweepTest {
                     const EngineOptions& options = rig.engine_options();
                     EXPECT_OK(VerifyDirectory(ArchiveOptions(options), rig.files(), rig.runtime()));
                     EXPECT_OK(rig.files().Stat(PathOf("archive/marker.0")));
-                    ASSERT_OK(RemoveArchive(options, rig.files(), options.ledger));
+                    ASSERT_OK(
+                        RemoveArchive(options, rig.files(), {options.ledger, options.validators}));
                     for (const char* own : {"marker.0", "marker.1", "reserve"}) {
                       ASSERT_OK(rig.files().Remove(PathOf(own)));
                     }
@@ -152,7 +153,8 @@ TEST(OthersFiles, AnotherLedgerInTheArchivesPlaceOutlivesADiscardAndADrop) {
     ASSERT_OK(BeginArchive(rig, ModelSha256("another")));
     const DiskImage before = rig.Image(PathOf("archive"));
     ASSERT_OK(Discard(rig));
-    ASSERT_OK(RemoveArchive(rig.engine_options(), rig.disk(), rig.engine_options().ledger));
+    const EngineOptions& options = rig.engine_options();
+    ASSERT_OK(RemoveArchive(options, rig.disk(), {options.ledger, options.validators}));
     EXPECT_TRUE(rig.Image(PathOf("archive")) == before);
   });
 }

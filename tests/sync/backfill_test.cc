@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/marker.h"
+#include "sync/peer_repair.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
 
@@ -307,6 +308,35 @@ TEST(Backfill, MendingLeavesTheSpaceThatCommitsNeed) {
 
     ASSERT_OK(node.disk().SetQuota({}));
     ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Backfill, SoDoesMendingAnAttachedArchive) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 200});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    const std::uint64_t whole_bytes = *node.disk().Usage()->bytes;
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    for (const char* store : {"transactions", "events"}) {
+      ASSERT_OK(RemoveAll(node.disk(), JoinPath(archive, store)));
+    }
+    ASSERT_OK(node.PowerCycle());
+    const auto repair = [&] {
+      SyncSession session(runtime, ledger.Peers(1), SmallSyncOptions());
+      PeerRepair peers(session, node.engine().committed()->header);
+      return node.engine().Repair(&peers);
+    };
+    ASSERT_OK(node.disk().SetQuota({.bytes = whole_bytes + whole_bytes / 100}));
+    const std::uint64_t free_bytes = *node.disk().FreeBytes(archive);
+    EXPECT_THAT(repair().message(), testing::HasSubstr("the disk space that commits need"));
+    EXPECT_EQ(node.engine().phase(), Phase::kLive);
+    EXPECT_GT(*node.disk().FreeBytes(archive), std::min(free_bytes, whole_bytes / 10) / 2);
+
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(repair());
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
 }

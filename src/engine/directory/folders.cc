@@ -175,7 +175,7 @@ Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash
 // leaves is still known for an archive, and for this ledger's.
-Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledger) {
+Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own) {
   const EngineOptions archive = ArchiveOptions(options);
   TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
   if (!archived) {
@@ -184,9 +184,9 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledge
     return exists ? disk.SyncDirectory(archive.directory) : Status();
   }
   TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
-  if (files.found() && files.found()->identity.ledger != ledger) return {};
+  if (files.found() && files.found()->identity != own) return {};
 
-  TF_TRY(RemoveArchive(archive, disk, ledger));
+  TF_TRY(RemoveArchive(archive, disk, own));
   TF_TRY(RemoveStoreFiles(archive, disk));
   for (const std::string& name : StoreNames()) {
     TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));

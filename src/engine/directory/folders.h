@@ -49,7 +49,7 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 Status RemoveStoreFiles(const EngineOptions& options, Disk& disk);
 Status RemoveStoreFilesIn(Disk& disk, const std::string& folder);
 // Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
-// marker names another ledger.
-Status RemoveArchive(const EngineOptions& options, Disk& disk, const Hash& ledger);
+// marker names another ledger or validator set.
+Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own);
 
 }  // namespace tallyfold

@@ -34,6 +34,10 @@ Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& di
       if (files.status().code() == Code::kOverloaded) return files.status();
       if (files.ok()) found.marker = files->found();
     }
+    const std::optional<OverallMarker>& above =
+        archives.empty() ? own.found() : archives.back().marker;
+    found.overtaken =
+        attached && above && found.marker && found.marker->commit_point() > above->floor;
     const bool is_absent = listed.code() == Code::kNotFound || listed.code() == Code::kInvalid;
     const bool has_files = found.marker || (!is_absent && ArchiveHoldsData(level, disk));
     const bool is_expected = attached && (archives.empty() || archives.back().marker);
@@ -59,6 +63,24 @@ Result<std::uint64_t> ArchiveBytes(Disk& disk, const std::string& archive_direct
     total_bytes += size_bytes;
   }
   return total_bytes;
+}
+
+Status CheckArchivesAreOwn(std::span<const FoundArchive> archives, const Identity& own) {
+  for (const FoundArchive& archive : archives) {
+    if (archive.marker && archive.marker->identity != own) {
+      const bool same_ledger = archive.marker->identity.ledger == own.ledger;
+      return Error(Code::kMismatch, "{} belongs to another {}: move it", archive.directory,
+                   same_ledger ? "validator set" : "ledger");
+    }
+    if (archive.overtaken) {
+      return Error(
+          Code::kMismatch,
+          "{} ends at version {}, above the floor of {}, so a newer copy of that directory "
+          "has used it: drop it there, or remove the link or move it, and drop again",
+          archive.directory, Number(archive.marker->version()), archive.holder);
+    }
+  }
+  return {};
 }
 
 Status CheckArchivesArePresent(Disk& disk, const std::string& directory, EmptyVolume empty_volume) {
@@ -89,7 +111,8 @@ Status ExpireUnattachedArchives(const EngineOptions& options, Disk& disk, Versio
     return !last || (*last < newest && Number(newest) - Number(*last) >= options.retained_versions);
   };
   if (archives.empty() || !std::ranges::all_of(archives, has_expired)) return {};
-  return RemoveArchive({.directory = archives.front().holder}, disk, options.ledger);
+  return RemoveArchive({.directory = archives.front().holder}, disk,
+                       {options.ledger, options.validators});
 }
 
 }  // namespace tallyfold

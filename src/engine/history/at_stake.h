@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct FoundArchive {
   std::string holder;  // The directory that it lies in.
   std::string directory;
   bool attached = false;
+  // It is attached, but ends above its holder's floor: a newer copy of the holder has extended it.
+  bool overtaken = false;
   // Empty if it cannot be read. The archive may then hold any version.
   std::optional<OverallMarker> marker;
 };
@@ -28,6 +31,9 @@ Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& di
 Result<std::vector<FoundArchive>> FindUnattachedArchives(Disk& disk, const std::string& directory);
 // With the archives inside it.
 Result<std::uint64_t> ArchiveBytes(Disk& disk, const std::string& archive_directory);
+
+// kMismatch if one holds what this directory never committed, and so may not be dropped from here.
+Status CheckArchivesAreOwn(std::span<const FoundArchive> archives, const Identity& own);
 
 // kNotFound if an attached archive is away: its files would come back with their volume, and hide
 // the next archive. A container makes a volume of the bare folder too, so only the operator can say

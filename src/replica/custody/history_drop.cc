@@ -103,13 +103,12 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
     const auto empty_volume = request.last_copy ? EmptyVolume::kIsNew : EmptyVolume::kMayBeAway;
     TF_TRY(CheckArchivesArePresent(disk, directory, empty_volume));
   }
+  const Genesis& genesis = context_.genesis;
+  TF_TRY(CheckArchivesAreOwn(archives, {genesis.LedgerHash(), genesis.ValidatorsHash()}));
 
   Plan plan{.request = request, .outermost = archives.front()};
   std::vector<std::string> contents;
   for (const FoundArchive& archive : archives) {
-    if (archive.marker && archive.marker->identity.ledger != context_.genesis.LedgerHash()) {
-      return Error(Code::kMismatch, "{} belongs to another ledger: move it", archive.directory);
-    }
     plan.stakes.push_back(request.last_copy ? Stake{Stake::Kind::kNothing} : StakeIn(archive));
     contents.push_back(ContentsOf(archive));
   }

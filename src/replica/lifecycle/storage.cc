@@ -256,7 +256,8 @@ Status Storage::DropArchive(const FoundArchive& archive) {
   }
   const Result<std::uint64_t> bytes = ArchiveBytes(context_.disk, archive.directory);
   if (!archive.attached) {
-    TF_TRY(RemoveArchive({.directory = archive.holder}, context_.disk, options_.ledger));
+    TF_TRY(RemoveArchive({.directory = archive.holder}, context_.disk,
+                         {options_.ledger, options_.validators}));
   } else if (engine() == nullptr || engine()->statistics().own_floor <= Version{0}) {
     return Error(Code::kNotReady, "its stores are not open, so an attached archive must stay");
   } else {
