@@ -37,7 +37,8 @@ which held the later versions and answered a second late: a quorum's rounds end 
 | Drop the blank mark, now that healing checks the pin | A search of two terms and two old disks finds no fork (5,589,085 states), which was misleading. Two emptied validators without pins heal from the old disk and one that lagged, and fork (`blank-behind-pin`) |
 | Deny a permit below a pin | The newest backup is nearly always behind the pins, so every recovery from backups would have to go back. The command says what is given up instead |
 
-An old copy may hold a permit, as every planned host does, which would clear its blank mark. So a permit that is no later than the pin's era is removed.
+An old copy may hold a permit, as every planned host does, which would clear its blank mark. At first a permit that was no later than the pin's era was removed, which [missed one that was never used](../bugs/an-unused-permit-overrode-the-pin.md).
+Noting spent permits in the pin would miss one that the node never saw, and comparing times would trust two clocks. So a permit names the pin that it was given over, and overrides no other.
 With these rules the search that had forked is complete at 13,834,784 states. Searches with three old disks at once, with pins or with a follower, did not end in 500 s.
 
 The same review found that eras alone do not lift every pin. A validator that permits left out can heal into the new era before that has a fence, and so pin a

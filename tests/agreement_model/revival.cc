@@ -1,6 +1,7 @@
 #include "agreement_model/revival.h"
 
 #include <algorithm>
+#include <array>
 
 namespace tallyfold::agreement_model {
 namespace {
@@ -46,6 +47,7 @@ class Case {
     }
     if (MayFollowGivenUp()) return RevivalHarm::kGivenUpIsCopied;
     if (MayOldCopyServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
+    if (MayUseOldPermit()) return RevivalHarm::kOldPermitIsUsed;
     if (MayRunRetryTwice()) return RevivalHarm::kRetryRunsTwice;
     if (MayDenyKept()) return RevivalHarm::kKeptGetsNoPermit;
     if (MayServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
@@ -99,6 +101,17 @@ class Case {
     const Point fence = Has(kFenceOfFollower) ? Point{1, kept_.version - 1} : Point{};
     const bool is_stopped = kept_.version > given_up_.version || Voids(fence, given_up_);
     return !is_behind_pin || !is_stopped;
+  }
+
+  // A copy holds a permit for era 1, and is put back once the validator has healed and committed
+  // more: in era 1 if it needed the permit, and in era 0 if not. A pin is told by its point.
+  bool MayUseOldPermit() const {
+    const Point given_over{0, shared_};
+    return std::ranges::any_of(std::array{kept_, given_up_}, [&](Point pin) {
+      if (pin.version <= given_over.version) return false;
+      if (!Has(kPermitNamesPin)) return pin.era < kept_.era;
+      return pin.era == given_over.era && pin.version == given_over.version;
+    });
   }
 
   // Era 2 went on from all of era 1.

@@ -45,7 +45,7 @@ void DeclareNewLedger(Disk& disk) {
   const std::string directory(kDataDirectory);
   TF_CHECK(CreateDirectories(disk, directory).ok());
   TF_CHECK(CreateDirectories(disk, ParentOf(kPinPath)).ok());
-  TF_CHECK(replica::WritePermit(disk, directory, Version{0}).ok());
+  TF_CHECK(replica::WritePermit(disk, directory, {Version{0}}).ok());
 }
 
 void Add(ReplicaCounters& total, const ReplicaCounters& more) {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "replica/voting/permit.h"
+#include "replica/voting/pin.h"
 #include "sim/scenario.h"
 
 namespace tallyfold::sim {
@@ -25,7 +25,7 @@ void StartEmpty(Scenario& s, NodeId validator) {
 
 void Permit(Scenario& s, const std::vector<NodeId>& validators, Version version) {
   for (const NodeId validator : validators) {
-    ASSERT_OK(replica::WritePermit(s.disk(validator), kData, version));
+    ASSERT_OK(replica::WritePermitOverPin(s.disk(validator), kData, kPinPath, {version}));
   }
 }
 

@@ -321,6 +321,63 @@ TEST(Pins, APermitInAnOldCopyIsNotUsedAgain) {
   }
 }
 
+void ExpectToWaitForPermits(Scenario& s) {
+  StartEach(s, {kStub, kA, kB, kC});
+  s.Sleep(seconds(10));
+  EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("have blank disks"));
+  EXPECT_FALSE(s.Serve({kA}));
+}
+
+// The ledger goes on without the permits, so the pins stay in the era before theirs.
+TEST(Pins, AnUnusedPermitInAnOldCopyOverridesNone) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, Number(kOld)));
+    s.StopAll(Ending::kClean);
+    GivePermits(s, kCopied, {kOld, kSecondEra});
+    for (const NodeId validator : kCopied) s.SaveImage(validator);
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, 2));
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : kCopied) s.RestoreImage(validator, kDataOnly);
+    ExpectToWaitForPermits(s);
+  });
+}
+
+TEST(Pins, APermitThatProvedNeedlessLapsesThoughNothingIsCommitted) {
+  Scenario::Run([](Scenario& s) {
+    PutBack(s, {kA}, kOld, kNewest, kDataOnly);
+    GivePermits(s, {kA}, {kOld, kSecondEra});
+    s.SaveImage(kA);
+    s.BringAll();
+    s.StopAll(Ending::kClean);
+    s.RestoreImage(kA, kDataOnly);
+    s.Start(kA);
+    s.Sleep(seconds(1));
+    EXPECT_FALSE(*replica::ReadPermit(s.disk(kA), kData));
+  });
+}
+
+TEST(Pins, ADamagedOneYieldsToANewPermitButNotToThatOfAFirstImage) {
+  Scenario::Run([](Scenario& s) {
+    for (const NodeId validator : kCopied) s.SaveImage(validator);
+    s.BringAll();
+    const Version version = s.Pay(kA);
+    s.AwaitServing(s.replicas(), version);
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : kCopied) {
+      s.RestoreImage(validator, kDataOnly);
+      ASSERT_OK(WriteRawFile(s.disk(validator), kPinPath, "no longer a pin"));
+    }
+    ExpectToWaitForPermits(s);
+
+    s.StopAll(Ending::kClean);
+    GivePermits(s, kCopied, {version, kSecondEra});
+    s.BringAll();
+    EXPECT_EQ(s.Pay(kA), Next(version));
+  });
+}
+
 TEST(Pins, ADamagedOneIsWrittenAfreshOnceTheValidatorHasHealed) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

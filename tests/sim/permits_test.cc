@@ -176,7 +176,7 @@ TEST(Permits, OneThatCannotBeReadIsNamed) {
     for (const NodeId validator : {kB, kC, kD}) s.Wipe(validator);
     for (const NodeId validator : {kB, kC, kD}) s.Start(validator);
     s.Sleep(seconds(2));
-    ASSERT_OK(replica::WritePermit(s.disk(kB), kData, Version{1}));
+    ASSERT_OK(replica::WritePermit(s.disk(kB), kData, {Version{1}}));
     s.disk(kB).Inject(
         {.operations = Operations::kRead, .path = "/permit", .times = Fault::kForever});
     s.Sleep(seconds(1));

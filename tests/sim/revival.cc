@@ -1,6 +1,7 @@
 #include "sim/revival.h"
 
 #include "disk/files.h"
+#include "replica/voting/pin.h"
 
 namespace tallyfold::sim {
 
@@ -32,8 +33,7 @@ void RemoveVoteLogs(Scenario& s, const std::vector<NodeId>& validators) {
 void GivePermits(Scenario& s, const std::vector<NodeId>& validators,
                  const replica::Permit& permit) {
   for (const NodeId validator : validators) {
-    ASSERT_OK(
-        replica::WritePermit(s.disk(validator), kData, permit.version, permit.term, permit.fence));
+    ASSERT_OK(replica::WritePermitOverPin(s.disk(validator), kData, kPinPath, permit));
   }
 }
 

@@ -19,6 +19,7 @@
 #include "protocol/era.h"
 #include "protocol/status.h"
 #include "replica/voting/permit.h"
+#include "replica/voting/pin.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -150,7 +151,8 @@ Result<NodeConfig> LoadValidator(const Path& config_path) {
 }
 
 Status GivePermit(const NodeConfig& validator, Version version, Term era, const Fence& fence) {
-  TF_TRY(replica::WritePermit(*NewRealDisk(), validator.data_dir, version, era, fence));
+  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), validator.data_dir, validator.pin,
+                                     {version, era, fence}));
   PrintLine(fmt::format("{} may go on once it holds version {}", validator.name, Number(version)));
   return {};
 }

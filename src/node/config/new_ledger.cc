@@ -16,7 +16,7 @@ Status DeclareNewLedger(const Path& data_dir) {
     return Error(Code::kExists, "{} already holds a ledger, so it cannot start a new one",
                  data_dir.string());
   }
-  return replica::WritePermit(*disk, data_dir, Version{0});
+  return replica::WritePermit(*disk, data_dir, {Version{0}});
 }
 
 }  // namespace tallyfold

@@ -36,7 +36,7 @@ class RestoredNode : public testing::Test {
 };
 
 TEST_F(RestoredNode, ShortOfTheNewestBackupItIsBlankAndAwaitsThat) {
-  ASSERT_OK(WritePermit(*disk_, kData, Version{3}));
+  ASSERT_OK(WritePermit(*disk_, kData, {Version{3}}));
   EXPECT_EQ(Settle({At(3).header, At(8)}), Version{8});
   EXPECT_TRUE(ReadLog().blank);
   EXPECT_EQ(ReadLog().committed->header, At(8).header);
@@ -47,13 +47,13 @@ TEST_F(RestoredNode, ShortOfABackupWithNoManifestItTakesNoEarlierPermitUntilItGo
   WriteLog({.term = Term{5}, .committed = At(2)});
   EXPECT_EQ(Settle({.header = At(3).header, .reached = Version{8}}), Version{8});
   EXPECT_TRUE(ReadLog().blank);
-  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, Version{7}), Code::kDenied));
-  EXPECT_OK(WritePermit(*disk_, kData, Version{8}));
+  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, {Version{7}}), Code::kDenied));
+  EXPECT_OK(WritePermit(*disk_, kData, {Version{8}}));
 
   Settle({.header = At(3).header, .reached = Version{5}});
-  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, Version{7}), Code::kDenied));
+  EXPECT_TRUE(HasCode(WritePermit(*disk_, kData, {Version{7}}), Code::kDenied));
   Settle({At(3).header}, /*go_back=*/true);
-  EXPECT_OK(WritePermit(*disk_, kData, Version{3}));
+  EXPECT_OK(WritePermit(*disk_, kData, {Version{3}}));
 }
 
 TEST_F(RestoredNode, ItsCommitPointFallsOnlyWhenItGoesBack) {

@@ -26,6 +26,8 @@ Status Write(Disk& disk, const std::string& path, const Permit& permit) {
     PutVarint(contents, Number(permit.fence.term));
     PutVarint(contents, Number(permit.fence.version));
   }
+  // It follows the fields of any format, unless the validator had no pin.
+  if (permit.pin_mark != 0) PutFixed64(contents, permit.pin_mark);
   return WriteCheckedFile(disk, path, contents);
 }
 
@@ -41,6 +43,7 @@ Result<std::optional<Permit>> Read(Disk& disk, const std::string& path) {
     permit.term = Term{reader.ReadVarint()};
     permit.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
   }
+  if (!reader.rest().empty()) permit.pin_mark = reader.ReadFixed64();
   TF_TRY(reader.Finish(path));
   return permit;
 }
@@ -71,10 +74,9 @@ Status ForgetReached(Disk& disk, const std::string& directory) {
   return RemoveFile(disk, PathOfReached(directory));
 }
 
-Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term,
-                   const Fence& fence) {
-  TF_TRY(CheckPermit(disk, directory, version));
-  return Write(disk, PathOf(directory), {version, term, fence});
+Status WritePermit(Disk& disk, const std::string& directory, const Permit& permit) {
+  TF_TRY(CheckPermit(disk, directory, permit.version));
+  return Write(disk, PathOf(directory), permit);
 }
 
 Result<std::optional<Permit>> ReadPermit(Disk& disk, const std::string& directory) {

@@ -4,6 +4,7 @@
 // heals before it holds the version of its permit. If too many disks are blank, the permit then
 // clears its mark. It is removed afterwards, so that it cannot excuse a later loss.
 
+#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -19,6 +20,9 @@ struct Permit {
   Version version{};
   Term term{};  // Where the new era begins (see era.h). With 0, it follows the highest term heard.
   Fence fence;  // What the ledger had given up before, which the blank disks have forgotten.
+  // The validator's pin as it was when this was given, which is the only pin that it overrides
+  // (A13).
+  std::uint64_t pin_mark = 0;
 
   // Whether this is how a disk is told that its ledger is new. Copies of such a disk are easily
   // made, so it counts only among validators of which none has committed anything.
@@ -42,8 +46,7 @@ Result<Version> ReadReached(Disk& disk, const std::string& directory);
 Status ForgetReached(Disk& disk, const std::string& directory);
 
 // Replaces any earlier permit. kDenied if that note is of a later version.
-Status WritePermit(Disk& disk, const std::string& directory, Version version, Term term = {},
-                   const Fence& fence = {});
+Status WritePermit(Disk& disk, const std::string& directory, const Permit& permit);
 // Nothing if there is none. One that is damaged is kCorrupt.
 Result<std::optional<Permit>> ReadPermit(Disk& disk, const std::string& directory);
 Status ClearPermit(Disk& disk, const std::string& directory);

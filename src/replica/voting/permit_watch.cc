@@ -9,7 +9,8 @@ std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::St
   if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
   if (standing.known <= permit->version) return permit;
   if (permit->founds()) return std::nullopt;
-  return Permit{standing.known, permit->term, permit->fence};
+  permit->version = standing.known;
+  return permit;
 }
 
 }  // namespace
@@ -85,7 +86,7 @@ Result<std::optional<Permit>> PermitWatch::Look(const Standing& standing) const 
     if (revised == *found) return revised;
   }
   if (revised) {
-    TF_TRY(WritePermit(context_.disk, directory, revised->version, revised->term, revised->fence));
+    TF_TRY(WritePermit(context_.disk, directory, *revised));
   } else {
     TF_TRY(ClearPermit(context_.disk, directory));
   }

@@ -56,4 +56,17 @@ Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, Nod
   return WriteCheckedFile(disk, path, contents + pin.later_fields);
 }
 
+Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path) {
+  const Result<std::string> bytes = ReadRawFile(disk, path);
+  if (bytes.status().code() == Code::kNotFound) return std::uint64_t{0};
+  if (bytes.status().code() != Code::kCorrupt) TF_TRY(bytes.status());
+  return Checksum(bytes.ok() ? *bytes : "") | 1;
+}
+
+Status WritePermitOverPin(Disk& disk, const std::string& directory, const std::string& path,
+                          Permit permit) {
+  TF_ASSIGN(permit.pin_mark, MarkOfPin(disk, path));
+  return WritePermit(disk, directory, permit);
+}
+
 }  // namespace tallyfold::replica

@@ -3,7 +3,7 @@
 // A validator's note of how far its disk had got, kept with its key and not with its data (A13). It
 // never runs ahead of the disk, so a disk that is behind it has been put back.
 
-#include <optional>
+#include <cstdint>
 #include <string>
 
 #include "protocol/era.h"
@@ -24,10 +24,6 @@ struct Pin {
   bool IsAheadOf(Term other_term, Version other_version) const {
     return std::pair(EraOf(term), version) > std::pair(EraOf(other_term), other_version);
   }
-  // Whether the validator has healed since that permit was given, so that only a copy can hold it.
-  bool Outdates(const Permit& permit) const {
-    return permit.founds() || (permit.term != Term{0} && EraOf(permit.term) <= EraOf(term));
-  }
 
   friend bool operator==(const Pin&, const Pin&) = default;
 };
@@ -38,5 +34,11 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
 // Durable on return. A crash or an error leaves the old pin or the new one.
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator,
                 const Pin& pin);
+
+// Tells each state of the file from the others, even if it is damaged. It is 0 for a missing one.
+Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path);
+// Writes a permit that overrides the pin at `path` until the validator next heals, and no longer.
+Status WritePermitOverPin(Disk& disk, const std::string& directory, const std::string& path,
+                          Permit permit);
 
 }  // namespace tallyfold::replica

@@ -23,7 +23,7 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
     context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {}",
                  found.status().message());
     votes.blank = true;
-    return {};
+    return RemoveOutdatedPermit();
   }
   // Nothing is wrong with the data, so this is a mistake in the options and no reason to halt.
   if (found.status().code() == Code::kMismatch) {
@@ -44,12 +44,15 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   return RemoveOutdatedPermit();
 }
 
+// A validator that has healed removes its permit, so only a copy can hold one for an earlier pin.
 Status PinKeeper::RemoveOutdatedPermit() {
   const std::string& directory = context_.options.engine.directory;
   const Result<std::optional<Permit>> permit = ReadPermit(context_.disk, directory);
   if (permit.status().code() == Code::kCorrupt) return {};
   TF_TRY(permit.status());
-  if (!*permit || !loaded_.Outdates(**permit)) return {};
+  if (!*permit) return {};
+  TF_ASSIGN(const std::uint64_t mark, MarkOfPin(context_.disk, context_.options.pin));
+  if ((*permit)->pin_mark == mark) return {};
   context_.Log(Severity::kWarning, "removing a permit that is older than its pin, {}",
                context_.options.pin);
   return ClearPermit(context_.disk, directory);
@@ -57,8 +60,8 @@ Status PinKeeper::RemoveOutdatedPermit() {
 
 void PinKeeper::Set(Term term, const Committed& committed) {
   const Header& header = committed.header;
-  // Terms change at every start of any validator, and only their eras are compared.
-  if (header.version == pin_.version && EraOf(term) == EraOf(pin_.term)) return;
+  // Healing raises the term, and so outdates a permit even if nothing is committed.
+  if (header.version == pin_.version && term == pin_.term) return;
   pin_.term = term;
   pin_.version = header.version;
   pin_.block = header.block;
