@@ -1,10 +1,12 @@
 """Real processes that halt while their disks are full, slow, hung or failing, and then die."""
 
 import json
+import shutil
 
 import harness
 import pytest
 from harness import open_account, transfer, wait_for
+from test_pins import set_pin
 
 ENDINGS = pytest.mark.parametrize("ending", ["kill", "power-cut"])
 
@@ -101,3 +103,49 @@ def test_a_stopped_nodes_halt_is_shown_and_lifted_from_the_second_place(cluster,
     assert not (cluster.directory / "v2/v2.halt/halted").exists()
     cluster.start("v2")
     cluster.converge()
+
+
+@pytest.mark.parametrize("name", ["v2", "f0"])
+def test_the_second_place_is_beside_a_pin_that_is_set(make_cluster, tmp_path, name):
+    cluster = make_cluster("--allow-faults", followers=1)
+    cluster.submit([[open_account("a", 9), open_account("b", 9)]])
+    cluster.down()
+    set_pin(cluster, tmp_path / f"{name}.pin", name)
+    cluster.up()
+    cluster.converge()
+    for fault in ("fail path=/data/halt times=forever effect=none", "execute-wrongly"):
+        cluster.fault(name, fault)
+    cluster.submit([[transfer("a", "b", 1)]], "--node", "v0")
+    wait_for(lambda: "a restart will find the halt" in cluster.log(name), "the second record")
+    assert (tmp_path / f"{name}.halt/halted").exists()
+    cluster.kill(name)
+    cluster.manage("start", name, code=None)
+    cluster.wait_for_state(name, "halted")
+
+
+def test_a_restore_heeds_a_contradiction_in_the_second_place(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.submit([[open_account("early", 1)]])
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    cluster.down()
+    data = cluster.directory / "v0/data"
+    shutil.copytree(data, tmp_path / "image")
+    cluster.up()
+    cluster.submit([[open_account("only here", 1)]])
+    cluster.converge()
+    cluster.down()
+    shutil.rmtree(data)
+    (tmp_path / "image").rename(data)
+    cluster.remove_pin("v0")
+    for name in ("v0", "stub0"):
+        cluster.start(name)
+    cluster.submit([[open_account("other", 1)], [open_account("more", 1)]], "--as-blocks")
+    cluster.manage("start", "f0", code=None)
+    cluster.wait_for_state("f0", "halted")
+    cluster.down()
+
+    second = cluster.directory / "f0/f0.halt"
+    second.mkdir(exist_ok=True)
+    (cluster.directory / "f0/data/halted").rename(second / "halted")
+    restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
+    assert "a certificate contradicts" in cluster.run(*restore, code=harness.DENIED).stderr

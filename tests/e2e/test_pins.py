@@ -6,8 +6,8 @@ import shutil
 from harness import DENIED, INVALID, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
 
 
-def set_pin(cluster, path):
-    config = cluster.directory / "v0/node.toml"
+def set_pin(cluster, path, name="v0"):
+    config = cluster.directory / name / "node.toml"
     lines = [line for line in config.read_text().splitlines() if not line.startswith("pin =")]
     lines.insert(lines.index("[keys]") + 1, f'pin = "{path}"')
     config.write_text("\n".join(lines))
@@ -35,6 +35,26 @@ def test_an_old_data_directory_goes_on_only_by_a_permit(make_cluster, tmp_path):
     assert cluster.submit([[open_account("new", 1)]])[0]["version"] == 2
 
 
+def test_an_unused_permit_in_an_old_copy_overrides_no_pin(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    data = cluster.directory / "v0/data"
+    cluster.submit([[open_account("early", 1)]])
+    cluster.down()
+    cluster.manage("permit")
+    shutil.copytree(data, tmp_path / "image")
+    cluster.up()
+    cluster.submit([[open_account("acknowledged", 1)]])
+    cluster.down()
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "image", data)
+
+    cluster.start("v0")
+    ends = ("removing a permit that is older than its pin", "used its permit")
+    wait_for(lambda: any(end in cluster.log("v0") for end in ends), "v0 to weigh the permit")
+    assert "used its permit" not in cluster.log("v0")
+    wait_for(lambda: "blank disks" in cluster.nodes()["v0"]["reason"], "v0 to wait")
+
+
 def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):
     cluster, other = make_cluster(validators=1), make_cluster("--ledger", "other", validators=1)
     for each in (cluster, other):
@@ -58,3 +78,15 @@ def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):
     cluster.up()
     cluster.down()
     assert (tmp_path / "v0.pin").exists()
+
+
+def test_a_folder_that_cannot_take_a_halt_is_named(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.down()
+    folder = tmp_path / "state"
+    config = set_pin(cluster, folder / "f0.pin", "f0")
+    assert f"write {folder}" in tallyfold("config", "check", "--config", config).stderr
+    cluster.up()
+    assert "a restart would forget a halt" in cluster.log("f0")
+    folder.mkdir()
+    assert not tallyfold("config", "check", "--config", config).stderr

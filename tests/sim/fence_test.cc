@@ -289,6 +289,31 @@ TEST(Fence, ANodeThatHadNoSpaceForItsOwnFenceHaltsAndMakesItAtItsNextStart) {
   });
 }
 
+TEST(Fence, ItMakesItFromAHaltInTheSecondPlaceToo) {
+  const ClusterOptions options{
+      .stubs = 2, .followers = 1, .adjust_replica = [](ReplicaOptions& replica) {
+        replica.second_halt_directory = "/keys/halt";
+      }};
+  Scenario::Run(options, [](Scenario& s) {
+    ReviveTwiceWithoutD(s);
+    for (const std::string& path : {JoinPath(kData, "fence"), JoinPath(kData, "halt")}) {
+      s.disk(kD).Inject({.path = path,
+                         .times = Fault::kForever,
+                         .effect = Fault::Effect::kNone,
+                         .error = Code::kDiskFull});
+    }
+    s.Start(kD);
+    s.Await([&] { return s.Log().find("a restart will find the halt") != std::string::npos; });
+    s.StopAll(Ending::kPowerCut);
+    ASSERT_FALSE(HasDisownedItsVersion(s));
+    ASSERT_FALSE(*ReadHaltRecord(s.disk(kD), kData));
+    s.Start(kD);
+    AwaitContradiction(s, kD);
+    s.Sleep(seconds(1));
+    EXPECT_TRUE(HasDisownedItsVersion(s));
+  });
+}
+
 // Only D says whose the version is, and it has heard of no fence.
 TEST(Fence, AGivenUpRequestNeverMakesARetryRunTwice) {
   for (const bool revived_again : {false, true}) {

@@ -110,6 +110,10 @@ Status CheckConfig(const Path& path) {
   TF_TRY(setup.network.long_lists.Check(setup.network.opening));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   if (setup.member().role == Role::kValidator) TF_TRY(CheckPin(setup.config, setup.network));
+  if (setup.member().role != Role::kStub) {
+    const Status second = CheckSecondHaltDirectory(setup.config);
+    if (!second.ok()) PrintNote(second.message());
+  }
   for (const Member& member : setup.network.members) {
     TF_TRY(CheckMemberCertificate(member.endpoint.certificate).During(member.endpoint.name));
   }

@@ -213,7 +213,7 @@ NodeConfig DefaultConfig(Role role, const std::string& name) {
 }
 
 Path SecondHaltDirectoryOf(const NodeConfig& config) {
-  const Path& beside = config.signing_key.empty() ? config.tls_key : config.signing_key;
+  const Path& beside = config.pin.empty() ? config.tls_key : config.pin;
   return beside.parent_path() / (config.name + ".halt");
 }
 

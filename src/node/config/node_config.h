@@ -65,7 +65,7 @@ struct NodeConfig {
 // Sets the paths that a directory made by `init` or `cluster up` uses.
 NodeConfig DefaultConfig(Role role, const std::string& name);
 
-// Where a halt waits while the data directory refuses it.
+// Where a halt waits while the data directory refuses it: beside the pin, or else the TLS key.
 Path SecondHaltDirectoryOf(const NodeConfig& config);
 
 Status CheckSegmentSize(std::uint64_t bytes);

@@ -105,6 +105,22 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
   return read.code() == Code::kCorrupt ? Status() : read;
 }
 
+Status CheckSecondHaltDirectory(const NodeConfig& config) {
+  const Path directory = SecondHaltDirectoryOf(config);
+  const Path folder = Exists(directory) ? directory : directory.parent_path();
+  Status cause;
+  if (IsWithin(directory, config.data_dir)) {
+    cause = Error(Code::kInvalid, "{} is inside it", directory.string());
+  } else if (faccessat(AT_FDCWD, (folder / ".").c_str(), R_OK | W_OK | X_OK, AT_EACCESS) != 0) {
+    cause = SystemError("write", folder);
+  }
+  if (cause.ok()) return {};
+  return Error(Code::kDenied,
+               "a restart would forget a halt that data_dir refuses ({}): let the node write in "
+               "that folder, or set keys.pin to a file in one where it can, outside data_dir",
+               cause.message());
+}
+
 Status CheckStorageIsWritable(const NodeConfig& config) {
   const std::unique_ptr<Disk> disk = NewRealDisk();
   const EngineOptions places = StorePlacesOf(config);

@@ -21,6 +21,10 @@ Status CheckStorageIsWritable(const NodeConfig& config);
 // missing or damaged, and can be written by this process's user.
 Status CheckPin(const NodeConfig& config, const Network& network);
 
+// It fails, with the way out, unless this process's user could keep a halt outside data_dir. That
+// is a fallback, so a node warns and starts all the same.
+Status CheckSecondHaltDirectory(const NodeConfig& config);
+
 // The options that say where the engine's stores are, and no others.
 EngineOptions StorePlacesOf(const NodeConfig& config);
 

@@ -183,6 +183,9 @@ class MemberProcess {
     options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
     options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
     options.second_halt_directory = SecondHaltDirectoryOf(config);
+    if (const Status second = CheckSecondHaltDirectory(config); !second.ok()) {
+      runtime_.Log(Severity::kWarning, second.message());
+    }
     options.timing = config.timing;
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =
