@@ -86,6 +86,27 @@ TEST(OldCopies, WaitBrieflyForAValidatorThatIsLate) {
   });
 }
 
+// The follower answers the first rounds, which outlast the wait. A dead process's seat ends them.
+TEST_P(OldCopies, WaitForAFollowerAgainWhenTheRoundsBeginAgain) {
+  const auto body = [](Scenario& s) {
+    PutBack(s, kCopied, kOld, kNewest);
+    s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+      return !Is<wire::Ask>(message) || !std::get<wire::Ask>(*message).raise_to;
+    });
+    StartEach(s, {kFollower, kStub, kA, kB, kC});
+    s.Sleep(std::chrono::milliseconds(3500));
+    for (const NodeId validator : kCopied) {
+      const wire::Seating seating{validator, {1000, wire::BootId{1}}};
+      s.network().Inject(kStub, validator, wire::Encode(wire::Seated{seating}));
+    }
+    s.Heal();
+    s.AwaitServing(kCopied);
+    ASSERT_EQ(s.CommittedAt(kA), kNewest);
+    EXPECT_EQ(s.Pay(kA), Next(kNewest));
+  };
+  Scenario::Run(body, GetParam());
+}
+
 TEST(OldCopies, AFollowerThatWithholdsWhatAQuorumVotedForHoldsUpNoStart) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});

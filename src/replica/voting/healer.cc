@@ -108,6 +108,7 @@ void Healer::Begin() {
   boot_ = voter_.boot();
   adoption_.reset();
   begin_again_at_.reset();
+  others_due_at_.reset();
   followers_.clear();
   earlier_followers_.clear();
   first_ask_ = target_.NewAsk();
@@ -174,7 +175,6 @@ void Healer::DriveRounds(Time now) {
     if (!begin_again_at_) begin_again_at_ = now + 4 * context_.timing.takeover;
     if (now < *begin_again_at_) return;
     weighed_others_ = false;
-    others_due_at_.reset();
     return Begin();
   }
 

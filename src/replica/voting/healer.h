@@ -84,7 +84,7 @@ class Healer {
   wire::Ask earlier_ask_;
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
-  std::optional<Time> others_due_at_;  // From when a quorum first sufficed.
+  std::optional<Time> others_due_at_;  // From when a quorum sufficed in the present rounds.
   bool weighed_others_ = false;
   std::optional<Time> begin_again_at_;  // While its quorum falls short of its pin.
   Time ask_behind_at_ = Time::min();
