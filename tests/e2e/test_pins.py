@@ -4,6 +4,8 @@ import os
 import shutil
 
 from harness import DENIED, INVALID, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+from revival import open_one, restore, wait_for_reason
 
 
 def set_pin(cluster, path, name="v0"):
@@ -53,6 +55,31 @@ def test_an_unused_permit_in_an_old_copy_overrides_no_pin(make_cluster, tmp_path
     wait_for(lambda: any(end in cluster.log("v0") for end in ends), "v0 to weigh the permit")
     assert "used its permit" not in cluster.log("v0")
     wait_for(lambda: "blank disks" in cluster.nodes()["v0"]["reason"], "v0 to wait")
+
+
+@known_issue("A going back that was called off still counts in a copy")
+def test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    data, backups = cluster.directory / "v0/data", tmp_path / "backups"
+    open_one(cluster, "early")
+    cluster.run("backup", "create", "--to", backups)
+    cluster.down()
+    shutil.copytree(data, tmp_path / "original")
+    restore(cluster, backups, "v0", "--go-back", "--last-copy")
+    shutil.move(data, tmp_path / "image")
+    shutil.move(tmp_path / "original", data)
+    cluster.up()
+    assert open_one(cluster, "acknowledged") == 2
+    cluster.converge()
+    cluster.down()
+    shutil.rmtree(data)
+    shutil.move(tmp_path / "image", data)
+
+    cluster.start("v0")
+    wait_for_reason(cluster, "v0", "blank disks")
+    given = cluster.manage("permit").stdout
+    with promised():
+        assert "once it holds version 1" not in given, "the follower holds version 2"
 
 
 def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):
