@@ -15,13 +15,17 @@ constexpr std::uint64_t kUsesPerCooling = 16;
 constexpr std::size_t kSampledSlots = 16;
 // Shrinking gives up after this many samples in a row that held nothing to evict.
 constexpr std::size_t kFruitlessSamples = 16;
-// Clean buckets may stay whole within this part of the limit.
-constexpr std::size_t kLimitPerCleanWholeByte = 16;
 constexpr std::uint64_t kHotPerMeanHeat = 4;
 constexpr std::size_t kMostChosen = 64;
 // A key in a thin bucket takes about as much memory as this many do in a whole one.
 constexpr float kWholeKeysPerThinKey = 6;
+// Most keys that have changed once lately will not change again, and keeping one costs hashing.
+constexpr float kLeastThinHeat = 1.2F;
 constexpr std::size_t kThinKeyBytes = 280;
+// While this part of their budget is unused, the bar for thin buckets falls by a step at each
+// whole bucket that gives way.
+constexpr std::size_t kBudgetPerSpareByte = 32;
+constexpr Warmth kBarStep = 1.0F / 1024;
 // The weight of each new sample in a running mean.
 constexpr float kSampleWeight = 1.0F / 128;
 
@@ -35,7 +39,7 @@ void BucketCache::Put(NodeId id, BucketRef bucket) {
       return thin_.Replace(node, std::move(bucket));
     }
     Remove(id);
-    return thin_.Add(id, std::move(bucket), evicted_warmth_);
+    return thin_.Add(id, std::move(bucket), bar_);
   }
   whole_bytes_ += bucket->memory_bytes();
   if (IsWhole(node)) {
@@ -86,38 +90,36 @@ const BucketCache::WholeSlot* BucketCache::ColdestIdle() {
   return coldest;
 }
 
-std::size_t BucketCache::HotKeyRoom(std::size_t limit_bytes) const {
-  const std::size_t taken_bytes = thin_.memory_bytes() + limit_bytes / kLimitPerCleanWholeByte;
-  return (limit_bytes - std::min(limit_bytes, taken_bytes)) / kThinKeyBytes;
+std::size_t BucketCache::HotKeyRoom(std::size_t thin_limit_bytes) const {
+  return (thin_limit_bytes - std::min(thin_limit_bytes, thin_.memory_bytes())) / kThinKeyBytes;
 }
 
 Warmth BucketCache::LeastBar(Warmth now) const {
-  return now + std::log2(kWholeKeysPerThinKey * usual_heat_);
+  return now + std::log2(std::max(kWholeKeysPerThinKey * usual_heat_, kLeastThinHeat));
 }
 
 std::vector<Thinning> BucketCache::ChooseToThin(const Budget& budget, Warmth now) {
   std::vector<Thinning> chosen;
   if (memory_bytes() <= budget.limit_bytes) return chosen;
   const Warmth least_bar = LeastBar(now);
-  const std::size_t least_whole_bytes =
-      budget.dirty_bytes + budget.limit_bytes / kLimitPerCleanWholeByte;
-  std::size_t whole_bytes = whole_bytes_;
+  const bool has_spare =
+      thin_.memory_bytes() < budget.thin_bytes - budget.thin_bytes / kBudgetPerSpareByte;
+  std::size_t thin_bytes = thin_.memory_bytes();
   std::size_t chosen_bytes = 0;
   for (std::size_t fruitless = 0; memory_bytes() > budget.limit_bytes + chosen_bytes &&
                                   chosen.size() < kMostChosen && fruitless < kFruitlessSamples;) {
     const ThinCache::Slot* const thin = thin_.Coldest();
-    const bool whole_gives_way =
-        thin == nullptr || (thin->warmth > least_bar && whole_bytes > least_whole_bytes);
+    const bool is_over = thin_bytes > budget.thin_bytes;
+    const bool whole_gives_way = thin == nullptr || (!is_over && thin->warmth > least_bar);
     if (const WholeSlot* const whole = whole_gives_way ? ColdestIdle() : nullptr) {
+      if (has_spare && bar_ > least_bar) bar_ -= kBarStep;
       chosen.push_back({whole->node, whole->bucket, Bar(now)});
-      whole_bytes -= whole->bucket->memory_bytes();
     } else if (thin == nullptr) {
       break;
     } else if (thin->bucket.use_count() == 1) {
       chosen.push_back({thin->node, thin->bucket, std::max(thin->warmth, least_bar)});
-      evicted_warmth_ = evicted_warmth_ == kNeverChanged || thin->warmth == kNeverChanged
-                            ? std::max(evicted_warmth_, thin->warmth)
-                            : std::lerp(evicted_warmth_, thin->warmth, kSampleWeight);
+      thin_bytes -= std::min(thin_bytes, thin->bucket->memory_bytes());
+      if (is_over) RaiseBar(thin->warmth);
     } else {
       ++fruitless;
       continue;
@@ -125,6 +127,12 @@ std::vector<Thinning> BucketCache::ChooseToThin(const Budget& budget, Warmth now
     chosen_bytes += chosen.back().bucket->memory_bytes();
   }
   return chosen;
+}
+
+void BucketCache::RaiseBar(Warmth evicted) {
+  bar_ = bar_ == kNeverChanged || evicted == kNeverChanged
+             ? std::max(bar_, evicted)
+             : std::lerp(bar_, evicted, kSampleWeight);
 }
 
 void BucketCache::Gather(std::size_t node_count) {

@@ -1,8 +1,9 @@
 #pragma once
 
 // The buckets of one shard that are in memory. Every dirty bucket is whole, and so are the others
-// while they fit. Those that do not are thin or bare: only the hot keys and the delta. These take
-// all the room that they can use better than whole buckets would, except for a little.
+// while they fit. Those that do not are thin or bare: only the hot keys and the delta. These have a
+// steady budget, and a bar that a key's warmth must pass. The bar rises while they are over that
+// budget, and falls while they are under it. Whole buckets have the rest, and give way first.
 //
 // Every bucket has a count of its recent uses, cached or not, and the least used goes first: skewed
 // traffic brings a stream of keys that are seen once, which would flush the hot ones out of a cache
@@ -57,18 +58,18 @@ class BucketCache {
 
   struct Budget {
     std::size_t limit_bytes;
-    std::size_t dirty_bytes;
+    std::size_t thin_bytes;  // The part of that which thin and bare buckets may take.
   };
   // A few buckets to make smaller. Returns none once the cache is within its budget, or as near as
   // dirty buckets and those in use allow.
   std::vector<Thinning> ChooseToThin(const Budget& budget, Warmth now);
   void PutThinned(Thinning& thinning);
-  std::size_t HotKeyRoom(std::size_t limit_bytes) const;
+  std::size_t HotKeyRoom(std::size_t thin_limit_bytes) const;
   // Moves a few buckets out of slabs that are partly empty. Buckets change size with every change,
   // and a slab serves only one size, so holes would otherwise take a third of the cache.
   void Gather(std::size_t node_count);
   // Entries that are no warmer than this are not worth their memory.
-  Warmth Bar(Warmth now) const { return std::max(evicted_warmth_, LeastBar(now)); }
+  Warmth Bar(Warmth now) const { return std::max(bar_, LeastBar(now)); }
 
  private:
   static constexpr std::size_t kUsualCellsBytes = 320;
@@ -84,6 +85,7 @@ class BucketCache {
   const WholeSlot* ColdestIdle();
   std::size_t BucketCount() const { return (nodes_.size() + 1) / 2; }
   Warmth LeastBar(Warmth now) const;
+  void RaiseBar(Warmth evicted);
 
   Nodes& nodes_;
   BlockPool& pool_;
@@ -96,9 +98,8 @@ class BucketCache {
   std::uint64_t uses_ = 0;
   NodeId next_to_cool_ = 0;
   NodeId next_to_gather_ = 0;
-  // Running means: of the thin buckets that had to give way, and of the keys in whole ones.
-  Warmth evicted_warmth_ = kNeverChanged;
-  float usual_heat_ = 0;
+  Warmth bar_ = kNeverChanged;
+  float usual_heat_ = 0;  // A running mean, of the keys in whole buckets.
 };
 
 }  // namespace tallyfold::paged

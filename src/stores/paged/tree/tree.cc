@@ -37,7 +37,7 @@ Tree::Summary Tree::summary() const {
       .cached_bytes = cache_.memory_bytes(),
       .cache_limit_bytes = CacheLimit(),
       .cache_outgrown = cache_.outgrown(),
-      .hot_key_room = cache_.HotKeyRoom(CacheLimit())};
+      .hot_key_room = cache_.HotKeyRoom(ThinLimit())};
 }
 
 void Tree::SetAside(std::size_t bytes) {

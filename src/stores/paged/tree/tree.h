@@ -253,8 +253,10 @@ class Tree {
   void Vacate(Node& node);
   void SetDirty(NodeId id, BucketRef bucket);
   void Graft(Revision::Split split);
-  std::size_t HoleBytes() const;
+  // What is left beside the nodes and this much more.
+  std::size_t MemoryBeside(std::size_t bytes) const;
   std::size_t CacheLimit() const;
+  std::size_t ThinLimit() const;
   BucketCache::Budget CacheBudget() const;
   // Brings the cache within its limit, and releases the lock.
   void Trim(std::unique_lock<std::mutex> lock);

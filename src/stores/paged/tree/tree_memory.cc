@@ -11,33 +11,43 @@ namespace {
 
 // A tree that outgrows its memory still needs some cache to work at all.
 constexpr std::size_t kMemoryPerLeastCacheByte = 8;
+// The slabs' holes usually take the first part. Evicting makes more of them before it empties a
+// slab, so they are paid for only up to the second.
+constexpr std::size_t kMemoryPerUsualHoleByte = 12;
 constexpr std::size_t kMemoryPerHoleByte = 6;
+// Hot keys leave this part to the buckets that blocks read and replace.
+constexpr std::size_t kMemoryPerWorkingByte = 10;
 constexpr std::size_t kGatheredPerThinned = 8;
 // Deltas must fit a start with less memory too, so they stay within a few bytes a key.
 constexpr std::size_t kLongestWholeDeltaBytes = 192;
 
 }  // namespace
 
-// Evicting makes more holes before it empties a slab, so only so many are paid for that way.
-std::size_t Tree::HoleBytes() const {
-  return std::min(pool_.hole_bytes(), memory_bytes_ / kMemoryPerHoleByte);
-}
-
-std::size_t Tree::CacheLimit() const {
-  const std::size_t taken =
-      nodes_.memory_bytes() + recent_bytes_ + set_aside_bytes_ + pool_.slack_bytes() + HoleBytes();
+std::size_t Tree::MemoryBeside(std::size_t bytes) const {
+  const std::size_t taken = bytes + nodes_.memory_bytes() + set_aside_bytes_ + pool_.slack_bytes();
   return std::max(memory_bytes_ - std::min(memory_bytes_, taken),
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
 
+std::size_t Tree::CacheLimit() const {
+  return MemoryBeside(recent_bytes_ +
+                      std::min(pool_.hole_bytes(), memory_bytes_ / kMemoryPerHoleByte));
+}
+
+// It depends on nothing that comes and goes, or each burst would cost the cache its hot keys.
+std::size_t Tree::ThinLimit() const {
+  return MemoryBeside(memory_bytes_ / kMemoryPerUsualHoleByte +
+                      memory_bytes_ / kMemoryPerWorkingByte);
+}
+
 BucketCache::Budget Tree::CacheBudget() const {
-  return {.limit_bytes = CacheLimit(), .dirty_bytes = dirty_bytes_};
+  return {.limit_bytes = CacheLimit(), .thin_bytes = ThinLimit()};
 }
 
 // A delta is half of this on average, and there are two nodes for each bucket. So deltas take about
 // a third of the cache, with their headers.
 std::size_t Tree::DeltaLimit() const {
-  return std::min(kLongestWholeDeltaBytes, CacheLimit() / nodes_.size());
+  return std::min(kLongestWholeDeltaBytes, ThinLimit() / nodes_.size());
 }
 
 bool Tree::HasPageOf(const BucketHandle& handle) const {
