@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 #include <system_error>
+#include <utility>
 
 namespace tallyfold {
 namespace {
@@ -12,23 +14,57 @@ constexpr std::size_t kIdleQueues = 32;
 
 }  // namespace
 
-std::unique_ptr<ReadQueue> BatchReader::Borrow() {
+std::unique_ptr<ReadQueue> BatchReader::Open(QueueUse use) {
   const std::lock_guard lock(mutex_);
-  if (!idle_.empty()) {
-    std::unique_ptr<ReadQueue> queue = std::move(idle_.back());
-    idle_.pop_back();
-    return queue;
-  }
   for (Interface& interface : interfaces_) {
     if (interface.refused) continue;
-    OpenedQueue opened = interface.open();
+    OpenedQueue opened = interface.open(use);
     if (opened.queue) return std::move(opened.queue);
     interface.refused = opened.refused();
   }
   return nullptr;
 }
 
+std::unique_ptr<ReadQueue> BatchReader::Borrow() {
+  if (const std::lock_guard lock(mutex_); !idle_.empty()) {
+    std::unique_ptr<ReadQueue> queue = std::move(idle_.back());
+    idle_.pop_back();
+    return queue;
+  }
+  return Open(QueueUse::kAnyThread);
+}
+
+ReadingThread* BatchReader::ThreadOf(std::uint64_t device) {
+  const std::lock_guard lock(mutex_);
+  try {
+    return &threads_.try_emplace(device, [this] { return Open(QueueUse::kThisThread); })
+                .first->second;
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
 void BatchReader::Read(std::span<QueuedRead> transfers) {
+  if (transfers.size() <= kReadsInFlight) return ReadOnThisThread(transfers);
+  std::list<std::pair<ReadingThread*, ReadingThread::Batch>> begun;
+  while (!transfers.empty()) {
+    const std::uint64_t device = transfers.front().device;
+    const auto other = std::ranges::find_if(
+        transfers, [&](const QueuedRead& one) { return one.device != device; });
+    const std::span own(transfers.begin(), other);
+    transfers = {other, transfers.end()};
+    if (ReadingThread* const thread = ThreadOf(device)) {
+      begun.emplace_back().first = thread;
+      begun.back().second.transfers = own;
+      thread->Begin(begun.back().second);
+    } else {
+      ReadOnThisThread(own);
+    }
+  }
+  for (auto& [thread, batch] : begun) thread->Await(batch);
+}
+
+void BatchReader::ReadOnThisThread(std::span<QueuedRead> transfers) {
   if (transfers.size() < 2) return;
   std::unique_ptr<ReadQueue> queue = Borrow();
   if (!queue) return;
@@ -37,7 +73,7 @@ void BatchReader::Read(std::span<QueuedRead> transfers) {
   std::size_t started = 0;
   std::size_t in_flight = 0;
   while (started < transfers.size() || in_flight > 0) {
-    // Equal shares keep a client's few reads from queueing behind a block's thousands.
+    // The batches under way share one bound on the requests in flight.
     const std::size_t share = std::max<std::size_t>(1, kReadsInFlight / batches_);
     for (; started < transfers.size() && in_flight < share; ++in_flight) {
       queue->Queue(transfers[started++]);

@@ -127,5 +127,57 @@ TEST_F(Sandboxed, AnInterfaceThatCanBeSetUpButNotUsedIsPassedOver) {
   EXPECT_THAT(log, ElementsAre(HasSubstr("reads use Linux AIO"), HasSubstr("one at a time")));
 }
 
+TEST_F(Sandboxed, BatchesOfManyThreadsAndDevicesAllEndWithEitherInterface) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const auto read_all = [&](BatchReader& reader, std::size_t per_device) {
+    const AlignedBuffer own(buffer.size());
+    std::vector<QueuedRead> reads;
+    reads.reserve(kPages);
+    for (std::size_t page = 0; page < kPages; ++page) {
+      reads.push_back({descriptor, page * kPageBytes, own.data() + page * kPageBytes, kPageBytes,
+                       page / per_device % 2});
+    }
+    reader.Read(reads);
+    for (std::size_t page = 0; page < kPages; ++page) {
+      ASSERT_EQ(reads[page].outcome, kPageBytes);
+      ASSERT_EQ(own.view().substr(page * kPageBytes, kPageBytes), Contents(page));
+    }
+  };
+  const auto crowd = [&] {
+    BatchReader reader;
+    std::vector<std::jthread> threads;
+    for (const std::size_t per_device : {std::size_t{1}, std::size_t{50}, kPages / 2, kPages}) {
+      threads.emplace_back([&, per_device] {
+        for (int round = 0; round < 20; ++round) read_all(reader, per_device);
+      });
+    }
+  };
+  crowd();
+  Without({SYS_io_uring_setup}, crowd);
+  close(descriptor);
+}
+
+TEST(BatchReader, ADeviceThatHangsHoldsUpNoOther) {
+  if (!OpenUringQueue().queue) GTEST_SKIP() << "no io_uring";
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  const int zeros = open("/dev/zero", O_RDONLY | O_CLOEXEC);
+  std::string bytes(2 * kPages, 'x');
+  std::vector<QueuedRead> hanging;
+  std::vector<QueuedRead> healthy;
+  for (std::size_t i = 0; i < kPages; ++i) {
+    hanging.push_back({pipe_ends[0], 0, &bytes[i], 1, 1});
+    healthy.push_back({zeros, 0, &bytes[kPages + i], 1, 2});
+  }
+  BatchReader reader;
+  std::jthread stuck([&] { reader.Read(hanging); });
+  for (int round = 0; round < 100; ++round) reader.Read(healthy);
+  EXPECT_EQ(healthy.back().outcome, 1);
+  close(pipe_ends[1]);
+  stuck.join();
+  close(pipe_ends[0]);
+  close(zeros);
+}
+
 }  // namespace
 }  // namespace tallyfold

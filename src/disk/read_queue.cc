@@ -21,9 +21,15 @@ namespace {
 constexpr unsigned kKernelThreads = 4;
 constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
 
+void End(QueuedRead& transfer, std::int64_t outcome) {
+  transfer.outcome = outcome;
+  if (transfer.ended != nullptr) ++*transfer.ended;
+}
+
 class UringQueue final : public ReadQueue {
  public:
-  UringQueue() : error_(-io_uring_queue_init(kReadsInFlight, &ring_, 0)) {
+  explicit UringQueue(unsigned flags)
+      : error_(-io_uring_queue_init(kReadsInFlight, &ring_, flags)) {
     // A kernel too old to know this bound runs without it.
     std::array<unsigned, 2> most = {kKernelThreads, kKernelThreads};
     if (error_ == 0) io_uring_register_iowq_max_workers(&ring_, most.data());
@@ -54,7 +60,7 @@ class UringQueue final : public ReadQueue {
              outcome == -ENOMEM);
     std::size_t ended = 0;
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; ++ended) {
-      static_cast<QueuedRead*>(io_uring_cqe_get_data(entry))->outcome = entry->res;
+      End(*static_cast<QueuedRead*>(io_uring_cqe_get_data(entry)), entry->res);
       io_uring_cqe_seen(&ring_, entry);
     }
     return ended;
@@ -99,7 +105,10 @@ class AioQueue final : public ReadQueue {
     for (std::size_t next = 0; next < queued_;) {
       const long taken = syscall(SYS_io_submit, context_, queued_ - next, &pointers_[next]);
       // A failure is that of the first request alone.
-      if (taken <= 0) ++rejected;
+      if (taken <= 0) {
+        ++rejected;
+        End(*std::bit_cast<QueuedRead*>(pointers_[next]->aio_data), 0);
+      }
       next += std::max(taken, 1L);
     }
     queued_ = 0;
@@ -110,7 +119,7 @@ class AioQueue final : public ReadQueue {
     TF_CHECK(ended >= 0 || errno == EINTR);
     const std::span events(events_.data(), std::max(ended, 0L));
     for (const io_event& event : events) {
-      std::bit_cast<QueuedRead*>(event.data)->outcome = event.res;
+      End(*std::bit_cast<QueuedRead*>(event.data), event.res);
     }
     return rejected + events.size();
   }
@@ -126,8 +135,7 @@ class AioQueue final : public ReadQueue {
 };
 
 template <typename Queue>
-OpenedQueue Open() {
-  auto queue = std::make_unique<Queue>();
+OpenedQueue Checked(std::unique_ptr<Queue> queue) {
   if (queue->error() != 0) return {.error = queue->error()};
   // A sandbox may refuse only that call, and once reads are in flight it is too late to learn so.
   if (const int error = queue->TryWaiting(); error != 0 && error != EINTR) return {.error = error};
@@ -138,7 +146,16 @@ OpenedQueue Open() {
 
 bool OpenedQueue::refused() const { return error == ENOSYS || error == EPERM || error == EACCES; }
 
-OpenedQueue OpenUringQueue() { return Open<UringQueue>(); }
-OpenedQueue OpenAioQueue() { return Open<AioQueue>(); }
+OpenedQueue OpenUringQueue(QueueUse use) {
+  if (use == QueueUse::kThisThread) {
+    // Completions then wait for the thread to ask, and do not interrupt it. That needs Linux 6.1.
+    constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
+    OpenedQueue opened = Checked(std::make_unique<UringQueue>(kFlags));
+    if (opened.error != EINVAL) return opened;
+  }
+  return Checked(std::make_unique<UringQueue>(0));
+}
+
+OpenedQueue OpenAioQueue(QueueUse /*use*/) { return Checked(std::make_unique<AioQueue>()); }
 
 }  // namespace tallyfold

@@ -16,8 +16,10 @@ struct QueuedRead {
   std::uint64_t offset = 0;
   char* bytes = nullptr;
   std::size_t length = 0;
+  std::uint64_t device = 0;
   // Bytes read, or a negated errno. It stays 0 if the read was not tried.
   std::int64_t outcome = 0;
+  std::size_t* ended = nullptr;  // If set, Complete adds one to it when the read has ended.
 };
 
 // One thread at a time may call it.
@@ -39,8 +41,11 @@ struct OpenedQueue {
   bool refused() const;
 };
 
-OpenedQueue OpenUringQueue();
+// A queue that only the thread that opened it will use can be quicker.
+enum class QueueUse : std::uint8_t { kAnyThread, kThisThread };
+
+OpenedQueue OpenUringQueue(QueueUse use = QueueUse::kAnyThread);
 // Linux's older interface, which sandboxes allow. Only direct reads overlap in it.
-OpenedQueue OpenAioQueue();
+OpenedQueue OpenAioQueue(QueueUse use = QueueUse::kAnyThread);
 
 }  // namespace tallyfold

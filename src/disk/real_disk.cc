@@ -379,8 +379,9 @@ class RealDisk final : public Disk {
     std::vector<QueuedRead> transfers;
     transfers.reserve(requests.size());
     for (const ReadRequest& request : requests) {
-      transfers.push_back({static_cast<RealFile*>(request.file)->descriptor(), request.offset,
-                           request.buffer.data(), request.buffer.size()});
+      const auto& file = static_cast<const RealFile&>(*request.file);
+      transfers.push_back({file.descriptor(), request.offset, request.buffer.data(),
+                           request.buffer.size(), file.id().device});
     }
     batch_reader_.Read(transfers);
 
