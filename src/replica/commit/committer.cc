@@ -359,7 +359,11 @@ void Committer::FeedPipeline() {
   for (const auto& [version, cost] : costs_) held += cost;
   const bool is_far_behind = Number(certified()) > Number(chain_.base().version) + kWindowVersions;
   const std::uint64_t usual_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
-  const std::uint64_t shared_bytes = context_.genesis.block_limit.shared_cost_bytes();
+  // A node that has more memory than the network's least can have more under way.
+  const std::uint64_t own_bytes =
+      BlockLimit(context_.options.engine.memory_bytes).shared_cost_bytes();
+  const std::uint64_t shared_bytes =
+      std::max(own_bytes, context_.genesis.block_limit.shared_cost_bytes());
   // Nothing commits, and so no memory is freed, until the first certified version has executed.
   const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;
   while (pushed_ < chain_.tip().version) {
