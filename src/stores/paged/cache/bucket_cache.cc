@@ -110,7 +110,9 @@ std::vector<Thinning> BucketCache::ChooseToThin(const Budget& budget, Warmth now
                                   chosen.size() < kMostChosen && fruitless < kFruitlessSamples;) {
     const ThinCache::Slot* const thin = thin_.Coldest();
     const bool is_over = thin_bytes > budget.thin_bytes;
-    const bool whole_gives_way = thin == nullptr || (!is_over && thin->warmth > least_bar);
+    const bool is_last_try = fruitless + 1 == kFruitlessSamples;
+    const bool whole_gives_way =
+        thin == nullptr || is_last_try || (!is_over && thin->warmth > least_bar);
     if (const WholeSlot* const whole = whole_gives_way ? ColdestIdle() : nullptr) {
       if (has_spare && bar_ > least_bar) bar_ -= kBarStep;
       chosen.push_back({whole->node, whole->bucket, Bar(now)});
