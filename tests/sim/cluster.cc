@@ -38,6 +38,7 @@ Genesis GenesisOf(const ClusterOptions& options) {
   genesis.state.read = [state = OpeningState()](const Prefix& prefix) -> Result<EntryList> {
     return ModelEntries(state, prefix);
   };
+  genesis.block_limit = options.block_limit;
   return genesis;
 }
 

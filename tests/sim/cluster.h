@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::size_t followers = 0;
   Duration disk_latency = std::chrono::microseconds(300);
   Timing timing;
+  BlockLimit block_limit;
   std::function<void(ReplicaOptions&)> adjust_replica;
   std::function<void(OrdererOptions&)> adjust_stub;
   // Hears what members log, and sees what they send, after the oracle has.

@@ -49,6 +49,40 @@ TEST_P(Laggard, GainsOnEqualsWhosePaceIsSetByTheirMemory) {
   });
 }
 
+// The most versions that a node with ample memory holds uncommitted as it catches up on blocks of
+// one value each, in a network where a value of 6 KB makes a block dear.
+std::uint64_t MostHeldWhileCatchingUp(std::size_t value_bytes) {
+  std::uint64_t most_held = 0;
+  Scenario::Run({.block_limit = BlockLimit(256 << 10)}, [&](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing({kD}, s.Pay(kA));
+    s.disk(kD).Inject({.kind = Fault::Kind::kHold, .path = "/state_00"});
+    const std::string value(value_bytes, 'v');
+    WriteRecords write;
+    write.puts.push_back({"key", value});
+    Submission submission;
+    submission.transactions.Add(EncodeTransaction({write}));
+    for (int i = 0; i < 8; ++i) {
+      const Version before = s.CommittedAt(kA);
+      s.replica(kA)->Submit(submission, kPatience, [](const auto&) {});
+      s.Await([&] { return s.CommittedAt(kA) > before; });
+    }
+    s.disk(kD).Release();
+    for (int step = 0; step < 100'000 && s.CommittedAt(kD) < s.CommittedAt(kA); ++step) {
+      const EngineStatistics now = s.replica(kD)->engine()->statistics();
+      most_held = std::max(most_held, Number(*now.prepared) - Number(*now.committed));
+      s.Sleep(std::chrono::microseconds(100));
+    }
+    EXPECT_EQ(s.CommittedAt(kD), s.CommittedAt(kA));
+  });
+  return most_held;
+}
+
+TEST(Laggards, MoreMemoryAdmitsMoreBlocksButADearOneStillGoesAlone) {
+  EXPECT_GT(MostHeldWhileCatchingUp(4 << 10), 2);
+  EXPECT_EQ(MostHeldWhileCatchingUp(8 << 10), 1);
+}
+
 TEST(Laggards, AWholeBlockThatTheStubKeepsSendingBackHoldsUpOthersOnlyBriefly) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

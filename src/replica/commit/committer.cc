@@ -201,9 +201,12 @@ bool Committer::CanDrain() const {
 bool Committer::HoldsDearBlock() const {
   // One that an earlier term left behind may stay until a new block replaces it.
   if (order_.head.version <= chain_.base().version) return false;
-  return std::any_of(costs_.upper_bound(chain_.base().version), costs_.end(), [this](auto& block) {
-    return block.second.memory_bytes > context_.genesis.block_limit.shared_cost_bytes();
-  });
+  return std::any_of(costs_.upper_bound(chain_.base().version), costs_.end(),
+                     [this](auto& block) { return IsDear(block.second); });
+}
+
+bool Committer::IsDear(const BlockCost& cost) const {
+  return cost.memory_bytes > context_.genesis.block_limit.shared_cost_bytes();
 }
 
 std::shared_ptr<const Certificate> Committer::CheckedNewest() {
@@ -357,9 +360,11 @@ void Committer::FeedPipeline() {
   costs_.erase(costs_.begin(), costs_.upper_bound(chain_.base().version));
   BlockCost held;
   for (const auto& [version, cost] : costs_) held += cost;
+  bool holds_dear = std::ranges::any_of(costs_, [this](auto& one) { return IsDear(one.second); });
   const bool is_far_behind = Number(certified()) > Number(chain_.base().version) + kWindowVersions;
   const std::uint64_t usual_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
-  // A node that has more memory than the network's least can have more under way.
+  // A node that has more memory than the network's least can have more under way. A dear block
+  // still goes alone, since the fetcher and the links count on that.
   const std::uint64_t own_bytes =
       BlockLimit(context_.options.engine.memory_bytes).shared_cost_bytes();
   const std::uint64_t shared_bytes =
@@ -371,9 +376,11 @@ void Committer::FeedPipeline() {
     const bool must_go = costs_.empty() || pushed_ < needed;
     const bool may_gain = is_far_behind && costs_.size() < kWindowVersions;
     const std::uint64_t most_keys = usual_keys + (may_gain ? kCatchingUpKeys : 0);
-    if (!must_go && (held.keys > most_keys || held.memory_bytes > shared_bytes)) return;
+    const bool is_full = holds_dear || held.keys > most_keys || held.memory_bytes > shared_bytes;
+    if (!must_go && is_full) return;
     const BlockCost cost = CostOf(block->transactions);
-    if (!must_go && cost.memory_bytes > shared_bytes) return;
+    if (!must_go && IsDear(cost)) return;
+    holds_dear = holds_dear || IsDear(cost);
     pushed_ = Next(pushed_);
     held += costs_[pushed_] = cost;
     pipeline_->Push(block);

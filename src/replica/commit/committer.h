@@ -123,6 +123,7 @@ class Committer {
   void NoteReplacements(const Chain::Reached& reached);
   void FollowCertificate();
   void FollowStub(const BlockId& head);
+  bool IsDear(const BlockCost& cost) const;
   void FeedPipeline();
   void CommitHighestReady();
   void OnSynced(AppliedBlock applied);
