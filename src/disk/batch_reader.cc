@@ -80,7 +80,8 @@ void BatchReader::ReadOnThisThread(std::span<QueuedRead> transfers) {
     }
     // Waking for a quarter at a time keeps the device busy with few system calls.
     const bool all_started = started == transfers.size();
-    in_flight -= queue->Complete(all_started ? in_flight : (in_flight + 3) / 4);
+    in_flight -=
+        queue->Complete(all_started ? in_flight : (in_flight + 3) / 4, ReadQueue::Wait::kLong);
   }
   --batches_;
 

@@ -157,7 +157,7 @@ TEST_F(Sandboxed, BatchesOfManyThreadsAndDevicesAllEndWithEitherInterface) {
   close(descriptor);
 }
 
-TEST(BatchReader, ADeviceThatHangsHoldsUpNoOther) {
+void ExpectReadsPassThoseThatHang(std::size_t hanging_count, std::uint64_t device) {
   if (!OpenUringQueue().queue) GTEST_SKIP() << "no io_uring";
   std::array<int, 2> pipe_ends{};
   ASSERT_EQ(pipe(pipe_ends.data()), 0);
@@ -166,18 +166,25 @@ TEST(BatchReader, ADeviceThatHangsHoldsUpNoOther) {
   std::vector<QueuedRead> hanging;
   std::vector<QueuedRead> healthy;
   for (std::size_t i = 0; i < kPages; ++i) {
-    hanging.push_back({pipe_ends[0], 0, &bytes[i], 1, 1});
+    hanging.push_back({i < hanging_count ? pipe_ends[0] : zeros, 0, &bytes[i], 1, device});
     healthy.push_back({zeros, 0, &bytes[kPages + i], 1, 2});
   }
   BatchReader reader;
   std::jthread stuck([&] { reader.Read(hanging); });
-  for (int round = 0; round < 100; ++round) reader.Read(healthy);
+  for (int round = 0; round < 100; ++round) {
+    reader.Read(healthy);
+    std::this_thread::yield();
+  }
   EXPECT_EQ(healthy.back().outcome, 1);
   close(pipe_ends[1]);
   stuck.join();
   close(pipe_ends[0]);
   close(zeros);
 }
+
+TEST(BatchReader, ADeviceThatHangsHoldsUpNoOther) { ExpectReadsPassThoseThatHang(kPages, 1); }
+
+TEST(BatchReader, OneReadThatHangsHoldsUpNoLaterBatch) { ExpectReadsPassThoseThatHang(1, 2); }
 
 }  // namespace
 }  // namespace tallyfold

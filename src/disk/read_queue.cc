@@ -20,6 +20,7 @@ namespace {
 // bound each caller may keep a hundred.
 constexpr unsigned kKernelThreads = 4;
 constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
+constexpr long kBriefWaitNanoseconds = 2'000'000;
 
 void End(QueuedRead& transfer, std::int64_t outcome) {
   transfer.outcome = outcome;
@@ -53,11 +54,15 @@ class UringQueue final : public ReadQueue {
     io_uring_sqe_set_data(entry, &transfer);
   }
 
-  std::size_t Complete(std::size_t wanted) override {
-    const int outcome = io_uring_submit_and_wait(&ring_, static_cast<unsigned>(wanted));
+  std::size_t Complete(std::size_t wanted, Wait wait) override {
+    __kernel_timespec brief{.tv_nsec = kBriefWaitNanoseconds};
+    io_uring_cqe* first = nullptr;
+    const int outcome = wait == Wait::kLong ? io_uring_submit_and_wait(&ring_, wanted)
+                                            : io_uring_submit_and_wait_timeout(
+                                                  &ring_, &first, wanted, &brief, nullptr);
     // The kernel still owns the buffers, so there is no safe way to give up.
     TF_CHECK(outcome >= 0 || outcome == -EINTR || outcome == -EAGAIN || outcome == -EBUSY ||
-             outcome == -ENOMEM);
+             outcome == -ENOMEM || outcome == -ETIME);
     std::size_t ended = 0;
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; ++ended) {
       End(*static_cast<QueuedRead*>(io_uring_cqe_get_data(entry)), entry->res);
@@ -100,7 +105,7 @@ class AioQueue final : public ReadQueue {
     pointers_[queued_++] = &request;
   }
 
-  std::size_t Complete(std::size_t wanted) override {
+  std::size_t Complete(std::size_t wanted, Wait wait) override {
     std::size_t rejected = 0;
     for (std::size_t next = 0; next < queued_;) {
       const long taken = syscall(SYS_io_submit, context_, queued_ - next, &pointers_[next]);
@@ -113,8 +118,10 @@ class AioQueue final : public ReadQueue {
     }
     queued_ = 0;
 
-    const long ended = syscall(SYS_io_getevents, context_, wanted - std::min(wanted, rejected),
-                               events_.size(), events_.data(), nullptr);
+    timespec brief{.tv_nsec = kBriefWaitNanoseconds};
+    const long ended =
+        syscall(SYS_io_getevents, context_, wanted - std::min(wanted, rejected), events_.size(),
+                events_.data(), wait == Wait::kLong ? nullptr : &brief);
     // The kernel still owns the buffers, so there is no safe way to give up.
     TF_CHECK(ended >= 0 || errno == EINTR);
     const std::span events(events_.data(), std::max(ended, 0L));

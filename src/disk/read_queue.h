@@ -30,7 +30,9 @@ class ReadQueue {
   // Takes up to kReadsInFlight that have not ended. The kernel may read less than was asked.
   virtual void Queue(QueuedRead& transfer) = 0;
   // Submits what is queued, waits for about `wanted` transfers to end, and says how many did.
-  virtual std::size_t Complete(std::size_t wanted) = 0;
+  // A brief wait ends after a few milliseconds in any case, and needs a queue that is not full.
+  enum class Wait : std::uint8_t { kLong, kBrief };
+  virtual std::size_t Complete(std::size_t wanted, Wait wait) = 0;
 };
 
 struct OpenedQueue {

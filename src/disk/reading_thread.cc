@@ -49,8 +49,10 @@ void ReadingThread::Run() {
     }
     if (queue != nullptr) {
       // Each read that ends makes room for another at once, which keeps the queue full.
+      // While there is room, one slow read must not keep a new batch out.
+      const bool is_full = in_flight == kReadsInFlight;
       lock.unlock();
-      in_flight -= queue->Complete(1);
+      in_flight -= queue->Complete(1, is_full ? ReadQueue::Wait::kLong : ReadQueue::Wait::kBrief);
       lock.lock();
     }
     std::erase_if(batches_, [&](Batch* batch) {
