@@ -11,6 +11,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [The paged state layout](decisions/state-layout.md)
 - [Packing pages, in memory and on disk](decisions/packed-pages.md)
 - [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
+- [One state layout, taken up in place](decisions/one-state-layout.md)
+- [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Hashing](decisions/hashing.md)
 - [Executing a block](decisions/execution.md)
 - [The fixed cost of a small commit](decisions/small-commits.md)
@@ -51,6 +53,10 @@ each design decision, with the options that lost and their figures. Both record 
 - [How a snapshot is cut, fetched and trusted](decisions/sync-protocol.md)
 - [How fast a node syncs](decisions/sync-speed.md)
 - [What a backup or a restore may claim](decisions/backup-claims.md)
+- [What a lease may cost](decisions/leases.md)
+- [Only retention and one command delete an archive](decisions/only-one-command-deletes-an-archive.md)
+- [Sealed files](decisions/sealed-files.md)
+- [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 
 ## Clients
@@ -83,4 +89,5 @@ each design decision, with the options that lost and their figures. Both record 
 - [Simulating whole clusters](decisions/simulation.md)
 - [Checking a real network against its promises](decisions/chaos.md)
 - [Checking what the commands claim](decisions/model-test.md)
+- [Folders that show the design](decisions/source-folders.md)
 - [The schedule of CI](decisions/ci-schedule.md)
