@@ -24,7 +24,6 @@
 #include "disk/files.h"
 #include "disk/io_counters.h"
 #include "disk/mount_id.h"
-#include "disk/write_slots.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
@@ -150,13 +149,12 @@ std::size_t SectorBytesOfDevice(dev_t device) {
 class RealFile final : public File {
  public:
   RealFile(Descriptor descriptor, std::string path, FileId id, std::size_t sector_bytes,
-           IoCounters& counters, WriteSlots& slots)
+           IoCounters& counters)
       : descriptor_(std::move(descriptor)),
         path_(std::move(path)),
         id_(id),
         sector_bytes_(sector_bytes),
-        counters_(counters),
-        slots_(slots) {}
+        counters_(counters) {}
 
   int descriptor() const { return descriptor_.number(); }
   const std::string& path() const override { return path_; }
@@ -180,9 +178,7 @@ class RealFile final : public File {
   Status Write(std::uint64_t offset, std::span<const char> bytes) override {
     counters_.CountWrite(bytes.size());
     for (std::size_t done = 0; done < bytes.size();) {
-      const WriteSlots::Staged staged(slots_, bytes.subspan(done));
-      const ssize_t moved =
-          pwrite(descriptor(), staged.bytes().data(), staged.bytes().size(), offset + done);
+      const ssize_t moved = pwrite(descriptor(), &bytes[done], bytes.size() - done, offset + done);
       if (moved < 0 && errno == EINTR) continue;
       if (moved <= 0) return SystemError("write", path_, moved < 0 ? errno : ENOSPC);
       done += moved;
@@ -231,7 +227,6 @@ class RealFile final : public File {
   const FileId id_;
   const std::size_t sector_bytes_;
   IoCounters& counters_;
-  WriteSlots& slots_;
 };
 
 struct RealLock final : DirectoryLock {
@@ -289,7 +284,7 @@ class RealDisk final : public Disk {
     }
     const FileId id = IdOf(facts);
     return std::make_unique<RealFile>(std::move(descriptor), path, id,
-                                      SectorBytesAt(path, id.device), counters_, write_slots_);
+                                      SectorBytesAt(path, id.device), counters_);
   }
 
   Result<PathFacts> Stat(const std::string& path) override {
@@ -434,7 +429,6 @@ class RealDisk final : public Disk {
 
   IoCounters counters_;
   BatchReader batch_reader_;
-  WriteSlots write_slots_;
   std::mutex mutex_;  // Guards the next two.
   std::map<dev_t, std::size_t> sector_bytes_;
   std::map<std::string, std::weak_ptr<const Descriptor>> locked_;
