@@ -36,6 +36,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Agreement: terms, the vote log and retries](decisions/agreement.md)
 - [Fences](decisions/fences.md)
 - [Old copies of validators](decisions/old-copies-of-validators.md)
+- [Going on from a node that stopped in a catch-up](decisions/lagging-survivor.md)
 - [When a slow stub gives way](decisions/stub-handover.md)
 - [Stubs are known by key](decisions/stubs-by-key.md)
 - [Spreading blocks to 300 nodes](decisions/dissemination.md)

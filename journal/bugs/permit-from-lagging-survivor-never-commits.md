@@ -8,12 +8,7 @@ for 900.
 
 **Cause.** The command did not look at the certificate.
 
-**Fix.** A later version in any certificate denies the permit. The message says to restore that version, to
-start its holder, or to go back.
+**Fix.** A later version in any certificate denies an ordinary permit. At first that left only a backup to go on from.
+`permit --go-back` now gives the later versions up, and the ledger [goes on from the survivor](../decisions/lagging-survivor.md).
 
-**Test.** `test_a_survivor_that_was_catching_up_gives_no_permit` in `tests/e2e/test_permits.py`.
-
-**What remains.** The ledger cannot go on from a version that has no certificate of its own, since nodes
-serve, sync and back up only from such versions. Certifying it anew would need a second marker for one
-version. Going on without doing so is no smaller a change: the blank validators could check what they copy only against the later
-certificate, which the permit would have to void. Neither was tried. The denial loses nothing.
+**Test.** The two tests of `a_survivor_that_was_catching_up` in `tests/e2e/test_permits.py`, and `tests/sim/survivor_test.cc`.

@@ -10,25 +10,32 @@ constexpr int kHearingHeartbeats = 5;
 // The first may have been sent before a stall of the whole network ended.
 constexpr std::size_t kAppealsBeforeClaim = 2;
 
-Version CertifiedIn(const wire::Grant& grant) {
-  return grant.certificate ? grant.certificate->header.version : Version{0};
+wire::BlockId BaseOf(const wire::Grant& grant) {
+  if (grant.certificate) return wire::IdOf(grant.certificate->header);
+  return grant.confirmed ? wire::IdOf(grant.confirmed->header) : wire::BlockId{};
+}
+
+Status CheckBase(const Genesis& genesis, const wire::Grant& grant, WorkerPool& workers) {
+  if (grant.certificate) return CheckCertificate(genesis, *grant.certificate, &workers);
+  return grant.confirmed ? CheckCommitted(genesis, *grant.confirmed, &workers) : Status();
 }
 
 auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
   return std::ranges::max_element(grants, {},
-                                  [](const auto& entry) { return CertifiedIn(entry.second); });
+                                  [](const auto& entry) { return BaseOf(entry.second).version; });
 }
 
 }  // namespace
 
 Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
-  Inheritance inheritance{term, HighestOf(grants)->second.certificate};
+  const wire::Grant& highest = HighestOf(grants)->second;
+  Inheritance inheritance{term, BaseOf(highest), highest.certificate};
   for (const auto& [validator, grant] : grants) {
     inheritance.granters.push_back(validator);
     inheritance.fence = std::max(inheritance.fence, grant.fence);
   }
   const std::map<Version, LatestVote> latest = LatestVotes(grants, inheritance.fence);
-  for (wire::BlockId parent = inheritance.base();;) {
+  for (wire::BlockId parent = inheritance.base;;) {
     const auto next = latest.find(Next(parent.version));
     if (next == latest.end() || next->second.vote.parent != parent.hash) return inheritance;
     const auto& [vote, holders] = next->second;
@@ -152,12 +159,12 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     const std::optional<Grants> chosen = ChooseQuorum(grants, now);
     if (!chosen) break;
     const auto& [validator, grant] = *HighestOf(*chosen);
-    if (!grant.certificate ||
-        CheckCertificate(context_.genesis, *grant.certificate, &context_.workers).ok()) {
+    if (CheckBase(context_.genesis, grant, context_.workers).ok()) {
       Inheritance inheritance = Inherit(claimed_, *chosen);
       const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
       if (returned && returned->header.version > inheritance.head() &&
           !inheritance.fence.Voids(*returned)) {
+        inheritance.base = wire::IdOf(returned->header);
         inheritance.certificate = returned;
         inheritance.blocks.clear();
       }

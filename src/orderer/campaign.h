@@ -34,16 +34,14 @@ struct Inheritance {
   };
 
   Term term{};
-  std::optional<Certificate> certificate;  // The highest reported. Empty at version 0.
+  wire::BlockId base;                      // The highest commit point reported.
+  std::optional<Certificate> certificate;  // Its own, if it has one.
   std::vector<Voted> blocks;               // Above it, in order. Any of them may be certified.
   std::vector<NodeId> granters;
   Fence fence;  // The newest that they know of.
 
   // No earlier term can have certified anything above this.
-  Version head() const { return blocks.empty() ? base().version : blocks.back().block.version; }
-  wire::BlockId base() const {
-    return certificate ? wire::IdOf(certificate->header) : wire::BlockId{};
-  }
+  Version head() const { return blocks.empty() ? base.version : blocks.back().block.version; }
 };
 
 // Above the highest commit point, takes at each version the block that was voted in the highest

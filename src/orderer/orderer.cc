@@ -189,7 +189,7 @@ class ThreadedOrderer final : public Orderer {
 
   void BeginTerm(orderer::Inheritance inheritance) {
     context_.Log(Severity::kInfo, "took term {} at version {}, with {} blocks to order again",
-                 Number(inheritance.term), Number(inheritance.base().version),
+                 Number(inheritance.term), Number(inheritance.base.version),
                  inheritance.blocks.size());
     context_.status.ordering = true;
     context_.status.term = inheritance.term;

@@ -49,18 +49,23 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Retriever& retrie
       retriever_(retriever),
       term_(inheritance.term),
       began_(context.runtime.Now()),
-      inherited_version_(inheritance.base().version),
+      inherited_version_(inheritance.base.version),
       inherited_head_(inheritance.head()),
       fence_(inheritance.fence),
       roster_(context, inheritance.granters, began_),
       intake_(context, term_),
       inherited_(inheritance.blocks.begin(), inheritance.blocks.end()),
       progressed_at_(began_),
-      head_(inheritance.base()),
+      head_(inheritance.base),
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
   retriever_.Seek(inheritance.blocks, began_);
   Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
+  // Nodes serve only a version with a certificate of its own, so no client could bring the next.
+  if (!certificate_ && inherited_.empty() && head_.version > Version{0}) {
+    const Version next = Next(head_.version);
+    Order({MakeBlock(next, head_.hash, {}), {term_, next, std::nullopt, {Origin::Part{}}}}, began_);
+  }
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {

@@ -71,7 +71,9 @@ class Sequencer {
   };
 
   Slot* SlotAt(Version version);
-  Version certified() const { return certificate_ ? certificate_->header.version : Version{0}; }
+  Version certified() const {
+    return certificate_ ? certificate_->header.version : inherited_version_;
+  }
   bool WindowHasRoom(Time now);
 
   bool EndIfClosed(NodeId validator, Term its_term);

@@ -138,6 +138,15 @@ Result<Confirmation> DecodeConfirmation(std::string_view bytes) {
   return confirmation;
 }
 
+Result<std::vector<Hash>> ExtendPath(const Header& earlier, std::span<const Hash> path,
+                                     const Header& anchor, std::span<const Hash> anchor_path,
+                                     const Header& certified) {
+  if (anchor_path.empty()) return std::vector(path.begin(), path.end());
+  return ExtendInclusion(earlier.accumulator_size, path,
+                         {anchor.accumulator_size, HeaderLeafHash(anchor), anchor_path},
+                         certified.accumulator_size);
+}
+
 Term TermOf(const Committed& committed) {
   Reader reader(committed.certificate);
   reader.ReadRaw(kHeaderBytes);

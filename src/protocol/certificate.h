@@ -75,6 +75,12 @@ struct Confirmation {
 std::string EncodeConfirmation(const Certificate& certificate, std::span<const Hash> path = {});
 Result<Confirmation> DecodeConfirmation(std::string_view bytes);
 
+// Turns the path of `earlier` in the anchor's accumulator into its path in that of `certified`,
+// which the anchor's own path leads to.
+Result<std::vector<Hash>> ExtendPath(const Header& earlier, std::span<const Hash> path,
+                                     const Header& anchor, std::span<const Hash> anchor_path,
+                                     const Header& certified);
+
 // That of its certificate, which is not checked. Version 0 has term 0.
 Term TermOf(const Committed& committed);
 

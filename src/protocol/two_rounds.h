@@ -25,7 +25,7 @@
 namespace tallyfold {
 
 inline bool HasCommitted(const wire::Answer& answer) { return answer.committed > Version{0}; }
-inline bool HasCommitted(const wire::Grant& grant) { return grant.certificate.has_value(); }
+inline bool HasCommitted(const wire::Grant& grant) { return grant.certificate || grant.confirmed; }
 
 // Where one round's answers stand.
 class Headcount {

@@ -53,7 +53,7 @@ void Fields(auto& f, Is<Answer> auto& m) {
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
-    m.seat, m.seatings);
+    m.seat, m.seatings, m.confirmed);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);

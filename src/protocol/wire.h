@@ -189,6 +189,8 @@ struct Grant {
   Fence fence;
   std::optional<Seat> seat;
   std::vector<Seating> seatings;
+  // In place of the certificate, if that is of a later version which was given up (A11).
+  std::optional<Committed> confirmed;
 };
 
 // Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
@@ -199,6 +201,7 @@ inline bool IsGivenUp(const Answer& answer, const Fence& fence) {
          answer.fence.Voids(version, answer.certified_in);
 }
 inline bool IsGivenUp(const Grant& grant, const Fence& fence) {
+  if (grant.confirmed) return fence.Voids(*grant.confirmed);
   return grant.certificate &&
          (fence.Voids(*grant.certificate) || grant.fence.Voids(*grant.certificate));
 }

@@ -1,6 +1,7 @@
 """Permits give up no version that is within reach, unless the operator names its holder."""
 
 import fcntl
+import json
 import os
 import re
 import shutil
@@ -15,7 +16,6 @@ from harness import (
     tallyfold,
     wait_for,
 )
-from known_issues import known_issue, promised
 from revival import STUBS, empty, open_one, permit, restore, start, wait_for_reason
 
 VALIDATORS = ("v0", "v1", "v2", "v3")
@@ -73,7 +73,8 @@ def test_a_version_that_only_a_vote_log_knows_of_is_not_given_up(network, backup
     network.down()
     empty(network, *VALIDATORS, "f0")
     restore(network, backups, "v0", "--version", 1)
-    assert "reached version 2" in network.manage("permit", code=DENIED).stderr
+    for options in ((), ("--go-back",)):
+        assert "reached version 2" in network.manage("permit", *options, code=DENIED).stderr
     assert not permits_in(network)
 
 
@@ -127,34 +128,105 @@ def test_an_unfinished_restore_is_not_an_empty_disk(network, backups):
     )
 
 
+SMALL = ("--allow-faults", "--memory", "256MiB")
+
+
+def reported(cluster, name, field):
+    """A number in one node's status, or -1."""
+    status = cluster.run("status", "--node", name, "--json", code=None).stdout
+    return int(json.loads(status or "{}").get(field, -1))
+
+
+def leave_only_partway(cluster, survivor, lost):
+    """The survivor stops partway through 300 more versions, and the others lose their disks."""
+    cluster.stop(survivor)
+    put = {"write": {"puts": [{"key": "k", "value": "A" * 80_000}]}}
+    before = cluster.submit([[put]] * 300, "--as-blocks")[0]["version"] - 1
+    if survivor in VALIDATORS:  # No earlier certificate may be left on its way to it.
+        cluster.kill(*lost, *STUBS)
+        start(cluster, *lost, *STUBS)
+        for name in lost:
+            cluster.wait_for_state(name, "serving")
+    for name in lost:
+        cluster.pause(name)
+    cluster.start(survivor)
+    wait_for(lambda: reported(cluster, survivor, "version") == before, "the survivor to open")
+    cluster.fault(survivor, "hold path=marker op=sync after=2")
+    for name in lost:
+        cluster.resume(name)
+    wait_for(lambda: reported(cluster, survivor, "version") > before, "it to commit a part")
+    cluster.kill(survivor, *lost)
+    empty(cluster, *lost)
+
+
 @pytest.fixture
 def lagging(make_cluster):
     """All that is left is a follower that was partway through catching up to version 300."""
-    cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
-    cluster.stop("f0")
-    put = {"write": {"puts": [{"key": "k", "value": "A" * 80_000}]}}
-    cluster.submit([[put]] * 300, "--as-blocks")
-    cluster.pause("v0")
-    cluster.start("f0")
-    wait_for(lambda: cluster.nodes()["f0"]["version"] == 0, "the follower to open")
-    cluster.fault("f0", "hold path=marker op=sync after=2")
-    cluster.resume("v0")
-    wait_for(lambda: cluster.nodes()["f0"]["version"], "the follower to commit a part")
-    cluster.kill("f0", "v0")
-    empty(cluster, "v0")
+    cluster = make_cluster(*SMALL, validators=1, followers=1)
+    leave_only_partway(cluster, "f0", ["v0"])
     return cluster
 
 
-def test_a_survivor_that_was_catching_up_gives_no_permit(lagging):
-    assert "reached version 300" in lagging.manage("permit", code=DENIED).stderr
+def test_a_survivor_that_was_catching_up_gives_no_permit_unasked(lagging):
+    refusal = lagging.manage("permit", code=DENIED).stderr
+    assert "reached version 300" in refusal and "permits with --go-back" in refusal
+    assert "f0 holds version" in permit(lagging, "v0", 0, "--go-back", code=DENIED).stderr
+    assert not permits_in(lagging)
 
 
-@known_issue("A ledger cannot go on from a node that stopped partway through a catch-up")
 def test_a_survivor_that_was_catching_up_is_enough_to_go_on_from(lagging):
-    with promised():
-        lagging.manage("permit")
+    given = lagging.manage("permit", "--go-back")
+    held = int(given.stdout.split()[-1])
+    assert f"gives up versions {held + 1} to 300" in given.stderr
     lagging.up()
-    open_one(lagging, "new")
+    assert open_one(lagging, "new", "--node", "f0") == held + 2
+    lagging.down()
+    lagging.up()
+    assert lagging.balance("new") == 1
+
+
+def test_a_running_survivor_may_be_the_first_to_get_its_permit(make_cluster):
+    cluster = make_cluster(*SMALL)
+    leave_only_partway(cluster, "v3", VALIDATORS[:3])
+    start(cluster, *VALIDATORS)
+    for name in VALIDATORS[:3]:
+        wait_for_reason(cluster, name, "blank")
+    wait_for(lambda: reported(cluster, "v3", "certified") == 300, "v3 to open")
+    held = cluster.nodes()["v3"]["version"]
+    permit(cluster, "v3", held, "--go-back")
+    wait_for(lambda: reported(cluster, "v3", "certified") == 0, "v3 to go back")
+    (cluster.directory / "v3/node.toml").unlink()  # As if it ran on another machine.
+    assert "reached version 300" in permit(cluster, "v0", held, code=DENIED).stderr
+    assert "to 300" in permit(cluster, "v0", held, "--go-back").stderr
+    cluster.wait_until_serving()
+    assert open_one(cluster, "new") == held + 2
+
+
+@pytest.mark.parametrize("stale", [299, 300])
+def test_no_permit_goes_back_to_a_history_that_was_given_up_earlier(make_cluster, stale):
+    cluster = make_cluster(*SMALL, validators=1, followers=2)
+    open_one(cluster, "kept")
+    cluster.converge()
+    cluster.stop("f0")
+    cluster.submit([[]] * (stale - 1), "--as-blocks")
+    wait_for(lambda: cluster.nodes()["f1"]["version"] == stale, "f1 to hold the old history")
+    cluster.down()
+    empty(cluster, "v0")
+    cluster.manage("permit", "--without", "f1")
+    start(cluster, "v0", "f0", *STUBS)
+    cluster.wait_for_state("f0", "serving")
+    leave_only_partway(cluster, "f0", ["v0"])
+    # Its certificate of version 301 shows only that the old history ended at 300 or before.
+    (cluster.directory / "f0/data/fence").unlink(missing_ok=True)
+
+    assert "restore every node" in cluster.manage("permit", "--go-back", code=DENIED).stderr
+    assert not permits_in(cluster)
+    held = int(cluster.manage("permit", "--go-back", "--without", "f1").stdout.split()[-1])
+    start(cluster, "v0", "f0")
+    cluster.wait_for_state("f0", "serving")
+    assert open_one(cluster, "new", "--node", "f0") == held + 2
+    cluster.start("f1")
+    cluster.wait_for_state("f1", "halted")
 
 
 def plan_two_hosts(directory, base_port, *options):

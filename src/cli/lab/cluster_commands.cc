@@ -38,7 +38,7 @@ struct ClusterArguments {
   std::string hosts;
   std::string follower_hosts;
   std::string stub_hosts;
-  Names without;
+  PermitOptions permitting;
   Duration timeout = 10min;
   bool allow_faults = false;
   bool no_wait = false;
@@ -294,7 +294,7 @@ Status StopOne(const ClusterArguments& arguments) {
 Status Permit(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
   for (const Member* member : cluster.Local()) TF_TRY(cluster.MakeDataDirectory(*member));
-  return PermitCluster(cluster.directory, cluster.network, arguments.without);
+  return PermitCluster(cluster.directory, cluster.network, arguments.permitting);
 }
 
 // It reads no configuration, so a cluster whose files have been spoilt can still be stopped.
@@ -371,7 +371,7 @@ void AddClusterCommands(Command program) {
   declare("down", "Stop every member, and keep the data", Down);
   Command permit = declare(
       "permit", "Let validators with blank disks go on from the highest version held", Permit);
-  AddWithoutOption(permit, arguments->without);
+  AddPermitOptions(permit, arguments->permitting);
 
   Command plan = declare("plan", "Write a directory for each host of a network", Plan);
   plan.Add("--hosts", arguments->hosts, "Where the members run").Named("HOST,...").Required();

@@ -33,6 +33,13 @@ std::optional<Path> ConfigIn(const Path& directory, const Member& member) {
   return Exists(path) ? std::optional(path) : std::nullopt;
 }
 
+Status Denial(const std::string& name, Version reached, Version version, std::string_view way_out) {
+  return Error(Code::kDenied,
+               "{} knows that the ledger reached version {}, so it cannot go on from {}. Restore "
+               "that version or start a member that holds it. To give up the later versions, {}",
+               name, Number(reached), Number(version), way_out);
+}
+
 // What all the nodes hold and know.
 struct Inquiry {
   bool going_on = false;  // So no permit can give anything up, and the ledger is always ahead.
@@ -62,29 +69,49 @@ struct Inquiry {
         ahead->first, Number(ahead->second.pinned), Number(version)));
   }
 
-  Status Check(Version version) const {
-    const auto ahead =
-        std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.known; });
-    if (ahead == nodes.end()) return {};
-    if (going_on && version > ahead->second.known) {
+  Result<replica::Permit> PermitFor(Version version, bool go_back) const {
+    replica::Permit permit{version, NewEra(), fence};
+    if (nodes.empty()) return permit;
+    const auto& [name, reach] = Furthest(&Reach::known);
+    const auto& [hearer, hearsay] = Furthest(&Reach::heard);
+    if (going_on) {
+      const Version newest = std::max(reach.known, hearsay.heard);
+      if (version <= newest) return permit;
       return Error(
           Code::kDenied,
           "the ledger is going on at version {}, and a permit for {} would stop the validator",
-          Number(ahead->second.known), Number(version));
+          Number(newest), Number(version));
     }
-    if (going_on || ahead->second.known <= version) return {};
-    const auto& [name, reach] = *ahead;
-    if (reach.held == reach.known) {
+    if (reach.known > version && reach.held == reach.known) {
       return Error(Code::kDenied,
                    "{} holds version {}, which going on from {} would give up. Give the permit for "
                    "that version",
                    name, Number(reach.known), Number(version));
     }
-    return Error(Code::kDenied,
-                 "{} knows that the ledger reached version {}, so it cannot go on from {}. Restore "
-                 "that version or start a member that holds it. To give up the later versions, "
-                 "restore every node with --go-back",
-                 name, Number(reach.known), Number(version));
+    constexpr std::string_view kByRestores = "restore every node with --go-back";
+    if (reach.known > version) return Denial(name, reach.known, version, kByRestores);
+    if (hearsay.heard <= version) return permit;
+    if (!IsOfLatestHistory(version)) return Denial(hearer, hearsay.heard, version, kByRestores);
+    if (!go_back) return Denial(hearer, hearsay.heard, version, "give the permits with --go-back");
+    PrintNote(
+        fmt::format("Going back gives up versions {} to {}, which no node that was asked holds",
+                    Number(Next(version)), Number(hearsay.heard)));
+    permit.goes_back = true;
+    return permit;
+  }
+
+ private:
+  const std::pair<std::string, Reach>& Furthest(Version Reach::* field) const {
+    return *std::ranges::max_element(nodes, {}, [field](auto& node) { return node.second.*field; });
+  }
+
+  // Up to a fence's version, only a certificate of its era tells the ledger from a history that an
+  // earlier fence voided.
+  bool IsOfLatestHistory(Version version) const {
+    const auto is_in_doubt = [&](const auto& node) {
+      return node.second.held == version && EraOf(node.second.confirmed_in) < EraOf(fence.term);
+    };
+    return HighestHeld() == version && std::ranges::none_of(nodes, is_in_doubt);
   }
 };
 
@@ -150,19 +177,19 @@ Result<NodeConfig> LoadValidator(const Path& config_path) {
                RoleName(setup.member().role));
 }
 
-Status GivePermit(const NodeConfig& validator, Version version, Term era, const Fence& fence) {
-  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), validator.data_dir, validator.pin,
-                                     {version, era, fence}));
-  PrintLine(fmt::format("{} may go on once it holds version {}", validator.name, Number(version)));
+Status GivePermit(const NodeConfig& validator, const replica::Permit& permit) {
+  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), validator.data_dir, validator.pin, permit));
+  PrintLine(
+      fmt::format("{} may go on once it holds version {}", validator.name, Number(permit.version)));
   return {};
 }
 
 }  // namespace
 
-Status PermitValidator(const Path& config_path, Version version, const Names& without) {
+Status PermitValidator(const Path& config_path, Version version, const PermitOptions& options) {
   TF_ASSIGN(const NodeConfig validator, LoadValidator(config_path));
   TF_ASSIGN(const Target target, ResolveMember({.config = config_path}));
-  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, without));
+  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, options.without));
   // The same list may be given on every machine, but a node cannot go on without itself.
   left_out.erase(validator.name);
   const Path around = AbsolutePath(config_path).parent_path().parent_path();
@@ -172,13 +199,13 @@ Status PermitValidator(const Path& config_path, Version version, const Names& wi
   };
   TF_ASSIGN(const Inquiry inquiry,
             Inquire(target.network, SurveyNetwork(target), locate, left_out));
-  TF_TRY(inquiry.Check(version));
+  TF_ASSIGN(const replica::Permit permit, inquiry.PermitFor(version, options.go_back));
   inquiry.WarnOfPins(version);
-  return GivePermit(validator, version, inquiry.NewEra(), inquiry.fence);
+  return GivePermit(validator, permit);
 }
 
-Status PermitCluster(const Path& directory, const Network& network, const Names& without) {
-  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, without));
+Status PermitCluster(const Path& directory, const Network& network, const PermitOptions& options) {
+  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, options.without));
   std::vector<const Member*> members;
   for (const Member& member : network.members) {
     if (member.role != Role::kStub) members.push_back(&member);
@@ -189,7 +216,7 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
   if (!highest) {
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
-  TF_TRY(inquiry.Check(*highest));
+  TF_ASSIGN(const replica::Permit permit, inquiry.PermitFor(*highest, options.go_back));
   inquiry.WarnOfPins(*highest);
 
   // One validator that cannot take its permit stops them all.
@@ -203,15 +230,17 @@ Status PermitCluster(const Path& directory, const Network& network, const Names&
       PrintNote(fmt::format("{} runs on another host: give it its permit there", name));
     }
   }
-  const Term era = inquiry.NewEra();
-  for (const NodeConfig& validator : validators)
-    TF_TRY(GivePermit(validator, *highest, era, inquiry.fence));
+  for (const NodeConfig& validator : validators) TF_TRY(GivePermit(validator, permit));
   return {};
 }
 
-void AddWithoutOption(Command& command, Names& without) {
-  command.Add("--without", without, "Do not consult these nodes, and give up what only they hold")
+void AddPermitOptions(Command& command, PermitOptions& options) {
+  command
+      .Add("--without", options.without,
+           "Do not consult these nodes, and give up what only they hold")
       .Named("NAME,...");
+  command.AddFlag("--go-back", options.go_back,
+                  "Give up later versions that nodes know of, but none holds");
 }
 
 }  // namespace tallyfold

@@ -13,14 +13,19 @@ namespace tallyfold {
 
 // Each of these works whether or not the validators are running. Unless the ledger is already going
 // on, it writes nothing if some node knows of a later version, or if it cannot find out what some
-// node holds. The nodes that `without` names are not consulted.
+// node holds.
 
 using Names = std::vector<std::string>;
-Status PermitValidator(const Path& config_path, Version version, const Names& without);
+struct PermitOptions {
+  Names without;         // These nodes are not consulted.
+  bool go_back = false;  // It gives up later versions that nodes have only heard of.
+};
+
+Status PermitValidator(const Path& config_path, Version version, const PermitOptions& options);
 // Permits the validators in a cluster directory to go on from the highest version that any node
 // holds. It fails if none holds any.
-Status PermitCluster(const Path& directory, const Network& network, const Names& without);
+Status PermitCluster(const Path& directory, const Network& network, const PermitOptions& options);
 
-void AddWithoutOption(Command& command, Names& without);
+void AddPermitOptions(Command& command, PermitOptions& options);
 
 }  // namespace tallyfold

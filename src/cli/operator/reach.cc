@@ -32,7 +32,7 @@ void Note(Reach& reach, const Committed& committed, const Fences& fences) {
   const Result<Confirmation> confirmation = DecodeConfirmation(committed.certificate);
   // Version 0 has none.
   if (!confirmation.ok() || fences.Voids(confirmation->certificate)) return;
-  reach.known = std::max(reach.known, confirmation->certificate.header.version);
+  reach.heard = std::max(reach.heard, confirmation->certificate.header.version);
 }
 
 Fence FenceIn(const v1::Lineage& lineage) {
@@ -46,7 +46,7 @@ Result<Reach> ReachOfAnswer(const Sighting& sighting, const Fence& fence) {
   const Fences fences{fence, FenceIn(lineage)};
   Reach reach{.term = Term{status.term()}};
   if (!fences.Voids(Version{status.certified()}, Term{lineage.certified_term()})) {
-    reach.known = Version{status.certified()};
+    reach.heard = Version{status.certified()};
   }
   if (const auto noted = status.gauges().find("noted_version"); noted != status.gauges().end()) {
     reach.known = std::max(reach.known, Version{noted->second});
@@ -56,7 +56,13 @@ Result<Reach> ReachOfAnswer(const Sighting& sighting, const Fence& fence) {
     const Version version{status.version()};
     if (fences.Voids(version, Term{lineage.certificate().term()})) return reach;
     reach.held = version;
+    reach.confirmed_in = Term{lineage.certificate().term()};
     reach.known = std::max(reach.known, version);
+    // One whose own permit goes back no longer reports this as certified, but still passes it on.
+    const Result<Certificate> marked = FromMessage(lineage.certificate());
+    if (marked.ok() && !fences.Voids(*marked)) {
+      reach.heard = std::max(reach.heard, marked->header.version);
+    }
   } else if (phase != PhaseName(Phase::kEmpty) && phase != PhaseName(Phase::kRestoring)) {
     return Error(Code::kUnavailable, "it is {}, and has not opened its data", status.state());
   }
@@ -113,6 +119,7 @@ Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options
   Reach reach;
   if (!found.committed) return reach;
   if (!fences.Voids(*found.committed)) reach.held = found.committed->header.version;
+  reach.confirmed_in = TermOf(*found.committed);
   Note(reach, *found.committed, fences);
   return reach;
 }
@@ -156,7 +163,7 @@ Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
   if (!reach.ok()) reach = ReachOfStores(genesis, options, fences, *disk);
   TF_TRY(reach.status());
   // Below the fence's version, a history that an earlier fence voided could pass for the ledger.
-  if (fences.own == fence) reach->known = std::max(reach->known, fence.version);
+  if (fences.own == fence) reach->heard = std::max(reach->heard, fence.version);
   NotePin(*disk, config, genesis, *sighting.member, fences, *reach);
   const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fences, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.

@@ -13,7 +13,10 @@ namespace tallyfold {
 
 struct Reach {
   CommitPoint held;
-  Version known{};  // No lower than `held`. The member may have only a certificate or a note of it.
+  Term confirmed_in{};  // The term of the certificate that confirms `held`.
+  Version known{};   // No lower than `held`. The member once held it, or was restored from backups
+                     // of it.
+  Version heard{};   // It has only a certificate or a fence of it, so a permit may give it up.
   Version pinned{};  // By its pin, if that is on this machine and was not given up.
   Term term{};       // The highest that it has seen.
 };

@@ -172,9 +172,9 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
   permit.Add("--version", *version, "The highest version that any node or backup holds")
       .Named("V")
       .Required();
-  const auto without = std::make_shared<Names>();
-  AddWithoutOption(permit, *without);
-  permit.Run([=] { return PermitValidator(*path, Version{*version}, *without); });
+  const auto permitting = std::make_shared<PermitOptions>();
+  AddPermitOptions(permit, *permitting);
+  permit.Run([=] { return PermitValidator(*path, Version{*version}, *permitting); });
 
   Command node = program.Subcommand("node", "Run a validator, a follower or an ordering stub");
   const auto options = std::make_shared<MemberProcessOptions>();

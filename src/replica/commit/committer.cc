@@ -164,18 +164,22 @@ void Committer::ForgetDoubt() {
   owes_proof_ = false;
 }
 
-void Committer::AddHistory(const HistoryBatch& batch,
-                           const std::shared_ptr<const Certificate>& anchor) {
-  if (fence().Voids(*anchor)) return;
+void Committer::AddHistory(const HistoryBatch& batch, const Proof& anchor) {
+  if (anchor.IsVoidedBy(fence())) return;
   for (const HistoryVersion& version : batch.versions) {
     if (committed_ && version.header.version == Next(committed_->header.version) &&
         version.block->parent != committed_->header.block) {
-      return Convict(HaltReason::kContradicted, committed_->header, batch.parent, *anchor);
+      return Convict(HaltReason::kContradicted, committed_->header, batch.parent,
+                     *anchor.certificate);
     }
     NoteReplacements(chain_.Extend(version.block));
   }
   context_.counters.versions_fetched += batch.versions.size();
-  AddProof({batch.last().header, anchor, batch.last().path, true});
+  const HistoryVersion& last = batch.last();
+  if (last.header == anchor.header) return AddProof(anchor);
+  Result<std::vector<Hash>> path =
+      ExtendPath(last.header, last.path, anchor.header, anchor.path, anchor.certificate->header);
+  if (path.ok()) AddProof({last.header, anchor.certificate, *std::move(path), true});
 }
 
 void Committer::Drive(Term lowest_term) {
@@ -209,14 +213,14 @@ bool Committer::IsDear(const BlockCost& cost) const {
   return cost.memory_bytes > context_.genesis.block_limit.shared_cost_bytes();
 }
 
-std::shared_ptr<const Certificate> Committer::CheckedNewest() {
-  const auto proof = proofs_.find(certified());
-  return proof == proofs_.end() || Check(proof->second) ? newest_ : nullptr;
+std::optional<Committer::Proof> Committer::CheckedAnchor() {
+  if (proofs_.empty() || !Check(proofs_.rbegin()->second)) return std::nullopt;
+  return proofs_.rbegin()->second;
 }
 
 void Committer::AddProof(Proof proof) {
   const Version version = proof.header.version;
-  if (fence().Voids(version, proof.certificate->term)) return;
+  if (proof.IsVoidedBy(fence())) return;
   if (proof.certificate->header.version > certified() && !fence().Voids(*proof.certificate)) {
     newest_ = proof.certificate;
   }
@@ -236,7 +240,7 @@ void Committer::DropSpareProof() {
   const auto worth = [this](auto proof) {
     const double gap = Number(std::next(proof)->first) - Number(std::prev(proof)->first);
     const std::uint64_t age =
-        proof->first <= chain_.tip().version ? 0 : Number(certified()) - Number(proof->first);
+        proof->first <= chain_.tip().version ? 0 : Number(proved()) - Number(proof->first);
     return std::pair(proof->second.checked, gap / static_cast<double>(kWindowVersions + age));
   };
   auto spare = std::next(proofs_.begin());
@@ -273,9 +277,7 @@ void Committer::Compare(const Header& own, Proof& proof) {
 void Committer::ApplyFence() {
   const Fence now = fence();
   if (std::exchange(applied_, now) != now) {
-    std::erase_if(proofs_, [&](const auto& entry) {
-      return now.Voids(entry.first, entry.second.certificate->term);
-    });
+    std::erase_if(proofs_, [&](const auto& entry) { return entry.second.IsVoidedBy(now); });
     if (newest_ && now.Voids(*newest_)) {
       newest_.reset();
       for (auto& [version, proof] : std::exchange(proofs_, {})) AddProof(std::move(proof));
@@ -361,7 +363,7 @@ void Committer::FeedPipeline() {
   BlockCost held;
   for (const auto& [version, cost] : costs_) held += cost;
   bool holds_dear = std::ranges::any_of(costs_, [this](auto& one) { return IsDear(one.second); });
-  const bool is_far_behind = Number(certified()) > Number(chain_.base().version) + kWindowVersions;
+  const bool is_far_behind = Number(proved()) > Number(chain_.base().version) + kWindowVersions;
   const std::uint64_t usual_keys = context_.options.engine.memory_bytes / kMemoryPerKeyBytes;
   // A node that has more memory than the network's least can have more under way. A dear block
   // still goes alone, since the fetcher and the links count on that.

@@ -27,6 +27,18 @@ namespace tallyfold::replica {
 // Runs on the replica's loop.
 class Committer {
  public:
+  // A header, with its own certificate or its path in a later version's accumulator.
+  struct Proof {
+    Header header;
+    std::shared_ptr<const Certificate> certificate;
+    std::vector<Hash> path;
+    bool checked = false;
+
+    bool IsVoidedBy(const Fence& fence) const {
+      return fence.Voids(header.version, certificate->term);
+    }
+  };
+
   Committer(Context& context, FenceKeeper& fences);
 
   // Takes the engine's commit point, which recovery or a restore may have moved.
@@ -48,8 +60,8 @@ class Committer {
   // The same for the commit point of a quorum that is behind this node, which must prove that the
   // version is its own too before it serves.
   bool AddAncestor(const Committed& committed);
-  // Blocks that have been proved against a checked certificate.
-  void AddHistory(const HistoryBatch& batch, const std::shared_ptr<const Certificate>& anchor);
+  // Blocks that have been proved against an anchor.
+  void AddHistory(const HistoryBatch& batch, const Proof& anchor);
 
   // Blocks of a term below `lowest_term` are followed only once they are certified.
   void Drive(Term lowest_term);
@@ -71,8 +83,11 @@ class Committer {
   // The newest certificate, which may be unchecked. Null before the first.
   const std::shared_ptr<const Certificate>& newest() const { return newest_; }
   Version certified() const { return newest_ ? newest_->header.version : Version{0}; }
-  // Null if the newest certificate turns out to be forged.
-  std::shared_ptr<const Certificate> CheckedNewest();
+  // The highest version that is proved. It lies beyond the newest certificate where its own proof
+  // is the certificate of a later version that was given up (A11).
+  Version proved() const { return proofs_.empty() ? certified() : proofs_.rbegin()->first; }
+  // Its proof, for fetching history. Empty if that is forged, or the version is committed.
+  std::optional<Proof> CheckedAnchor();
 
   struct Order {
     Term term{};
@@ -97,13 +112,6 @@ class Committer {
   bool has_synced() const { return synced_ > chain_.base().version; }
 
  private:
-  struct Proof {
-    Header header;
-    std::shared_ptr<const Certificate> certificate;
-    std::vector<Hash> path;
-    bool checked = false;
-  };
-
   struct Report {
     Term term{};
     Version committed{};

@@ -40,6 +40,11 @@ void FenceKeeper::Learn(const Fence& agreed) {
   if (goes_back() || !VoidsOwn(record_.agreed) || VoidsOwn(agreed)) record_.agreed = agreed;
 }
 
+void FenceKeeper::Intend(const Fence& intended) {
+  permitted_ = VoidsOwn(intended) ? Fence{} : intended;
+  dissenters_.clear();
+}
+
 // An era has only one history, so that of the commit point ended below it.
 void FenceKeeper::GiveUp(const Committed& own) {
   if (goes_back() || own.header.version == Version{0} || agreed().Voids(own)) return;
@@ -79,9 +84,9 @@ void FenceKeeper::NoteDissent(NodeId validator) {
   dissenters_.insert(validator);
   if (dissenters_.size() < context_.genesis.quorum()) return;
   context_.Log(Severity::kWarning,
-               "it was restored to go back to version {}, but a quorum holds later versions, so it "
+               "it was told to go back to version {}, but a quorum holds later versions, so it "
                "follows them",
-               Number(record_.intended.version));
+               Number(fence().version));
   Defer();
 }
 

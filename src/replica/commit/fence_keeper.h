@@ -27,17 +27,20 @@ class FenceKeeper {
   void Drive(Time now);
 
   // What this node goes by, and what the network has agreed on.
-  Fence fence() const { return std::max(record_.agreed, record_.intended); }
+  Fence fence() const { return std::max({record_.agreed, record_.intended, permitted_}); }
   const Fence& agreed() const { return record_.agreed; }
   // An operator may go back to a history that was given up, and then the node does not disown it.
   Fence told() const { return goes_back() && VoidsOwn(agreed()) ? Fence{} : agreed(); }
-  bool goes_back() const { return record_.intended > record_.agreed; }
+  bool goes_back() const { return fence() > record_.agreed; }
   bool durable() const { return saved_ == record_; }
   // Whether it is not durable yet, and the disk has not refused it.
   bool saving() const { return open_ && !durable() && !refused_; }
 
   // From a validator or a stub.
   void Learn(const Fence& agreed);
+  // From the present permit, if it goes back. That file keeps it, so another permit withdraws it.
+  // A node that has committed more is left as it is.
+  void Intend(const Fence& intended);
   // A later era has certified another history than the one that ends in this commit point.
   void GiveUp(const Committed& own);
   // The same, if a halt of an earlier run shows that. The disk may have refused the fence then.
@@ -45,7 +48,7 @@ class FenceKeeper {
   // A healer's quorum holds nothing beyond the fence, and has closed the terms before it.
   void Confirm() { record_ = {fence()}; }
   // A follower has heard a quorum, and goes by their fence from now on.
-  void Defer() { record_.intended = {}; }
+  void Defer() { record_.intended = permitted_ = {}; }
   // A validator reports a version beyond it. If a quorum do, the network has not gone back.
   void NoteDissent(NodeId validator);
 
@@ -58,6 +61,7 @@ class FenceKeeper {
   FenceRecord loaded_;  // Only Load and Open use it.
   FenceRecord record_;
   FenceRecord saved_;
+  Fence permitted_;
   std::set<NodeId> dissenters_;
   bool open_ = false;
   bool started_ = false;

@@ -34,7 +34,7 @@ SyncOptions HistoryOptions(const Context& context) {
 // One run of FetchHistory. Its thread hands batches to the loop one at a time.
 class Fetcher::HistoryFetch {
  public:
-  HistoryFetch(Context& context, Version after, std::shared_ptr<const Certificate> anchor)
+  HistoryFetch(Context& context, Version after, Committer::Proof anchor)
       : context_(context),
         anchor_(std::move(anchor)),
         session_(context.runtime, PatientSources(), HistoryOptions(context)),
@@ -75,7 +75,7 @@ class Fetcher::HistoryFetch {
     return ready_ ? std::nullopt : outcome_;
   }
 
-  const std::shared_ptr<const Certificate>& anchor() const { return anchor_; }
+  const Committer::Proof& anchor() const { return anchor_; }
   SyncProgress progress() const { return session_.progress(); }
 
  private:
@@ -97,7 +97,7 @@ class Fetcher::HistoryFetch {
 
   void Run(Version after) {
     Status status =
-        FetchHistory(session_, {.after = after, .anchor = anchor_->header, .large_in_turn = true},
+        FetchHistory(session_, {.after = after, .anchor = anchor_.header, .large_in_turn = true},
                      [this](HistoryBatch batch) { return HandOver(std::move(batch)); });
     const std::lock_guard lock(mutex_);
     outcome_ = std::move(status);
@@ -122,7 +122,7 @@ class Fetcher::HistoryFetch {
   }
 
   Context& context_;
-  const std::shared_ptr<const Certificate> anchor_;
+  const Committer::Proof anchor_;
   SyncSession session_;
 
   mutable std::mutex mutex_;  // Guards the next six.
@@ -275,7 +275,7 @@ void Fetcher::DriveHistory(Time now) {
   const Chain& chain = committer_.chain();
   if (history_ != nullptr) {
     history_->SetFull(IsFull());
-    if (!committer_.attached()) {
+    if (!committer_.attached() || history_->anchor().IsVoidedBy(committer_.fence())) {
       history_->Cancel();
     } else if (!IsFull() && (!chain.full() || !committer_.CanDrain())) {
       history_->Resume();
@@ -300,12 +300,12 @@ void Fetcher::DriveHistory(Time now) {
   }
 
   const std::optional<BlockId>& missing = committer_.missing();
-  if (!missing || missing->version > committer_.certified() || now < history_at_) return;
+  if (!missing || missing->version > committer_.proved() || now < history_at_) return;
   if (IsFull()) return;
   const bool far = Number(missing->version) > Number(chain.tip().version) + kWindowVersions;
   if (!far && attempts_ <= kAttemptsBeforeHistory) return;
-  if (std::shared_ptr<const Certificate> anchor = committer_.CheckedNewest()) {
-    history_ = std::make_unique<HistoryFetch>(context_, chain.settled(), std::move(anchor));
+  if (std::optional<Committer::Proof> anchor = committer_.CheckedAnchor()) {
+    history_ = std::make_unique<HistoryFetch>(context_, chain.settled(), *std::move(anchor));
   }
 }
 

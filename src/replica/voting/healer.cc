@@ -30,7 +30,7 @@ Healer::Healer(Context& context, const Committer& committer, Voter& voter, Commi
 }
 
 void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
-  if (step_ != Step::kRounds) return;
+  if (step_ != Step::kRounds || wire::IsGivenUp(answer, voter_.earlier_fence())) return;
   if (context_.genesis.IsValidator(from)) {
     rounds_->Add(from, answer);
   } else if (answer.nonce == first_ask_.nonce) {
@@ -44,7 +44,9 @@ void Healer::OnSupply(const wire::Supply& supply) {
 
 void Healer::Drive(Time now) {
   if (voter_.superseded()) return;
-  if (target_.DropIfVoid() || voter_.outranked() || voter_.boot() != boot_ ||
+  // Only rounds that begin under a permit's fence close the terms before it.
+  const bool has_gone_back = voter_.fences().goes_back() && committer_.fence() != fence_;
+  if (target_.DropIfVoid() || has_gone_back || voter_.outranked() || voter_.boot() != boot_ ||
       (SeeksPermittedVersion() && step_ != Step::kRounds)) {
     Begin();
   }
@@ -106,6 +108,7 @@ void Healer::Begin() {
   voter_.BeginHealing();
   step_ = Step::kRounds;
   boot_ = voter_.boot();
+  fence_ = committer_.fence();
   adoption_.reset();
   begin_again_at_.reset();
   others_due_at_.reset();

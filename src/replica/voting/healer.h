@@ -73,6 +73,7 @@ class Healer {
 
   Step step_ = Step::kRounds;
   wire::BootId boot_{};  // The one that the rounds began under.
+  Fence fence_;          // When the rounds began.
   wire::Ask first_ask_;
   wire::Ask second_ask_;
   bool answered_itself_ = false;  // In the second round.

@@ -9,9 +9,11 @@
 namespace tallyfold::replica {
 namespace {
 
-// Both files hold a version, and in format 2 a term and a fence after it.
+// Both files hold a version, and in format 2 a term and a fence after it. Format 3 is the same for
+// a permit that goes back.
 constexpr std::uint8_t kFormatWithoutTerm = 1;
 constexpr std::uint8_t kFormatWithTerm = 2;
+constexpr std::uint8_t kFormatGoingBack = 3;
 
 std::string PathOf(const std::string& directory) { return JoinPath(directory, "permit"); }
 std::string PathOfReached(const std::string& directory) { return JoinPath(directory, "reached"); }
@@ -19,7 +21,8 @@ std::string PathOfReached(const std::string& directory) { return JoinPath(direct
 Status Write(Disk& disk, const std::string& path, const Permit& permit) {
   const bool has_term = permit != Permit{permit.version};
   std::string contents;
-  PutByte(contents, has_term ? kFormatWithTerm : kFormatWithoutTerm);
+  const std::uint8_t format = has_term ? kFormatWithTerm : kFormatWithoutTerm;
+  PutByte(contents, permit.goes_back ? kFormatGoingBack : format);
   PutVarint(contents, Number(permit.version));
   if (has_term) {
     PutVarint(contents, Number(permit.term));
@@ -37,9 +40,10 @@ Result<std::optional<Permit>> Read(Disk& disk, const std::string& path) {
   TF_TRY(contents.status());
   Reader reader(*contents);
   const std::uint8_t format = reader.ReadByte();
-  if (format != kFormatWithoutTerm && format != kFormatWithTerm) reader.Fail();
+  if (format < kFormatWithoutTerm || format > kFormatGoingBack) reader.Fail();
   Permit permit{Version{reader.ReadVarint()}};
-  if (format == kFormatWithTerm) {
+  permit.goes_back = format == kFormatGoingBack;
+  if (format != kFormatWithoutTerm) {
     permit.term = Term{reader.ReadVarint()};
     permit.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
   }

@@ -20,10 +20,13 @@ struct Permit {
   Version version{};
   Term term{};  // Where the new era begins (see era.h). With 0, it follows the highest term heard.
   Fence fence;  // What the ledger had given up before, which the blank disks have forgotten.
+  // It also gives up the later versions that nodes know of, as a restore that goes back does (A11).
+  bool goes_back = false;
   // The validator's pin as it was when this was given, which is the only pin that it overrides
   // (A13).
   std::uint64_t pin_mark = 0;
 
+  Fence intended() const { return goes_back ? Fence{term, version} : Fence{}; }
   // Whether this is how a disk is told that its ledger is new. Copies of such a disk are easily
   // made, so it counts only among validators of which none has committed anything.
   bool founds() const { return version == Version{0} && term == Term{0}; }

@@ -5,11 +5,12 @@ namespace {
 
 // What should become of a permit.
 std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::Standing& standing) {
-  if (!permit) return permit;
+  if (!permit || (permit->goes_back && permit->intended() != standing.settled)) return permit;
   if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
   if (standing.known <= permit->version) return permit;
   if (permit->founds()) return std::nullopt;
   permit->version = standing.known;
+  permit->goes_back = false;  // Its fence is settled, and a later version would intend another.
   return permit;
 }
 

@@ -18,6 +18,7 @@ class PermitWatch {
     bool blank = true;  // The vote log is, on the disk or in memory.
     Version held{};
     Version known{};  // The highest that the ledger has been proved to have reached.
+    Fence settled;    // That of a permit that goes back, once it is durably agreed, or dropped.
   };
 
   explicit PermitWatch(Context& context);

@@ -48,7 +48,7 @@ Fence Startup::ExpectedFence() const {
   // The others may have begun the permit's era since they were heard.
   if (healer_ && healer_->MayNeedPermit()) term = std::max(term, voter_.permit()->FirstTerm(term));
   const std::uint64_t era = EraOf(term);
-  if (!target() || era <= EraOf(committer_.fence().term)) return {};
+  if (!target() || era <= EraOf(committer_.fence().term)) return voter_.earlier_fence();
   return {Term{era << kEraShift},
           std::max({*target(), committer_.certified(), committer_.order().certified})};
 }

@@ -31,7 +31,8 @@ class Startup {
            !committer_.is_passed_over();
   }
   // The fence that the validators' era will make at its first commit, as things stand. It voids
-  // nothing once that era has one. Until then a node that was left out may offer later versions.
+  // nothing new once that era has one. Until then a node that was left out may offer later
+  // versions.
   Fence ExpectedFence() const;
   // Why it has not finished.
   std::string obstacle() const;

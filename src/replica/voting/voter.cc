@@ -301,7 +301,9 @@ void Voter::Drive(bool may_vote, Version known) {
   if (is_level || held() >= permit_.reached()) permit_.DropReached(context_.runtime.Now());
   if (!context_.is_validator()) return;
 
-  permit_.Drive(context_.runtime.Now(), {blank_on_disk_ || blank(), held(), known});
+  permit_.Drive(context_.runtime.Now(),
+                {blank_on_disk_ || blank(), held(), known,
+                 fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}});
   if (healed() && committer_.committed()) pin_.Set(secured_term_, *record_.committed);
   pin_.Drive(context_.runtime.Now());
 
@@ -412,6 +414,9 @@ void Voter::RemoveOldGenerations() {
 
 void Voter::LearnFenceOfPermit() {
   if (permit()) fences_.Learn(permit()->fence);
+  // Only once, since a quorum that holds more makes the node drop it.
+  const Fence intended = permit() ? permit()->intended() : Fence{};
+  if (std::exchange(heeded_, intended) != intended) fences_.Intend(intended);
 }
 
 void Voter::UsePermit(Term highest) {
@@ -437,7 +442,12 @@ void Voter::SendGrant(std::uint64_t nonce) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
     if (!confirmation.ok()) return;
-    grant.certificate = std::move(confirmation->certificate);
+    if (grant.fence.Voids(confirmation->certificate) &&
+        grant.fence.version == record_.committed->header.version) {
+      grant.confirmed = record_.committed;
+    } else {
+      grant.certificate = std::move(confirmation->certificate);
+    }
   }
   context_.messenger.Send(promise_->stub, grant);
 }

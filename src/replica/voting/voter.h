@@ -61,6 +61,10 @@ class Voter {
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
+  // What was given up earlier, while a permit goes back. Its own fence may lie beyond that.
+  Fence earlier_fence() const {
+    return permit() && permit()->goes_back ? permit()->fence : Fence{};
+  }
   Version reached() const { return permit_.reached(); }
   bool founding() const { return blank() && permit() && permit()->founds(); }
   bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
@@ -163,6 +167,7 @@ class Voter {
   std::uint64_t healing_write_ = 0;  // The first write that holds what it adopted.
   bool blank_on_disk_ = true;        // As far as this process has made sure.
   PermitWatch permit_;
+  Fence heeded_;  // That of its permit, if that goes back.
   PinKeeper pin_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
   Time raised_at_ = Time::min();
