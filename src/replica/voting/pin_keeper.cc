@@ -62,6 +62,9 @@ void PinKeeper::Set(Term term, const Committed& committed) {
   const Header& header = committed.header;
   // Healing raises the term, and so outdates a permit even if nothing is committed.
   if (header.version == pin_.version && term == pin_.term) return;
+  // No permit can give anything up before the first commit.
+  if (header.version == Version{0} && pin_.version == Version{0} && EraOf(term) == EraOf(pin_.term))
+    return;
   pin_.term = term;
   pin_.version = header.version;
   pin_.block = header.block;
