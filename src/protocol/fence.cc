@@ -40,6 +40,7 @@ Result<FenceRecord> ReadFence(Disk& disk, const std::string& directory) {
   for (Fence* const fence : {&record.agreed, &record.intended}) {
     *fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
   }
+  if (!reader.done()) record.pin_mark = reader.ReadFixed64();
   TF_TRY(reader.Finish(PathOf(directory)));
   return record;
 }
@@ -52,6 +53,7 @@ Status WriteFence(Disk& disk, const std::string& directory, const FenceRecord& r
     PutVarint(contents, Number(fence.term));
     PutVarint(contents, Number(fence.version));
   }
+  if (record.intended != Fence{} && record.pin_mark != 0) PutFixed64(contents, record.pin_mark);
   return WriteCheckedFile(disk, PathOf(directory), contents);
 }
 

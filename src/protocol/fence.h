@@ -7,6 +7,7 @@
 // up. The first stub of an era says so, once it has certified a version of its own.
 
 #include <compare>
+#include <cstdint>
 #include <string>
 
 #include "protocol/certificate.h"
@@ -45,6 +46,9 @@ struct FenceRecord {
   Fence agreed;
   // From a restore that went back. It binds only this node, until a quorum has gone back too.
   Fence intended;
+  // The pin as that restore found it. One that has changed since shows that the ledger went on
+  // instead.
+  std::uint64_t pin_mark = 0;
 
   friend bool operator==(const FenceRecord&, const FenceRecord&) = default;
 };

@@ -3,9 +3,9 @@
 import os
 import shutil
 
+import pytest
 from harness import DENIED, INVALID, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
-from revival import open_one, restore, wait_for_reason
+from revival import STUBS, empty, open_one, restore, start, wait_for_reason
 
 
 def set_pin(cluster, path, name="v0"):
@@ -57,8 +57,10 @@ def test_an_unused_permit_in_an_old_copy_overrides_no_pin(make_cluster, tmp_path
     wait_for(lambda: "blank disks" in cluster.nodes()["v0"]["reason"], "v0 to wait")
 
 
-@known_issue("A going back that was called off still counts in a copy")
-def test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer(make_cluster, tmp_path):
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer(
+    make_cluster, tmp_path, gives_up
+):
     cluster = make_cluster(validators=1, followers=1)
     data, backups = cluster.directory / "v0/data", tmp_path / "backups"
     open_one(cluster, "early")
@@ -77,9 +79,18 @@ def test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer(make_cluster
 
     cluster.start("v0")
     wait_for_reason(cluster, "v0", "blank disks")
-    given = cluster.manage("permit").stdout
-    with promised():
-        assert "once it holds version 1" not in given, "the follower holds version 2"
+    assert "restore it again" in cluster.manage("permit", code=DENIED).stderr
+    assert not (data / "permit").exists()
+
+    cluster.stop("v0")
+    if gives_up:
+        restore(cluster, backups, "v0", "--go-back", "--last-copy")
+    else:
+        empty(cluster, "v0")
+    start(cluster, "v0", *STUBS, *([] if gives_up else ["f0"]))
+    assert f"once it holds version {1 if gives_up else 2}" in cluster.manage("permit").stdout
+    cluster.wait_for_state("v0", "serving")
+    assert open_one(cluster, "next", "--node", "v0") == (2 if gives_up else 3)
 
 
 def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):

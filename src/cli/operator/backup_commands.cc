@@ -27,6 +27,7 @@
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
 #include "replica/lifecycle/second_halt_record.h"
+#include "replica/voting/pin.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "settlement/block_limit.h"
@@ -222,7 +223,9 @@ class BackupCommand {
     options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(*disk_), directory);
     CommitPoint awaited;
     options.before_finish = [&](const Restored& restored) -> Status {
-      TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back));
+      TF_ASSIGN(const std::uint64_t pin_mark, MarkOfNamedPin());
+      TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back,
+                                                     pin_mark));
       return {};
     };
     TF_ASSIGN(const Restored restored, RestoreBackup(context_, options));
@@ -377,6 +380,14 @@ class BackupCommand {
     options.scrub_bytes_per_second = 0;
     options.open_state = program_.open_state;
     return options;
+  }
+
+  // Only going back needs it, and a bare directory has none.
+  Result<std::uint64_t> MarkOfNamedPin() const {
+    if (!arguments_.go_back || !arguments_.data.empty()) return std::uint64_t{0};
+    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+    if (config.pin.empty()) return std::uint64_t{0};
+    return replica::MarkOfPin(*disk_, config.pin);
   }
 
   Result<EngineOptions> Destination() const {

@@ -156,6 +156,14 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
     const std::string& name = sighting.member->endpoint.name;
     if (sighting.member->role == Role::kStub || without.contains(name)) continue;
     const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member), fence);
+    if (reach.ok() && reach->outlived_going_back && goes_back && !inquiry.going_on) {
+      return Error(Code::kDenied,
+                   "{} was restored to go back to version {}, but its pin shows later commits "
+                   "which that restore did not see. "
+                   "To keep them, empty its data directory. To give them up too, restore it again "
+                   "with --config and --go-back",
+                   name, Number(fence.version));
+    }
     if (reach.ok()) {
       inquiry.nodes.emplace_back(name, *reach);
       continue;

@@ -95,7 +95,7 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
 
 // The node makes nothing of a pin that it cannot read either.
 void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const Member& member,
-             const Fences& fences, Reach& reach) {
+             const Fences& fences, const replica::FenceRecord& own, Reach& reach) {
   if (member.role != Role::kValidator) return;
   const auto index = std::ranges::find(genesis.validators, member.key) - genesis.validators.begin();
   const Result<replica::Pin> pin =
@@ -103,6 +103,9 @@ void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const
   if (!pin.ok()) return;
   reach.term = std::max(reach.term, pin->term);
   if (!fences.Voids(pin->version, pin->certified_in)) reach.pinned = pin->version;
+  if (own.intended <= own.agreed || !own.intended.Voids(pin->version, pin->certified_in)) return;
+  const Result<std::uint64_t> mark = replica::MarkOfPin(disk, config.pin);
+  reach.outlived_going_back = !mark.ok() || *mark != own.pin_mark;
 }
 
 bool IsOfAnotherLedger(const Genesis& genesis, const Inspection& found) {
@@ -164,7 +167,8 @@ Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
   TF_TRY(reach.status());
   // Below the fence's version, a history that an earlier fence voided could pass for the ledger.
   if (fences.own == fence) reach->heard = std::max(reach->heard, fence.version);
-  NotePin(*disk, config, genesis, *sighting.member, fences, *reach);
+  NotePin(*disk, config, genesis, *sighting.member, fences,
+          own.ok() ? *own : replica::FenceRecord{}, *reach);
   const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fences, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.
   if (sighting.status.name().empty()) TF_TRY(read);

@@ -19,6 +19,9 @@ struct Reach {
   Version heard{};   // It has only a certificate or a fence of it, so a permit may give it up.
   Version pinned{};  // By its pin, if that is on this machine and was not given up.
   Term term{};       // The highest that it has seen.
+  // A restore left it to go back, but not over the pin that it has now, whose version that would
+  // give up.
+  bool outlived_going_back = false;
 };
 
 // `config_path` is the member's configuration, if that is on this machine. What the fence

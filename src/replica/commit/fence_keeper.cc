@@ -27,6 +27,7 @@ void FenceKeeper::Open(const std::optional<Committed>* own) {
   open_ = true;
   saved_ = loaded_;
   record_.intended = loaded_.intended;
+  record_.pin_mark = loaded_.pin_mark;
   const bool was_given_up = VoidsOwn(std::max(loaded_.agreed, loaded_.intended));
   record_.agreed = was_given_up ? loaded_.agreed : std::max(record_.agreed, loaded_.agreed);
 }

@@ -43,7 +43,8 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 }
 
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
-                                       const Restored& restored, bool go_back, Term era) {
+                                       const Restored& restored, bool go_back,
+                                       std::uint64_t pin_mark, Term era) {
   // Both were an operator's word about the data that has been replaced.
   TF_TRY(ClearPermit(disk, directory));
   TF_TRY(ClearResyncRequest(disk, directory));
@@ -57,6 +58,7 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   if (go_back) {
     fences.intended = {std::max(era, NextEra(std::max(record.term, fences.agreed.term))),
                        header.version};
+    fences.pin_mark = pin_mark;
   }
   if (!found.ok() || *found != fences) TF_TRY(WriteFence(disk, directory, fences));
   if (go_back) {

@@ -7,6 +7,7 @@
 // back. The node goes on reporting that version, and reaches it before it votes. A vote log that a
 // restore creates or empties is blank (A9).
 
+#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -19,10 +20,11 @@ namespace tallyfold::replica {
 Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed& committed);
 
 // Readies the node to start on what was restored. Returns the later version that it will first have
-// to fetch from its peers, if there is one. Going back fences off the terms before `era` (A11).
+// to fetch from its peers, if there is one. Going back fences off the terms before `era` (A11),
+// for as long as the pin keeps this mark.
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
                                        const Restored& restored, bool go_back,
-                                       Term era = PresentEra());
+                                       std::uint64_t pin_mark = 0, Term era = PresentEra());
 
 // Release 0.2.0 let a node run on an unfinished restore, and left the record there for good. If the
 // directory shows that this happened, its stores are the node's ledger, so this removes the record.
