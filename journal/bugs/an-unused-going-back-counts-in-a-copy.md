@@ -7,5 +7,6 @@ But `cluster permit` then gave version 1 with no warning, although the follower 
 
 **Fix.** The fence file carries the checksum of the pin that the restore found, as [a permit does](an-unused-permit-overrode-the-pin.md). `permit` refuses if the pin has changed since and the fence would void it.
 `restore --data` knows no pin, so a validator that has one must go back with `--config`, as the manual's steps do. Honouring such a fence only when `permit` is also told to go back would have changed those steps for everyone.
+The first fix refused only while a quorum had such fences. A model-labelled review found that emptying two of four validators then ended the refusals, and the other two ignored the version of their permits.
 
-**Test.** `test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer`, which follows both ways out that the refusal names.
+**Test.** `test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer`, which follows both ways out that the refusal names, and `test_every_unused_going_back_is_denied_even_short_of_a_quorum`.

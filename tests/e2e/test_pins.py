@@ -93,6 +93,34 @@ def test_an_unused_going_back_in_an_old_copy_gives_up_nothing_newer(
     assert open_one(cluster, "next", "--node", "v0") == (2 if gives_up else 3)
 
 
+def test_every_unused_going_back_is_denied_even_short_of_a_quorum(make_cluster, tmp_path):
+    cluster, backups = make_cluster(followers=1), tmp_path / "backups"
+    folders = {name: cluster.directory / name / "data" for name in ("v0", "v1", "v2", "v3")}
+    open_one(cluster, "early")
+    cluster.converge()
+    cluster.run("backup", "create", "--to", backups)
+    cluster.down()
+    for name, data in folders.items():
+        shutil.copytree(data, tmp_path / "original")
+        restore(cluster, backups, name, "--go-back", "--last-copy")
+        shutil.move(data, tmp_path / f"image-{name}")
+        shutil.move(tmp_path / "original", data)
+    cluster.up()
+    assert open_one(cluster, "acknowledged") == 2
+    cluster.converge()
+    cluster.down()
+    for name, data in folders.items():
+        shutil.rmtree(data)
+        shutil.move(tmp_path / f"image-{name}", data)
+
+    for name in folders:
+        assert f"{name} was restored to go back" in cluster.manage("permit", code=DENIED).stderr
+        empty(cluster, name)
+    assert "once it holds version 2" in cluster.manage("permit").stdout
+    cluster.up()
+    assert open_one(cluster, "next") == 3
+
+
 def test_a_pin_that_cannot_be_kept_is_refused(make_cluster, tmp_path):
     cluster, other = make_cluster(validators=1), make_cluster("--ledger", "other", validators=1)
     for each in (cluster, other):

@@ -156,13 +156,13 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
     const std::string& name = sighting.member->endpoint.name;
     if (sighting.member->role == Role::kStub || without.contains(name)) continue;
     const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member), fence);
-    if (reach.ok() && reach->outlived_going_back && goes_back && !inquiry.going_on) {
+    // Even short of a quorum, its fence keeps it from ever holding those versions.
+    if (reach.ok() && reach->outlived_going_back && !inquiry.going_on) {
       return Error(Code::kDenied,
-                   "{} was restored to go back to version {}, but its pin shows later commits "
-                   "which that restore did not see. "
-                   "To keep them, empty its data directory. To give them up too, restore it again "
-                   "with --config and --go-back",
-                   name, Number(fence.version));
+                   "{} was restored to go back, but its pin shows later commits which that restore "
+                   "did not see. To keep them, empty its data directory. To give them up too, "
+                   "restore it again with --config and --go-back",
+                   name);
     }
     if (reach.ok()) {
       inquiry.nodes.emplace_back(name, *reach);
