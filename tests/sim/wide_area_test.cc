@@ -1,5 +1,7 @@
 #include "sim/wide_area.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "support/expect.h"
 
 namespace tallyfold::sim {
@@ -25,6 +27,18 @@ TEST(WideArea, WeakHostsDoNotCollapse) {
   EXPECT_GT(figures->transfers_per_second, 2'800);
   EXPECT_LT(figures->p99, 2s);
   EXPECT_LT(figures->stub_repairs, 1);
+}
+
+// Known issue: A network whose relays have nearly full uplinks can collapse
+// About one seed in 14 shows it. A change that only shifts the schedule needs another such seed.
+TEST(WideArea, WeakHostsRecoverFromASlowSecond) {
+  WideAreaCase given = WeakHosts();
+  given.seed = 76;
+  const Result<WideAreaFigures> figures = RunWideArea(given);
+  ASSERT_OK(figures);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(figures->transfers_per_second > 2'800 && figures->p99 < 2s)
+                              << "collapsed",
+                          "collapsed");
 }
 
 }  // namespace
