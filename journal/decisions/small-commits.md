@@ -34,7 +34,7 @@ did not justify a batched write in the public disk interface and its fault model
 ## A writer for each store on two cores (measured, kept)
 
 A node with one or two threads had six writers. Now it has 22, unless its engine also has 512 MiB or
-less. [The figures](../../docs/evidence/performance.md#two-cores) are from five runs in turn with 014f966, which gave:
+less. [The figures](performance-of-earlier-releases.md#two-cores) are from five runs in turn with 014f966, which gave:
 
 | 014f966, median (worst) | p50, ms | p99, ms | Cores | Flushes in a run, then and now |
 |---|---|---|---|---|

@@ -35,13 +35,18 @@ Not tried: flat nodes and buckets of 32 keys, which belong to the rebuild; one r
 - **The reading thread gained nothing while it woke for 16 reads at a time** (114 against 113 thousand). Waking for each one gave 121. Fewer system calls were worth less than a queue that is always full.
 - **A bar that was free to fall swung between a heat of an eighth and of nine.** At the bottom every cold key was hashed into a thin bucket and evicted again, which took up to 104 µs a transfer against 73.
   It now stops at a heat of 1.2, so a key must have changed twice.
-- **Huge pages for writes** were built whole, with slots that never wait, and deleted. The prototype's gain came from one virtual disk's ring of descriptors, and did not show on two others.
+- **Huge pages for writes** were built whole, with slots that never wait, and deleted (commit 81985ae). The prototype's gain came from one virtual disk's ring of descriptors, and did not show on two others.
 - A model review found three faults in the kept changes. One slow read kept every new batch out, so the thread now waits only 2 ms while its queue has room. Nothing was evicted while the coldest
   thin bucket was in use. And a large node held eight dear blocks at once, where the fetcher counts on one.
 
 ## Why one thread for each device
 
 One for the process would let a hung volume of old history stop commits. Batches of up to 128 reads stay on their callers' threads, so a client's read never waits behind a block's thousands.
+
+## Together
+
+Against release 0.3.2, with the new layout, the large case went from 67,600 to 137,000 a second, and the cached from 571,000 to 867,000. Uniform traffic fell from 35,400 to 32,100, in runs that began 3 s after
+a start: 2.28 reads a transfer against 2.02 point to the scan for hot keys, which does not give way to commits. Earlier runs of the draft had 51,500 once warm. That scan is the next thing to look at.
 
 ## The limit that is left
 
