@@ -112,7 +112,7 @@ Status ForHistoryFiles(const BackupContext& context, const Folder& folder, Versi
 }  // namespace
 
 BackupSession::BackupSession(const BackupContext& context, Sources sources, SyncOptions options)
-    : session_(*context.runtime, std::move(sources), WithErrorsPassed(options)),
+    : session_(*context.runtime, std::move(sources), WithErrorsPassed(std::move(options))),
       ended_(context.runtime->NewCondition()) {
   if (!context.show_progress) return;
   reporter_ = context.runtime->Spawn("progress", [this, &context] {
