@@ -64,3 +64,9 @@ Running side by side also needed the Go message types to be replaced whole. Each
 place, while another could be compiling them.
 
 **The cost.** Beside unrelated work that fills every core, the idle stages get almost nothing. `JOBS=7` runs them at normal priority.
+
+## The first whole runs
+
+With an empty compiler cache, and other work on the machine throughout, a run took 27:28 and 652 core-minutes, which alone are 20 minutes of 32 cores.
+The sweeps and simulations under ASan took 180 of those, clang-tidy 87, the ASan build 71, the end-to-end tests 67 and the timed tests under TSan 52.
+So the schedule has little left to give, and each new sweep under ASan adds to the whole run. That run showed a failed test and a finding of clang-tidy together.
