@@ -133,6 +133,46 @@ class Snapshot {
   // The newest changes to `key` at or below this version, newest first. Each costs a Get.
   virtual Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const = 0;
 
+  struct Place {
+    Version version{};
+    std::uint32_t index = 0;  // Of a transaction in that version.
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
+  struct WritesQuery {
+    std::optional<Place> before;  // To resume: the place of the last write that was given.
+    Version since{};
+    // A page ends with the write that reaches either limit.
+    std::size_t limit = 1000;
+    std::size_t limit_bytes = 1 << 20;
+    // If set, it is asked between versions whether to end a page that is not empty.
+    std::function<bool()> should_end;
+    // If set, it is told how much memory reading will take beside the page, and may refuse.
+    std::function<Status(std::uint64_t bytes)> make_room;
+  };
+  struct KeyWrite {
+    std::uint32_t index = 0;
+    Value value;
+    StoredTransaction records;
+  };
+  struct VersionWrites {
+    Header header;
+    Header parent;
+    std::vector<KeyWrite> writes;
+  };
+  struct WritesPage {
+    std::vector<VersionWrites> versions;
+    // Set on the last page, which alone may be empty: no write from this version on is left. It is
+    // above `since` only where this engine's history ends.
+    std::optional<Version> first;
+    // The roots of the largest complete subtrees between the leaves of these transactions and
+    // headers, from left to right. With those leaves they give this version's accumulator root.
+    std::vector<Hash> between;
+  };
+  // The transactions that wrote `key`, newest first, checked against this version's accumulator
+  // root. It may skip a version that found the key absent and left it so. A page costs at most one
+  // Get.
+  virtual Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const = 0;
+
   // About the most memory that it takes to read this version's records, found without reading them.
   struct ReadingBytes {
     std::uint64_t version = 0;

@@ -24,6 +24,25 @@ Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
   return {};
 }
 
+Result<const AccumulatorLead*> AccumulatorNodes::Open(Version version) {
+  if (!frames_.contains(version)) {
+    Ledger& ledger = view_.StoresAt(version).ledger();
+    TF_ASSIGN(AccumulatorFrame frame, ledger.Accumulator(version));
+    if (frame.lead().header.version != version) {
+      return ledger.Disagreement(version, "the accumulator holds another version's header");
+    }
+    frame.ExpectManyNodes();
+    TF_TRY(Learn(version, frame.lead().header.accumulator_size));
+    frames_.emplace(version, std::move(frame));
+  }
+  return &frames_.at(version).lead();
+}
+
+void AccumulatorNodes::ForgetAbove(Version version) {
+  frames_.erase(frames_.upper_bound(version), frames_.end());
+  known_.clear();
+}
+
 Result<Hash> AccumulatorNodes::Node(AccumulatorNode node) {
   const std::pair key(node.level, node.index);
   if (const auto known = known_.find(key); known != known_.end()) return known->second;
@@ -69,12 +88,18 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
 Status AccumulatorNodes::Probe(Version version) {
   Ledger& ledger = view_.StoresAt(version).ledger();
   TF_ASSIGN(const VersionSummary summary, ledger.UncheckedSummary(version));
-  const auto [entry, added] = versions_by_size_.emplace(summary.header.accumulator_size, version);
+  return Learn(version, summary.header.accumulator_size);
+}
+
+Status AccumulatorNodes::Learn(Version version, std::uint64_t size) {
+  const auto [entry, added] = versions_by_size_.emplace(size, version);
+  if (!added && entry->second == version) return {};
   const auto next = std::next(entry);
   if (added && next != versions_by_size_.end() && version < next->second &&
       (entry == versions_by_size_.begin() || std::prev(entry)->second < version)) {
     return {};
   }
+  Ledger& ledger = view_.StoresAt(version).ledger();
   return ledger.Disagreement(version, "the accumulator's size is out of order");
 }
 

@@ -18,6 +18,10 @@ class AccumulatorNodes {
 
   // Opens the frame that holds a leaf, which has every node to the left of the leaf's path.
   Status StartAt(std::uint64_t leaf_index);
+  // The same for a version's frame. The result lasts until that is forgotten.
+  Result<const AccumulatorLead*> Open(Version version);
+  // Bounds the memory of a walk from newer leaves to older ones.
+  void ForgetAbove(Version version);
   // kPruned if the node is only in versions below the floor.
   Result<Hash> Node(AccumulatorNode node);
 
@@ -26,6 +30,7 @@ class AccumulatorNodes {
   // The lowest readable version whose accumulator has the leaf.
   Result<Version> VersionOf(std::uint64_t leaf_index);
   Status Probe(Version version);
+  Status Learn(Version version, std::uint64_t size);
 
   const View& view_;
   std::map<std::uint64_t, Version> versions_by_size_;  // Those whose headers have been read.

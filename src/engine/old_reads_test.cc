@@ -76,6 +76,7 @@ TEST_F(OldReads, AWronglyLoggedValueIsNeverServed) {
 
 TEST_F(OldReads, NorIsItListedInAStatement) {
   EXPECT_TRUE(HasCode(At(ledger.model.tip())->Changes(kKey, 10), Code::kCorrupt));
+  EXPECT_TRUE(HasCode(At(ledger.model.tip())->Writes(kKey, {}), Code::kCorrupt));
 }
 
 // Known issue: A repair cannot mend a wrong record whose checksums hold

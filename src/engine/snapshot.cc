@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
+#include "engine/key_writes.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/verify.h"
@@ -72,6 +73,11 @@ class GatedSnapshot final : public Snapshot {
       if (!changes.empty() && changes.back().version == newest) changes.pop_back();
       if (changes.size() == limit) return changes;
     }
+  }
+
+  Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return ReadKeyWrites(*pass, header(), key, query);
   }
 
   Result<ReadingBytes> BytesToRead() const override {

@@ -59,6 +59,7 @@ TEST_F(Pruning, AStatementBesideAPruneFindsNoFalseDamage) {
   EXPECT_TRUE(ledger.Eventually([&] { return ledger.disk->tally().held > 0; }));
   const std::shared_ptr<const Snapshot> newest = *ledger.engine->ReadAt(ledger.model.tip());
   for (const std::string& key : ledger.model.Keys()) EXPECT_OK(newest->Changes(key, 1000));
+  for (const std::string& key : ledger.model.Keys()) EXPECT_OK(newest->Writes(key, {}));
   EXPECT_TRUE(ledger.engine->statistics().damage.empty());
   ledger.disk->Release();
 }

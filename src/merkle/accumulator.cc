@@ -296,4 +296,46 @@ Status VerifyConsistency(const TreeHead& older, const TreeHead& newer,
                older.size, newer.size);
 }
 
+std::vector<AccumulatorNode> SubtreesOf(std::uint64_t begin, std::uint64_t end) {
+  std::vector<AccumulatorNode> nodes;
+  while (begin < end) {
+    const auto level =
+        static_cast<std::uint32_t>(std::countr_zero(begin | std::bit_floor(end - begin)));
+    nodes.push_back({level, begin >> level});
+    begin += std::uint64_t{1} << level;
+  }
+  return nodes;
+}
+
+Status VerifyLeaves(const TreeHead& tree, std::span<const PlacedLeaf> leaves,
+                    std::span<const Hash> between) {
+  const auto wrong = [] {
+    return Error(Code::kCorrupt, "the proof does not place the leaves in the accumulator");
+  };
+  std::vector<Hash> peaks;
+  std::uint64_t size = 0;
+  const auto append = [&](AccumulatorNode node, Hash hash) {
+    for (std::uint64_t carry = node.index; carry % 2 == 1; carry /= 2) {
+      hash = NodeHash(peaks.back(), hash);
+      peaks.pop_back();
+    }
+    peaks.push_back(hash);
+    size = (node.index + 1) << node.level;
+  };
+  const auto fill_to = [&](std::uint64_t end) {
+    for (const AccumulatorNode node : SubtreesOf(size, end)) {
+      if (between.empty()) break;
+      append(node, between.front());
+      between = between.subspan(1);
+    }
+    return size == end;
+  };
+  for (const PlacedLeaf& leaf : leaves) {
+    if (leaf.index >= tree.size || !fill_to(leaf.index)) return wrong();
+    append({0, leaf.index}, leaf.hash);
+  }
+  if (!fill_to(tree.size) || !between.empty() || RootOfPeaks(peaks) != tree.root) return wrong();
+  return {};
+}
+
 }  // namespace tallyfold

@@ -112,4 +112,16 @@ Status VerifyInclusion(const TreeHead& tree, std::uint64_t index, const Hash& le
                        std::span<const Hash> proof);
 Status VerifyConsistency(const TreeHead& older, const TreeHead& newer, std::span<const Hash> proof);
 
+// The largest complete subtrees that make up the leaves [begin, end), from left to right.
+std::vector<AccumulatorNode> SubtreesOf(std::uint64_t begin, std::uint64_t end);
+
+struct PlacedLeaf {
+  std::uint64_t index = 0;
+  Hash hash;
+};
+// Checks many leaves at once. They must ascend, and `between` has the roots of SubtreesOf each gap
+// before, between and after them.
+Status VerifyLeaves(const TreeHead& tree, std::span<const PlacedLeaf> leaves,
+                    std::span<const Hash> between);
+
 }  // namespace tallyfold

@@ -172,6 +172,16 @@ Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out
   return {};
 }
 
+void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
+               v1::AccountEntry& out) {
+  out.set_version(Number(version));
+  out.set_index(index);
+  out.set_kind(static_cast<v1::Event::Kind>(entry.kind));
+  out.set_amount(entry.amount);
+  if (entry.counterparty) out.mutable_counterparty()->assign(*entry.counterparty);
+  out.set_balance(entry.balance);
+}
+
 Result<std::string> StateKeyOf(const v1::Key& key) {
   switch (key.name_case()) {
     case v1::Key::kAccount:

@@ -10,6 +10,7 @@
 
 #include "merkle/ledger_leaves.h"
 #include "protocol/certificate.h"
+#include "settlement/account_entries.h"
 #include "settlement/ledger_view.h"
 #include "settlement/transaction.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -36,6 +37,9 @@ Result<Outcome> FromMessage(v1::Outcome outcome);
 
 void ToMessage(const Receipt& receipt, v1::Receipt& out);
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out);
+
+void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
+               v1::AccountEntry& out);
 
 // Checks the name, and gives the key that the state holds it under.
 Result<std::string> StateKeyOf(const v1::Key& key);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/marker.h"
+#include "support/writes_checks.h"
 #include "sync/peer_repair.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
@@ -60,6 +61,7 @@ TEST(Backfill, AFilledNodeAnswersAndServesLikeAnyOther) {
     for (const std::string& key : ledger.model().Keys()) {
       EXPECT_EQ(*ours->Changes(key, 100), *theirs->Changes(key, 100)) << key;
     }
+    ExpectWritesMatch(*ours, ledger.model(), {.limit = 7}, Version{0});
     for (std::uint64_t leaf = 0; leaf < ours->header().accumulator_size; ++leaf) {
       EXPECT_EQ(*ours->ProveInclusion(leaf), *theirs->ProveInclusion(leaf));
       EXPECT_EQ(*ours->ProveConsistency(leaf), *theirs->ProveConsistency(leaf));
@@ -155,6 +157,7 @@ TEST(Backfill, GoesFurtherBackEachTimeThatAPeerDoes) {
     for (const std::string& key : keeper.model().Keys()) {
       EXPECT_EQ(*ours->Changes(key, 100), *theirs->Changes(key, 100)) << key;
     }
+    ExpectWritesMatch(*ours, keeper.model(), {.limit = 7}, Version{0});
     for (std::uint64_t leaf = 0; leaf < ours->header().accumulator_size; ++leaf) {
       EXPECT_EQ(*ours->ProveInclusion(leaf), *theirs->ProveInclusion(leaf));
     }

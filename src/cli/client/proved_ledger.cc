@@ -152,7 +152,7 @@ Result<ProvedLedger::ProvedEntry> ProvedLedger::EntryAt(Version version, const v
   return ProvedEntry{header, reply.entries(0)};
 }
 
-Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key) {
+Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key, std::uint32_t end) {
   TF_ASSIGN(const std::string state_key, StateKeyOf(key));
   const auto fetch = [&](std::uint32_t first_index, std::uint32_t count) -> Status {
     TF_TRY(Fetch(header.version, first_index, count));
@@ -160,7 +160,7 @@ Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key) {
     return proved == header ? Status() : OtherHistory(header.version);
   };
   TF_TRY(fetch(0, 0));
-  const auto count = static_cast<std::uint32_t>(page_.transaction_count);
+  const auto count = std::min(end, static_cast<std::uint32_t>(page_.transaction_count));
   for (std::uint32_t index = 0; index < count; index += page_.records.size()) {
     TF_TRY(fetch(index, count - index));
     for (const TransactionRecords& records : page_.records) {

@@ -47,8 +47,8 @@ class ProvedLedger {
   };
   // These three ask only about versions that are known to be committed.
   Result<ProvedEntry> EntryAt(Version version, const v1::Key& key);
-  // Whether any of the version's transactions writes or deletes the key.
-  Result<bool> Writes(const Header& header, const v1::Key& key);
+  // Whether any of the version's transactions before index `end` writes or deletes the key.
+  Result<bool> Writes(const Header& header, const v1::Key& key, std::uint32_t end = UINT32_MAX);
   // kMismatch unless the two are of one history.
   Status CheckLeadsTo(const Header& older, const Header& newer);
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/proved_entries.h"
 #include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
 #include "cli/client/saved_proof.h"
@@ -24,6 +25,7 @@ struct ReadArguments {
   std::optional<std::uint64_t> version;
   bool json = false;
   bool prove = false;
+  bool entries = false;
   std::string save;
   std::string kind;
   std::string name;
@@ -68,7 +70,53 @@ Status Get(const ReadArguments& arguments) {
   return {};
 }
 
+// Each node is asked for the proofs of its own pages.
+class Provers {
+ public:
+  Provers(const Genesis& genesis, const ClientOptions& all) : genesis_(genesis), all_(all) {}
+
+  ProvedLedger& Of(std::size_t index) {
+    ClientOptions node = all_;
+    node.nodes = {node.nodes[index]};
+    node.patience = Duration::zero();
+    return provers_.try_emplace(index, genesis_, node, node).first->second;
+  }
+
+ private:
+  const Genesis& genesis_;
+  const ClientOptions& all_;
+  std::map<std::size_t, ProvedLedger> provers_;
+};
+
+Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered) {
+  if (status.code() != Code::kPruned || !covered) return status;
+  return status.During(fmt::format(
+      "the statement goes back only to version {0}, as --since {0} would ask", *covered));
+}
+
+Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& client,
+                   Provers& provers) {
+  std::vector<v1::AccountEntry> entries;
+  const auto check = [&](const v1::GetEntriesReply& page) -> Status {
+    TF_ASSIGN(entries, audit.Take(provers.Of(client.current()), page));
+    return {};
+  };
+  std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number;
+  while (left > 0 && !audit.ended()) {
+    const Status status = client.Call(&Ledger::GetEntries, audit.NextRequest(left), check).status();
+    TF_TRY(SayHowFarBack(status, audit.covered()));
+    if (entries.size() > left) entries.resize(left);
+    left -= entries.size();
+    PrintAccountEntries(entries, {.json = arguments.json});
+    TF_TRY(CheckOutput());
+  }
+  return {};
+}
+
 Status Statement(const ReadArguments& arguments) {
+  if (arguments.entries && arguments.kind != "account") {
+    return Error(Code::kInvalid, "only an account has entries");
+  }
   v1::GetStatementRequest request;
   TF_ASSIGN(*request.mutable_key(), KeyOf(arguments));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
@@ -84,14 +132,15 @@ Status Statement(const ReadArguments& arguments) {
   }
 
   Client client(target.client);
-  // Each node is asked for the proofs of its own pages.
-  std::map<std::size_t, ProvedLedger> provers;
+  Provers provers(genesis, target.client);
+  if (arguments.entries) {
+    const EntriesAudit audit(arguments.name, Version{request.version()}, newest_hash,
+                             Version{arguments.since});
+    return ListEntries(arguments, audit, client, provers);
+  }
   ProvedPage proved;
   const auto check = [&](const v1::GetStatementReply& page) -> Status {
-    ClientOptions node = target.client;
-    node.nodes = {node.nodes[client.current()]};
-    node.patience = Duration::zero();
-    ProvedLedger& prover = provers.try_emplace(client.current(), genesis, node, node).first->second;
+    ProvedLedger& prover = provers.Of(client.current());
     TF_ASSIGN(proved,
               CheckStatementPage(prover, request, page, Version{arguments.since}, newest_hash));
     return {};
@@ -101,11 +150,7 @@ Status Statement(const ReadArguments& arguments) {
     request.set_limit(
         static_cast<std::uint32_t>(std::min<std::uint64_t>(left, kProvedPageChanges)));
     const auto page = client.Call(&Ledger::GetStatement, request, check);
-    if (page.status().code() == Code::kPruned && covered) {
-      return page.status().During(fmt::format(
-          "the statement goes back only to version {0}, as --since {0} would ask", *covered));
-    }
-    TF_TRY(page.status());
+    TF_TRY(SayHowFarBack(page.status(), covered));
     for (const auto& change : page->changes()) {
       if (Version{change.version()} < proved.first) break;
       PrintChange(change, {.json = arguments.json});
@@ -190,6 +235,7 @@ void AddReadCommands(Command program) {
   arguments = Declare(statement, Statement);
   AddKey(statement, *arguments);
   arguments->number = 100;
+  statement.AddFlag("--entries", arguments->entries, "List each debit and credit of an account");
   statement.Add("--limit", arguments->number, "How many to list, or 0 for all");
   statement.Add("--since", arguments->since, "The oldest version to list");
 

@@ -80,6 +80,35 @@ std::string ToText(const v1::Entry& entry) {
   return "absent";
 }
 
+std::string SignedAmount(const v1::AccountEntry& entry) {
+  return fmt::format("{}{}", entry.kind() == v1::Event::KIND_DEBITED ? "-" : "", entry.amount());
+}
+
+Json ToJson(const v1::AccountEntry& entry) {
+  Json json;
+  json["version"] = entry.version();
+  json["index"] = entry.index();
+  if (std::in_range<std::int64_t>(entry.amount())) {
+    const auto amount = static_cast<std::int64_t>(entry.amount());
+    json["amount"] = entry.kind() == v1::Event::KIND_DEBITED ? -amount : amount;
+  } else {
+    json["amount"] = SignedAmount(entry);
+  }
+  json["counterparty"] = entry.has_counterparty() ? Json(entry.counterparty()) : Json();
+  json["balance"] = entry.balance();
+  return json;
+}
+
+std::string ToText(const v1::AccountEntry& entry) {
+  std::string party = "at opening";
+  if (entry.has_counterparty()) {
+    party = fmt::format("{} \"{}\"", entry.kind() == v1::Event::KIND_DEBITED ? "to" : "from",
+                        Reveal(absl::Utf8SafeCHexEscape(entry.counterparty())));
+  }
+  return fmt::format("version {}, transaction {}: {} {}, balance {}", entry.version(),
+                     entry.index(), SignedAmount(entry), party, entry.balance());
+}
+
 Result<Json> ToJson(const v1::GetTransactionReply& reply) {
   const v1::ExecutedTransaction& executed = reply.executed();
   TF_ASSIGN(const Outcome outcome, FromMessage(executed.outcome()));
@@ -145,6 +174,15 @@ void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const Output
 void PrintChange(const v1::GetStatementReply::Change& change, const OutputOptions& options) {
   if (options.json) return PrintJson(ToJson(change.version(), change.entry()));
   PrintLine(fmt::format("version {}: {}", change.version(), ToText(change.entry())));
+}
+
+void PrintAccountEntries(std::span<const v1::AccountEntry> entries, const OutputOptions& options) {
+  std::string lines;
+  for (const v1::AccountEntry& entry : entries) {
+    if (!lines.empty()) lines += '\n';
+    lines += options.json ? FormatJson(ToJson(entry)) : ToText(entry);
+  }
+  if (!lines.empty()) PrintLine(lines);
 }
 
 Status PrintTransaction(const v1::GetTransactionReply& reply, const OutputOptions& options) {

@@ -2,6 +2,8 @@
 
 // How the commands print what they have read.
 
+#include <span>
+
 #include "tallyfold/status.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -16,6 +18,7 @@ struct OutputOptions {
 // The reply has one entry.
 void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const OutputOptions& options);
 void PrintChange(const v1::GetStatementReply::Change& change, const OutputOptions& options);
+void PrintAccountEntries(std::span<const v1::AccountEntry> entries, const OutputOptions& options);
 Status PrintTransaction(const v1::GetTransactionReply& reply, const OutputOptions& options);
 
 }  // namespace tallyfold

@@ -26,6 +26,8 @@ Status CheckEntry(const Hash& state_root, const v1::Key& key, const v1::Entry& e
   return Error(Code::kCorrupt, "the answer for {} is not what its proof shows", Quote(state_key));
 }
 
+}  // namespace
+
 Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
   Reader reader(leaf.substr(std::min<std::size_t>(1, leaf.size())));
   const TransactionRecords records{reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes(),
@@ -33,8 +35,6 @@ Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
   if (TransactionLeaf(records) != leaf) return Error(Code::kCorrupt, "a malformed leaf");
   return records;
 }
-
-}  // namespace
 
 TreeHead HeadOf(const Header& header) { return {header.accumulator_size, header.accumulator_root}; }
 

@@ -11,6 +11,8 @@
 namespace tallyfold {
 
 TreeHead HeadOf(const Header& header);
+// The result points into a transaction's leaf.
+Result<TransactionRecords> ReadLeaf(std::string_view leaf);
 
 // Whether two entries say the same of a key, whatever their proofs.
 bool SameContent(const v1::Entry& a, const v1::Entry& b);

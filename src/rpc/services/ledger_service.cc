@@ -9,6 +9,7 @@
 #include "rpc/services/answers.h"
 #include "rpc/services/caller.h"
 #include "rpc/services/confirmations.h"
+#include "rpc/services/entries.h"
 #include "rpc/services/leaves.h"
 #include "rpc/services/node_status.h"
 #include "rpc/services/services.h"
@@ -128,6 +129,7 @@ class LedgerService final : public StatusService {
           return Answer(&LedgerService::GetBatch, context, batch, out);
         });
     AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
+    AddRead("/tallyfold.v1.Ledger/GetEntries", &LedgerService::GetEntries);
     AddRead("/tallyfold.v1.Ledger/GetStatePage", &LedgerService::GetStatePage);
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
     AddRead("/tallyfold.v1.Ledger/GetLeaves", &LedgerService::GetLeaves);
@@ -240,6 +242,11 @@ class LedgerService final : public StatusService {
   Status GetStatement(const Read& read, const v1::GetStatementRequest& request,
                       v1::GetStatementReply& reply) {
     return AnswerStatement(replica_, read.snapshot, request, read.claim, reply);
+  }
+
+  Status GetEntries(const Read& read, const v1::GetEntriesRequest& request,
+                    v1::GetEntriesReply& reply) {
+    return AnswerEntries(read.snapshot, request, read.claim, reply);
   }
 
   Status GetStatePage(const Read& read, const v1::GetStatePageRequest& request,

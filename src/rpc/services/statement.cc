@@ -22,17 +22,12 @@ namespace {
 
 using Change = Snapshot::Change;
 
-constexpr std::uint32_t kDefaultChanges = 100;
 constexpr std::size_t kMostRecordChanges = 32;
 // Each change costs as much as a proof, so they are read in lots, between which the work can stop.
 // No later lot is larger than those before it together. So a page that ends after a quarter of its
 // caller's time has left room for the lot under way, though older changes cost more.
 constexpr std::size_t kFirstLotChanges = 8;
 constexpr std::size_t kLotChanges = 128;
-// A page that holds a full lot also ends once it has taken this long.
-constexpr Duration kLongPage = std::chrono::seconds(2);
-// Any page ends once it has kept its turn for this long, if another read waits for one.
-constexpr Duration kFairTurn = std::chrono::milliseconds(250);
 
 // The last write to the key in a version, if there is one.
 Result<std::optional<Change>> LastWrite(const Snapshot& snapshot, std::string_view key) {

@@ -9,6 +9,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kLeadLengthBytes = 4;
+constexpr std::uint64_t kWideWindowSlots = 2048;
 
 // Levels 1 to 3 would be seven eighths of all inner nodes, and cost at most seven hashes to redo.
 bool IsStored(std::uint32_t level) { return level == 0 || level >= 4; }
@@ -101,11 +102,26 @@ Result<Hash> AccumulatorFrame::Node(AccumulatorNode node) const {
   }
   const std::uint64_t start = lead_.start.size();
   std::uint64_t slot = node.index - (start >> node.level);
-  for (std::uint32_t level = 0; level < node.level; ++level) {
-    if (IsStored(level)) slot += (lead_.header.accumulator_size >> level) - (start >> level);
+  std::uint64_t slots = 0;
+  for (std::uint32_t level = 0; level < 64; ++level) {
+    const std::uint64_t count = (lead_.header.accumulator_size >> level) - (start >> level);
+    if (count == 0) break;
+    if (level == node.level) slot += slots;
+    if (IsStored(level)) slots += count;
   }
-  TF_ASSIGN(const std::string bytes, read_(nodes_offset_ + slot * sizeof(Hash), sizeof(Hash)));
-  return Reader(bytes).ReadHash();
+  Window& window = windows_[node.level == 0 ? 0 : 1];
+  const std::uint64_t first = slot - slot % window_slots_;
+  if (window.bytes.empty() || window.first_slot != first) {
+    TF_ASSIGN(window.bytes, read_(nodes_offset_ + first * sizeof(Hash),
+                                  std::min(window_slots_, slots - first) * sizeof(Hash)));
+    window.first_slot = first;
+  }
+  return Reader(std::string_view(window.bytes).substr((slot - first) * sizeof(Hash))).ReadHash();
+}
+
+void AccumulatorFrame::ExpectManyNodes() {
+  window_slots_ = kWideWindowSlots;
+  windows_ = {};
 }
 
 Result<Frontier> AccumulatorFrame::End() const {

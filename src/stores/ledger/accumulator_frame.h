@@ -9,6 +9,7 @@
 //   lead         = header, bool has parent, the parent's header if so, the frontier's peaks
 //   nodes        = the new leaves, then the nodes that they complete from level 4 upwards
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -51,15 +52,24 @@ class AccumulatorFrame {
   // True of the nodes that this version completed, and of the peaks that it started from.
   bool Holds(AccumulatorNode node) const;
   Result<Hash> Node(AccumulatorNode node) const;
+  // From now on each read fetches a node's neighbours too.
+  void ExpectManyNodes();
   // The frontier after this version. kCorrupt unless it gives the header's root.
   Result<Frontier> End() const;
 
  private:
+  struct Window {
+    std::uint64_t first_slot = 0;
+    std::string bytes;
+  };
+
   std::optional<Hash> Peak(AccumulatorNode node) const;
 
   PayloadReader read_;
   AccumulatorLead lead_;
   std::uint64_t nodes_offset_ = 0;
+  std::uint64_t window_slots_ = 1;
+  mutable std::array<Window, 2> windows_;  // What was read last of the leaves, and of the rest.
 };
 
 }  // namespace tallyfold

@@ -104,6 +104,8 @@ class Ledger {
   Status Disagreement(Version version, std::string_view what);
 
  private:
+  friend class VersionReader;
+
   Result<PayloadReader> OpenFrame(LedgerPart part, Version version);
   Status ReadRecordFrame(LedgerPart part, Version version, BlockRecords& records);
   Result<VersionSummary> SummaryWithRecords(Version version);

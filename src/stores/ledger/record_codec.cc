@@ -57,13 +57,6 @@ PayloadReader ReaderOf(std::string_view payload) {
   };
 }
 
-struct RecordCodec::Piece {
-  std::uint64_t items = 0;
-  std::uint64_t plain_bytes = 0;
-  std::uint64_t stored_bytes = 0;
-  std::uint64_t offset = 0;
-};
-
 RecordCodec::RecordCodec(WorkerPool& workers)
     : workers_(workers), contexts_(std::make_unique<ZstdContexts>()) {}
 
@@ -145,18 +138,45 @@ Result<RecordCodec::Sizes> RecordCodec::PlainSizes(const PayloadReader& read) {
 Result<std::vector<std::string>> RecordCodec::DecodeItems(const PayloadReader& read,
                                                           std::size_t list_count,
                                                           std::size_t index) {
-  TF_ASSIGN(const std::vector<Piece> pieces, ReadIndex(read));
-  for (const Piece& piece : pieces) {
-    if (index >= piece.items) {
-      index -= piece.items;
+  TF_ASSIGN(Cursor cursor, Cursor::Open(*this, std::cref(read), list_count));
+  std::vector<std::string> items(list_count);
+  for (std::size_t list = 0; list < list_count; ++list) {
+    TF_ASSIGN(items[list], cursor.Item(list, index));
+  }
+  return items;
+}
+
+Result<RecordCodec::Cursor> RecordCodec::Cursor::Open(RecordCodec& codec, PayloadReader read,
+                                                      std::size_t list_count) {
+  Cursor cursor;
+  TF_ASSIGN(cursor.pieces_, ReadIndex(read));
+  cursor.codec_ = &codec;
+  cursor.read_ = std::move(read);
+  cursor.lists_.resize(list_count);
+  return cursor;
+}
+
+std::uint64_t RecordCodec::Cursor::largest_piece_bytes() const {
+  return pieces_.empty() ? 0 : std::ranges::max(pieces_, {}, &Piece::plain_bytes).plain_bytes;
+}
+
+Result<std::string_view> RecordCodec::Cursor::Item(std::size_t list, std::size_t index) {
+  if (index < first_index_ || index - first_index_ >= lists_[list].size()) TF_TRY(Load(index));
+  return lists_[list][index - first_index_];
+}
+
+Status RecordCodec::Cursor::Load(std::size_t index) {
+  std::size_t first = 0;
+  for (const Piece& piece : pieces_) {
+    if (index - first >= piece.items) {
+      first += piece.items;
       continue;
     }
-    TF_ASSIGN(const std::string stored, read(piece.offset, piece.stored_bytes));
-    TF_ASSIGN(const std::vector<ByteList> parts, DecodePiece(piece, stored, list_count));
-    std::vector<std::string> items;
-    items.reserve(parts.size());
-    for (const ByteList& part : parts) items.emplace_back(part[index]);
-    return items;
+    std::ranges::generate(lists_, [] { return ByteList(); });
+    TF_ASSIGN(const std::string stored, read_(piece.offset, piece.stored_bytes));
+    TF_ASSIGN(lists_, codec_->DecodePiece(piece, stored, lists_.size()));
+    first_index_ = first;
+    return {};
   }
   return Error(Code::kCorrupt, "a frame holds too few transactions");
 }

@@ -51,9 +51,15 @@ class RecordCodec {
   // One transaction's item from each list.
   Result<std::vector<std::string>> DecodeItems(const PayloadReader& read, std::size_t list_count,
                                                std::size_t index);
+  class Cursor;
 
  private:
-  struct Piece;
+  struct Piece {
+    std::uint64_t items = 0;
+    std::uint64_t plain_bytes = 0;
+    std::uint64_t stored_bytes = 0;
+    std::uint64_t offset = 0;
+  };
 
   static Result<std::vector<Piece>> ReadIndex(const PayloadReader& read);
   Result<std::vector<ByteList>> DecodePiece(const Piece& piece, std::string_view stored,
@@ -61,6 +67,25 @@ class RecordCodec {
 
   WorkerPool& workers_;
   const std::unique_ptr<ZstdContexts> contexts_;
+};
+
+// Reads a frame's items in any order, and holds one piece. For one thread.
+class RecordCodec::Cursor {
+ public:
+  static Result<Cursor> Open(RecordCodec& codec, PayloadReader read, std::size_t list_count);
+
+  std::uint64_t largest_piece_bytes() const;
+  // The view lasts until a call with another index.
+  Result<std::string_view> Item(std::size_t list, std::size_t index);
+
+ private:
+  Status Load(std::size_t index);
+
+  RecordCodec* codec_ = nullptr;
+  PayloadReader read_;
+  std::vector<Piece> pieces_;
+  std::size_t first_index_ = 0;  // Of the piece in `lists_`.
+  std::vector<ByteList> lists_;
 };
 
 }  // namespace tallyfold

@@ -22,6 +22,7 @@ from tallyfold.errors import (
 )
 from tallyfold.ledger import (
     Block,
+    Entry,
     Event,
     EventKind,
     Header,
@@ -47,6 +48,7 @@ __all__ = [
     "EarlyError",
     "Ending",
     "Endpoint",
+    "Entry",
     "Event",
     "EventKind",
     "Genesis",

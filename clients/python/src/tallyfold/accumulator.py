@@ -1,6 +1,6 @@
 """Checks RFC 6962 proofs about the accumulator. Proofs list their hashes from the bottom up."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from tallyfold._coding import HASH_BYTES, sha256
@@ -40,13 +40,23 @@ class Frontier:
         return Frontier(self._size, self._peaks)
 
     def append(self, leaf: bytes) -> None:
-        node = _leaf_hash(leaf)
-        carry = self._size
+        self._add(_leaf_hash(leaf), 1)
+
+    def fill_to(self, size: int, roots: Iterator[bytes]) -> None:
+        """Grows by the largest complete subtrees that fit, taking a root for each."""
+        if size < self._size:
+            raise VerificationError("the leaves of an accumulator proof are out of order")
+        while self._size < size:
+            bits = self._size | 1 << (size - self._size).bit_length() - 1
+            self._add(next(roots, b""), bits & -bits)
+
+    def _add(self, node: bytes, width: int) -> None:
+        carry = self._size // width
         while carry & 1:
             node = _node_hash(self._peaks.pop(), node)
             carry >>= 1
         self._peaks.append(node)
-        self._size += 1
+        self._size += width
 
     def head(self) -> TreeHead:
         root = self._peaks[-1] if self._peaks else EMPTY_ROOT
@@ -81,6 +91,18 @@ def verify_inclusion(tree: TreeHead, index: int, leaf: bytes, proof: Sequence[by
     """Checks that `leaf`, which is bytes and not their hash, lies at `index`."""
     if index >= tree.size or _climb(_leaf_hash(leaf), index, tree.size - 1, proof)[0] != tree.root:
         raise VerificationError(f"the proof does not place leaf {index} in the accumulator")
+
+
+def verify_leaves(tree: TreeHead, leaves: Iterable[tuple[int, bytes]], between: bytes) -> None:
+    """Checks leaves at ascending indexes, given the roots of the subtrees around them."""
+    roots = (between[at : at + HASH_BYTES] for at in range(0, len(between), HASH_BYTES))
+    frontier = Frontier()
+    for index, leaf in leaves:
+        frontier.fill_to(index, roots)
+        frontier.append(leaf)
+    frontier.fill_to(tree.size, roots)
+    if next(roots, None) is not None or frontier.head() != tree:
+        raise VerificationError("the proof does not place the leaves in the accumulator")
 
 
 def frontier_from_consistency(older: TreeHead, newer: TreeHead, proof: Sequence[bytes]) -> Frontier:

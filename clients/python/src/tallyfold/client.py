@@ -6,6 +6,7 @@ from functools import partial
 from typing import Self, TypeVar
 
 from tallyfold._coding import header_hash
+from tallyfold._entry_pages import EntryPages
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import (
     check_header,
@@ -32,6 +33,7 @@ from tallyfold.errors import (
 )
 from tallyfold.ledger import (
     Block,
+    Entry,
     Header,
     NodeStatus,
     Open,
@@ -47,6 +49,10 @@ from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
 
 T = TypeVar("T")
+
+
+def _goes_back_only_to(version: int, error: PrunedError) -> PrunedError:
+    return PrunedError(f"the statement goes back only to version {version}: {error}")
 
 
 class Client:
@@ -183,6 +189,22 @@ class Client:
         for changed, stored in self._changes(pb.Key(account=check_name(account)), version, since):
             yield Versioned(changed, as_number(stored))
 
+    def entries(
+        self, account: str, *, version: int | None = None, since: int = 0
+    ) -> Iterator[Entry]:
+        """As `statement`, but each debit and credit, with its amount and counterparty."""
+        key = pb.Key(account=check_name(account))
+        pages = EntryPages(self._nodes, self._reads, key, *self._newest(version, since), since)
+        position = pages.start
+        while not position.ended:
+            try:
+                entries, position = self._ask_at(pages.version, partial(pages.read, position))
+            except PrunedError as error:
+                if position is pages.start:
+                    raise
+                raise _goes_back_only_to(position.covered, error) from None
+            yield from entries
+
     def record_history(
         self, key: str, *, version: int | None = None, since: int = 0
     ) -> Iterator[Versioned[bytes]]:
@@ -299,15 +321,19 @@ class Client:
             lambda answer: answer[0],
         )
 
+    def _newest(self, version: int | None, since: int) -> tuple[int, bytes | None]:
+        """A statement's newest version, with its header's hash if that version is a fresh one."""
+        check_version(version)
+        check_unsigned(since)
+        if version is not None:
+            return version, None
+        fresh = self.header()
+        return fresh.version, header_hash(fresh)
+
     def _changes(
         self, key: pb.Key, version: int | None, since: int
     ) -> Iterator[tuple[int, bytes | None]]:
-        check_version(version)
-        check_unsigned(since)
-        last_hash = None
-        if version is None:
-            fresh = self.header()
-            version, last_hash = fresh.version, header_hash(fresh)
+        version, last_hash = self._newest(version, since)
         last = version
         read = partial(read_page, self._nodes, self._reads, key, since)
         while last >= since:
@@ -317,9 +343,7 @@ class Client:
             except PrunedError as error:
                 if last == version:
                     raise
-                raise PrunedError(
-                    f"the statement goes back only to version {last + 1}: {error}"
-                ) from None
+                raise _goes_back_only_to(last + 1, error) from None
             yield from page.changes
             last, last_hash = page.first - 1, page.parent
 

@@ -129,6 +129,17 @@ class Versioned(Generic[T]):
 
 
 @dataclass(frozen=True, slots=True)
+class Entry:
+    """A debit, a credit or the opening of an account."""
+
+    version: int
+    index: int  # Of its transaction.
+    amount: int  # Negative for a debit.
+    counterparty: str | None  # None for the opening.
+    balance: int  # After this entry.
+
+
+@dataclass(frozen=True, slots=True)
 class Snapshot:
     """Several keys at one version. An absent key maps to None."""
 

@@ -1,0 +1,161 @@
+"""An account's entries, a page at a time.
+
+Each entry comes from a transaction that is proved to be in the newest version's accumulator. The
+balance after it must be the one before the next, and a state proof fixes the balance at each end.
+So a node can hide only consecutive entries that add up to nothing.
+"""
+
+from contextlib import closing
+from dataclasses import dataclass, replace
+
+from tallyfold._coding import header_hash, header_leaf, sha256
+from tallyfold._entries import entries_of
+from tallyfold._nodes import Node, Nodes
+from tallyfold._reads import Reads, as_number, state_key
+from tallyfold._stream import Stream
+from tallyfold._verifier import tree_of
+from tallyfold.accumulator import verify_leaves
+from tallyfold.errors import DivergedError, InvalidError, PrunedError, VerificationError
+from tallyfold.ledger import Entry, Header
+from tallyfold.v1 import ledger_pb2 as pb
+
+# Most readers want only the newest entries, so the first page is a short one.
+_FIRST_PAGE_TRANSACTIONS = 100
+_PAGE_TRANSACTIONS = 10_000
+_PAST_EVERY_INDEX = 2**32 - 1
+
+
+@dataclass(frozen=True)
+class Position:
+    place: tuple[int, int]  # Every entry from this version and index on has been read.
+    newest: Header | None = None  # Once it is proved.
+    balance: int | None = None  # Just before that place, if the account was open.
+    ended: bool = False
+
+    @property
+    def covered(self) -> int:
+        version, index = self.place
+        return version + (index > 0)
+
+
+def _require(condition: bool, version: int) -> None:
+    if not condition:
+        raise VerificationError(f"the entries are wrong about version {version}")
+
+
+def _from_message(entry: pb.AccountEntry) -> Entry:
+    amount = -entry.amount if entry.kind == pb.Event.KIND_DEBITED else entry.amount
+    counterparty = entry.counterparty if entry.HasField("counterparty") else None
+    return Entry(entry.version, entry.index, amount, counterparty, entry.balance)
+
+
+def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[int, int, bytes]]:
+    """The version, index and leaf of each of the page's transactions."""
+    placed, found = [], []
+    for each in reply.versions:
+        try:
+            header, parent = Header.from_bytes(each.header), Header.from_bytes(each.parent)
+        except InvalidError as error:
+            raise VerificationError(str(error)) from None
+        _require(sha256(each.parent) == header.parent, header.version)
+        _require(len(each.indexes) == len(each.leaves), header.version)
+        if header != newest:
+            placed.append((header.accumulator_size, header_leaf(header)))
+        for index, leaf in zip(each.indexes, each.leaves, strict=True):
+            leaf_index = parent.accumulator_size + 1 + index
+            _require(leaf_index < header.accumulator_size, header.version)
+            placed.append((leaf_index, leaf))
+            found.append((header.version, index, leaf))
+    if placed:
+        verify_leaves(tree_of(newest), reversed(placed), reply.between)
+    return found
+
+
+class EntryPages:
+    """Any thread may call it."""
+
+    def __init__(
+        self,
+        nodes: Nodes,
+        reads: Reads,
+        key: pb.Key,
+        version: int,
+        newest_hash: bytes | None,
+        since: int,
+    ) -> None:
+        self._nodes = nodes
+        self._reads = reads
+        self._key = key
+        self._newest_hash = newest_hash
+        self._since = since
+        self.version = version
+        self.start = Position((version, _PAST_EVERY_INDEX))
+
+    def read(self, start: Position, node: Node, seconds: float) -> tuple[list[Entry], Position]:
+        """One page, with the proofs of the node that gave it."""
+        request = pb.GetEntriesRequest(
+            account=self._key.account,
+            version=self.version,
+            before=pb.Place(version=start.place[0], index=start.place[1]),
+            since=self._since,
+            limit=_FIRST_PAGE_TRANSACTIONS if start is self.start else _PAGE_TRANSACTIONS,
+            prove=self._reads.verifier is not None,
+        )
+        reply = node.call("GetEntries", request, pb.GetEntriesReply, seconds)
+        if request.prove:
+            entries, reached = self._check_entries(reply, start, node, seconds)
+        else:
+            entries = [_from_message(entry) for entry in reply.entries]
+            reached = Position((entries[-1].version, entries[-1].index)) if entries else start
+        if not reached.ended and reply.HasField("first_version"):
+            first = max(reply.first_version, self._since, 1)
+            if request.prove and (first, 0) < reached.place:
+                self._check_end(first, reached, node, seconds)
+            ended = reply.first_version <= self._since
+            reached = replace(reached, place=min(reached.place, (first, 0)), ended=ended)
+        _require(reached.ended or reached.place < start.place, start.place[0])
+        return entries, reached
+
+    def _balance_at(self, version: int, node: Node, seconds: float) -> tuple[Header, int | None]:
+        _, header, (stored,) = self._reads.values_with_header(node, seconds, [self._key], version)
+        assert header is not None
+        return header, as_number(stored)
+
+    def _check_entries(
+        self, reply: pb.GetEntriesReply, start: Position, node: Node, seconds: float
+    ) -> tuple[list[Entry], Position]:
+        place, newest, balance = start.place, start.newest, start.balance
+        if newest is None:
+            newest, balance = self._balance_at(self.version, node, seconds)
+        proved_hash = header_hash(newest)
+        if reply.header_hash != proved_hash or self._newest_hash not in (None, proved_hash):
+            raise DivergedError(f"its version {self.version} is not of the statement's history")
+        account = self._key.account.encode()
+        entries: list[Entry] = []
+        for version, index, leaf in _proved_leaves(reply, newest):
+            derived, before = entries_of(account, version, index, leaf)
+            is_next = (self._since, 0) <= (version, index) < place and derived[0].balance == balance
+            _require(is_next, version)
+            entries += derived
+            place, balance = (version, index), before
+        # Accounts are never deleted, so there is nothing before an opening.
+        return entries, Position(place, newest, balance, ended=balance is None)
+
+    def _check_end(self, first: int, reached: Position, node: Node, seconds: float) -> None:
+        """Checks that no entry from version `first` on is left."""
+        last_version, last_index = reached.place
+        try:
+            header, balance = self._balance_at(first - 1, node, seconds)
+            _require(balance == reached.balance, first)
+        except PrunedError:
+            # At a node's floor, that version's own transactions must show it.
+            header, balance = self._balance_at(first, node, seconds)
+            with closing(Stream(self._nodes, self._reads, first, first)) as stream:
+                streamed, transactions = stream.read_from(node, seconds)
+            _require(streamed == header, first)
+            _require(last_version == first or balance == reached.balance, first)
+            key = state_key(self._key)
+            unlisted = transactions[:last_index] if last_version == first else transactions
+            _require(all(write.key != key for each in unlisted for write in each.write_set), first)
+        newest = self._reads.extension(node, seconds, header, self.version)
+        _require(newest == reached.newest, first)

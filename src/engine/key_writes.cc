@@ -1,0 +1,222 @@
+// The key's chain names the versions that changed it, and ties each value to the next change's
+// digest. Each version's write sets then give the transactions, of which the last must have written
+// the chain's value. All of a page's transactions and headers are checked together against the
+// newest accumulator root, with the proof that its reader gets too.
+
+#include "engine/key_writes.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "engine/accumulator_nodes.h"
+#include "merkle/sha256.h"
+#include "stores/ledger/version_reader.h"
+
+namespace tallyfold {
+namespace {
+
+using Change = Snapshot::Change;
+
+// One version may fill a page, so the lots of changes start small and grow.
+constexpr std::size_t kFirstLotChanges = 16;
+constexpr std::size_t kLotChanges = 256;
+
+Result<std::optional<Write>> LastWriteTo(std::string_view key, std::string_view write_set) {
+  if (write_set.find(key) == std::string_view::npos) return std::nullopt;
+  TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(write_set));
+  const auto write = std::ranges::find(writes.rbegin(), writes.rend(), key, &Write::key);
+  return write != writes.rend() ? std::optional(*write) : std::nullopt;
+}
+
+// Fills one page, from the newest write down.
+class Walk {
+ public:
+  Walk(const View& view, const Header& newest, std::string_view key,
+       const Snapshot::WritesQuery& query)
+      : view_(view), newest_(newest), key_(key), query_(query), nodes_(view, newest) {}
+
+  Result<Snapshot::WritesPage> Run() && {
+    if (query_.before && query_.before->version < unread_end_) {
+      const auto [version, index] = *query_.before;
+      unread_end_ = index == 0 ? version : Next(version);
+    }
+    // Version 0 has no transactions.
+    const Version oldest = std::max(query_.since, Version{1});
+    while (!full_ && !page_.first) {
+      if (unread_end_ <= oldest) {
+        page_.first = query_.since;
+      } else if (unread_end_ > view_.floor() && !lacks_records_) {
+        TF_TRY(ReadLogged(Previous(unread_end_), oldest));
+      } else if (ReachedFloor()) {
+        page_.first = unread_end_;
+      } else {
+        return Error(Code::kPruned, "this node does not hold the transactions of version {}",
+                     Number(Previous(unread_end_)));
+      }
+    }
+    TF_TRY(Prove());
+    return std::move(page_);
+  }
+
+ private:
+  // Whether the query began within the history that has now run out.
+  bool ReachedFloor() const {
+    return unread_end_ >= view_.floor() && unread_end_ <= newest_.version &&
+           (!query_.before || unread_end_ <= query_.before->version);
+  }
+
+  // Takes a lot of changes from the chain.
+  Status ReadLogged(Version from, Version oldest) {
+    StoreSet& stores = view_.StoresAt(from);
+    const Version floor = view_.FloorOf(stores);
+    // The state knows what the key held at its floor, but not whether that version wrote it.
+    if (from == floor) return ReadVersion(floor, nullptr);
+    const std::size_t lot =
+        std::min(std::clamp(page_.versions.size(), kFirstLotChanges, kLotChanges),
+                 std::max<std::size_t>(query_.limit - count_, 1));
+    TF_ASSIGN(const std::vector<Change> changes,
+              stores.Watch(stores.state().Changes(from, key_hash_, lot)));
+    if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
+    const Version lowest = std::max(Next(floor), oldest);
+    for (const Change& change : changes) {
+      if (change.version < lowest) break;
+      TF_TRY(ReadVersion(change.version, &change.value));
+      if (full_) return {};
+    }
+    if (changes.size() < lot || changes.back().version < lowest) unread_end_ = lowest;
+    return {};
+  }
+
+  // No later change vouches for the first one, so the state must still hold its value.
+  Status CheckStart(StoreSet& stores, Version from, std::span<const Change> changes) {
+    if (!changes.empty() && changes.front().version == from) return {};
+    TF_ASSIGN(const std::vector<Value> held,
+              stores.Watch(stores.state().GetChecked(from, {&key_hash_, 1})));
+    const bool agrees = changes.empty() ? !held[0] : held[0] == changes.front().value;
+    return agrees ? Status() : Disagreement(from, "a key's changes do not end with its value");
+  }
+
+  // `last_value` is what the chain says that the version left, if it says anything.
+  Status ReadVersion(Version version, const Value* last_value) {
+    full_ = count_ > 0 && query_.should_end && query_.should_end();
+    if (full_) return {};
+    TF_ASSIGN(const AccumulatorLead* const lead, nodes_.Open(version));
+    lacks_records_ = !lead->parent;
+    if (lacks_records_) return {};
+    auto end = static_cast<std::uint32_t>(lead->Summary().transaction_count);
+    if (query_.before && *query_.before < Snapshot::Place{version, end}) {
+      end = query_.before->index;
+      last_value = nullptr;
+    }
+    TF_ASSIGN(VersionReader reader, VersionReader::Open(view_.StoresAt(version).ledger(), version));
+    if (query_.make_room) TF_TRY(query_.make_room(reader.memory_bytes()));
+    for (std::uint32_t index = end; index-- > 0 && !full_;) {
+      TF_ASSIGN(const std::string_view write_set, reader.WriteSet(index));
+      TF_ASSIGN(const std::optional<Write> write, LastWriteTo(key_, write_set));
+      if (!write) continue;
+      if (last_value != nullptr && *last_value != write->value) break;
+      last_value = nullptr;
+      TF_ASSIGN(const TransactionRecords records, reader.Records(index));
+      TF_TRY(Add(*lead, index, Value(write->value), records));
+    }
+    if (last_value != nullptr) {
+      return Disagreement(version, "a key's change is not in the write sets");
+    }
+    unread_end_ = version;
+    return {};
+  }
+
+  // Every write enters the page here, wherever it was found.
+  Status Add(const AccumulatorLead& lead, std::uint32_t index, Value value,
+             const TransactionRecords& records) {
+    const Header& header = lead.header;
+    if (page_.versions.empty() || page_.versions.back().header.version != header.version) {
+      const bool is_newest = header.version == newest_.version;
+      if (HeaderHash(*lead.parent) != header.parent || (is_newest && header != newest_)) {
+        return Disagreement(header.version, "the accumulator holds other headers");
+      }
+      page_.versions.push_back({header, *lead.parent, {}});
+      bytes_ += 2 * kHeaderBytes;
+      if (!is_newest) TF_TRY(AddLeaf({header.accumulator_size, HeaderLeafHash(header)}));
+      nodes_.ForgetAbove(header.version);
+    }
+    TF_TRY(AddLeaf({lead.start.size() + 1 + index, TransactionLeafHash(records)}));
+    bytes_ += sizeof(Snapshot::KeyWrite) + (value ? value->size() : 0) +
+              records.transaction.size() + records.outcome.size() + records.events.size() +
+              records.write_set.size();
+    page_.versions.back().writes.push_back(
+        {index,
+         std::move(value),
+         {std::string(records.transaction), std::string(records.outcome),
+          std::string(records.events), std::string(records.write_set)}});
+    ++count_;
+    full_ = count_ >= query_.limit || bytes_ >= query_.limit_bytes;
+    return {};
+  }
+
+  Status AddLeaf(const PlacedLeaf& leaf) {
+    TF_TRY(CoverFrom(leaf.index + 1));
+    leaves_.push_back(leaf);
+    return {};
+  }
+
+  // Adds the subtrees from `begin` up to the last leaf that was added, from right to left.
+  Status CoverFrom(std::uint64_t begin) {
+    const std::vector<AccumulatorNode> gap =
+        SubtreesOf(begin, leaves_.empty() ? newest_.accumulator_size : leaves_.back().index);
+    for (auto node = gap.rbegin(); node != gap.rend(); ++node) {
+      TF_ASSIGN(page_.between.emplace_back(), nodes_.Node(*node));
+    }
+    bytes_ += gap.size() * sizeof(Hash);
+    return {};
+  }
+
+  Status Prove() {
+    if (leaves_.empty()) return {};
+    TF_TRY(CoverFrom(0));
+    std::ranges::reverse(leaves_);
+    std::ranges::reverse(page_.between);
+    const TreeHead head{newest_.accumulator_size, newest_.accumulator_root};
+    if (VerifyLeaves(head, leaves_, page_.between).ok()) return {};
+    // A repair needs to know which version is at fault, and these reads report it.
+    for (const Snapshot::VersionWrites& each : page_.versions) {
+      Ledger& ledger = view_.StoresAt(each.header.version).ledger();
+      for (const Snapshot::KeyWrite& write : each.writes) {
+        TF_TRY(ledger.RecordsOf(each.header.version, write.index).status());
+      }
+    }
+    return Disagreement(newest_.version, "the accumulator's nodes do not give its root");
+  }
+
+  Status Disagreement(Version version, std::string_view what) const {
+    return view_.StoresAt(version).ledger().Disagreement(version, what);
+  }
+
+  const View& view_;
+  const Header& newest_;
+  const std::string_view key_;
+  const Hash key_hash_ = Sha256(key_);
+  const Snapshot::WritesQuery& query_;
+  AccumulatorNodes nodes_;
+
+  Snapshot::WritesPage page_;
+  std::vector<PlacedLeaf> leaves_;
+  Version unread_end_ = Next(newest_.version);  // Only versions below it are left to read.
+  std::size_t count_ = 0;
+  std::size_t bytes_ = 0;
+  bool started_ = false;
+  bool full_ = false;
+  bool lacks_records_ = false;  // The floor was restored without them.
+};
+
+}  // namespace
+
+Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
+                                           std::string_view key,
+                                           const Snapshot::WritesQuery& query) {
+  return Walk(view, newest, key, query).Run();
+}
+
+}  // namespace tallyfold

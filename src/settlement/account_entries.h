@@ -1,0 +1,30 @@
+#pragma once
+
+// The lines of an account's statement. Nodes and the command both derive them here.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "merkle/ledger_leaves.h"
+#include "settlement/transaction.h"
+
+namespace tallyfold {
+
+struct AccountEntry {
+  Event::Kind kind = Event::Kind::kOpened;  // Opened, debited or credited.
+  std::uint64_t amount = 0;
+  std::optional<std::string_view> counterparty;
+  std::uint64_t balance = 0;  // After this entry.
+};
+
+struct AccountEntries {
+  std::vector<AccountEntry> entries;            // Newest first, and never empty.
+  std::optional<std::uint64_t> balance_before;  // None if the transaction opened the account.
+};
+
+// What a transaction did to an account, pointing into its records. kCorrupt if it did nothing.
+Result<AccountEntries> EntriesOf(std::string_view account, const TransactionRecords& records);
+
+}  // namespace tallyfold
