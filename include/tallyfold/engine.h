@@ -144,6 +144,7 @@ class Snapshot {
     // A page ends with the write that reaches either limit.
     std::size_t limit = 1000;
     std::size_t limit_bytes = 1 << 20;
+    std::size_t threads = 1;  // The caller and those that it may start. Each calls `should_end`.
     // If set, it is asked between versions whether to end a page that is not empty.
     std::function<bool()> should_end;
     // If set, it is told how much memory reading will take beside the page, and may refuse.

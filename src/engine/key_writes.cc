@@ -6,6 +6,7 @@
 #include "engine/key_writes.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 #include <vector>
 
@@ -19,12 +20,14 @@ namespace {
 
 using Change = Snapshot::Change;
 
-// One version may fill a page, so the lots of changes start small and grow.
-constexpr std::size_t kFirstLotChanges = 16;
+constexpr std::size_t kLeastPartChanges = 2;
+constexpr std::uint64_t kPartReadingBytes = 640 << 10;  // Enough for pieces of the usual size.
 constexpr std::size_t kLotChanges = 256;
 
 Result<std::optional<Write>> LastWriteTo(std::string_view key, std::string_view write_set) {
-  if (write_set.find(key) == std::string_view::npos) return std::nullopt;
+  if (write_set.empty() ||
+      memmem(write_set.data(), write_set.size(), key.data(), key.size()) == nullptr)
+    return std::nullopt;
   TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(write_set));
   const auto write = std::ranges::find(writes.rbegin(), writes.rend(), key, &Write::key);
   return write != writes.rend() ? std::optional(*write) : std::nullopt;
@@ -73,21 +76,86 @@ class Walk {
     const Version floor = view_.FloorOf(stores);
     // The state knows what the key held at its floor, but not whether that version wrote it.
     if (from == floor) return ReadVersion(floor, nullptr);
-    const std::size_t lot =
-        std::min(std::clamp(page_.versions.size(), kFirstLotChanges, kLotChanges),
-                 std::max<std::size_t>(query_.limit - count_, 1));
-    TF_ASSIGN(const std::vector<Change> changes,
+    const std::size_t lot = NextLot();
+    TF_ASSIGN(std::vector<Change> changes,
               stores.Watch(stores.state().Changes(from, key_hash_, lot)));
     if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
     const Version lowest = std::max(Next(floor), oldest);
-    for (const Change& change : changes) {
-      if (change.version < lowest) break;
-      TF_TRY(ReadVersion(change.version, &change.value));
-      if (full_) return {};
-    }
-    if (changes.size() < lot || changes.back().version < lowest) unread_end_ = lowest;
+    std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
+    TF_TRY(ReadInParts(changes));
+    if (!full_ && changes.size() < lot) unread_end_ = lowest;
     return {};
   }
+
+  // About as many versions as the page has room for, if they are like those in it.
+  std::size_t NextLot() const {
+    if (count_ == 0) return 1;
+    const double filled =
+        std::max(static_cast<double>(count_) / static_cast<double>(query_.limit),
+                 static_cast<double>(bytes_) / static_cast<double>(query_.limit_bytes));
+    const auto versions = static_cast<double>(page_.versions.size());
+    return static_cast<std::size_t>(
+        std::clamp<double>(versions / filled - versions, 1, kLotChanges));
+  }
+
+  Status ReadChanges(std::span<const Change> changes) {
+    for (const Change& change : changes) {
+      if (!full_) TF_TRY(ReadVersion(change.version, &change.value));
+    }
+    return {};
+  }
+
+  // Each version costs several reads that wait for one another, so threads make small pages of
+  // their own. One that fails, needs much memory or does not fit is left to this thread.
+  Status ReadInParts(std::span<const Change> changes) {
+    const std::size_t count = std::min(query_.threads, changes.size() / kLeastPartChanges);
+    if (count < 2) return ReadChanges(changes);
+    const auto run = [&](std::size_t part) {
+      const std::size_t begin = changes.size() * part / count;
+      return changes.subspan(begin, changes.size() * (part + 1) / count - begin);
+    };
+    Snapshot::WritesQuery query = query_;
+    query.limit_bytes = query_.limit_bytes / count * 2;
+    query.make_room = [](std::uint64_t bytes) {
+      return bytes <= kPartReadingBytes ? Status() : Error(Code::kOverloaded, "a large piece");
+    };
+    if (query_.make_room) TF_TRY(query_.make_room(count * (query.limit_bytes + kPartReadingBytes)));
+    std::vector<std::optional<Walk>> parts(count);
+    WorkerPool(view_.stores->site().runtime, "read-helper", count)
+        .ForEach(count, [&](std::size_t part) {
+          Walk& walk = parts[part].emplace(view_, newest_, key_, query);
+          walk.covered_from_.reset();
+          if (!walk.ReadChanges(run(part)).ok()) parts[part].reset();
+        });
+    for (std::size_t part = 0; part < count && !full_; ++part) {
+      const bool fits = parts[part] && count_ + parts[part]->count_ <= query_.limit &&
+                        bytes_ + parts[part]->bytes_ <= query_.limit_bytes;
+      if (!fits) {
+        parts.clear();
+        return ReadChanges({run(part).begin(), changes.end()});
+      }
+      TF_TRY(Join(*parts[part]));
+    }
+    return {};
+  }
+
+  Status Join(Walk& part) {
+    if (!part.leaves_.empty()) {
+      TF_TRY(CoverFrom(part.leaves_.front().index + 1));
+      covered_from_ = part.covered_from_;
+      unread_end_ = part.unread_end_;
+      nodes_.ForgetAbove(unread_end_);
+    }
+    std::ranges::move(part.page_.versions, std::back_inserter(page_.versions));
+    std::ranges::copy(part.page_.between, std::back_inserter(page_.between));
+    std::ranges::copy(part.leaves_, std::back_inserter(leaves_));
+    count_ += part.count_;
+    bytes_ += part.bytes_;
+    full_ = part.full_ || ReachedLimit();
+    return {};
+  }
+
+  bool ReachedLimit() const { return count_ >= query_.limit || bytes_ >= query_.limit_bytes; }
 
   // No later change vouches for the first one, so the state must still hold its value.
   Status CheckStart(StoreSet& stores, Version from, std::span<const Change> changes) {
@@ -104,7 +172,9 @@ class Walk {
     if (full_) return {};
     TF_ASSIGN(const AccumulatorLead* const lead, nodes_.Open(version));
     lacks_records_ = !lead->parent;
-    if (lacks_records_) return {};
+    if (lacks_records_) {
+      return last_value == nullptr ? Status() : Disagreement(version, "a change has no records");
+    }
     auto end = static_cast<std::uint32_t>(lead->Summary().transaction_count);
     if (query_.before && *query_.before < Snapshot::Place{version, end}) {
       end = query_.before->index;
@@ -152,20 +222,22 @@ class Walk {
          {std::string(records.transaction), std::string(records.outcome),
           std::string(records.events), std::string(records.write_set)}});
     ++count_;
-    full_ = count_ >= query_.limit || bytes_ >= query_.limit_bytes;
+    full_ = ReachedLimit();
     return {};
   }
 
   Status AddLeaf(const PlacedLeaf& leaf) {
     TF_TRY(CoverFrom(leaf.index + 1));
     leaves_.push_back(leaf);
+    covered_from_ = leaf.index;
     return {};
   }
 
   // Adds the subtrees from `begin` up to the last leaf that was added, from right to left.
   Status CoverFrom(std::uint64_t begin) {
-    const std::vector<AccumulatorNode> gap =
-        SubtreesOf(begin, leaves_.empty() ? newest_.accumulator_size : leaves_.back().index);
+    if (!covered_from_) return {};
+    if (*covered_from_ < newest_.accumulator_size) TF_TRY(nodes_.StartAt(*covered_from_));
+    const std::vector<AccumulatorNode> gap = SubtreesOf(begin, *covered_from_);
     for (auto node = gap.rbegin(); node != gap.rend(); ++node) {
       TF_ASSIGN(page_.between.emplace_back(), nodes_.Node(*node));
     }
@@ -203,6 +275,8 @@ class Walk {
 
   Snapshot::WritesPage page_;
   std::vector<PlacedLeaf> leaves_;
+  // The proof has all from this leaf on. A part's proof starts only at its own first leaf.
+  std::optional<std::uint64_t> covered_from_ = newest_.accumulator_size;
   Version unread_end_ = Next(newest_.version);  // Only versions below it are left to read.
   std::size_t count_ = 0;
   std::size_t bytes_ = 0;

@@ -14,8 +14,14 @@ class KeyWrites : public testing::Test {
 
   void ExpectEveryPaging(const Engine& engine, Version newest, Version since, Version first) const {
     const std::shared_ptr<const Snapshot> snapshot = *engine.ReadAt(newest);
-    for (Snapshot::WritesQuery query : std::vector<Snapshot::WritesQuery>{
-             {}, {.limit = 3}, {.limit_bytes = 1}, {.should_end = [] { return true; }}}) {
+    for (Snapshot::WritesQuery query :
+         std::vector<Snapshot::WritesQuery>{{},
+                                            {.limit = 3},
+                                            {.threads = 3},
+                                            {.limit = 9, .threads = 2},
+                                            {.limit_bytes = 9000, .threads = 4},
+                                            {.limit_bytes = 1},
+                                            {.should_end = [] { return true; }}}) {
       query.since = since;
       ExpectWritesMatch(*snapshot, ledger.model, query, first);
     }

@@ -20,6 +20,8 @@ Result<std::vector<AccountEntry>> Movements(std::string_view account,
     AccountEntry entry{.kind = event.kind, .amount = event.amount};
     if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
       entry.counterparty = transfer->from == account ? transfer->to : transfer->from;
+    } else if (event.kind != Event::Kind::kOpened) {
+      return Error(Code::kCorrupt, "an operation with no counterparty moved money");
     }
     entries.push_back(entry);
   }

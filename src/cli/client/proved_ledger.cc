@@ -1,6 +1,8 @@
 #include "cli/client/proved_ledger.h"
 
 #include <algorithm>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -15,6 +17,7 @@ using Ledger = v1::Ledger::Stub;
 
 // A page of uses is this many times as long as what was used of the last.
 constexpr std::size_t kPageGrowth = 8;
+constexpr std::size_t kProofsAtOnce = 4;
 
 Status FalseReceipt(const v1::Receipt& receipt) {
   return Error(Code::kCorrupt, "the receipt for index {} of version {} is false", receipt.index(),
@@ -30,6 +33,14 @@ bool Uses(const ProvedLedger::Recorded& recorded, const Sender& sender) {
   const std::optional<Sender> found = SenderOf(recorded.transaction);
   return found && found->sequence == sender.sequence && found->client == sender.client &&
          UsesSequence(recorded.receipt.outcome);
+}
+
+v1::GetBatchRequest ProofRequest(Version version, const v1::Key& key) {
+  v1::GetBatchRequest request;
+  request.set_prove(true);
+  request.set_version(Number(version));
+  *request.add_keys() = key;
+  return request;
 }
 
 // How many receipts from `first` on name consecutive places.
@@ -50,7 +61,8 @@ ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOpti
       sequences_(std::move(trusted)),
       receipts_(all),
       leaves_(all),
-      entries_(all) {}
+      entries_(all),
+      side_by_side_(kProofsAtOnce, Client(all)) {}
 
 Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
     std::span<const std::string_view> clients) {
@@ -140,16 +152,37 @@ Result<std::uint64_t> ProvedLedger::FirstHeld(const Sender& pruned, std::uint64_
 }
 
 Result<ProvedLedger::ProvedEntry> ProvedLedger::EntryAt(Version version, const v1::Key& key) {
-  v1::GetBatchRequest request;
-  request.set_prove(true);
-  request.set_version(Number(version));
-  *request.add_keys() = key;
+  const v1::GetBatchRequest request = ProofRequest(version, key);
   const auto check = [&](const v1::GetBatchReply& reply) {
     return verifier_.Check(request, reply);
   };
   TF_ASSIGN(const v1::GetBatchReply reply, entries_.Call(&Ledger::GetBatch, request, check));
   TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
   return ProvedEntry{header, reply.entries(0)};
+}
+
+std::map<Version, ProvedLedger::ProvedEntry> ProvedLedger::TryEntriesAt(
+    std::span<const Version> versions, const v1::Key& key) {
+  std::map<Version, ProvedEntry> proved;
+  std::mutex mutex;  // Guards that, and the verifier.
+  const auto prove_from = [&](std::size_t first) {
+    for (std::size_t index = first; index < versions.size(); index += kProofsAtOnce) {
+      const v1::GetBatchRequest request = ProofRequest(versions[index], key);
+      const auto check = [&](const v1::GetBatchReply& reply) -> Status {
+        const std::lock_guard lock(mutex);
+        TF_TRY(verifier_.Check(request, reply));
+        TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
+        proved[header.version] = {header, reply.entries(0)};
+        return {};
+      };
+      if (!side_by_side_[first].Call(&Ledger::GetBatch, request, check).ok()) return;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (std::size_t first = 0; first < kProofsAtOnce; ++first)
+    threads.emplace_back(prove_from, first);
+  threads.clear();
+  return proved;
 }
 
 Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key, std::uint32_t end) {

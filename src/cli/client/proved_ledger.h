@@ -45,8 +45,11 @@ class ProvedLedger {
     Header header;
     v1::Entry entry;
   };
-  // These three ask only about versions that are known to be committed.
+  // These four ask only about versions that are known to be committed.
   Result<ProvedEntry> EntryAt(Version version, const v1::Key& key);
+  // The same for many versions, a few at a time. It leaves out any that it cannot prove.
+  std::map<Version, ProvedEntry> TryEntriesAt(std::span<const Version> versions,
+                                              const v1::Key& key);
   // Whether any of the version's transactions before index `end` writes or deletes the key.
   Result<bool> Writes(const Header& header, const v1::Key& key, std::uint32_t end = UINT32_MAX);
   // kMismatch unless the two are of one history.
@@ -80,6 +83,7 @@ class ProvedLedger {
   Client receipts_;
   Client leaves_;
   Client entries_;
+  std::vector<Client> side_by_side_;
   bool denied_by_trusted_ = false;
   std::size_t clients_per_read_ = 256;
   Version acknowledged_{};  // The newest that a checked reply has named.

@@ -12,6 +12,9 @@
 namespace tallyfold {
 namespace {
 
+// Fewer proofs would not pay for more connections.
+constexpr std::size_t kLeastFetchedAhead = 8;
+
 Status Require(bool is_true, Version version) {
   if (is_true) return {};
   return Error(Code::kCorrupt, "the statement is wrong about version {}", Number(version));
@@ -21,6 +24,18 @@ Status Require(bool is_true, Version version) {
 class Audit {
  public:
   Audit(ProvedLedger& ledger, const v1::Key& key) : ledger_(ledger), key_(key) {}
+
+  // Most of a long page's time is the node's, for proofs that it can make side by side.
+  void FetchAhead(const v1::GetStatementReply& page, Version since) {
+    std::vector<Version> versions;
+    for (const v1::GetStatementReply::Change& change : page.changes()) {
+      const Version version{change.version()};
+      if (version <= since || change.version() > page.version()) break;
+      if (versions.empty() || versions.back() != version) versions.push_back(version);
+      versions.push_back(Previous(version));
+    }
+    if (versions.size() >= kLeastFetchedAhead) ahead_ = ledger_.TryEntriesAt(versions, key_);
+  }
 
   // The key changed to `entry` at `version`, and still held that at `top`.
   Status CheckChange(Version version, const v1::Entry& entry, Version top) {
@@ -54,7 +69,8 @@ class Audit {
  private:
   Status Fetch(Version version) {
     if (entries_.contains(version)) return {};
-    TF_ASSIGN(ProvedLedger::ProvedEntry proved, ledger_.EntryAt(version, key_));
+    TF_ASSIGN(ProvedLedger::ProvedEntry proved,
+              ahead_.contains(version) ? ahead_[version] : ledger_.EntryAt(version, key_));
     if (const auto later = entries_.upper_bound(version); later != entries_.end()) {
       TF_TRY(ledger_.CheckLeadsTo(proved.header, later->second.header));
     }
@@ -94,6 +110,7 @@ class Audit {
   ProvedLedger& ledger_;
   const v1::Key& key_;
   std::map<Version, ProvedLedger::ProvedEntry> entries_;
+  std::map<Version, ProvedLedger::ProvedEntry> ahead_;  // Not yet known to be of this history.
 };
 
 }  // namespace
@@ -112,6 +129,8 @@ Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStateme
     return Error(Code::kMismatch, "its version {} is not of the statement's history",
                  Number(newest));
   }
+  // Records may be megabytes each.
+  if (!request.key().has_record()) audit.FetchAhead(page, since);
   const auto down_to = [&](Version version) -> Result<ProvedPage> {
     if (version <= since) return ProvedPage{.first = version};
     TF_ASSIGN(const Header header, audit.HeaderAt(version));

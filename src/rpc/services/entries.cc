@@ -1,6 +1,7 @@
 #include "rpc/services/entries.h"
 
 #include <algorithm>
+#include <mutex>
 #include <string>
 
 #include "base/check.h"
@@ -14,6 +15,8 @@
 namespace tallyfold {
 namespace {
 
+constexpr std::size_t kMostThreads = 8;
+
 TransactionRecords RecordsOf(const Snapshot::KeyWrite& write) {
   const StoredTransaction& stored = write.records;
   return {stored.transaction, stored.outcome, stored.events, stored.write_set};
@@ -26,11 +29,14 @@ Result<Snapshot::WritesPage> ReadPage(const Snapshot& snapshot,
   const Duration allowed = std::min(kLongPage, TimeLeft(claim.call()) / 4);
   Snapshot::WritesQuery query{.since = Version{request.since()},
                               .limit = request.limit() == 0 ? kDefaultChanges : request.limit(),
-                              .limit_bytes = kPartBytes};
+                              .limit_bytes = kPartBytes,
+                              .threads = std::min(2 * claim.widest_look(), kMostThreads)};
   if (request.has_before()) {
     query.before = {Version{request.before().version()}, request.before().index()};
   }
+  std::mutex mutex;  // Guards the claim.
   query.should_end = [&] {
+    const std::lock_guard lock(mutex);
     const Duration taken = Budget::Clock::now() - began_at;
     return taken >= allowed || (taken >= kFairTurn && claim.OthersWaitToLook()) ||
            !CheckCaller(claim.call()).ok();

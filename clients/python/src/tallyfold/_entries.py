@@ -78,6 +78,8 @@ def entries_of(
         raise VerificationError(f"transaction {index} of version {version} is not the account's")
     entries = []
     for kind, amount, counterparty in reversed(movements):
+        if counterparty is None and kind != _OPENED:
+            raise VerificationError("an operation with no counterparty moved money")
         signed = -amount if kind == _DEBITED else amount
         entries.append(Entry(version, index, signed, counterparty, balance))
         balance -= signed
