@@ -20,6 +20,8 @@ namespace {
 
 using Change = Snapshot::Change;
 
+// Finding a place in the chain costs more than reading a few changes too many.
+constexpr std::size_t kSpareChanges = 15;
 constexpr std::size_t kLeastPartChanges = 2;
 constexpr std::uint64_t kPartReadingBytes = 640 << 10;  // Enough for pieces of the usual size.
 constexpr std::size_t kLotChanges = 256;
@@ -76,13 +78,18 @@ class Walk {
     const Version floor = view_.FloorOf(stores);
     // The state knows what the key held at its floor, but not whether that version wrote it.
     if (from == floor) return ReadVersion(floor, nullptr);
-    const std::size_t lot = NextLot();
+    const std::size_t lot =
+        std::min(NextLot() + kSpareChanges, std::max<std::size_t>(query_.limit - count_, 1));
     TF_ASSIGN(std::vector<Change> changes,
               stores.Watch(stores.state().Changes(from, key_hash_, lot)));
     if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
     const Version lowest = std::max(Next(floor), oldest);
     std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
-    TF_TRY(ReadInParts(changes));
+    for (std::span<const Change> rest = changes; !rest.empty() && !full_;) {
+      const std::size_t count = std::min(NextLot(), rest.size());
+      TF_TRY(ReadInParts(rest.first(count)));
+      rest = rest.subspan(count);
+    }
     if (!full_ && changes.size() < lot) unread_end_ = lowest;
     return {};
   }
@@ -128,8 +135,7 @@ class Walk {
           if (!walk.ReadChanges(run(part)).ok()) parts[part].reset();
         });
     for (std::size_t part = 0; part < count && !full_; ++part) {
-      const bool fits = parts[part] && count_ + parts[part]->count_ <= query_.limit &&
-                        bytes_ + parts[part]->bytes_ <= query_.limit_bytes;
+      const bool fits = parts[part] && count_ + parts[part]->count_ <= query_.limit;
       if (!fits) {
         parts.clear();
         return ReadChanges({run(part).begin(), changes.end()});

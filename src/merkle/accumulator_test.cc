@@ -45,6 +45,27 @@ std::vector<std::vector<Hash>> Alterations(const std::vector<Hash>& proof) {
   return altered;
 }
 
+TEST_F(AccumulatorTest, OneProofPlacesAnyTwoLeaves) {
+  constexpr std::uint64_t kSize = 21;
+  Grow(kSize);
+  for (std::uint64_t right = 1; right < kSize; ++right) {
+    for (std::uint64_t left = 0; left < right; ++left) {
+      std::vector<Hash> between;
+      for (const auto& gap :
+           {SubtreesOf(0, left), SubtreesOf(left + 1, right), SubtreesOf(right + 1, kSize)}) {
+        for (const AccumulatorNode node : gap) between.push_back(nodes_.at(node));
+      }
+      std::vector<PlacedLeaf> placed = {{left, leaves_[left]}, {right, leaves_[right]}};
+      EXPECT_OK(VerifyLeaves(Head(kSize), placed, between));
+      for (const std::vector<Hash>& altered : Alterations(between)) {
+        EXPECT_FALSE(VerifyLeaves(Head(kSize), placed, altered).ok());
+      }
+      placed.push_back(placed.back());
+      EXPECT_FALSE(VerifyLeaves(Head(kSize), placed, between).ok());
+    }
+  }
+}
+
 TEST_F(AccumulatorTest, BatchesOfAnySizeMatchTheModel) {
   for (std::size_t step = 0; step < 100; ++step) {
     Grow(step * 7 % 37);

@@ -195,6 +195,7 @@ def test_bad_requests_are_refused_by_name(cluster):
         ("GetBatch", ledger_pb2.GetBatchRequest(keys=[{"account": "a"}] * 10_001)),
         ("GetStatement", ledger_pb2.GetStatementRequest(key={"account": "a"}, limit=10_001)),
         ("GetReceipt", ledger_pb2.GetReceiptRequest()),
+        ("GetEntries", ledger_pb2.GetEntriesRequest()),
     ]
     with connect(cluster, cluster.directory / "client") as channel:
         for method, request in invalid:

@@ -179,6 +179,7 @@ std::map<Version, ProvedLedger::ProvedEntry> ProvedLedger::TryEntriesAt(
     }
   };
   std::vector<std::jthread> threads;
+  threads.reserve(kProofsAtOnce);
   for (std::size_t first = 0; first < kProofsAtOnce; ++first)
     threads.emplace_back(prove_from, first);
   threads.clear();
