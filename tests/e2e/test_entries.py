@@ -97,6 +97,18 @@ def test_entries_end_at_a_floor_or_go_on_elsewhere(ledger):  # noqa: F811
             assert list(client.entries("busy")) == whole
 
 
+def test_entries_that_retention_overtakes_are_given_as_far_as_they_are_proved(small):
+    def prune(method, request):
+        asked = request.before if method == "GetEntries" else request
+        if method in ("GetEntries", "GetBatch") and 0 < asked.version < 4:
+            raise Refusal("pruned")
+
+    with in_place_of_follower(small) as relay, only(small, "f0") as client:
+        relay.rewrite = prune
+        assert printed(small, "b", "--node", "f0", "--since", 2, code=PRUNED) == TRUTH[:5]
+        assert versions_until_pruned(client.entries("b", since=2)) == [6, 5, 5, 3, 3]
+
+
 def lies(node):
     """Each changes the one page of `b` from version 2 on."""
 

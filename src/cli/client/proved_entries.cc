@@ -59,7 +59,11 @@ Result<std::vector<v1::AccountEntry>> EntriesAudit::Take(ProvedLedger& node,
   if (!next.balance_) {
     next.ended_ = true;  // Accounts are never deleted, so there is nothing before an opening.
   } else if (page.has_first_version()) {
-    TF_TRY(next.TakeEnd(node, std::max(Version{page.first_version()}, since_)));
+    EntriesAudit whole = next;
+    const Status end = whole.TakeEnd(node, std::max(Version{page.first_version()}, since_));
+    // If retention overtakes the proof of the end, the entries above it are still proved.
+    if (end.code() != Code::kPruned || entries.empty()) TF_TRY(end);
+    if (end.ok()) next = std::move(whole);
   }
   TF_TRY(Require(next.ended_ || next.place_ < place_, place_.version));
   *this = std::move(next);

@@ -110,7 +110,12 @@ class EntryPages:
         if not reached.ended and reply.HasField("first_version"):
             first = max(reply.first_version, self._since, 1)
             if request.prove and (first, 0) < reached.place:
-                self._check_end(first, reached, node, seconds)
+                try:
+                    self._check_end(first, reached, node, seconds)
+                except PrunedError:
+                    if not entries:
+                        raise
+                    return entries, reached  # Retention has overtaken only the proof of the end.
             ended = reply.first_version <= self._since
             reached = replace(reached, place=min(reached.place, (first, 0)), ended=ended)
         _require(reached.ended or reached.place < start.place, start.place[0])
