@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <memory>
-#include <mutex>
-#include <numeric>
 #include <vector>
 
 #include "base/check.h"
@@ -13,14 +12,14 @@
 #include "base/mix.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
-#include "merkle/sha256_lanes.h"
+#include "settlement/generated_index.h"
+#include "settlement/prefix_pass.h"
 #include "settlement/state_keys.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kHashBatch = 1024;
 // The engine reads several prefixes at once, so each is kept small.
 constexpr std::uint64_t kPrefixBytes = 4 << 20;
 constexpr std::uint64_t kBytesPerEntry = 160;
@@ -28,8 +27,7 @@ constexpr std::uint64_t kBytesPerEntry = 160;
 // How many first bytes the hashes under a prefix can have.
 int FirstByteCount(const Prefix& prefix) { return 1 << (8 - std::min<int>(prefix.length, 8)); }
 
-// Serves the opening state by prefix. Generated keys are numbered with the accounts first. Only
-// the first byte of each one's hash is kept, and the few that match a prefix are hashed again.
+// Serves the opening state by prefix. Generated keys are numbered with the accounts first.
 class OpeningReader {
  public:
   OpeningReader(std::string_view ledger_id, const OpeningState& opening, PackedLists more)
@@ -42,11 +40,8 @@ class OpeningReader {
         listed_(opening),
         more_(std::move(more)) {}
 
-  EntryList Read(const Prefix& prefix) {
-    std::call_once(indexed_, [this] { IndexGenerated(); });
-    std::vector<Generated> generated = FindGenerated(prefix);
-    std::ranges::sort(generated, {}, &Generated::key_hash);
-
+  Result<EntryList> Read(const Prefix& prefix) {
+    TF_ASSIGN(const std::shared_ptr<GeneratedIndex> generated, generated_.For(prefix));
     EntryList entries;
     const std::vector<PackedList::Entry> found = FindListed(prefix);
     auto listed = found.begin();
@@ -55,7 +50,7 @@ class OpeningReader {
         entries.Add(listed->key_hash, listed->key, listed->value);
       }
     };
-    for (const Generated& entry : generated) {
+    for (const GeneratedIndex::Found& entry : generated->Find(prefix)) {
       add_listed_while([&](const Hash& hash) { return hash < entry.key_hash; });
       entries.key_hashes.push_back(entry.key_hash);
       AddKey(entries.keys, entry.number);
@@ -66,11 +61,6 @@ class OpeningReader {
   }
 
  private:
-  struct Generated {
-    Hash key_hash;
-    std::uint64_t number = 0;
-  };
-
   std::vector<PackedList::Entry> FindListed(const Prefix& prefix) const {
     std::vector<PackedList::Entry> found;
     if (const Hash hash = Sha256(kLedgerKey); prefix.Contains(hash)) {
@@ -99,54 +89,17 @@ class OpeningReader {
         GeneratedValue(number - opening_.generated_accounts, opening_.generated_record_bytes));
   }
 
-  std::vector<Hash> HashKeys(const std::vector<std::uint64_t>& numbers) const {
-    ByteList keys;
-    keys.Reserve(numbers.size(), (16 + opening_.generated_names.digits) * numbers.size());
-    for (const std::uint64_t number : numbers) AddKey(keys, number);
-    std::vector<Hash> hashes(numbers.size());
-    Sha256Many(keys, hashes);
-    return hashes;
-  }
-
-  void IndexGenerated() {
-    const std::uint64_t count = opening_.generated_accounts + opening_.generated_records;
-    first_bytes_.reserve(count);
-    std::vector<std::uint64_t> numbers;
-    for (std::uint64_t start = 0; start < count; start += kHashBatch) {
-      numbers.resize(std::min<std::uint64_t>(kHashBatch, count - start));
-      std::iota(numbers.begin(), numbers.end(), start);
-      for (const Hash& hash : HashKeys(numbers)) first_bytes_.push_back(hash.view()[0]);
-    }
-  }
-
-  std::vector<Generated> FindGenerated(const Prefix& prefix) const {
-    std::vector<Generated> found;
-    std::vector<std::uint64_t> numbers;
-    const auto keep_matches = [&] {
-      const std::vector<Hash> hashes = HashKeys(numbers);
-      for (std::size_t i = 0; i < hashes.size(); ++i) {
-        if (prefix.Contains(hashes[i])) found.push_back({hashes[i], numbers[i]});
-      }
-      numbers.clear();
-    };
-    for (int step = 0; step < FirstByteCount(prefix); ++step) {
-      const auto byte = static_cast<char>(prefix.bits.bytes[0] + step);
-      for (std::size_t at = first_bytes_.find(byte); at != std::string::npos;
-           at = first_bytes_.find(byte, at + 1)) {
-        numbers.push_back(at);
-        if (numbers.size() == kHashBatch) keep_matches();
-      }
-    }
-    keep_matches();
-    return found;
+  std::shared_ptr<GeneratedIndex> MakeIndex() const {
+    return std::make_shared<GeneratedIndex>(
+        opening_.generated_accounts + opening_.generated_records, PrefixLengthOf(opening_),
+        std::bind_front(&OpeningReader::AddKey, this));
   }
 
   const OpeningState opening_;  // Without its lists.
   const std::string ledger_id_;
   const PackedList listed_;
   const PackedLists more_;
-  std::once_flag indexed_;
-  std::string first_bytes_;  // Written once, under indexed_.
+  PrefixPass<GeneratedIndex> generated_{[this] { return MakeIndex(); }};
 };
 
 Status CheckListed(std::string_view what, std::string_view name, const GeneratedNames& names,

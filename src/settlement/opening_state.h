@@ -63,8 +63,9 @@ std::size_t PrefixLengthOf(const OpeningState& opening, std::uint64_t more_accou
 // Checks the limits of what `lists` lists, and that `opening` generates none of those names.
 Status CheckLists(const OpeningState& lists, const OpeningState& opening);
 
-// Checks the whole of `opening`. It does little work until the state is first read, and then takes
-// one byte of memory for each generated key. `more` must have been checked, and repeat no key.
+// Checks the whole of `opening`. It does little work until the state is read, and until all of it
+// has been, takes up to three bytes of memory for each generated key. `more` must have been
+// checked, and repeat no key.
 Result<GenesisState> MakeGenesisState(std::string_view ledger_id, const OpeningState& opening,
                                       PackedLists more = nullptr);
 

@@ -1,0 +1,36 @@
+#include "settlement/generated_index.h"
+
+#include <gtest/gtest.h>
+
+#include "settlement/prefix_pass.h"
+
+namespace tallyfold {
+namespace {
+
+TEST(GeneratedIndex, APassHashesEachKeyTwiceAndThenKeepsNothing) {
+  constexpr std::uint64_t kKeys = 20'000;
+  constexpr std::size_t kLength = 12;
+  std::uint64_t hashed = 0;
+  PrefixPass<GeneratedIndex> pass([&] {
+    return std::make_shared<GeneratedIndex>(kKeys, kLength, [&](ByteList& keys, std::uint64_t n) {
+      keys.Add(std::to_string(n));
+      ++hashed;
+    });
+  });
+  for (int passes = 1; passes <= 2; ++passes) {
+    std::weak_ptr<GeneratedIndex> kept;
+    std::uint64_t found = 0;
+    for (std::size_t number = 0; number >> kLength == 0; ++number) {
+      const Prefix prefix = Prefix::Nth(number, kLength);
+      const std::shared_ptr<GeneratedIndex> index = *pass.For(prefix);
+      found += index->Find(prefix).size();
+      kept = index;
+    }
+    EXPECT_EQ(found, kKeys);
+    EXPECT_EQ(hashed, 2 * kKeys * passes);
+    EXPECT_TRUE(kept.expired());
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold
