@@ -4,80 +4,23 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <deque>
 #include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "settlement/json_fields.h"
 #include "settlement/line_scanner.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
 
-using Element = simdjson::dom::element;
-using Field = std::optional<Element>;
+using namespace json_fields;  // NOLINT(google-build-using-namespace)
 
 constexpr std::size_t kPartBytes = 512 << 10;
 // Larger buffers go after their line, so that one large block does not keep memory.
 constexpr std::size_t kKeptBytes = 4 * kPartBytes;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
-// The object's fields in the order of `names`. An unknown or repeated field is an error.
-template <typename... Names>
-Result<std::array<Field, sizeof...(Names)>> Fields(Element element, std::string_view what,
-                                                   Names... names) {
-  simdjson::dom::object object;
-  if (element.get(object) != simdjson::SUCCESS) {
-    return Error(Code::kInvalid, "{} must be an object", what);
-  }
-  const std::array<std::string_view, sizeof...(Names)> known{names...};
-  std::array<Field, sizeof...(Names)> fields;
-  for (const auto [name, value] : object) {
-    const auto place = std::ranges::find(known, name);
-    if (place == known.end()) {
-      return Error(Code::kInvalid, "{} has the unknown field {}", what, Quote(name));
-    }
-    Field& field = fields[place - known.begin()];
-    if (field) return Error(Code::kInvalid, "{} has the field {} twice", what, Quote(name));
-    field = value;
-  }
-  return fields;
-}
-
-Result<std::string_view> AsText(const Field& field, std::string_view name) {
-  if (!field) return Error(Code::kInvalid, "\"{}\" is missing", name);
-  std::string_view text;
-  if (field->get(text) != simdjson::SUCCESS) {
-    return Error(Code::kInvalid, "\"{}\" must be a string", name);
-  }
-  return text;
-}
-
-Result<std::uint64_t> AsInteger(const Field& field, std::string_view name) {
-  if (!field) return Error(Code::kInvalid, "\"{}\" is missing", name);
-  std::uint64_t number = 0;
-  if (field->get(number) == simdjson::SUCCESS) return number;
-  if (std::string_view text; field->get(text) == simdjson::SUCCESS) {
-    const auto parsed = std::from_chars(text.begin(), text.end(), number);
-    if (parsed.ec == std::errc() && parsed.ptr == text.end()) return number;
-  }
-  return Error(Code::kInvalid, "\"{}\" must be a whole number from 0 to 2^64-1, in plain digits",
-               name);
-}
-
-// An absent list is an empty one.
-Result<std::vector<Element>> AsList(const Field& field, std::string_view name) {
-  std::vector<Element> items;
-  if (!field) return items;
-  simdjson::dom::array array;
-  if (field->get(array) != simdjson::SUCCESS) {
-    return Error(Code::kInvalid, "\"{}\" must be a list", name);
-  }
-  for (const Element item : array) items.push_back(item);
-  return items;
-}
 
 Result<OpenAccount> ParseOpen(Element element) {
   TF_ASSIGN(const auto fields, Fields(element, "\"open\"", "account", "balance"));
@@ -136,24 +79,6 @@ Result<Transaction> ParseTransaction(Element element, std::deque<std::string>& v
     TF_ASSIGN(sender.sequence, AsInteger(sequence, "sequence"));
   }
   return transaction;
-}
-
-Status NotUtf8() { return Error(Code::kInvalid, "the text is not UTF-8: save the file as UTF-8"); }
-
-// `text` is the line, or the part of it that is at fault.
-Status SyntaxError(simdjson::error_code error, std::string_view text) {
-  // Bytes of another encoding may also break the syntax, which is then not the cause.
-  if (!simdjson::validate_utf8(text)) return NotUtf8();
-  if (error == simdjson::NUMBER_ERROR) {
-    return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
-  }
-  if (text.find("}\r{") != std::string_view::npos) {
-    return Error(Code::kInvalid, "lines must end with a line feed, not only a carriage return");
-  }
-  return Error(Code::kInvalid,
-               "each line must be one whole JSON object, with no comment, NaN or trailing comma, "
-               "and {} is not",
-               Quote(text));
 }
 
 }  // namespace

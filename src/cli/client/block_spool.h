@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdio>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "node/host/scratch_file.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
 
@@ -27,11 +28,9 @@ class BlockSpool {
   Status ForEach(const Visitor& visit);
 
  private:
-  Status Spill();
-
-  // The blocks are in pieces. All but the last are in the file, each after its length.
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, &std::fclose};
-  std::size_t spilled_pieces_ = 0;
+  // The blocks are in pieces. All but the last are in the file.
+  std::unique_ptr<ScratchFile> file_ = std::make_unique<ScratchFile>();
+  std::vector<ScratchFile::Piece> spilled_;
   std::string last_piece_;
   Hash hash_;
   Hash file_hash_;

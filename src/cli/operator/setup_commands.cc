@@ -107,7 +107,7 @@ Status Init(const MemberArguments& arguments) {
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
   TF_TRY(BlockLimitOf(setup).status());
-  TF_TRY(setup.network.long_lists.Check(setup.network.opening));
+  TF_TRY(setup.network.CheckOpeningState());
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   if (setup.member().role == Role::kValidator) TF_TRY(CheckPin(setup.config, setup.network));
   if (setup.member().role != Role::kStub) {

@@ -77,6 +77,7 @@ Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
   const NodeConfig& config = setup.config;
   TF_ASSIGN(setup.network, LoadNetwork(config.genesis, config.followers));
+  if (auto& file = setup.network.opening_file) file->SortIn(config.data_dir, config.memory_bytes);
   TF_ASSIGN(setup.self, setup.network.Find(config.name));
   TF_TRY(LoadOwnKeys(setup));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config, setup.network));

@@ -78,15 +78,20 @@ class MemberReader {
   std::set<std::pair<std::string, std::string>> taken_;
 };
 
-OpeningState ReadOpening(TomlTable table) {
-  OpeningState opening;
+void ReadOpening(TomlTable table, Network& network) {
+  OpeningState& opening = network.opening;
   table.Read("generated_accounts", opening.generated_accounts);
   table.Read("generated_balance", opening.generated_balance);
   table.Read("generated_records", opening.generated_records);
   table.ReadSize("generated_record_size", opening.generated_record_bytes);
   table.Read("generated_name_digits", opening.generated_names.digits);
   ReadOpeningLists(table, opening);
-  return opening;
+  network.opening_file = OpeningFile::NamedIn(table);
+  if (network.opening_file &&
+      (opening.generated_accounts + opening.generated_records > 0 || table.Has("accounts") ||
+       table.Has("records") || table.Has("clients"))) {
+    table.Check("file", Error(Code::kInvalid, "nothing else can be listed or generated beside it"));
+  }
 }
 
 std::string FormatMembers(const Network& network, Role role) {
@@ -136,7 +141,12 @@ Result<Genesis> Network::ToGenesis() const {
   }
   TF_TRY(CheckGenesis(genesis));
   TF_ASSIGN(genesis.state, long_lists.MakeState(ledger_id, opening));
+  if (opening_file) genesis.state = opening_file->AddTo(std::move(genesis.state));
   return genesis;
+}
+
+Status Network::CheckOpeningState() const {
+  return opening_file ? opening_file->Check() : long_lists.Check(opening);
 }
 
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
@@ -151,7 +161,7 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
     genesis_file.ReadSize("least_memory", network.least_memory_bytes.emplace());
     genesis_file.Check("least_memory", EngineMemory(*network.least_memory_bytes).status());
   }
-  network.opening = ReadOpening(genesis_file.Table("opening"));
+  ReadOpening(genesis_file.Table("opening"), network);
   reader.ReadAll(genesis_file, Role::kValidator);
   reader.ReadAll(genesis_file, Role::kStub);
   TF_TRY(genesis_file.Finish());

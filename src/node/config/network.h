@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/config/opening_file.h"
 #include "node/config/opening_lists.h"
 #include "node/host/local_files.h"
 #include "protocol/genesis.h"
@@ -22,7 +23,8 @@ std::string_view RoleName(Role role);
 struct Network {
   std::string ledger_id{kDefaultLedgerId};
   OpeningState opening;
-  LongLists long_lists;  // The rest of the opening state.
+  LongLists long_lists;                     // The rest of the opening state.
+  std::optional<OpeningFile> opening_file;  // Stands in for all that those two list and generate.
   // What every member must have, which sets the limit on a block. A genesis need not say.
   std::optional<std::uint64_t> least_memory_bytes;
   std::vector<Member> members;  // Indexed by NodeId.
@@ -32,6 +34,8 @@ struct Network {
   std::size_t Count(Role role) const;
   BlockLimit block_limit() const;
   Result<Genesis> ToGenesis() const;
+  // Finds the mistakes that reading the opening state would.
+  Status CheckOpeningState() const;
 };
 
 // An empty `followers` means that there are none.

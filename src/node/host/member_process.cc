@@ -168,7 +168,7 @@ class MemberProcess {
                      (lists.least_memory_bytes() >> 20) + 1, config.name,
                      FormatSize(config.memory_bytes));
       }
-      TF_TRY(lists.Check(setup_.network.opening));
+      TF_TRY(setup_.network.CheckOpeningState());
     }
     ReplicaOptions options;
     options.genesis = std::move(genesis);

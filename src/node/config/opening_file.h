@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "node/config/hash_sorter.h"
+#include "node/config/toml_file.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+// The file of `export`'s lines, in any order, that a genesis names with its hash. It is read only
+// by what needs the opening state. One reading both hashes and sorts it, so the state is that of
+// the named hash even if the file changes meanwhile. Any thread may call it.
+class OpeningFile {
+ public:
+  // From `file` and `file_sha256`. Nothing if the table has neither.
+  static std::optional<OpeningFile> NamedIn(TomlTable& table);
+
+  // By default it is sorted in the temporary directory, and in little memory.
+  void SortIn(Path directory, std::uint64_t memory_bytes);
+
+  // The file's keys beside those of `rest`, which has no key that a line can name, and takes
+  // prefixes of any length. A mistake in the file is an error of a read.
+  GenesisState AddTo(GenesisState rest) const;
+  // Finds any such mistake now.
+  Status Check() const;
+
+ private:
+  enum class Repeats : std::uint8_t { kFoundNow, kFoundByReads };
+  Result<std::shared_ptr<HashSorter>> Sort(Repeats repeats) const;
+  Status ReadInto(HashSorter& sorter, WorkerPool& workers) const;
+  std::size_t prefix_length() const;
+
+  Path path_;
+  Hash hash_;
+  std::uint64_t bytes_ = 0;  // When the genesis was read.
+  Path scratch_directory_;
+  std::size_t threads_ = 2;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,56 @@
+#include "settlement/json_fields.h"
+
+#include <charconv>
+
+namespace tallyfold::json_fields {
+
+Result<std::string_view> AsText(const Field& field, std::string_view name) {
+  if (!field) return Error(Code::kInvalid, "\"{}\" is missing", name);
+  std::string_view text;
+  if (field->get(text) != simdjson::SUCCESS) {
+    return Error(Code::kInvalid, "\"{}\" must be a string", name);
+  }
+  return text;
+}
+
+Result<std::uint64_t> AsInteger(const Field& field, std::string_view name) {
+  if (!field) return Error(Code::kInvalid, "\"{}\" is missing", name);
+  std::uint64_t number = 0;
+  if (field->get(number) == simdjson::SUCCESS) return number;
+  if (std::string_view text; field->get(text) == simdjson::SUCCESS) {
+    const auto parsed = std::from_chars(text.begin(), text.end(), number);
+    if (parsed.ec == std::errc() && parsed.ptr == text.end()) return number;
+  }
+  return Error(Code::kInvalid, "\"{}\" must be a whole number from 0 to 2^64-1, in plain digits",
+               name);
+}
+
+Result<std::vector<Element>> AsList(const Field& field, std::string_view name) {
+  std::vector<Element> items;
+  if (!field) return items;
+  simdjson::dom::array array;
+  if (field->get(array) != simdjson::SUCCESS) {
+    return Error(Code::kInvalid, "\"{}\" must be a list", name);
+  }
+  for (const Element item : array) items.push_back(item);
+  return items;
+}
+
+Status NotUtf8() { return Error(Code::kInvalid, "the text is not UTF-8: save the file as UTF-8"); }
+
+Status SyntaxError(simdjson::error_code error, std::string_view text) {
+  // Bytes of another encoding may also break the syntax, which is then not the cause.
+  if (!simdjson::validate_utf8(text)) return NotUtf8();
+  if (error == simdjson::NUMBER_ERROR) {
+    return Error(Code::kInvalid, "a number is malformed or does not fit in 64 bits");
+  }
+  if (text.find("}\r{") != std::string_view::npos) {
+    return Error(Code::kInvalid, "lines must end with a line feed, not only a carriage return");
+  }
+  return Error(Code::kInvalid,
+               "each line must be one whole JSON object, with no comment, NaN or trailing comma, "
+               "and {} is not",
+               Quote(text));
+}
+
+}  // namespace tallyfold::json_fields

@@ -1,0 +1,24 @@
+#pragma once
+
+// The lines that `export` prints, read back as keys and values of the state.
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "tallyfold/status.h"
+#include "tallyfold/types.h"
+
+namespace tallyfold {
+
+// The largest record in base64, with room for escapes.
+inline constexpr std::size_t kMaxStateLineBytes = 8 << 20;
+
+// Refuses a line by its start, which is all that a reader need hold of one that is too long.
+Status CheckStateLine(std::string_view line);
+
+// `text` is whole lines, of which the first has the number `first_line`. The entries keep their
+// order.
+Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line);
+
+}  // namespace tallyfold
