@@ -32,5 +32,17 @@ TEST(GeneratedIndex, APassHashesEachKeyTwiceAndThenKeepsNothing) {
   }
 }
 
+TEST(PrefixPass, TriesAgainOnlyAfterAFullDisk) {
+  for (const Code code : {Code::kDiskFull, Code::kInvalid}) {
+    int attempts = 0;
+    PrefixPass<int> pass([&]() -> Result<std::shared_ptr<int>> {
+      if (++attempts == 1) return Status(code, "the first attempt fails");
+      return std::make_shared<int>();
+    });
+    EXPECT_EQ(pass.For({}).status().code(), code);
+    EXPECT_EQ(pass.For({}).ok(), code == Code::kDiskFull);
+  }
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -21,9 +21,10 @@ class PrefixPass {
   using Make = std::function<Result<std::shared_ptr<Index>>()>;
   explicit PrefixPass(Make make) : make_(std::move(make)) {}
 
-  // The first failure to make the index is the answer to every later call.
+  // A failure to make the index answers every later call too, unless the disk was only full.
   Result<std::shared_ptr<Index>> For(const Prefix& prefix) {
     const std::lock_guard lock(mutex_);
+    if (index_.status().code() == Code::kDiskFull) index_ = std::shared_ptr<Index>();
     TF_TRY(index_.status());
     if (*index_ == nullptr) index_ = make_();
     TF_ASSIGN(std::shared_ptr<Index> index, Result<std::shared_ptr<Index>>(index_));

@@ -42,8 +42,14 @@ Result<EntryList> GenesisRepair::FetchEntries(const Header& header, const Prefix
       peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
   const bool nobody_has_it = peers_ == nullptr || fetched.status().code() == Code::kPruned;
   if (header.version != Version{0} || !nobody_has_it) return fetched;
-  TF_ASSIGN(const Hash root, Root());
-  if (root != header.state_root) return fetched;
+  // A node that has its ledger need not keep the file of its opening state. It is then no worse off
+  // than with any other version that nobody has.
+  const Result<Hash> root = Root();
+  if (!root.ok()) {
+    return Error(fetched.status().code(), "{}, and the genesis cannot stand in: {}",
+                 fetched.status().message(), root.status().message());
+  }
+  if (*root != header.state_root) return fetched;
   return EntriesUnder(genesis_, prefix);
 }
 

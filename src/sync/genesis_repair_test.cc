@@ -44,5 +44,16 @@ TEST(GenesisRepair, GivesVersionZeroInPrefixesOfAnyLengthAndOnlyUnderItsOwnRoot)
   EXPECT_TRUE(HasCode(repair.FetchEntries(Header{}, {}), Code::kPruned));
 }
 
+TEST(GenesisRepair, AGenesisThatCannotBeReadLeavesTheVersionPruned) {
+  const GenesisState genesis{.read = [](const Prefix& /*prefix*/) -> Result<EntryList> {
+    return Status(Code::kNotFound, "there is no state.jsonl");
+  }};
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  PrunedPeers peers;
+  const Status failure = GenesisRepair(&peers, genesis, *runtime).FetchEntries({}, {}).status();
+  EXPECT_EQ(failure.code(), Code::kPruned);
+  EXPECT_TRUE(failure.message().ends_with("state.jsonl"));
+}
+
 }  // namespace
 }  // namespace tallyfold
