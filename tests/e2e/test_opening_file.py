@@ -63,7 +63,9 @@ def test_an_export_opens_a_ledger_that_then_needs_no_file(bank, make_cluster):
 def test_a_file_larger_than_memory_loads_within_the_bound(make_cluster):
     new = Ledger(lambda **options: make_cluster("--memory", "192MiB", **options))
     names = [name(i) * 4 for i in range(1_500_000)]
-    new.open_with("".join(f'{{"account":"{n}","balance":{i}}}\n' for i, n in enumerate(names)).encode())
+    new.open_with(
+        "".join(f'{{"account":"{n}","balance":{i}}}\n' for i, n in enumerate(names)).encode()
+    )
     assert new.file.stat().st_size > 192 << 20
     new.start()
     node = Connection(new.cluster)
