@@ -81,7 +81,8 @@ Result<EntryList> HashSorter::Read(const Prefix& prefix) const {
       keys.Add(reader.ReadBytes());
       values.Add(reader.ReadBytes());
     }
-    if ((bytes += piece.size()) < 2 * checked_bytes) return {};
+    bytes += piece.size();
+    if (bytes < 2 * checked_bytes) return {};
     checked_bytes = bytes;
     return Sorted(keys, values).status();
   };

@@ -179,6 +179,7 @@ Status OpeningFile::ReadInto(HashSorter& sorter, WorkerPool& workers) const {
                  "short, edited or given other line endings",
                  ToHex(found), ToHex(hash_));
   }
+  if (bytes == 0) return Error(Code::kInvalid, "it is empty, as after an export that failed");
   return {};
 }
 
