@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <span>
 #include <type_traits>
+#include <utility>
 
+#include "agreement_model/epochs.h"
 #include "agreement_model/steps.h"
 #include "base/check.h"
 
@@ -14,9 +16,6 @@ static_assert(std::has_unique_object_representations_v<State>);
 
 using enum Clause;
 
-int QuorumOf(const Options& options) { return 2 * options.validators / 3 + 1; }
-Chain Prefix(int chain, int version) { return static_cast<Chain>(chain & ((1 << version) - 1)); }
-bool Agree(Chain one, Chain other, int version) { return Prefix(one ^ other, version) == 0; }
 void RaiseTo(std::uint8_t& value, int least) {
   value = static_cast<std::uint8_t>(std::max<int>(value, least));
 }
@@ -26,7 +25,7 @@ class Rules {
  public:
   Rules(const Options& options, State& state)
       : options_(options),
-        quorum_(QuorumOf(options)),
+        epochs_(options),
         state_(state),
         validators_(state.validators.data(),
                     static_cast<std::size_t>(options.validators) + (options.twin ? 1 : 0)) {}
@@ -46,10 +45,12 @@ class Rules {
         return Vote(validator, step.number, step.version);
       case kCommit:
         if (step.version <= validator.commit || step.version > state_.certified) return false;
+        if (!epochs_.CanCheck(state_, validator, step.version)) return false;
         Commit(validator, step.version);
         return true;
       case kHear:
         if (!StubOf(step.number).won || validator.term >= 2 * step.number) return false;
+        if (!CountsInTerm(validator, step.number)) return false;
         Raise(validator, 2 * step.number);
         return true;
       case kAsk:
@@ -75,6 +76,12 @@ class Rules {
         return Twin(validator);
       case kTell:
         return Tell(validator);
+      case kClose:
+        return Close(validator);
+      case kHandOver:
+        return HandOver();
+      case kEnter:
+        return Enter(validator);
     }
     return false;
   }
@@ -93,14 +100,9 @@ class Rules {
       for (std::uint8_t& reported : validator.reported) {
         if (reported <= state_.acknowledged) reported = 0;
       }
-      if (!validator.healed && Has(kNoReads)) continue;
-      for (int i = validator.commit; i < state_.acknowledged; ++i) validator.denied[i] = true;
     }
-    for (int i = 0; i < state_.acknowledged; ++i) {
-      if (Count([i](const Validator& one) { return one.denied[i]; }) >= quorum_) {
-        Violate(Violation::kStaleRead);
-      }
-    }
+    for (int epoch = 0; epoch <= state_.handovers; ++epoch) Read(epoch);
+    epochs_.ForgetThePast(state_);
     if (Count([this](const Validator& one) { return one.commit >= state_.acknowledged; }) == 0) {
       Violate(Violation::kCommitLost);
     }
@@ -111,6 +113,16 @@ class Rules {
   static bool IsStubs(int canvass) { return canvass < kMostTerms; }
   bool HasTwoRounds(int canvass) const {
     return Has(IsStubs(canvass) ? kSecondGrants : kSecondRound);
+  }
+  int EpochOf(int canvass) const {
+    return IsStubs(canvass) ? epochs_.OfTerm(canvass + 1) : state_.canvasses[canvass].epoch;
+  }
+  int QuorumOf(int canvass) const { return epochs_.Quorum(EpochOf(canvass)); }
+  bool CountsInTerm(const Validator& validator, int term) const {
+    const int epoch = epochs_.OfTerm(term);
+    const bool runs =
+        options_.changes.lingering ? epoch <= state_.handovers : epoch == state_.handovers;
+    return runs && epochs_.Counts(validator, epoch);
   }
   Stub& StubOf(int term) { return state_.stubs[term - 1]; }
   int Count(const auto& predicate) const {
@@ -136,6 +148,7 @@ class Rules {
     RaiseTo(validator.commit, version);
     std::fill_n(validator.log.begin(), validator.commit, 0);
     std::fill_n(validator.withheld.begin(), validator.commit, false);
+    validator.kept ^= Prefix(validator.kept, validator.commit);
   }
 
   // Canvasses, which stubs and healers both hold.
@@ -145,28 +158,32 @@ class Rules {
     validator.heard[index] = Heard::kCounted;
     canvass.knows_seat = canvass.knows_seat || validator.knows_seat;
     RaiseTo(canvass.commit, validator.commit);
+    if (EpochOf(index) < state_.handovers) canvass.kept |= validator.kept;
+    if (Has(IsStubs(index) ? kStubsFloor : kHealersFloor)) {
+      RaiseTo(canvass.commit, epochs_.Floor(EpochOf(index)));
+    }
     for (int i = 0; i < kMostVersions; ++i) {
       if (!validator.withheld[i]) RaiseTo(canvass.log[i], validator.log[i]);
       if (i < canvass.commit) canvass.log[i] = 0;
     }
-    if (!validator.blank && canvass.not_blank <= options_.validators - quorum_) ++canvass.not_blank;
+    if (!validator.blank && canvass.not_blank <= epochs_.Spare(EpochOf(index))) ++canvass.not_blank;
   }
 
   bool IsFull(int canvass) const {
-    return !options_.extra && CountHeard(canvass, Heard::kCounted) >= quorum_;
+    return !options_.extra && CountHeard(canvass, Heard::kCounted) >= QuorumOf(canvass);
   }
 
   // A9.
   bool Suffices(int canvass) const {
     if (CountsSuperseded(canvass)) return false;
-    return CountHeard(canvass, Heard::kCounted) >= quorum_ &&
-           (state_.canvasses[canvass].not_blank > options_.validators - quorum_ ||
+    return CountHeard(canvass, Heard::kCounted) >= QuorumOf(canvass) &&
+           (state_.canvasses[canvass].not_blank > epochs_.Spare(EpochOf(canvass)) ||
             !Has(IsStubs(canvass) ? kBlankStubs : kBlankHealers));
   }
 
   bool BeginSecondRound(int index) {
     Canvass& canvass = state_.canvasses[index];
-    if (canvass.second || CountHeard(index, Heard::kOnce) < quorum_) return false;
+    if (canvass.second || CountHeard(index, Heard::kOnce) < QuorumOf(index)) return false;
     canvass.second = true;
     for (Validator& validator : validators_) {
       if (!IsStubs(index) && validator.canvass == index) AnswerAgain(validator, index);
@@ -185,10 +202,11 @@ class Rules {
   // A8.
 
   bool Ask(Validator& healer) {
-    if (healer.healed || healer.canvass != 0) return false;
+    if (healer.healed || healer.canvass != 0 || !epochs_.Counts(healer, healer.epoch)) return false;
     for (int index = kMostTerms; index < kMostTerms + options_.healers; ++index) {
       if (Count([index](const Validator& one) { return one.canvass == index; }) > 0) continue;
       healer.canvass = static_cast<std::uint8_t>(index);
+      state_.canvasses[index].epoch = healer.epoch;
       return Answer(healer, index);
     }
     return false;
@@ -196,7 +214,7 @@ class Rules {
 
   bool Answer(Validator& validator, int index) {
     Canvass& canvass = state_.canvasses[index];
-    if (IsKeyHeard(validator, index)) return false;
+    if (IsKeyHeard(validator, index) || !epochs_.Counts(validator, canvass.epoch)) return false;
     if (canvass.second || !Has(kSecondRound)) return AnswerAgain(validator, index);
     if (validator.heard[index] != Heard::kNot) return false;
     validator.heard[index] = Heard::kOnce;
@@ -235,6 +253,7 @@ class Rules {
       healer.log[i] = canvass.log[i];
       healer.withheld[i] = !Has(kPassOnAdopted);
     }
+    healer.kept |= canvass.kept;
     Commit(healer, Has(kReachCommit) ? canvass.commit : 0);
     healer.healed = true;
     if (canvass.knows_seat && Has(kAdoptSeats)) healer.knows_seat = true;
@@ -246,6 +265,7 @@ class Rules {
   // A13.
   bool MeetsPin(const Validator& healer, const Canvass& canvass) const {
     if (std::max(healer.commit, canvass.commit) >= healer.pin) return true;
+    if ((canvass.kept >> (healer.pin - 1) & 1) != 0) return true;
     const int voted_in = canvass.log[healer.pin - 1];
     if (voted_in == 0 || !Has(kVotesMeetPin)) return false;
     return Agree(state_.stubs[voted_in - 1].chain, state_.chain, healer.pin) ||
@@ -258,6 +278,7 @@ class Rules {
     const int index = term - 1;
     const bool second = state_.canvasses[index].second;
     if (StubOf(term).won || validator.term >= 2 * term || IsFull(index)) return false;
+    if (!CountsInTerm(validator, term)) return false;
     if ((second && Has(kStubBootIds)) || IsKeyHeard(validator, index)) return false;
     Raise(validator, 2 * term);
     if (second || validator.heard[index] != Heard::kNot) return true;
@@ -273,7 +294,7 @@ class Rules {
   bool Confirm(Validator& validator, int term) {
     const int index = term - 1;
     if (!state_.canvasses[index].second || validator.heard[index] != Heard::kOnce ||
-        validator.term != 2 * term) {
+        validator.term != 2 * term || !CountsInTerm(validator, term)) {
       return false;
     }
     Merge(index, validator);
@@ -293,8 +314,12 @@ class Rules {
     }
     if (Prefix(fresh, length) != 0) return false;
     chain |= fresh;
-    // The first block on any parent is called 0.
+    // The first block on any parent is called 0, unless it is a change.
+    const int epoch = epochs_.OfTerm(term);
+    if (fresh >> epochs_.LastVersion(epoch, chain) != 0) return false;
     for (int i = length; i < kMostVersions; ++i) {
+      if (i + 1 == epochs_.ChangeVersion(epoch)) continue;
+      if (i < state_.certified && Agree(state_.chain, chain, i)) continue;
       const auto is_sibling = [&](const Stub& other) {
         return other.won && Agree(other.chain, chain, i);
       };
@@ -313,6 +338,7 @@ class Rules {
     const Stub& stub = StubOf(term);
     if (!stub.won || validator.term > 2 * term || (!validator.healed && Has(kNoVotes)))
       return false;
+    if (!CountsInTerm(validator, term) || !epochs_.MayOrder(state_, term, version)) return false;
     if (version <= stub.base || version <= validator.commit) return false;
     const bool has_parent = version == validator.commit + 1
                                 ? Agree(state_.chain, stub.chain, validator.commit)
@@ -324,7 +350,8 @@ class Rules {
     const bool is_older = validator.process == Process::kOlder;
     if (is_older && stub.knows_seat && Has(kSeatsInVotes)) return true;
     (is_older ? Newer() : validator).voted[term - 1][version - 1] = true;
-    if (Count([=](const Validator& one) { return one.voted[term - 1][version - 1]; }) >= quorum_) {
+    if (Count([=](const Validator& one) { return one.voted[term - 1][version - 1]; }) >=
+        QuorumOf(term - 1)) {
       Certify(stub.chain, version);
       if (options_.fences) RaiseTo(StubOf(term).certified, version);
     }
@@ -355,18 +382,34 @@ class Rules {
   // A6.
   void Acknowledge(int term) {
     const bool won = StubOf(term).won;
+    const int epoch = epochs_.OfTerm(term);
+    const bool withholds = Has(kNewEpochAcknowledges) && epochs_.Ends(epoch, state_.chain);
+    const int most = withholds ? epochs_.ChangeVersion(epoch) - 1 : kMostVersions;
     for (Validator& validator : validators_) {
       const bool counts = Has(kReportsOwnTerm)
                               ? validator.term == 2 * term && (won || !Has(kReportsOnceWon))
                               : validator.term != 0 && validator.term <= 2 * term;
-      if (counts && (validator.healed || !Has(kNoReports))) {
-        RaiseTo(validator.reported[term - 1], validator.commit);
+      if (counts && CountsInTerm(validator, term) && (validator.healed || !Has(kNoReports))) {
+        RaiseTo(validator.reported[term - 1], std::min<int>(validator.commit, most));
       }
     }
     const auto is_above = [&](const Validator& one) {
       return one.reported[term - 1] > state_.acknowledged;
     };
-    while (won && Count(is_above) >= quorum_) ++state_.acknowledged;
+    while (won && Count(is_above) >= QuorumOf(term - 1)) ++state_.acknowledged;
+  }
+
+  // A7, for a reader who knows of no later epoch.
+  void Read(int epoch) {
+    const auto bit = static_cast<std::uint8_t>(1 << epoch);
+    for (Validator& validator : validators_) {
+      if ((!validator.healed && Has(kNoReads)) || !epochs_.Counts(validator, epoch)) continue;
+      for (int i = validator.commit; i < state_.acknowledged; ++i) validator.denied[i] |= bit;
+    }
+    for (int i = 0; i < state_.acknowledged; ++i) {
+      const auto denied = [=](const Validator& one) { return (one.denied[i] & bit) != 0; };
+      if (Count(denied) >= epochs_.Quorum(epoch)) Violate(Violation::kStaleRead);
+    }
   }
 
   // A11.
@@ -398,18 +441,20 @@ class Rules {
   }
 
   bool Twin(Validator& validator) {
-    if (Older().process == Process::kOlder || !validator.healed || !MayLose(validator))
-      return false;
+    if (Older().process == Process::kOlder || !validator.healed) return false;
     Older() = {.term = validator.term,
                .synced_term = validator.synced_term,
                .commit = validator.commit,
                .log = validator.log,
                .lost = true,
-               .process = Process::kOlder};
+               .process = Process::kOlder,
+               .absent = validator.absent,
+               .epoch = validator.epoch,
+               .had_left = validator.had_left};
     Restart(validator, /*disk_lost=*/true);
     validator.process = Process::kNewer;
     validator.lost = true;
-    return true;
+    return AreFewLost();
   }
 
   bool Tell(Validator& validator) const {
@@ -426,21 +471,116 @@ class Rules {
     if (Count(is_unaware) == 0) Older().lost = false;
   }
 
+  // M3, M5.
+
+  bool Close(Validator& validator) {
+    const int epoch = validator.epoch;
+    const int held = Has(kCommitBeforeClosing) ? validator.commit : state_.certified;
+    if (validator.closed || !Epochs::Lists(epoch, validator) || held < epochs_.ChangeVersion(epoch))
+      return false;
+    if (!epochs_.Ends(epoch, state_.chain) && Has(kOnlyValidCloses)) return false;
+    if (!validator.healed && !Has(kCloseUnhealed)) return false;
+    if (Has(kSilentOnceClosed)) Withdraw(validator);
+    validator.closed = true;
+    RaiseTo(validator.pin, validator.commit);
+    RaiseTo(validator.had_left, Has(kClosingInPin) ? epoch + 1 : 0);
+    if (epoch == state_.handovers) {
+      (validator.process == Process::kOlder ? Newer() : validator).sent_closing = true;
+    }
+    return true;
+  }
+
+  bool HandOver() {
+    const int epoch = state_.handovers;
+    if (Count(&Validator::sent_closing) < (Has(kQuorumOfClosings) ? epochs_.Quorum(epoch) : 1))
+      return false;
+    ++state_.handovers;
+    for (Validator& validator : validators_) validator.sent_closing = false;
+    if (!options_.changes.lingering) ForgetTerms();
+    if (!options_.changes.prompt && !options_.changes.swift) return true;
+    for (Validator& validator : validators_) {
+      Enter(validator);
+      if (!options_.changes.swift || validator.process == Process::kOlder || validator.blank ||
+          validator.lost)
+        continue;
+      Commit(validator, epochs_.ChangeVersion(epoch));
+      validator.healed = Epochs::Lists(epoch + 1, validator);
+    }
+    return true;
+  }
+
+  // Whatever the old stubs could still do, they do in a run that assembles the handover later.
+  void ForgetTerms() {
+    for (Validator& validator : validators_) {
+      ForgetVotes(validator);
+      validator.voted = {};
+      validator.reported = {};
+    }
+    for (int index = 0; index < kMostTerms; ++index) Abandon(index);
+    for (Canvass& canvass : state_.canvasses) {
+      canvass.closing = canvass.term = 0;
+      canvass.kept |= LoggedVersions(state_, canvass.log);
+      canvass.log = {};
+    }
+    state_.stubs = {};
+  }
+
+  void ForgetVotes(Validator& validator) const {
+    validator.kept |= LoggedVersions(state_, validator.log);
+    validator.log = {};
+    validator.term = validator.synced_term = 0;
+  }
+
+  // It leaves its epoch's quorums, but the process goes on.
+  void Withdraw(Validator& validator) {
+    const bool knows_seat = validator.knows_seat;
+    Restart(validator, /*disk_lost=*/false);
+    validator.knows_seat = knows_seat;
+    ForgetVotes(validator);
+  }
+
+  bool Enter(Validator& validator) {
+    if (validator.epoch == state_.handovers) return false;
+    const bool stays_healed = !Has(kHealOnEntering) && validator.healed;
+    Withdraw(validator);
+    validator.healed = stays_healed;
+    validator.closed = false;
+    if (!Has(kKeepSeats)) validator.knows_seat = false;
+    // They are needed only after a lost pin, and would otherwise only multiply the states.
+    if (!Has(kKeepBlocks) || (state_.pin_losses == 0 && !options_.without)) validator.kept = 0;
+    if (!Has(kKeepBlank)) validator.blank = false;
+    if (!Epochs::Lists(validator.epoch, validator))
+      validator.blank = Has(kAddedIsBlank) || validator.lost;
+    ++validator.epoch;
+    if (Has(kHandoverInPin)) {
+      RaiseTo(validator.had_left, validator.epoch);
+    } else {
+      validator.had_left = 0;
+    }
+    return true;
+  }
+
   // Faults.
 
-  bool MayLose(const Validator& validator) const {
+  bool AreFewLost() const {
     const bool twins_are_lost = options_.twin && Older().lost;
-    const auto is_lost = [&](const Validator& one) {
-      return one.process != Process::kOlder &&
-             (one.lost || (one.process == Process::kNewer && twins_are_lost));
-    };
-    return is_lost(validator) ||
-           Count(is_lost) < options_.lost.value_or((options_.validators - 1) / 3);
+    for (int epoch = 0; epoch < epochs_.count(); ++epoch) {
+      // M8. Once its change is acknowledged, an epoch needs only its pins.
+      const bool needs_disks = epoch >= epochs_.After(state_, state_.acknowledged);
+      const auto is_lost = [&](const Validator& one) {
+        if (one.process == Process::kOlder || !Epochs::Lists(epoch, one)) return false;
+        return (one.lost && needs_disks) || (one.process == Process::kNewer && twins_are_lost) ||
+               (Has(kForgetfulIsLost) && Epochs::HasForgotten(one, epoch));
+      };
+      if (Count(is_lost) > options_.lost.value_or(epochs_.Spare(epoch))) return false;
+    }
+    return true;
   }
 
   void Restart(Validator& validator, bool disk_lost) {
     if (validator.canvass != 0) Abandon(validator.canvass);
-    validator.healed = validator.knows_seat = false;
+    validator.healed = false;
+    if (disk_lost || !options_.stored_seats) validator.knows_seat = false;
     if (options_.restarts) validator.term = validator.synced_term;
     for (int index = 0; index < kCanvasses; ++index) {
       const bool boot_id_repeats =
@@ -448,48 +588,59 @@ class Rules {
       if (validator.heard[index] != Heard::kOnce || boot_id_repeats) continue;
       validator.heard[index] = Heard::kNot;
       const bool cannot_finish =
-          state_.canvasses[index].second && CountHeard(index, Heard::kOnce) < quorum_;
+          state_.canvasses[index].second && CountHeard(index, Heard::kOnce) < QuorumOf(index);
       if (cannot_finish) Abandon(index);
     }
   }
 
   bool LoseDisk(Validator& validator, const Step& disk) {
-    if (!MayLose(validator) || disk.version > state_.certified) return false;
+    if (options_.losses && ++state_.losses > *options_.losses) return false;
+    if (disk.version > state_.certified || !Epochs::WasListed(validator)) return false;
+    if (!epochs_.PutBack(state_, validator, disk)) return false;
     for (int i = 0; i < kMostVersions; ++i) {
       const int voted_in = disk.log[i];
       if (voted_in != 0 && (!StubOf(voted_in).won || i < StubOf(voted_in).base)) return false;
     }
-    if (options_.losses && ++state_.losses > *options_.losses) return false;
     Restart(validator, /*disk_lost=*/true);
     validator.term = 0;
     validator.commit = static_cast<std::uint8_t>(disk.version);
     validator.log = disk.log;
     validator.withheld = {};
+    validator.kept = 0;
     validator.lost = true;
     validator.blank =
         disk.kind == Step::Kind::kWipe || (disk.version < validator.pin && Has(kBlankBehindPin));
     Raise(validator, disk.number);
-    return true;
+    return AreFewLost();
   }
 
   const Options& options_;
-  const int quorum_;
+  const Epochs epochs_;
   State& state_;
   const std::span<Validator> validators_;
 };
 
 }  // namespace
 
-Model::Model(Options options) : options_(options), steps_(StepsWithin(options)) {
-  TF_CHECK(options.validators <= kMostValidators && options.terms <= kMostTerms &&
-           options.versions <= kMostVersions && options.healers <= kMostHealers);
-  TF_CHECK(!options.twin || (options.forks_only && options.validators < kMostValidators));
+Model::Model(Options options)
+    : options_(WithBoundsOfChanges(std::move(options))), steps_(StepsWithin(options_)) {
+  TF_CHECK(options_.validators <= kMostValidators && options_.terms <= kMostTerms &&
+           options_.versions <= kMostVersions && options_.healers <= kMostHealers);
+  TF_CHECK(!options_.twin || (options_.forks_only && options_.validators < kMostValidators));
 }
 
 State Model::Initial() const {
   State state;
+  const Epochs epochs(options_);
+  for (int who = 0; who < options_.validators; ++who) {
+    Validator& validator = state.validators[who];
+    validator.absent = epochs.Lacking(who);
+    validator.healed = Epochs::Lists(0, validator);
+    validator.blank = !validator.healed;
+    validator.knows_seat = options_.superseded && validator.healed;
+  }
   if (options_.superseded) {
-    for (int who = 0; who < options_.validators; ++who) state.validators[who].knows_seat = true;
+    state.validators[options_.validators].absent = state.validators[0].absent;
     state.validators[0].process = Process::kNewer;
     state.validators[options_.validators].process = Process::kOlder;
   }
@@ -500,13 +651,13 @@ State Model::Initial() const {
   const auto take = [&](const Step& step) {
     if (State next = state; Apply(next, step)) state = next;
   };
-  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kGrant, who, 1});
+  for (int who = 0; who < epochs.Quorum(0); ++who) take({Step::Kind::kGrant, who, 1});
   take({Step::Kind::kNextRound, 0, 0});
-  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kConfirm, who, 1});
-  take({Step::Kind::kWin, 0, 1});
+  for (int who = 0; who < epochs.Quorum(0); ++who) take({Step::Kind::kConfirm, who, 1});
+  take({Step::Kind::kWin, 0, 1, 0, Prefix(1 << (epochs.ChangeVersion(0) - 1), kMostVersions)});
   if (!options_.settled) return state;
-  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kVote, who, 1, 1});
-  for (int who = 0; who < QuorumOf(options_); ++who) take({Step::Kind::kCommit, who, 0, 1});
+  for (int who = 0; who < epochs.Quorum(0); ++who) take({Step::Kind::kVote, who, 1, 1});
+  for (int who = 0; who < epochs.Quorum(0); ++who) take({Step::Kind::kCommit, who, 0, 1});
   return state;
 }
 

@@ -3,39 +3,12 @@
 
 #include <map>
 
-#include "agreement_model/search.h"
+#include "agreement_model/schedules.h"
 
 namespace tallyfold::agreement_model {
 namespace {
 
 using enum Clause;
-
-// Each of the validators, which are named by letters, takes the step in turn.
-std::string Each(std::string_view validators, std::string_view step) {
-  std::string steps;
-  for (const char validator : validators) steps += fmt::format("{} {}; ", validator, step);
-  return steps;
-}
-
-std::string WinTerm(int term, int chain, std::string_view granters) {
-  return Each(granters, fmt::format("grants {}", term)) +
-         Each(granters, fmt::format("confirms {}", term)) +
-         fmt::format("stub {} wins {}; ", term, chain);
-}
-
-std::string Heal(char healer, std::string_view others) {
-  const std::string round = Each(others, fmt::format("answers {}", healer));
-  return fmt::format("{0} asks; {1}{1}{0} heals; ", healer, round);
-}
-
-std::string WipeAndHeal(char healer, std::string_view others) {
-  return fmt::format("{} wiped; ", healer) + Heal(healer, others);
-}
-
-struct Counterexample {
-  Options options;
-  std::string schedule;
-};
 
 // The searches that found most of these are too long to repeat here.
 std::map<Clause, Counterexample> Counterexamples() {
@@ -56,7 +29,7 @@ std::map<Clause, Counterexample> Counterexamples() {
     options.images = options.begun = options.settled = options.forks_only = true;
     return options;
   };
-  const std::string put_back = Each("ab", "image 2t=0 c=0 log=0,0");
+  const std::string put_back = Each("ab", "image 2t=0 c=0 log=0,0,0");
   const std::string replace =
       Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
   return {
@@ -64,7 +37,7 @@ std::map<Clause, Counterexample> Counterexamples() {
       {kAskFollowers, {old_copies({.follower = true}), put_back + replace}},
       {kBlankBehindPin,
        {old_copies({.pins = true, .unpinned = 2}),
-        Each("ab", "wiped") + "c image 2t=0 c=0 log=0,0; " + Heal('a', "cd") + Heal('b', "cd") +
+        Each("ab", "wiped") + "c image 2t=0 c=0 log=0,0,0; " + Heal('a', "cd") + Heal('b', "cd") +
             WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1")}},
       {kPinNamesBlock,
        {old_copies({.pins = true, .unpinned = 1}),
@@ -88,10 +61,10 @@ std::map<Clause, Counterexample> Counterexamples() {
                   WipeAndHeal('b', "ad")}},
       {kHealerBootIds,
        {{.validators = 7, .healers = 2, .images = true, .begun = true},
-        Each("abcde", "votes t1 v1") + "a image 2t=0 c=0 log=0,0; a asks; " +
-            Each("bcfgfg", "answers a") + "b image 2t=0 c=0 log=0,0; b answers a; " +
-            Heal('b', "cdef") + "c image 2t=0 c=0 log=0,0; c answers a; a heals; " +
-            "b image 2t=0 c=0 log=0,0; " + Heal('b', "acfg") + WinTerm(2, 1, "abcfg") +
+        Each("abcde", "votes t1 v1") + "a image 2t=0 c=0 log=0,0,0; a asks; " +
+            Each("bcfgfg", "answers a") + "b image 2t=0 c=0 log=0,0,0; b answers a; " +
+            Heal('b', "cdef") + "c image 2t=0 c=0 log=0,0,0; c answers a; a heals; " +
+            "b image 2t=0 c=0 log=0,0,0; " + Heal('b', "acfg") + WinTerm(2, 1, "abcfg") +
             Each("abdfg", "votes t2 v1")}},
       {kAdoptTerm,
        {{.validators = 7, .terms = 3, .healers = 2, .begun = true},
@@ -103,7 +76,7 @@ std::map<Clause, Counterexample> Counterexamples() {
       {kReplaceOwnVote,
        {{.terms = 3, .images = true, .begun = true},
         "a votes t1 v1; " + WinTerm(2, 1, "bcd") + Each("abc", "votes t2 v1") +
-            "a image 2t=2 c=0 log=1,0; " + Heal('a', "bd") + "b wiped; " + WinTerm(3, 0, "abd") +
+            "a image 2t=2 c=0 log=1,0,0; " + Heal('a', "bd") + "b wiped; " + WinTerm(3, 0, "abd") +
             Each("acd", "votes t3 v1")}},
       {kReachCommit, {four, acknowledge + WipeAndHeal('a', "bc") + WipeAndHeal('b', "ad")}},
       {kPassOnAdopted, {four, fork}},
@@ -171,11 +144,21 @@ TEST(AgreementModel, ASearchFindsAScheduleThatReplays) {
 TEST(AgreementModel, EachClauseStopsAScheduleThatSucceedsWithoutIt) {
   const std::map<Clause, Counterexample> counterexamples = Counterexamples();
   for (const std::string_view name : ClauseNames()) {
-    auto [options, schedule] = counterexamples.at(*ClauseNamed(name));
-    EXPECT_EQ(Play(Model(options), schedule), Violation::kNone) << name;
-    options.without = ClauseNamed(name);
-    EXPECT_NE(Play(Model(options), schedule), Violation::kNone) << name;
+    const Clause clause = *ClauseNamed(name);
+    if (clause < kFirstClauseOfChanges) ExpectNeeded(name, counterexamples.at(clause));
   }
+}
+
+// The older process with a's key is e.
+TEST(AgreementModel, ARestartLetsASupersededProcessBackInUnlessSeatsAreStored) {
+  Options options{
+      .restarts = true, .begun = true, .forks_only = true, .twin = true, .superseded = true};
+  const std::string schedule = Each("abc", "votes t1 v1") + "d restarts; " +
+                               WipeAndHeal('c', "de") + Heal('d', "ce") + WinTerm(2, 1, "cde") +
+                               Each("cde", "votes t2 v1");
+  EXPECT_EQ(Play(Model(options), schedule), Violation::kFork);
+  options.stored_seats = true;
+  EXPECT_EQ(Play(Model(options), schedule), Violation::kNone);
 }
 
 }  // namespace

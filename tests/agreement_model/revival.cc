@@ -47,7 +47,7 @@ class Case {
     }
     if (MayFollowGivenUp()) return RevivalHarm::kGivenUpIsCopied;
     if (MayOldCopyServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
-    if (MayUseOldPermit()) return RevivalHarm::kOldPermitIsUsed;
+    if (MayWaitForGivenUp()) return RevivalHarm::kNeverHeals;
     if (MayRunRetryTwice()) return RevivalHarm::kRetryRunsTwice;
     if (MayDenyKept()) return RevivalHarm::kKeptGetsNoPermit;
     if (MayServeGivenUp()) return RevivalHarm::kGivenUpIsServed;
@@ -103,14 +103,12 @@ class Case {
     return !is_behind_pin || !is_stopped;
   }
 
-  // A copy holds a permit for era 1, and is put back once the validator has healed and committed
-  // more: in era 1 if it needed the permit, and in era 0 if not. A pin is told by its point.
-  bool MayUseOldPermit() const {
-    const Point given_over{0, shared_};
-    return std::ranges::any_of(std::array{kept_, given_up_}, [&](Point pin) {
-      if (pin.version <= given_over.version) return false;
-      if (!Has(kPermitNamesPin)) return pin.era < kept_.era;
-      return pin.era == given_over.era && pin.version == given_over.version;
+  // The holder of era 0 heals into era 1 before that has a fence, and pins its version under the
+  // new era's term. It then halts, resyncs, and hears a quorum that holds all of era 1.
+  bool MayWaitForGivenUp() const {
+    return std::ranges::any_of(std::array{shared_, kept_.version - 1}, [&](int fenced) {
+      return given_up_.version > kept_.version &&
+             !(Has(kFenceVoidsPin) && Voids({1, fenced}, given_up_));
     });
   }
 

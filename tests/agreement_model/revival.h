@@ -31,7 +31,7 @@ enum class RevivalClause : std::uint8_t {
   kNoFollowerOfEarlierEra,  // A healer follows no follower whose era its quorum has left.
   kFenceOfFollower,         // It takes a follower's certificate of a later era for a fence.
   kPinComparesEras,         // A disk is compared with its pin by era first, and then by version.
-  kPermitNamesPin,          // A permit overrides only the pin that it was given over.
+  kFenceVoidsPin,           // No healer waits for a pinned version that its fence voids.
 };
 
 enum class RevivalHarm : std::uint8_t {
@@ -42,7 +42,7 @@ enum class RevivalHarm : std::uint8_t {
   kGivenUpIsPermitted,
   kRetryRunsTwice,
   kKeptGetsNoPermit,
-  kOldPermitIsUsed,
+  kNeverHeals,
 };
 
 RevivalHarm SearchRevivals(std::optional<RevivalClause> without = {});

@@ -27,7 +27,7 @@ TEST(RevivalModel, EachClauseIsNeeded) {
   EXPECT_EQ(SearchRevivals(kNoFollowerOfEarlierEra), kGivenUpIsCopied);
   EXPECT_EQ(SearchRevivals(kFenceOfFollower), kGivenUpIsServed);
   EXPECT_EQ(SearchRevivals(kPinComparesEras), kGivenUpIsServed);
-  EXPECT_EQ(SearchRevivals(kPermitNamesPin), kOldPermitIsUsed);
+  EXPECT_EQ(SearchRevivals(kFenceVoidsPin), kNeverHeals);
   EXPECT_EQ(SearchRevivals(kNoteDropped), kKeptGetsNoPermit);
 }
 

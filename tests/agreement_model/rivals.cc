@@ -1,11 +1,9 @@
 #include "agreement_model/rivals.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <vector>
+
+#include "agreement_model/frontier.h"
 
 namespace tallyfold::agreement_model {
 namespace {
@@ -23,7 +21,8 @@ enum class Heard : std::uint8_t { kNot, kOnce, kTwice };
 struct Voter {
   Stage stage = Stage::kBelow;
   bool lost = false;
-  bool lists = true;  // The first stub. Everyone lists the second.
+  bool entered = true;  // The stubs' epoch.
+  bool lists = true;    // The first stub. Everyone lists the second.
   Heard by_healer = Heard::kNot;
   std::array<Reply, 2> replies{};
 
@@ -47,28 +46,37 @@ struct World {
   }
 };
 
+enum class Setting : std::uint8_t { kEmptiedDisks, kListsDiffer, kNewEpoch };
+
 class RivalSearch {
  public:
-  RivalSearch(std::optional<RivalClause> without, bool lists_differ)
-      : without_(without), lists_differ_(lists_differ) {}
+  RivalSearch(std::optional<RivalClause> without, Setting setting)
+      : without_(without),
+        lists_differ_(setting == Setting::kListsDiffer),
+        new_epoch_(setting == Setting::kNewEpoch) {}
 
   RivalFinding Run() {
     for (int listing = lists_differ_ ? 0 : kValidators; listing <= kValidators; ++listing) {
       World world{.claims = {!lists_differ_, true}, .was_listed = listing >= kQuorum};
       for (int i = listing; i < kValidators; ++i) world.voters[i].lists = false;
+      for (Voter& voter : world.voters) voter.entered = !new_epoch_;
       Reach(world);
     }
-    while (!open_.empty() && harm_ == RivalHarm::kNone) {
-      const World world = open_.back();
-      open_.pop_back();
+    while (const std::optional<World> next = frontier_.Next()) {
+      if (harm_ != RivalHarm::kNone) break;
+      const World& world = *next;
       for (int stub = 0; stub < 2; ++stub) StepStub(world, stub);
       for (int i = 0; i < kValidators; ++i) {
+        if (!world.voters[i].entered) {
+          Enter(world, i);
+          if (Has(kOwnEpoch)) continue;
+        }
         for (int stub = 0; stub < 2; ++stub) ReplyToStub(world, i, stub);
         lists_differ_ ? Unlist(world, i) : Empty(world, i);
         AnswerHealer(world, i);
       }
     }
-    return {harm_, seen_.size()};
+    return {harm_, frontier_.states()};
   }
 
  private:
@@ -76,7 +84,7 @@ class RivalSearch {
 
   void Reach(World world) {
     std::ranges::sort(world.voters);
-    if (seen_.insert(std::bit_cast<Key>(world)).second) open_.push_back(world);
+    frontier_.Add(world);
   }
 
   void StepStub(World world, int stub) {
@@ -123,6 +131,15 @@ class RivalSearch {
     Reach(world);
   }
 
+  // The earlier epoch may have left it any term, even one with the bytes that the stubs claim.
+  void Enter(World world, int index) {
+    world.voters[index].entered = true;
+    for (const Stage stage : {Stage::kBelow, Stage::kAtTerm, Stage::kClosed}) {
+      world.voters[index].stage = stage;
+      Reach(world);
+    }
+  }
+
   // Second grants that it has sent still count.
   void Empty(World world, int index) {
     Voter& voter = world.voters[index];
@@ -132,6 +149,7 @@ class RivalSearch {
     }
     voter.stage = Stage::kBelow;
     voter.lost = true;
+    voter.entered = !new_epoch_;  // Its pin may have gone too.
     EndHealing(world);
     Reach(world);
   }
@@ -162,23 +180,25 @@ class RivalSearch {
     world.healer_adopts = Stage::kBelow;
   }
 
-  using Key = std::array<std::uint8_t, sizeof(World)>;
-
   const std::optional<RivalClause> without_;
   const bool lists_differ_;
-  absl::flat_hash_set<Key> seen_;
-  std::vector<World> open_;
+  const bool new_epoch_;
+  Frontier<World> frontier_;
   RivalHarm harm_ = RivalHarm::kNone;
 };
 
 }  // namespace
 
 RivalFinding SearchRivalClaims(std::optional<RivalClause> without) {
-  return RivalSearch(without, /*lists_differ=*/false).Run();
+  return RivalSearch(without, Setting::kEmptiedDisks).Run();
 }
 
 RivalFinding SearchStubLists(std::optional<RivalClause> without) {
-  return RivalSearch(without, /*lists_differ=*/true).Run();
+  return RivalSearch(without, Setting::kListsDiffer).Run();
+}
+
+RivalFinding SearchRivalsInNewEpoch(std::optional<RivalClause> without) {
+  return RivalSearch(without, Setting::kNewEpoch).Run();
 }
 
 }  // namespace tallyfold::agreement_model

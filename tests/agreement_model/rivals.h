@@ -20,6 +20,7 @@ enum class RivalClause : std::uint8_t {
   kSecondGrants,   // A stub asks twice,
   kBootIds,        // and needs the same boot ids.
   kHealerCloses,   // A healer closes the highest term that it hears of.
+  kOwnEpoch,       // M4: a validator grants only the terms of the epoch that it is in.
 };
 
 enum class RivalHarm : std::uint8_t {
@@ -34,8 +35,10 @@ struct RivalFinding {
   std::size_t states = 0;
 };
 
-// Both searches are complete.
+// These searches are complete.
 RivalFinding SearchRivalClaims(std::optional<RivalClause> without = {});
 RivalFinding SearchStubLists(std::optional<RivalClause> without = {});
+// Each validator begins in an earlier epoch, and enters the stubs' at any time.
+RivalFinding SearchRivalsInNewEpoch(std::optional<RivalClause> without = {});
 
 }  // namespace tallyfold::agreement_model

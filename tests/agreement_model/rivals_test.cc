@@ -18,6 +18,7 @@ TEST(RivalModel, ATermHasAtMostOneStubAndAQuorumListsIt) {
 TEST(RivalModel, EachClauseIsNeeded) {
   EXPECT_EQ(SearchStubLists(kListedAnswers).harm, kUnlistedDisturbs);
   EXPECT_EQ(SearchStubLists(kListedGrants).harm, kUnlistedWins);
+  EXPECT_EQ(SearchRivalsInNewEpoch(kOwnEpoch).harm, kTwoWinners);
   for (const RivalClause clause : {kHigherTerm, kSecondGrants, kBootIds, kHealerCloses}) {
     EXPECT_EQ(SearchRivalClaims(clause).harm, kTwoWinners) << static_cast<int>(clause);
   }

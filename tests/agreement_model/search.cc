@@ -7,10 +7,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <bitset>
 #include <cstring>
 #include <deque>
 #include <vector>
 
+#include "agreement_model/progress.h"
 #include "base/check.h"
 
 namespace tallyfold::agreement_model {
@@ -18,6 +22,39 @@ namespace {
 
 // From the hash of each state that was reached to that of the one before it.
 using Parents = absl::flat_hash_map<std::uint64_t, std::uint64_t>;
+
+// States are mostly zeros, so each waits as a map of its other bytes, followed by those.
+class Queue {
+ public:
+  bool empty() const { return maps_.empty(); }
+
+  void Push(const State& state) {
+    const auto bytes = std::bit_cast<Bytes>(state);
+    auto& map = maps_.emplace_back();
+    for (std::size_t i = 0; i < bytes.size(); ++i) {
+      if (bytes[i] == 0) continue;
+      map[i] = true;
+      values_.push_back(bytes[i]);
+    }
+  }
+
+  State Pop() {
+    Bytes bytes{};
+    for (std::size_t i = 0; i < bytes.size(); ++i) {
+      if (!maps_.front()[i]) continue;
+      bytes[i] = values_.front();
+      values_.pop_front();
+    }
+    maps_.pop_front();
+    return std::bit_cast<State>(bytes);
+  }
+
+ private:
+  using Bytes = std::array<std::uint8_t, sizeof(State)>;
+
+  std::deque<std::bitset<sizeof(State)>> maps_;
+  std::deque<std::uint8_t> values_;
+};
 
 std::uint64_t HashOf(const Model& model, State state) {
   std::sort(state.validators.begin(), state.validators.begin() + model.options().validators,
@@ -27,11 +64,17 @@ std::uint64_t HashOf(const Model& model, State state) {
   return absl::HashOf(std::string_view(reinterpret_cast<const char*>(&state), sizeof(state)));
 }
 
-std::string ScheduleTo(const Model& model, const Parents& parents, std::uint64_t last) {
+// The last state comes first, and the initial one is left out.
+std::vector<std::uint64_t> PathTo(const Parents& parents, std::uint64_t last) {
   std::vector<std::uint64_t> path;
   for (std::uint64_t hash = last; parents.at(hash) != hash; hash = parents.at(hash)) {
     path.push_back(hash);
   }
+  return path;
+}
+
+std::string ScheduleTo(const Model& model, const Parents& parents, std::uint64_t last) {
+  std::vector<std::uint64_t> path = PathTo(parents, last);
   std::vector<std::string> names;
   for (State state = model.Initial(); !path.empty(); path.pop_back()) {
     State next;
@@ -47,25 +90,37 @@ std::string ScheduleTo(const Model& model, const Parents& parents, std::uint64_t
 
 }  // namespace
 
-Finding Search(const Model& model) {
-  std::deque<State> queue = {model.Initial()};
-  const std::uint64_t first = HashOf(model, queue.front());
+Finding Search(const Model& model, std::optional<std::uint64_t> most_states) {
+  Queue queue;
+  queue.Push(model.Initial());
+  const std::uint64_t first = HashOf(model, model.Initial());
   Parents parents = {{first, first}};
-  for (; !queue.empty(); queue.pop_front()) {
-    const State state = queue.front();
+  Progress progress(model);
+  Finding finding;
+  while (!queue.empty() && finding.violation == Violation::kNone) {
+    const State state = queue.Pop();
     const std::uint64_t from = HashOf(model, state);
+    if (most_states && parents.size() > *most_states) {
+      finding.bounded_at = static_cast<int>(PathTo(parents, from).size());
+      break;
+    }
+    finding.certified = std::max<int>(finding.certified, state.certified);
+    finding.acknowledged = std::max<int>(finding.acknowledged, state.acknowledged);
     for (const Step& step : model.steps()) {
       State next = state;
       if (!model.Apply(next, step)) continue;
       const std::uint64_t hash = HashOf(model, next);
       if (!parents.try_emplace(hash, from).second) continue;
-      if (next.violation != Violation::kNone) {
-        return {next.violation, ScheduleTo(model, parents, hash), parents.size()};
+      finding.violation = progress.Judge(next);
+      if (finding.violation != Violation::kNone) {
+        finding.schedule = ScheduleTo(model, parents, hash);
+        break;
       }
-      queue.push_back(next);
+      queue.Push(next);
     }
   }
-  return {.states = parents.size()};
+  finding.states = parents.size();
+  return finding;
 }
 
 Violation Play(const Model& model, const std::string& schedule) {
@@ -76,7 +131,7 @@ Violation Play(const Model& model, const std::string& schedule) {
     TF_CHECK(step != model.steps().end());
     if (State next = state; model.Apply(next, *step)) state = next;
   }
-  return state.violation;
+  return Progress(model).Judge(state);
 }
 
 }  // namespace tallyfold::agreement_model

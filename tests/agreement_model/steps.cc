@@ -12,7 +12,7 @@ namespace {
 using enum Step::Kind;
 
 // In the order of Clause.
-constexpr std::array<std::string_view, 26> kClauseNames = {"second-round",
+constexpr std::array<std::string_view, 47> kClauseNames = {"second-round",
                                                            "healer-boot-ids",
                                                            "adopt-term",
                                                            "adopt-blocks",
@@ -37,7 +37,34 @@ constexpr std::array<std::string_view, 26> kClauseNames = {"second-round",
                                                            "blank-behind-pin",
                                                            "heal-up-to-pin",
                                                            "votes-meet-pin",
-                                                           "pin-names-block"};
+                                                           "pin-names-block",
+                                                           "only-valid-closes",
+                                                           "ready-list",
+                                                           "nothing-above",
+                                                           "commit-before-closing",
+                                                           "close-unhealed",
+                                                           "closing-in-pin",
+                                                           "certificate-in-pin",
+                                                           "silent-once-closed",
+                                                           "quorum-of-closings",
+                                                           "own-epoch",
+                                                           "handover-in-pin",
+                                                           "heal-on-entering",
+                                                           "keep-seats",
+                                                           "keep-blank",
+                                                           "keep-blocks",
+                                                           "added-is-blank",
+                                                           "healers-floor",
+                                                           "stubs-floor",
+                                                           "new-epoch-acknowledges",
+                                                           "removed-stay",
+                                                           "forgetful-is-lost"};
+
+void AddLoss(const Options& options, Step loss, std::vector<Step>& steps) {
+  steps.push_back(loss);
+  loss.loses_pin = true;
+  if (options.changes.pin_losses > 0) steps.push_back(loss);
+}
 
 void AddImages(const Options& options, int who, std::vector<Step>& steps) {
   // Term 0 is never closed, so no disk holds a doubled term of 1.
@@ -48,8 +75,11 @@ void AddImages(const Options& options, int who, std::vector<Step>& steps) {
       };
       for (int first = 0; first <= highest_vote(1); ++first) {
         for (int second = 0; second <= highest_vote(2); ++second) {
-          const Log log = {static_cast<std::uint8_t>(first), static_cast<std::uint8_t>(second)};
-          steps.push_back({kImage, who, term, commit, 0, log});
+          for (int third = 0; third <= highest_vote(3); ++third) {
+            const Log log = {static_cast<std::uint8_t>(first), static_cast<std::uint8_t>(second),
+                             static_cast<std::uint8_t>(third)};
+            AddLoss(options, {kImage, who, term, commit, 0, log}, steps);
+          }
         }
       }
     }
@@ -68,12 +98,17 @@ void AddValidatorSteps(const Options& options, int who, std::vector<Step>& steps
   for (int version = 1; version <= options.versions; ++version) {
     steps.push_back({kCommit, who, 0, version});
   }
-  for (int asker = 0; asker < options.validators; ++asker) {
+  const bool changes = !options.changes.lists.empty();
+  if (changes) steps.insert(steps.end(), {{kClose, who}, {kEnter, who}});
+  // The older process never starts again, so it heals only when it enters an epoch.
+  const int askers = options.validators + (options.twin && changes ? 1 : 0);
+  if (who < askers) steps.insert(steps.end(), {{kAsk, who}, {kHeal, who}});
+  for (int asker = 0; asker < askers; ++asker) {
     if (asker != who) steps.push_back({kAnswer, who, asker});
   }
-  if (who == options.validators) return;  // The older process never starts again.
+  if (who == options.validators) return;
   if (options.twin) steps.insert(steps.end(), {{kTwin, who}, {kTell, who}});
-  for (const Step::Kind kind : {kAsk, kHeal, kWipe}) steps.push_back({kind, who});
+  AddLoss(options, {kWipe, who}, steps);
   if (options.restarts) steps.push_back({kRestart, who});
   if (options.images) AddImages(options, who, steps);
 }
@@ -94,12 +129,14 @@ std::vector<Step> StepsWithin(const Options& options) {
       steps.push_back({kWin, 0, term, 0, static_cast<Chain>(chain)});
     }
   }
+  if (!options.changes.lists.empty()) steps.push_back({kHandOver});
   return steps;
 }
 
 std::string Describe(const Step& step) {
   const auto name = [](int validator) { return static_cast<char>('a' + validator); };
   const char who = name(step.who);
+  const std::string_view pin = step.loses_pin ? " unpinned" : "";
   switch (step.kind) {
     case kGrant:
       return fmt::format("{} grants {}", who, step.number);
@@ -126,14 +163,20 @@ std::string Describe(const Step& step) {
     case kRestart:
       return fmt::format("{} restarts", who);
     case kWipe:
-      return fmt::format("{} wiped", who);
+      return fmt::format("{} wiped{}", who, pin);
+    case kClose:
+      return fmt::format("{} closes", who);
+    case kHandOver:
+      return "handover";
+    case kEnter:
+      return fmt::format("{} enters", who);
     case kTwin:
       return fmt::format("{} twinned", who);
     case kTell:
       return fmt::format("{} is told", who);
     case kImage:
-      return fmt::format("{} image 2t={} c={} log={}", who, step.number, step.version,
-                         fmt::join(step.log, ","));
+      return fmt::format("{} image 2t={} c={} log={}{}", who, step.number, step.version,
+                         fmt::join(step.log, ","), pin);
   }
   return {};
 }
@@ -160,6 +203,8 @@ std::string_view ViolationName(Violation violation) {
       return "a fence that voids a certificate";
     case Violation::kFalsePin:
       return "a pin that stops a sound healer";
+    case Violation::kDeadlock:
+      return "a deadlock";
   }
   return {};
 }

@@ -1,0 +1,30 @@
+#pragma once
+
+// A finite model of permits and going back in old copies of data directories (A13). It shares no
+// code with the node, and tries every schedule. All validators are treated alike, so one stands for
+// them all, and no other node holds what it has lost. Its pin may be damaged, but is never put
+// back.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+namespace tallyfold::agreement_model {
+
+enum class CopyClause : std::uint8_t {
+  kPermitNamesPin,     // A permit overrides only the pin that it was given over,
+  kDamageOutdates,     // even if the pin is now damaged.
+  kGoingBackNamesPin,  // No permit follows a restore's fence that voids a pin which it did not see.
+  // The node has neither of these two. They are what its rules assume.
+  kEraIsPinnedAtOnce,  // No copy holds an era that the pin never came to note.
+  kDamageDiffers,      // A pin is never damaged twice to the same bytes.
+};
+
+struct CopyFinding {
+  bool gives_up_unasked = false;  // It went on without a commit that no operator had given up.
+  std::size_t states = 0;
+};
+
+CopyFinding SearchCopies(std::optional<CopyClause> without = {});
+
+}  // namespace tallyfold::agreement_model

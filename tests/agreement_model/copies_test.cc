@@ -1,0 +1,24 @@
+#include "agreement_model/copies.h"
+
+#include <gtest/gtest.h>
+
+namespace tallyfold::agreement_model {
+namespace {
+
+using enum CopyClause;
+
+TEST(CopyModel, NoOldCopyGivesUpACommitUnasked) {
+  const CopyFinding finding = SearchCopies();
+  EXPECT_FALSE(finding.gives_up_unasked);
+  EXPECT_GT(finding.states, 100'000);
+}
+
+TEST(CopyModel, EachClauseIsNeeded) {
+  for (const CopyClause clause :
+       {kPermitNamesPin, kDamageOutdates, kGoingBackNamesPin, kEraIsPinnedAtOnce, kDamageDiffers}) {
+    EXPECT_TRUE(SearchCopies(clause).gives_up_unasked) << static_cast<int>(clause);
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::agreement_model
