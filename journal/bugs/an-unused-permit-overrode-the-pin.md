@@ -9,4 +9,4 @@
 **Seen on the way, and not mended.** At first the pin was also written at version 0. That shifted the schedule of `WideArea.WeakHostsDoNotCollapse`, which then gave 2,312 tx/s and a p99 of 3.1 s on its seed.
 Seeds 2 to 8 passed with that write, and all eight without it. Those weak hosts [collapse on some schedules](full-relays-collapse-after-a-slow-second.md), with or without it.
 
-**Tests.** `Pins.AnUnusedPermitInAnOldCopyOverridesNone` and the two after it, `test_an_unused_permit_in_an_old_copy_overrides_no_pin`, and the small model's `kPermitNamesPin`.
+**Tests.** `Pins.AnUnusedPermitInAnOldCopyOverridesNone` and the two after it, `test_an_unused_permit_in_an_old_copy_overrides_no_pin`, and `kPermitNamesPin` in the model of copies.
