@@ -75,14 +75,16 @@ Result<Certificate> DecodeCertificate(std::string_view bytes) {
 }
 
 std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
-                               WorkerPool* workers) {
+                               WorkerPool* workers, const KeyTables* tables) {
   const std::vector<Vote>& votes = certificate.votes;
   const std::string message = VoteMessage(certificate.header, certificate.term);
   std::vector<char> signed_well(votes.size());
   const auto check = [&](std::size_t begin, std::size_t end) {
     for (std::size_t i = begin; i < end; ++i) {
-      signed_well[i] = genesis.IsValidator(votes[i].validator) &&
-                       IsSignedBy(genesis.KeyOf(votes[i].validator), message, votes[i].signature);
+      if (!genesis.IsValidator(votes[i].validator)) continue;
+      const PublicKey& key = genesis.KeyOf(votes[i].validator);
+      signed_well[i] = (tables != nullptr && tables->Confirms(key, message, votes[i].signature)) ||
+                       IsSignedBy(key, message, votes[i].signature);
     }
   };
   if (workers != nullptr) {
@@ -100,7 +102,7 @@ std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certif
 }
 
 Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::size_t needed,
-                  WorkerPool* workers) {
+                  WorkerPool* workers, const KeyTables* tables) {
   const Header& header = certificate.header;
   if (header.ledger != genesis.LedgerHash() || header.validators != genesis.ValidatorsHash()) {
     return Error(Code::kCorrupt, "the certificate of version {} belongs to another genesis",
@@ -110,16 +112,16 @@ Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::s
     return Error(Code::kCorrupt, "the certificate of version {} has {} votes, and needs {}",
                  Number(header.version), certificate.votes.size(), needed);
   }
-  if (GenuineVotes(genesis, certificate, workers).size() != certificate.votes.size()) {
+  if (GenuineVotes(genesis, certificate, workers, tables).size() != certificate.votes.size()) {
     return Error(Code::kCorrupt, "the certificate of version {} has a forged or repeated vote",
                  Number(header.version));
   }
   return {};
 }
 
-Status CheckCertificate(const Genesis& genesis, const Certificate& certificate,
-                        WorkerPool* workers) {
-  return CheckVotes(genesis, certificate, genesis.quorum(), workers);
+Status CheckCertificate(const Genesis& genesis, const Certificate& certificate, WorkerPool* workers,
+                        const KeyTables* tables) {
+  return CheckVotes(genesis, certificate, genesis.quorum(), workers, tables);
 }
 
 std::string EncodeConfirmation(const Certificate& certificate, std::span<const Hash> path) {

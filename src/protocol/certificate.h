@@ -12,6 +12,7 @@
 #include "base/coding.h"
 #include "base/worker_pool.h"
 #include "protocol/genesis.h"
+#include "protocol/key_tables.h"
 #include "protocol/signing.h"
 #include "tallyfold/engine.h"
 
@@ -53,15 +54,16 @@ Certificate ReadCertificate(Reader& reader);
 std::string EncodeCertificate(const Certificate& certificate);
 Result<Certificate> DecodeCertificate(std::string_view bytes);
 
-// The votes whose signatures are good. With `workers`, they are checked in parallel.
+// The votes whose signatures are good. With `workers`, they are checked in parallel, and with
+// `tables` faster. Neither changes the answer.
 std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
-                               WorkerPool* workers = nullptr);
+                               WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
 // kCorrupt unless the header is of this ledger, and has `needed` votes or more that are all good.
 Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::size_t needed,
-                  WorkerPool* workers = nullptr);
+                  WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
 // The same, for a quorum.
 Status CheckCertificate(const Genesis& genesis, const Certificate& certificate,
-                        WorkerPool* workers = nullptr);
+                        WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
 
 // Why a header may be committed: its own certificate, or a later version's with the header's
 // inclusion proof in that version's accumulator. Its encoding is what an overall marker holds, as

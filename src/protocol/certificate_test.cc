@@ -63,7 +63,10 @@ TEST(Certificate, NeedsAQuorumOfGoodVotesFromOneTerm) {
   const Certificate good = Sign(HeaderOf(genesis, 5), 81);
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   WorkerPool workers(*runtime, "test", 4);
+  // Half of the voters have one.
+  const KeyTables tables(genesis.validators, 42 * KeyTables::kBytesPerTable);
   EXPECT_OK(CheckCertificate(genesis, good, &workers));
+  EXPECT_OK(CheckCertificate(genesis, good, &workers, &tables));
   EXPECT_EQ(*DecodeCertificate(EncodeCertificate(good)), good);
 
   const std::vector<std::function<void(Certificate&)>> spoilers = {
@@ -82,6 +85,7 @@ TEST(Certificate, NeedsAQuorumOfGoodVotesFromOneTerm) {
     Certificate bad = good;
     spoil(bad);
     EXPECT_TRUE(HasCode(CheckCertificate(genesis, bad, &workers), Code::kCorrupt));
+    EXPECT_TRUE(HasCode(CheckCertificate(genesis, bad, &workers, &tables), Code::kCorrupt));
   }
 }
 

@@ -23,6 +23,7 @@ constexpr std::uint64_t kCatchingUpKeys = 1'024;
 Committer::Committer(Context& context, FenceKeeper& fences)
     : context_(context),
       fences_(fences),
+      key_tables_(context.genesis.validators, context.MemoryShare(64, 0, SIZE_MAX)),
       chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
 
 void Committer::Adopt(std::optional<Committed> committed) {
@@ -253,7 +254,8 @@ void Committer::DropSpareProof() {
 bool Committer::Check(Proof& proof) {
   if (proof.checked) return true;
   ++context_.counters.certificates_checked;
-  const Status status = CheckCertificate(context_.genesis, *proof.certificate, context_.workers);
+  const Status status =
+      CheckCertificate(context_.genesis, *proof.certificate, context_.workers, &key_tables_);
   proof.checked = status.ok();
   if (!status.ok()) context_.Log(Severity::kWarning, "ignored: {}", status.message());
   return proof.checked;

@@ -139,6 +139,7 @@ class Committer {
 
   Context& context_;
   FenceKeeper& fences_;
+  const KeyTables key_tables_;
   Fence applied_;
   Chain chain_;
   std::optional<Committed> committed_;
