@@ -19,9 +19,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(!CheckCommitted(genesis, {{}, std::string(bytes)}).ok());
   }
   if (const auto record = replica::DecodeVoteRecord(bytes); record.ok()) {
-    // One of the first format gains the two bytes that name the present one, and its origins.
+    // Its format may be an earlier one, and zstd has many spellings of a block.
     const std::string encoded = replica::EncodeVoteRecord(*record);
-    TF_CHECK(encoded == bytes || encoded.substr(2).starts_with(bytes));
+    const replica::VoteRecord again = *replica::DecodeVoteRecord(encoded);
+    TF_CHECK(replica::EncodeVoteRecord(again) == encoded);
+    TF_CHECK(again.voted.size() == record->voted.size());
+    for (const auto& [version, vote] : record->voted) {
+      TF_CHECK(again.voted.at(version).term == vote.term);
+      TF_CHECK(again.voted.at(version).block->hash == vote.block->hash);
+    }
+    // One of the first format gains the two bytes that name the present one, and its origins.
+    TF_CHECK(!record->voted.empty() || encoded.substr(2) == bytes.substr(2) ||
+             encoded.substr(2).starts_with(bytes));
   }
   if (const auto record = DecodeHaltRecord(bytes); record.ok()) {
     TF_CHECK(EncodeHaltRecord(*record) == bytes);

@@ -11,6 +11,7 @@
 #include "disk/salvaging_disk.h"
 #include "log/log_files.h"
 #include "protocol/window.h"
+#include "stores/ledger/zstd_contexts.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -18,11 +19,14 @@ namespace {
 constexpr std::uint64_t kSegmentBytes = std::uint64_t{64} << 20;
 // A record's copies share one sync, unless it is so large that they should not share memory.
 constexpr std::uint64_t kSharedSyncBytes = std::uint64_t{2} << 20;
+// Compressing a smaller block would hardly save a sector, and a larger one would be held thrice.
+constexpr std::uint64_t kLeastPackedBytes = 1 << 10;
+constexpr std::uint64_t kMostPackedBytes = 4 << 20;
 
 // A record opens with a zero and its format. Format 1 had neither, and opened with the term and a
 // byte of 0 or 1, so no record of it starts as a later one does. It had no origins, and it
-// wrote each record once.
-constexpr std::uint8_t kFormat = 2;
+// wrote each record once. Before format 3 no block was compressed.
+constexpr std::uint8_t kFormat = 3;
 
 std::uint8_t ReadFormat(Reader& reader) {
   Reader ahead = reader;
@@ -31,6 +35,39 @@ std::uint8_t ReadFormat(Reader& reader) {
   if (!marked || format < 2) return 1;
   reader = ahead;
   return format;
+}
+
+std::uint64_t BytesOfBlocks(const VoteRecord& record) {
+  std::uint64_t bytes = 0;
+  for (const auto& [version, vote] : record.voted) bytes += BlockBytes(*vote.block);
+  return bytes;
+}
+
+// The block's length and its zstd frame, or else a zero and the block itself.
+void PutPackedBlock(std::string& out, const Block& block, ZstdContexts& zstd) {
+  if (BlockBytes(block) >= kLeastPackedBytes && BlockBytes(block) <= kMostPackedBytes) {
+    std::string plain;
+    PutBlock(plain, block);
+    const std::size_t plain_bytes = plain.size();
+    const std::string packed = zstd.Compress(std::move(plain), /*level=*/1);
+    if (packed.size() < plain_bytes && plain_bytes <= kMostPackedBytes) {
+      PutVarint(out, plain_bytes);
+      return PutBytes(out, packed);
+    }
+  }
+  PutVarint(out, 0);
+  PutBlock(out, block);
+}
+
+Result<BlockPointer> ReadPackedBlock(Reader& reader, ZstdContexts& zstd) {
+  const std::uint64_t plain_bytes = reader.ReadVarint();
+  if (plain_bytes == 0) return ReadBlock(reader);
+  if (plain_bytes > kMostPackedBytes) return Error(Code::kCorrupt, "a voted block is too long");
+  TF_ASSIGN(const auto plain, zstd.Decompress(reader.ReadBytes(), plain_bytes));
+  Reader inner({plain.get(), plain_bytes});
+  BlockPointer block = ReadBlock(inner);
+  TF_TRY(inner.Finish("a voted block"));
+  return block;
 }
 
 // Merges the records of one generation, stepping over the frames that it cannot read.
@@ -101,8 +138,7 @@ void VoteRecord::Merge(const VoteRecord& later) {
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
   // A string that grew past a large block would be held twice while it moved.
-  std::size_t block_bytes = 0;
-  for (const auto& [version, vote] : record.voted) block_bytes += BlockBytes(*vote.block);
+  const std::size_t block_bytes = BytesOfBlocks(record);
   std::string out;
   out.reserve(block_bytes + block_bytes / 16);
   PutByte(out, 0);
@@ -115,9 +151,10 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
     PutBytes(out, record.committed->certificate);
   }
   PutVarint(out, record.voted.size());
+  ZstdContexts zstd;
   for (const auto& [version, vote] : record.voted) {
     PutVarint(out, Number(vote.term));
-    PutBlock(out, *vote.block);
+    PutPackedBlock(out, *vote.block, zstd);
   }
   PutOriginFacts(out, record.origins);
   return out;
@@ -132,8 +169,10 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
   }
   VoteRecord record{Term{reader.ReadVarint()}, reader.ReadBool()};
   if (reader.ReadBool()) record.committed = {ReadHeader(reader), std::string(reader.ReadBytes())};
+  ZstdContexts zstd;
   for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
-    const VoteRecord::Voted vote{Term{reader.ReadVarint()}, ReadBlock(reader)};
+    VoteRecord::Voted vote{Term{reader.ReadVarint()}};
+    TF_ASSIGN(vote.block, format > 2 ? ReadPackedBlock(reader, zstd) : ReadBlock(reader));
     if (!record.voted.empty() && record.voted.rbegin()->first >= vote.block->version) reader.Fail();
     record.voted[vote.block->version] = vote;
   }
@@ -188,7 +227,7 @@ Status VoteLog::Replace(const VoteRecord& everything) {
 Status VoteLog::Append(const VoteRecord& addition) {
   const std::uint64_t before = log_->flushed_position();
   TF_TRY(Write(addition));
-  appended_bytes_ += log_->flushed_position() - before;
+  appended_bytes_ += std::max(log_->flushed_position() - before, BytesOfBlocks(addition));
   return {};
 }
 
@@ -236,10 +275,17 @@ Status VoteLog::RemoveAllBut(std::uint64_t lowest_kept, std::uint64_t highest_ke
 }
 
 Status VoteLog::Write(const VoteRecord& record) {
+  // Two copies of blocks that compress well take about as much memory as one that is plain.
+  const std::uint64_t shared_bytes = std::max(kSharedSyncBytes, BytesOfBlocks(record) * 5 / 8);
+  std::string payload;
   for (std::uint64_t copy = 1; copy <= kVoteRecordCopies; ++copy) {
     const Version frame = std::exchange(next_frame_, Next(next_frame_));
-    const FrameInfo staged = log_->Stage(frame, EncodeVoteRecord(record));
-    if (copy < kVoteRecordCopies && staged.payload_bytes <= kSharedSyncBytes) continue;
+    if (payload.empty()) payload = EncodeVoteRecord(record);
+    if (copy < kVoteRecordCopies && payload.size() <= shared_bytes) {
+      log_->Stage(frame, payload);
+      continue;
+    }
+    log_->Stage(frame, std::exchange(payload, {}));
     TF_TRY(log_->Flush(frame));
     log_->Release(frame);
   }

@@ -51,7 +51,7 @@ struct VoteRecord {
 };
 
 std::string EncodeVoteRecord(const VoteRecord& record);
-// Also reads what releases before 0.3.0 wrote. A later release's record is kNewerFormat.
+// Also reads what earlier releases wrote. A later release's record is kNewerFormat.
 Result<VoteRecord> DecodeVoteRecord(std::string_view bytes);
 
 // One thread at a time may call it, while the data directory is locked.
@@ -71,7 +71,8 @@ class VoteLog {
   Status RemoveBelow(std::uint64_t generation) const;
 
   std::uint64_t generation() const { return current_; }
-  // What Append has added since the last Replace.
+  // What Append has added since the last Replace: on the disk, or for Recover to expand if that is
+  // more.
   std::uint64_t appended_bytes() const { return appended_bytes_; }
 
  private:

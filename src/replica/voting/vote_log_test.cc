@@ -1,6 +1,7 @@
 #include "replica/voting/vote_log.h"
 
 #include <fstream>
+#include <random>
 #include <sstream>
 
 #include "base/check.h"
@@ -12,12 +13,25 @@
 namespace tallyfold::replica {
 namespace {
 
-VoteRecord VoteInTerm(std::uint64_t number) {
+// Noise with `bits` of entropy in each byte.
+std::string Noise(std::size_t size, int bits) {
+  std::mt19937 random(size);
+  std::string bytes(size, 0);
+  for (char& byte : bytes) byte = static_cast<char>(random() % (1U << bits));
+  return bytes;
+}
+
+VoteRecord VoteFor(std::uint64_t number, std::string_view transaction) {
   ByteList transactions;
-  transactions.Add(std::string(700, 'x'));
+  transactions.Add(transaction);
   VoteRecord record{Term{number}};
   record.voted[Version{number}] = {record.term, MakeBlock(Version{number}, {}, transactions)};
   return record;
+}
+
+// Every other block is long enough to be compressed.
+VoteRecord VoteInTerm(std::uint64_t number) {
+  return VoteFor(number, Noise(number % 2 == 0 ? 700 : 1400, 4));
 }
 
 class VoteLogTest : public testing::Test {
@@ -176,7 +190,57 @@ TEST(VoteRecord, TheFirstFormatsLostIsBlankAndALaterFormatIsRefused) {
   EXPECT_TRUE(DecodeVoteRecord("\0\1\0\0"sv)->blank);
   EXPECT_FALSE(DecodeVoteRecord("\0\0\0\0"sv)->blank);
   EXPECT_EQ(DecodeVoteRecord("\2\1\0\0"sv)->term, Term{2});
-  EXPECT_EQ(DecodeVoteRecord("\0\3\0\0\0\0"sv).status().code(), Code::kNewerFormat);
+  EXPECT_EQ(DecodeVoteRecord("\0\4\0\0\0\0"sv).status().code(), Code::kNewerFormat);
+}
+
+TEST(VoteRecord, TheSecondFormatHasPlainBlocks) {
+  using namespace std::string_literals;
+  const BlockPointer block = VoteInTerm(5).voted.begin()->second.block;
+  std::string bytes = "\0\2\7\0\0\1\6"s;
+  PutBlock(bytes, *block);
+  const VoteRecord record = *DecodeVoteRecord(bytes + "\0\0"s);
+  EXPECT_EQ(record.term, Term{7});
+  EXPECT_EQ(record.voted.at(Version{5}).term, Term{6});
+  EXPECT_EQ(record.voted.at(Version{5}).block->hash, block->hash);
+}
+
+TEST(VoteRecord, BlocksOfEverySizeReadBackAndThoseOfHexDigitsAreHalved) {
+  constexpr std::size_t kMost = 4 << 20;
+  for (const std::size_t size : std::vector<std::size_t>{0, 1000, 300'000, kMost - 200, kMost}) {
+    for (const int bits : {4, 8}) {
+      const VoteRecord record = VoteFor(1, Noise(size, bits));
+      const std::string encoded = EncodeVoteRecord(record);
+      EXPECT_LT(encoded.size(), size == 300'000 && bits == 4 ? size * 6 / 10 : size + 100);
+      EXPECT_EQ(DecodeVoteRecord(encoded)->voted.at(Version{1}).block->hash,
+                record.voted.at(Version{1}).block->hash);
+      EXPECT_TRUE(HasCode(DecodeVoteRecord(encoded.substr(0, encoded.size() / 2)), Code::kCorrupt));
+    }
+  }
+}
+
+TEST_F(VoteLogTest, BlocksThatCompressToNothingStillCountTowardsATrim) {
+  Reset(0);
+  VoteLog log(*disk_, "/data", {});
+  ASSERT_OK(log.Replace({}));
+  ASSERT_OK(log.Append(VoteFor(1, std::string(1 << 20, 0))));
+  EXPECT_GE(log.appended_bytes(), 1 << 20);
+}
+
+TEST_F(VoteLogTest, EitherCopyOfALargeRecordWillDo) {
+  for (const int bits : {4, 8}) {
+    Reset(0);
+    ASSERT_OK(VoteLog(*disk_, "/data", {}).Replace(VoteFor(1, Noise(4'150'000, bits))));
+    const std::string path = ListFiles(*base_, "/data")->back();
+    const std::string whole = *ReadRawFile(*base_, path);
+    for (const std::size_t quarter : {1, 3}) {
+      std::string bytes = whole;
+      bytes[bytes.size() / 4 * quarter] ^= 1;
+      ASSERT_OK(WriteRawFile(*base_, path, bytes));
+      const VoteRecord record = Recover();
+      EXPECT_FALSE(record.blank);
+      EXPECT_EQ(record.voted.size(), 1);
+    }
+  }
 }
 
 TEST(VoteRecord, OnlyACommitTrimsItAndNothingFalls) {
