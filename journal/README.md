@@ -14,6 +14,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
+- [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)
 - [Executing a block](decisions/execution.md)
 - [The fixed cost of a small commit](decisions/small-commits.md)

@@ -68,7 +68,8 @@ to libsodium, and brought the share down to about 8%.
 
 It was taken out again. It was 250 lines of our own curve arithmetic in the code that decides which
 certificates count, and we would sooner have a well-kept library there. That costs about 0.35 of a
-core in blocks of 150. Under backlog it costs little, since a run needs one certificate.
+core in blocks of 150. Under backlog it costs little, since a run needs one certificate. The tables have since
+[come back on a library's arithmetic](commit-path.md#certificates-kept).
 
 The benchmark's own signing for 80 absent validators was another 8%. They now reuse a nonce, which
 makes valid signatures for one hash each. That changes what the benchmark costs, and not the node.
