@@ -17,6 +17,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)
 - [Executing a block](decisions/execution.md)
+- [Settlement rules: groups, assets, time, holds and owners](decisions/settlement-rules.md)
 - [The fixed cost of a small commit](decisions/small-commits.md)
 - [Reads without io_uring](decisions/reads-without-io-uring.md)
 - [The RocksDB layout](decisions/rocksdb-layout.md)

@@ -58,6 +58,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     // The help lists the commands in this order.
     AddClusterCommands(program);
     AddSubmitCommand(program);
+    AddSignCommand(program);
     AddReadCommands(program);
     AddExportCommand(program);
     AddVerifyProofCommand(program);

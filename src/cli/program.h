@@ -17,6 +17,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context);
 // Each of these adds one group of commands. The context outlives their actions.
 void AddClusterCommands(Command program);
 void AddSubmitCommand(Command program);
+void AddSignCommand(Command program);
 void AddReadCommands(Command program);
 void AddExportCommand(Command program);
 void AddVerifyProofCommand(Command program);

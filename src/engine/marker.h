@@ -32,7 +32,9 @@ namespace tallyfold {
 // is all that an earlier release looks at before it writes. So a release that changes any of those
 // files must raise it, or set a feature bit. A release refuses any bit that it does not know.
 inline constexpr std::uint32_t kDataFormat = 4;
-inline constexpr std::uint64_t kKnownFeatures = 0;
+// The state may name settlement rules, which change what an open, a transfer or a write does.
+inline constexpr std::uint64_t kRulesFeature = 4;
+inline constexpr std::uint64_t kKnownFeatures = kRulesFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

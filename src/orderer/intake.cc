@@ -6,6 +6,7 @@
 
 #include "protocol/era.h"
 #include "protocol/window.h"
+#include "settlement/transaction.h"
 
 namespace tallyfold::orderer {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::ptrdiff_t kStreamsPerReplica = 4;
 constexpr std::size_t kUnconfirmedOffers = 65'536;
 // Keeps several blocks within the window. One offer may be larger.
 constexpr std::size_t kFullBlockBytes = kWindowBytes / 4;
+constexpr Duration kLongestWithoutTick = std::chrono::seconds(1);
 
 std::size_t SizeOf(const Original& original) {
   return sizeof(original) + ListBytes(original.offer.transactions) +
@@ -74,10 +76,18 @@ bool Intake::HasFullBlock() const {
 Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   const bool whole = front().whole_block_after.has_value();
   ByteList transactions;
+  if (front().keeps_time && !whole) AddTick(transactions);
+  if (front().keeps_time && whole && !front_has_tick_ && context_.runtime.Now() >= tick_due_at_) {
+    AddTick(transactions);
+    front_has_tick_ = true;
+    return {MakeBlock(Next(parent.version), parent.hash, std::move(transactions)),
+            {term_, Next(parent.version), std::nullopt, {Origin::Part{}}}};
+  }
+  const std::size_t ticks = transactions.size();
   std::uint64_t cost_bytes = 0;
   const auto next_fits = [&] {
     return !whole && !empty() && !front().whole_block_after &&
-           transactions.size() + front().transactions.size() <=
+           transactions.size() - ticks + front().transactions.size() <=
                context_.options.block_transactions &&
            ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes &&
            cost_bytes + front_cost_bytes() <= context_.genesis.block_limit.shared_cost_bytes();
@@ -91,6 +101,8 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
     cost_bytes += original.cost_bytes;
     origin.parts.push_back({original.first_index, original.offer.request});
   } while (next_fits());
+  // A search for a whole block passes over a version by who has its first place.
+  origin.parts.front().first_index = 0;
 
   BlockPointer block = MakeBlock(Next(parent.version), parent.hash, std::move(transactions));
   for (const std::shared_ptr<Original>& original : taken) {
@@ -151,7 +163,14 @@ Intake::Stream* Intake::StreamOf(NodeId from, const wire::Stream& named) {
   return &stream;
 }
 
+void Intake::AddTick(ByteList& transactions) {
+  const Time now = context_.runtime.Now();
+  transactions.Add(EncodeTransaction({Tick{context_.clock.NowMs(now)}}));
+  tick_due_at_ = now + kLongestWithoutTick;
+}
+
 std::shared_ptr<Original> Intake::Pop() {
+  front_has_tick_ = false;
   std::shared_ptr<Original> original = std::move(queue_.front());
   queue_.pop_front();
   transactions_ -= original->offer.transactions.size();

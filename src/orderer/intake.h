@@ -39,6 +39,8 @@ class Intake {
     std::uint64_t cost_bytes = 0;
   };
   // Takes a whole block if that is first, and otherwise as many offers as fill a block.
+  // Where the ledger keeps time, a tick leads those offers. A whole block stays as it is written,
+  // so if the last tick is a second old, this first gives a block of only a tick.
   NewBlock Cut(const wire::BlockId& parent);
   // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
   void PlaceFront(const wire::BlockId& block);
@@ -63,6 +65,7 @@ class Intake {
 
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
+  void AddTick(ByteList& transactions);
   std::shared_ptr<Original> Pop();
   void Place(Original& original, const wire::BlockId& block, bool is_new);
   void Tell(const Original::Waiter& waiter, const Original& placed, bool shared);
@@ -81,6 +84,8 @@ class Intake {
   std::size_t bytes_ = 0;
   Version acknowledged_{};
   bool has_news_ = false;
+  Time tick_due_at_ = Time::min();
+  bool front_has_tick_ = false;  // However long it then waits for room, it gets no second one.
 };
 
 }  // namespace tallyfold::orderer

@@ -55,8 +55,10 @@ class ThreadedOrderer final : public Orderer {
     if (!message.ok()) return;
     // One malformed transaction in a block would stop every replica.
     if (const auto* offer = std::get_if<wire::Offer>(&*message);
-        offer != nullptr && (context_.options.barred_from_offers.contains(from) ||
-                             !CheckBlock(offer->transactions).ok())) {
+        offer != nullptr &&
+        (context_.options.barred_from_offers.contains(from) ||
+         !CheckBlock(offer->transactions).ok() ||
+         !CheckSubmitted(offer->transactions, offer->whole_block_after.has_value()).ok())) {
       return;
     }
     loop_.Offer(wire::PlainSize(*bytes), [this, from, message = *std::move(message)]() mutable {
@@ -110,9 +112,15 @@ class ThreadedOrderer final : public Orderer {
     status.acknowledged = bulletin.acknowledged;
   }
 
+  void NoteClock(NodeId from, std::uint64_t clock_ms) {
+    if (context_.genesis.IsValidator(from))
+      context_.clock.Note(from, clock_ms, context_.runtime.Now());
+  }
+
   void PassToSequencer(NodeId from, wire::Message& message) {
     if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
       if (context_.seats.Refuse(from, ballot->seat, context_.messenger)) return;
+      NoteClock(from, ballot->clock_ms);
       sequencer_->OnBallot(from, *ballot);
     } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
       if (context_.seats.Refuse(from, answer->seat, context_.messenger)) return;
@@ -138,6 +146,7 @@ class ThreadedOrderer final : public Orderer {
       campaign_->OnAnswer(from, *answer);
       handover_.OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
+      if (grant->granted) NoteClock(from, grant->clock_ms);
       campaign_->OnGrant(from, *grant);
     } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);
                appeal != nullptr && context_.genesis.IsStub(from) &&

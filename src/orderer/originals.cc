@@ -20,6 +20,7 @@ void Originals::Add(const std::shared_ptr<Original>& original) {
   bool one_rising_run = true;
   std::optional<Sender> previous;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
+    if (IsCover(transactions[index])) continue;
     const std::optional<Sender> sender = SenderOf(transactions[index]);
     const bool continues = sender && previous && sender->client == previous->client &&
                            sender->sequence > previous->sequence;
@@ -28,7 +29,7 @@ void Originals::Add(const std::shared_ptr<Original>& original) {
           by_key_.lower_bound({sender->client, sender->sequence}),
           by_key_.upper_bound({sender->client, std::numeric_limits<std::uint64_t>::max()}));
     }
-    one_rising_run = one_rising_run && (index == 0 || continues);
+    one_rising_run = one_rising_run && sender && (!previous || continues);
     previous = sender;
   }
   if (const std::optional<Key> key = KeyOf(original->offer); key && one_rising_run) {

@@ -4,8 +4,8 @@
 // original's place. Ordering it again would add work just when the network is too slow to answer.
 //
 // A retry is shared only if running it again could not change its outcome. So it must be the same
-// bytes, numbered upwards by one client, and nothing with a lower number of that client's may have
-// come since the original: that could have closed a gap which made the original fail.
+// bytes, covers included, numbered upwards by one client, and nothing with a lower number of that
+// client's may have come since the original: that could have closed a gap which made it fail.
 
 #include <cstdint>
 #include <map>

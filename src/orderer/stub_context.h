@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/worker_pool.h"
 #include "orderer/orderer.h"
+#include "orderer/quorum_clock.h"
 #include "protocol/messenger.h"
 #include "protocol/seats.h"
 
@@ -41,6 +42,7 @@ struct StubContext {
   Messenger messenger;
   WorkerPool workers;
   Seats seats;
+  QuorumClock clock{genesis.quorum()};
   // Checked, and later than all that the last term inherited. The next begins from it.
   std::optional<Certificate> returned;
   OrdererStatus status;

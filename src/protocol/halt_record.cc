@@ -32,6 +32,8 @@ std::string_view HaltReasonName(HaltReason reason) {
       return "contradicted";
     case HaltReason::kRecurringFault:
       return "recurring_fault";
+    case HaltReason::kNeedsUpgrade:
+      return "needs_upgrade";
     case HaltReason::kDamaged:
       return "damaged";
   }
@@ -52,7 +54,7 @@ std::string EncodeHaltRecord(const HaltRecord& record) {
 Result<HaltRecord> DecodeHaltRecord(std::string_view bytes) {
   Reader reader(bytes);
   HaltRecord record{static_cast<HaltReason>(reader.ReadByte())};
-  if (record.reason < HaltReason::kRootMismatch || record.reason > HaltReason::kDamaged) {
+  if (record.reason < HaltReason::kRootMismatch || record.reason > HaltReason::kNeedsUpgrade) {
     reader.Fail();
   }
   record.message = reader.ReadBytes();

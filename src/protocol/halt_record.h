@@ -19,6 +19,7 @@ enum class HaltReason : std::uint8_t {
   kContradicted = 3,    // A certificate contradicts a version that this node committed.
   kRecurringFault = 4,  // A fault came back after every rollback.
   kDamaged = 5,         // Stored data is unreadable or foreign, and was left untouched.
+  kNeedsUpgrade = 6,    // The ledger needs something that this release lacks.
 };
 // A stable lower-case name, such as "root_mismatch".
 std::string_view HaltReasonName(HaltReason reason);

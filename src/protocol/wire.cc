@@ -26,7 +26,7 @@ void Fields(auto& /*f*/, Is<Unlisted> auto& /*m*/) {}
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
-void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote); }
+void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
 void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge); }
 void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge); }
@@ -34,7 +34,7 @@ void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
-void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era); }
+void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
@@ -53,7 +53,7 @@ void Fields(auto& f, Is<Answer> auto& m) {
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
-    m.seat, m.seatings, m.confirmed);
+    m.seat, m.seatings, m.confirmed, m.clock_ms);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);

@@ -41,7 +41,7 @@
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 4;
+inline constexpr std::uint8_t kProtocol = 5;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -127,7 +127,8 @@ struct Ballot {
   std::vector<Signed> votes;
   std::optional<Certificate> certificate;  // One that the stub seems to lack.
   std::optional<Seat> seat;
-  bool can_vote = true;  // False while it heals, recovers or cannot write.
+  bool can_vote = true;        // False while it heals, recovers or cannot write.
+  std::uint64_t clock_ms = 0;  // Since 1970, for the stub's ticks.
 };
 
 // A block in a validator's vote log.
@@ -191,6 +192,7 @@ struct Grant {
   std::vector<Seating> seatings;
   // In place of the certificate, if that is of a later version which was given up (A11).
   std::optional<Committed> confirmed;
+  std::uint64_t clock_ms = 0;  // As in a ballot, if it is granted.
 };
 
 // Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
@@ -236,6 +238,7 @@ struct Offer {
   ByteList transactions;
   RequestId request{};
   std::optional<std::uint64_t> era;  // The last in which it may be ordered.
+  bool keeps_time = false;  // The sender's state has settlement rules, so blocks need ticks.
 };
 
 struct Recall {

@@ -11,6 +11,7 @@
 #include "protocol/event_loop.h"
 #include "protocol/messenger.h"
 #include "protocol/origins.h"
+#include "replica/clients/rules_gate.h"
 #include "replica/replica.h"
 
 namespace tallyfold::replica {
@@ -36,6 +37,7 @@ class Context {
   GuardedDisk disk;  // Storage has it guard the data directory.
   Runtime& runtime;
   Messenger messenger;
+  RulesGate rules;
   EventLoop loop;
 
   bool is_validator() const { return genesis.IsValidator(options.self); }

@@ -36,7 +36,7 @@ Status CheckOptions(const ReplicaOptions& options) {
 bool IsSafeToRepeat(const Submission& submission) {
   if (submission.whole_block_after) return true;
   for (std::size_t i = 0; i < submission.transactions.size(); ++i) {
-    if (!SenderOf(submission.transactions[i])) return false;
+    if (!SenderOf(submission.transactions[i]) && !IsCover(submission.transactions[i])) return false;
   }
   return true;
 }
@@ -144,9 +144,14 @@ class ThreadedReplica final : public Replica {
     if (Status checked = CheckBlock(submission.transactions); !checked.ok()) return done(checked);
     const Status fits = context_.genesis.block_limit.Check(CostOf(submission.transactions));
     if (!fits.ok()) return done(fits);
+    const bool as_block = submission.whole_block_after.has_value();
+    if (Status fit = CheckSubmitted(submission.transactions, as_block); !fit.ok()) return done(fit);
+    if (Status refusal = Refusal(); !refusal.ok()) return done(std::move(refusal));
+    const Result<bool> has_rules = context_.rules.Pass(*this, submission.transactions);
+    if (!has_rules.ok()) return done(has_rules.status());
     const bool safe_to_repeat = IsSafeToRepeat(submission);
     const auto request = std::make_shared<replica::Submitter::Request>(replica::Submitter::Request{
-        std::move(submission), safe_to_repeat, DeadlineOf(timeout), done});
+        std::move(submission), safe_to_repeat, DeadlineOf(timeout), done, *has_rules});
     Admit(done, ListBytes(request->submission.transactions),
           [this, request] { protocol_.submitter().Submit(std::move(*request)); });
   }

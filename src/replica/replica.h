@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/transport.h"
+#include "base/wall_clock.h"
 #include "protocol/certificate.h"
 #include "protocol/genesis.h"
 #include "protocol/origins.h"
@@ -49,6 +50,8 @@ struct ReplicaOptions {
   std::optional<std::uint64_t> vote_log_bytes;
   // The node halts once this many rollbacks in a row have not led to a commit.
   std::size_t rollback_limit = 10;
+  // What a validator reports to the stub, for its ticks. Execution and voting never read it.
+  std::function<std::uint64_t()> wall_clock_ms = WallClockMs;
 };
 
 struct Submission {

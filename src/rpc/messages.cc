@@ -1,7 +1,6 @@
 #include "rpc/messages.h"
 
 #include <algorithm>
-#include <variant>
 
 #include "base/check.h"
 #include "settlement/state_keys.h"
@@ -18,34 +17,9 @@ Status ReadFixed(std::string_view what, std::string_view bytes, Fixed& out) {
   return {};
 }
 
-void SetOperation(const OpenAccount& open, v1::Transaction& out) {
-  v1::Open& message = *out.mutable_open();
-  message.mutable_account()->assign(open.account);
-  message.set_balance(open.balance);
-}
-
-void SetOperation(const Transfer& transfer, v1::Transaction& out) {
-  v1::Transfer& message = *out.mutable_transfer();
-  message.mutable_from()->assign(transfer.from);
-  message.mutable_to()->assign(transfer.to);
-  message.set_amount(transfer.amount);
-}
-
-void SetOperation(const WriteRecords& write, v1::Transaction& out) {
-  v1::Write& message = *out.mutable_write();
-  for (const WriteRecords::Put& put : write.puts) {
-    v1::Write::Put& added = *message.add_puts();
-    added.mutable_key()->assign(put.key);
-    added.mutable_value()->assign(put.value);
-  }
-  for (const std::string_view key : write.deletes) message.add_deletes()->assign(key);
-}
-
-WriteRecords FromMessage(const v1::Write& message) {
-  WriteRecords write;
-  for (const v1::Write::Put& put : message.puts()) write.puts.push_back({put.key(), put.value()});
-  write.deletes.assign(message.deletes().begin(), message.deletes().end());
-  return write;
+void SetOwnerEntry(const PrefixOwner& owner, v1::Entry::Owner& out) {
+  out.set_threshold(owner.threshold);
+  for (const OwnerKey& key : owner.keys) out.add_keys()->assign(ViewOf(key));
 }
 
 }  // namespace
@@ -106,56 +80,41 @@ Result<Certificate> FromMessage(const v1::Certificate& certificate) {
   return out;
 }
 
-void ToMessage(const Transaction& transaction, v1::Transaction& out) {
-  std::visit([&](const auto& operation) { SetOperation(operation, out); }, transaction.operation);
-  if (transaction.sender) {
-    out.mutable_client()->assign(transaction.sender->client);
-    out.set_sequence(transaction.sender->sequence);
-  }
-}
-
-Result<Transaction> FromMessage(const v1::Transaction& transaction) {
-  Transaction out;
-  if (transaction.has_transfer()) {
-    const v1::Transfer& transfer = transaction.transfer();
-    out.operation = Transfer{transfer.from(), transfer.to(), transfer.amount()};
-  } else if (transaction.has_open()) {
-    out.operation = OpenAccount{transaction.open().account(), transaction.open().balance()};
-  } else if (transaction.has_write()) {
-    out.operation = FromMessage(transaction.write());
-  } else {
-    return Error(Code::kInvalid, "it needs one of open, transfer and write");
-  }
-  if (transaction.has_client() != transaction.has_sequence()) {
-    return Error(Code::kInvalid, "client and sequence go together: give both or neither");
-  }
-  if (transaction.has_client()) out.sender = Sender{transaction.client(), transaction.sequence()};
-  TF_TRY(CheckTransaction(out).status());
-  return out;
-}
-
+// The API's numbers pass over its own OUTCOME_CONFLICT.
 v1::Outcome ToMessage(Outcome outcome) {
-  return static_cast<v1::Outcome>(static_cast<int>(outcome) + v1::OUTCOME_OK);
+  const int number = static_cast<int>(outcome) + v1::OUTCOME_OK;
+  return static_cast<v1::Outcome>(number < v1::OUTCOME_CONFLICT ? number : number + 1);
 }
 
 Result<Outcome> FromMessage(v1::Outcome outcome) {
-  if (outcome < v1::OUTCOME_OK || outcome > v1::OUTCOME_OUT_OF_ORDER) {
+  if (outcome < v1::OUTCOME_OK || outcome == v1::OUTCOME_CONFLICT || outcome > v1::Outcome_MAX) {
     return Error(Code::kCorrupt, "{} is not an outcome", static_cast<int>(outcome));
   }
-  return static_cast<Outcome>(outcome - v1::OUTCOME_OK);
+  return static_cast<Outcome>(outcome - v1::OUTCOME_OK - (outcome > v1::OUTCOME_CONFLICT ? 1 : 0));
 }
 
 void ToMessage(const Receipt& receipt, v1::Receipt& out) {
   out.set_version(Number(receipt.version));
   out.set_index(receipt.index);
   out.set_outcome(ToMessage(receipt.outcome));
+  if (receipt.step) out.set_step(*receipt.step);
+}
+
+Result<Receipt> FromMessage(const v1::Receipt& receipt) {
+  Receipt out{Version{receipt.version()}, receipt.index()};
+  TF_ASSIGN(out.outcome, FromMessage(receipt.outcome()));
+  if (receipt.step() >= kMaxGroupSteps)
+    return Error(Code::kCorrupt, "no group has step {}", receipt.step());
+  if (receipt.has_step()) out.step = static_cast<std::uint8_t>(receipt.step());
+  return out;
 }
 
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out) {
   TF_ASSIGN(const Transaction transaction, DecodeTransaction(records.transaction));
   ToMessage(transaction, *out.mutable_transaction());
-  TF_ASSIGN(const Outcome outcome, DecodeOutcome(records.outcome));
-  out.set_outcome(ToMessage(outcome));
+  TF_ASSIGN(const auto outcome, DecodeOutcomeAndStep(records.outcome));
+  out.set_outcome(ToMessage(outcome.first));
+  if (outcome.second) out.set_step(*outcome.second);
   TF_ASSIGN(const std::vector<Event> events, DecodeEvents(records.events));
   for (const Event& event : events) {
     v1::Event& added = *out.add_events();
@@ -193,10 +152,23 @@ Result<std::string> StateKeyOf(const v1::Key& key) {
     case v1::Key::kClient:
       TF_TRY(CheckName("client", key.client()));
       return ClientKey(key.client());
+    case v1::Key::kHold: {
+      const HoldName name{key.hold().id(), key.hold().from(), key.hold().to()};
+      TF_TRY(CheckTransaction({VoidHold{name}}).status());
+      return HoldKey(name);
+    }
+    case v1::Key::kOwner:
+      TF_TRY(CheckPrefix(key.owner()));
+      return PrefixKey(key.owner());
+    case v1::Key::kTime:
+      return std::string(kTimeKey);
+    case v1::Key::kRules:
+      return std::string(kRulesKey);
     case v1::Key::NAME_NOT_SET:
       break;
   }
-  return Error(Code::kInvalid, "a key needs one of account, record and client");
+  return Error(Code::kInvalid,
+               "a key needs one of account, record, client, hold, owner, time and rules");
 }
 
 Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out) {
@@ -205,11 +177,34 @@ Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out) {
   if (key.has_record()) {
     TF_ASSIGN(Value value, DecodeRecord(stored));
     out.set_value(*std::move(value));
-    return {};
+  } else if (key.has_account()) {
+    TF_ASSIGN(const AccountValue account, DecodeAccount(*stored));
+    out.set_balance(account.balance);
+    if (!account.asset.empty()) out.mutable_asset()->assign(account.asset);
+  } else if (key.has_hold()) {
+    TF_ASSIGN(const HoldValue hold, DecodeHold(*stored));
+    out.mutable_hold()->set_amount(hold.amount);
+    out.mutable_hold()->set_expires(hold.expires);
+  } else if (key.has_owner()) {
+    TF_ASSIGN(const PrefixOwner owner, DecodeOwner(*stored));
+    SetOwnerEntry(owner, *out.mutable_owner());
+  } else if (key.has_rules()) {
+    TF_ASSIGN(const Rules rules, DecodeRules(stored));
+    out.mutable_rules()->set_number(rules.number);
+    if (rules.registrar) SetOwnerEntry(*rules.registrar, *out.mutable_rules()->mutable_registrar());
+  } else {
+    TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(stored));
+    key.has_time() ? out.set_time(*number) : out.set_sequence(*number);
   }
-  TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(stored));
-  key.has_account() ? out.set_balance(*number) : out.set_sequence(*number);
   return {};
+}
+
+v1::GetBatchRequest TimeRequest(Version version, bool prove) {
+  v1::GetBatchRequest request;
+  request.add_keys()->set_time(true);
+  request.set_version(Number(version));
+  request.set_prove(prove);
+  return request;
 }
 
 }  // namespace tallyfold

@@ -36,6 +36,7 @@ v1::Outcome ToMessage(Outcome outcome);
 Result<Outcome> FromMessage(v1::Outcome outcome);
 
 void ToMessage(const Receipt& receipt, v1::Receipt& out);
+Result<Receipt> FromMessage(const v1::Receipt& receipt);
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out);
 
 void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
@@ -45,5 +46,8 @@ void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
 Result<std::string> StateKeyOf(const v1::Key& key);
 // Fills in all but the proof, from what the state holds for the key.
 Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out);
+
+// A read of the ledger time.
+v1::GetBatchRequest TimeRequest(Version version, bool prove);
 
 }  // namespace tallyfold

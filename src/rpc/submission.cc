@@ -1,7 +1,9 @@
 #include "rpc/submission.h"
 
 #include <algorithm>
+#include <functional>
 #include <random>
+#include <ranges>
 
 #include "base/check.h"
 #include "rpc/messages.h"
@@ -15,13 +17,14 @@ bool HasOneOutcome(const v1::SubmitRequest& request) {
   const auto breaks_run = [](const v1::Transaction& first, const v1::Transaction& second) {
     return first.client() != second.client() || first.sequence() + 1 != second.sequence();
   };
-  const auto& transactions = request.transactions();
+  auto transactions =
+      request.transactions() | std::views::filter(std::not_fn(&v1::Transaction::has_cover));
   return request.as_block() ||
          std::ranges::adjacent_find(transactions, breaks_run) == transactions.end();
 }
 
-bool IsOutOfOrder(const v1::Receipt& receipt) {
-  return receipt.outcome() == v1::OUTCOME_OUT_OF_ORDER;
+bool LeftItsNumber(const v1::Receipt& receipt) {
+  return receipt.outcome() == v1::OUTCOME_OUT_OF_ORDER || receipt.outcome() == v1::OUTCOME_UNSIGNED;
 }
 
 }  // namespace
@@ -60,9 +63,10 @@ Ending Submit(Client& client, const v1::SubmitRequest& request,
     if (in_doubt) return InDoubt{reply.status()};
     return Refused{reply.status()};
   }
-  if (in_doubt && !request.as_block() && std::ranges::any_of(reply->receipts(), IsOutOfOrder)) {
-    return InDoubt{Error(Code::kUnavailable,
-                         "a transaction was out of order, and another attempt at it may yet run")};
+  if (in_doubt && !request.as_block() && std::ranges::any_of(reply->receipts(), LeftItsNumber)) {
+    return InDoubt{
+        Error(Code::kUnavailable,
+              "a transaction was unsigned or out of order, and another attempt at it may yet run")};
   }
   return Ran{*std::move(reply)};
 }

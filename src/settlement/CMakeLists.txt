@@ -1,2 +1,3 @@
 find_package(simdjson REQUIRED)
-tallyfold_module(settlement tallyfold_merkle simdjson::simdjson)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+tallyfold_module(settlement tallyfold_merkle simdjson::simdjson PkgConfig::sodium)

@@ -1,9 +1,40 @@
 #include "settlement/block.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "settlement/cover.h"
+#include "settlement/mentions.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
+namespace {
+
+// Every write of an account repeats its asset, which a block's cost cannot count, since a transfer
+// does not name it. With 4 KiB, one legal block took a member to twice its memory.
+constexpr std::size_t kMaxSubmittedAssetBytes = 64;
+
+Status CheckSubmittedOperation(const ByteList& transactions, std::size_t index, bool as_block) {
+  if (IsTick(transactions[index])) {
+    return Error(Code::kInvalid, "a network keeps its own time, and takes no tick");
+  }
+  TF_ASSIGN(const Transaction transaction, DecodeTransaction(transactions[index]));
+  if (const auto* cover = std::get_if<Cover>(&transaction.operation);
+      cover != nullptr && !as_block && !BatchStart(*cover, transactions, index + 1)) {
+    return Error(
+        Code::kInvalid,
+        "a cover must be followed by its whole batch, numbered consecutively by one client");
+  }
+  std::size_t asset_bytes = 0;
+  ForEachKey(transaction, [&](const NamedKey& key) {
+    if (key.space == kAccountPrefix) asset_bytes = std::max(asset_bytes, key.value.size());
+  });
+  if (asset_bytes <= kMaxSubmittedAssetBytes) return {};
+  return Error(Code::kInvalid, "\"asset\" has {} bytes, over a network's limit of {}", asset_bytes,
+               kMaxSubmittedAssetBytes);
+}
+
+}  // namespace
 
 Status CheckBlock(const ByteList& transactions) {
   if (transactions.size() > kMaxBlockTransactions) {
@@ -18,6 +49,25 @@ Status CheckBlock(const ByteList& transactions) {
   }
   if (total_bytes > kMaxBlockBytes) {
     return Error(Code::kInvalid, "the block has {} bytes, over the limit of 64 MiB", total_bytes);
+  }
+  return {};
+}
+
+Status CheckSubmitted(const ByteList& transactions, bool as_block) {
+  for (std::size_t i = 0; i < transactions.size(); ++i) {
+    if (!NeedsRules(transactions[i])) continue;
+    const Status fit = CheckSubmittedOperation(transactions, i, as_block);
+    if (!fit.ok()) return fit.During(fmt::format("transaction {}", i + 1));
+  }
+  return {};
+}
+
+Status CheckWithoutRules(const ByteList& transactions) {
+  for (std::size_t i = 0; i < transactions.size(); ++i) {
+    if (!NeedsRules(transactions[i])) continue;
+    return Error(Code::kInvalid,
+                 "transaction {}: it needs settlement rules 1, which this ledger does not have",
+                 i + 1);
   }
   return {};
 }

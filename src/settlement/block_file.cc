@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -22,27 +23,42 @@ constexpr std::size_t kPartBytes = 512 << 10;
 // Larger buffers go after their line, so that one large block does not keep memory.
 constexpr std::size_t kKeptBytes = 4 * kPartBytes;
 
-Result<OpenAccount> ParseOpen(Element element) {
-  TF_ASSIGN(const auto fields, Fields(element, "\"open\"", "account", "balance"));
-  OpenAccount open;
-  TF_ASSIGN(open.account, AsText(fields[0], "account"));
-  TF_ASSIGN(open.balance, AsInteger(fields[1], "balance"));
-  return open;
+Status ParseField(const Field& field, std::string_view name, std::string_view& text) {
+  TF_ASSIGN(text, AsText(field, name));
+  return {};
 }
 
-Result<Transfer> ParseTransfer(Element element) {
-  TF_ASSIGN(const auto fields, Fields(element, "\"transfer\"", "from", "to", "amount"));
-  Transfer transfer;
-  TF_ASSIGN(transfer.from, AsText(fields[0], "from"));
-  TF_ASSIGN(transfer.to, AsText(fields[1], "to"));
-  TF_ASSIGN(transfer.amount, AsInteger(fields[2], "amount"));
-  return transfer;
+Status ParseField(const Field& field, std::string_view name, std::uint64_t& number) {
+  TF_ASSIGN(number, AsInteger(field, name));
+  return {};
 }
 
-// The result points into `values`, which is a deque so that its strings stay where they are.
-Result<WriteRecords> ParseWrite(Element element, std::deque<std::string>& values) {
+template <typename Raw>
+Status ParseField(const Field& field, std::string_view name, std::vector<Raw>& list) {
+  return ReadHexList(field, name, list);
+}
+
+// Decoded values, which operations point into. It is a deque so that they stay where they are.
+using Values = std::deque<std::string>;
+
+template <typename Kind>
+Status ParseOperation(Element element, Values& /*values*/, Kind& operation) {
+  constexpr std::size_t kMostFields = 5;
+  static const std::string kWhat = Quote(Kind::kName);
+  std::array<std::string_view, kMostFields> names;
+  std::array<Field, kMostFields> fields;
+  std::size_t count = 0;
+  ForEachField(operation, [&](std::string_view name, const auto&) { names[count++] = name; });
+  Status status = FindFields(element, kWhat, std::span(names).first(count), fields);
+  count = 0;
+  ForEachField(operation, [&](std::string_view name, auto& value) {
+    if (status.ok()) status = ParseField(fields[count++], name, value);
+  });
+  return status;
+}
+
+Status ParseOperation(Element element, Values& values, WriteRecords& write) {
   TF_ASSIGN(const auto fields, Fields(element, "\"write\"", "puts", "deletes"));
-  WriteRecords write;
   TF_ASSIGN(const auto puts, AsList(fields[0], "puts"));
   for (const Element put : puts) {
     TF_ASSIGN(const auto put_fields, Fields(put, "a put", "key", "value"));
@@ -55,24 +71,52 @@ Result<WriteRecords> ParseWrite(Element element, std::deque<std::string>& values
   for (const Element key : deletes) {
     TF_ASSIGN(write.deletes.emplace_back(), AsText(key, "key"));
   }
-  return write;
+  return {};
 }
 
-Result<Transaction> ParseTransaction(Element element, std::deque<std::string>& values) {
-  TF_ASSIGN(const auto fields,
-            Fields(element, "it", "open", "transfer", "write", "client", "sequence"));
-  const auto& [open, transfer, write, client, sequence] = fields;
-  if (open.has_value() + transfer.has_value() + write.has_value() != 1) {
-    return Error(Code::kInvalid, R"(it needs exactly one of "open", "transfer" and "write")");
+Result<Transaction> ParseTransaction(Element element, Values& values, bool is_step);
+
+Status ParseOperation(Element element, Values& values, StepGroup& group) {
+  TF_ASSIGN(const auto fields, Fields(element, "\"group\"", "reference", "steps"));
+  if (fields[0]) TF_TRY(ParseField(fields[0], "reference", group.reference));
+  TF_ASSIGN(const auto steps, AsList(fields[1], "steps"));
+  TF_TRY(CheckStepCount(steps.size()));
+  for (const Element item : steps) {
+    Result<Transaction> step = ParseTransaction(item, values, /*is_step=*/true);
+    if (!step.ok()) return step.status().During(fmt::format("step {}", group.steps.size()));
+    group.steps.push_back(*std::move(step));
+  }
+  return {};
+}
+
+constexpr std::size_t kKinds = std::variant_size_v<Transaction::Operation>;
+constexpr auto kTransactionFields =
+    []<typename... Kinds>(std::type_identity<std::variant<Kinds...>>) {
+      return std::array<std::string_view, kKinds + 2>{Kinds::kName..., "client", "sequence"};
+    }(std::type_identity<Transaction::Operation>());
+
+Result<Transaction> ParseTransaction(Element element, Values& values, bool is_step) {
+  std::array<Field, kTransactionFields.size()> fields;
+  TF_TRY(FindFields(element, "it", kTransactionFields, fields));
+  const auto is_given = [](const Field& field) { return field.has_value(); };
+  if (std::ranges::count_if(std::span(fields).first(kKinds), is_given) != 1) {
+    return Error(Code::kInvalid,
+                 R"(it needs exactly one operation, such as "open", "transfer" or "write")");
   }
   Transaction transaction;
-  if (open) {
-    TF_ASSIGN(transaction.operation, ParseOpen(*open));
-  } else if (transfer) {
-    TF_ASSIGN(transaction.operation, ParseTransfer(*transfer));
-  } else {
-    TF_ASSIGN(transaction.operation, ParseWrite(*write, values));
-  }
+  Status status;
+  std::size_t index = 0;
+  FindKind([&]<typename Kind>(std::type_identity<Kind>) {
+    const Field& field = fields[index++];
+    if (!field) return false;
+    status = is_step && !StepKind<Kind>
+                 ? Error(Code::kInvalid, "a step cannot be a {}", Kind::kName)
+                 : ParseOperation(*field, values, transaction.operation.emplace<Kind>());
+    return true;
+  });
+  if (!status.ok()) return status;
+  const Field& client = fields[kKinds];
+  const Field& sequence = fields[kKinds + 1];
   if (client || sequence) {
     Sender& sender = transaction.sender.emplace();
     TF_ASSIGN(sender.client, AsText(client, "client"));
@@ -165,7 +209,7 @@ class BlockFileReader::Parser {
 
   Status AddTransaction(Element item) {
     values_.clear();
-    TF_ASSIGN(const Transaction transaction, ParseTransaction(item, values_));
+    TF_ASSIGN(const Transaction transaction, ParseTransaction(item, values_, /*is_step=*/false));
     TF_ASSIGN(const std::size_t bytes, CheckTransaction(transaction));
     counted_bytes_ += bytes;
     AppendTransaction(transactions_.buffer(), transaction);
@@ -175,7 +219,7 @@ class BlockFileReader::Parser {
 
   const std::size_t max_keys_;
   simdjson::dom::parser json_;
-  std::deque<std::string> values_;
+  Values values_;
 
   // The line in hand.
   std::string text_;  // What is not parsed yet.

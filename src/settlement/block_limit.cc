@@ -1,9 +1,11 @@
 #include "settlement/block_limit.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "settlement/mentions.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -15,6 +17,10 @@ constexpr std::uint64_t kCostPerKey = 512;
 // the events as well.
 constexpr std::uint64_t kCostPerValueByte = 6;
 constexpr std::uint64_t kCostPerNameByte = 10;
+// A group's step is held decoded.
+constexpr std::uint64_t kCostPerStep = 128;
+// This stands for the time to verify it.
+constexpr std::uint64_t kCostPerSignature = 16 << 10;
 
 // What a member needs beside the block, and at most half of a small one's memory.
 constexpr std::uint64_t kRestingBytes = 96 << 20;
@@ -23,6 +29,22 @@ constexpr std::uint64_t kHighestCostBytes = std::uint64_t{2} << 30;
 
 BlockCost CostOfKey(std::string_view name, std::string_view value = {}) {
   return {1, kCostPerKey + kCostPerNameByte * name.size() + kCostPerValueByte * value.size()};
+}
+
+std::uint64_t CostBesideKeys(const Transaction& transaction) {
+  if (const auto* cover = std::get_if<Cover>(&transaction.operation)) {
+    return kCostPerSignature * cover->signatures.size();
+  }
+  if (const auto* set = std::get_if<SetOwner>(&transaction.operation)) {
+    return kCostPerKey * set->owner.keys.size();
+  }
+  const auto* group = std::get_if<StepGroup>(&transaction.operation);
+  if (group == nullptr) return 0;
+  std::uint64_t bytes = kCostPerValueByte * group->reference.size();
+  for (const Transaction& step : group->steps) {
+    bytes += CostBesideKeys(step) + (KeyCount(step) == 0 ? kCostPerKey : kCostPerStep);
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -37,17 +59,15 @@ BlockCost CostOf(std::string_view transaction) {
   BlockCost cost;
   const Result<Transaction> decoded = DecodeTransaction(transaction);
   if (!decoded.ok()) return cost;
-  if (decoded->sender) cost += CostOfKey(decoded->sender->client);
-  if (const auto* transfer = std::get_if<Transfer>(&decoded->operation)) {
-    cost += CostOfKey(transfer->from);
-    cost += CostOfKey(transfer->to);
-  } else if (const auto* open = std::get_if<OpenAccount>(&decoded->operation)) {
-    cost += CostOfKey(open->account);
-  } else {
-    const auto& write = std::get<WriteRecords>(decoded->operation);
-    for (const auto& [key, value] : write.puts) cost += CostOfKey(key, value);
-    for (const std::string_view key : write.deletes) cost += CostOfKey(key);
-  }
+  std::string_view last_prefix;
+  ForEachKey(*decoded, [&](const NamedKey& key) {
+    cost += CostOfKey(key.name, key.value);
+    ForEachOwnedPrefix(key, [&](std::string_view prefix) {
+      if (std::exchange(last_prefix, prefix) != prefix)
+        cost.memory_bytes += kCostPerKey + prefix.size();
+    });
+  });
+  if (NeedsRules(*decoded)) cost.memory_bytes += CostBesideKeys(*decoded);
   // One that names no key still has its records and its receipt.
   cost.memory_bytes = std::max(cost.memory_bytes, kCostPerKey);
   return cost;

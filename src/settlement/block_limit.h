@@ -17,7 +17,7 @@
 namespace tallyfold {
 
 struct BlockCost {
-  std::uint64_t keys = 0;  // Each mention of an account, a record or a client.
+  std::uint64_t keys = 0;  // Each mention of a key of the state.
   std::uint64_t memory_bytes = 0;
 
   BlockCost& operator+=(const BlockCost& other);

@@ -14,7 +14,7 @@ Result<std::vector<Header>> ExecuteRun(Engine& engine, std::span<const BlockPoin
   plans.reserve(blocks.size());
   for (const BlockPointer& block : blocks) {
     TF_TRY(MakeRoomFor(engine, *block));
-    TF_ASSIGN(BlockPlan plan, PlanBlock(block, engine.workers()));
+    TF_ASSIGN(BlockPlan plan, PlanBlock(block, engine));
     touched.insert(touched.end(), plan.key_hashes.begin(), plan.key_hashes.end());
     plans.push_back(std::move(plan));
   }

@@ -2,7 +2,7 @@
 
 // Executes a block in three steps, so that only the second must wait for the block before it:
 //
-//   PlanBlock     decodes it and finds every key that it may touch, which can then be prefetched
+//   PlanBlock     decodes it, verifies its signatures, and finds every key that it may touch
 //   ExecuteBlock  runs its transactions in order over the values that were read for the plan
 //   the engine    prepares the result
 //
@@ -31,21 +31,35 @@ struct BlockPlan {
   // A run of consecutive transactions: the unit of parallel work.
   struct Part {
     std::vector<Transaction> transactions;
-    // Each transaction's keys in turn: its client's, if any, then its operation's in order.
+    // Each transaction's keys in turn, as ForEachKey lists them. From `first_shared_key` on come
+    // those that any of them may consult: the rules, the time and owners.
     ByteList keys;
+    std::size_t first_shared_key = 0;
     std::vector<Slot> slots;  // For each of `keys`.
+  };
+
+  // What a cover's bytes and its batch's decide by themselves.
+  struct CheckedCover {
+    std::size_t index = 0;           // In the block.
+    Outcome outcome = Outcome::kOk;  // Or kInvalid, or kUnauthorized.
+    Sender start;                    // Of its batch.
+    Slot client = 0;
   };
 
   BlockPointer block;
   std::vector<Part> parts;
+  std::vector<CheckedCover> covers;    // In order.
   std::vector<Hash> key_hashes;        // By slot, ascending.
   std::vector<std::string_view> keys;  // By slot.
-  // The accounts and clients among `key_hashes`. Records are written without being read.
+  // All of `key_hashes` but the records, which are written without being read.
   std::vector<Hash> read_hashes;
   std::vector<Slot> read_slots;  // For each of read_hashes.
 };
 
-Result<BlockPlan> PlanBlock(BlockPointer block, WorkerPool& workers);
+// `ledger` is the hash of the ledger id, which covers sign.
+Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers);
+// The same for an engine's ledger, on its workers.
+Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine);
 
 // It points into its plan, which must outlive it.
 struct Execution {
@@ -53,8 +67,10 @@ struct Execution {
   ByteList events;
   ByteList write_sets;
   std::vector<Update> updates;
-  // The updates' values point into this, or for records into the write sets.
-  std::vector<std::uint64_t> big_endian_numbers;
+  // The values of the updates, which are empty for a deletion. Those of records are not here, and
+  // point into the write sets.
+  ByteList values;
+  bool had_rules = false;  // Whether it found settlement rules. An empty block does not look.
 };
 
 // `values` are those of the plan's read_hashes before the block.
@@ -65,6 +81,7 @@ struct AppliedBlock {
   BlockPointer block;
   Header header;
   ByteList outcomes;
+  bool had_rules = false;  // As in its execution.
 };
 
 // A block that is executed and not yet prepared. Its members point into each other, and
@@ -92,11 +109,11 @@ class Executor {
   Result<std::unique_ptr<PendingBlock>> Execute(const BlockPlan& plan, Reads reads);
 
  private:
-  // The accounts and clients that one block wrote, in ascending order of key hash.
+  // What one block wrote, but for records, in ascending order of key hash.
   struct Written {
     Version version{};
     std::vector<Hash> key_hashes;
-    std::vector<std::uint64_t> big_endian_numbers;
+    ByteList values;
   };
 
   WorkerPool& workers_;

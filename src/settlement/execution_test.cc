@@ -38,8 +38,9 @@ struct PlainLedger {
       if (sender->sequence > NumberAt(key) + 1) return "out_of_order";
       Set(key, EncodeNumber(sender->sequence));
     }
-    return std::visit([this](const auto& operation) { return Run(operation); },
-                      transaction.operation);
+    if (const auto* open = std::get_if<OpenAccount>(&transaction.operation)) return Run(*open);
+    if (const auto* write = std::get_if<WriteRecords>(&transaction.operation)) return Run(*write);
+    return Run(std::get<Transfer>(transaction.operation));
   }
   std::string Run(const OpenAccount& open) {
     const std::string key = "a/" + std::string(open.account);
@@ -113,7 +114,7 @@ class ExecutionTest : public testing::TestWithParam<std::size_t> {
       outcomes_seen_.insert(outcome);
     }
 
-    const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), workers_);
+    const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), Hash{}, workers_);
     std::vector<Value> values;
     for (const Hash& hash : plan->read_hashes) {
       values.push_back(state_.contains(hash) ? Value(state_[hash]) : std::nullopt);
@@ -183,7 +184,7 @@ TEST_P(ExecutionTest, StaleReadsGiveTheSameResult) {
       plain_.Run(transaction);
       expected.push_back(plain_.writes);
     }
-    const auto plan = PlanBlock(MakeBlock(Version{version}, {}, transactions), workers_);
+    const auto plan = PlanBlock(MakeBlock(Version{version}, {}, transactions), Hash{}, workers_);
     const auto any_since_oldest = [&] { return oldest + random_() % (version - oldest); };
     if (random_() % 4 == 0) oldest = any_since_oldest();
     Reads reads{.version = Version{oldest}};

@@ -20,6 +20,7 @@ void FillFromEnd(char* text, std::size_t places, std::uint64_t value, std::uint6
 }  // namespace
 
 void GeneratedNames::Append(std::string& out, std::uint64_t index) const {
+  if (!prefix.empty()) out += prefix;
   std::array<char, kMostNameDigits> name;
   if (digits == 0) {
     name[0] = 'n';
@@ -43,8 +44,8 @@ std::string GeneratedNames::operator()(std::uint64_t index) const {
 }
 
 std::optional<std::uint64_t> GeneratedNames::IndexOf(std::string_view name) const {
-  const std::string_view number = digits == 0 ? name.substr(std::min<std::size_t>(1, name.size()))
-                                              : name.substr(0, kDigitsPerWord);
+  const std::string_view number =
+      name.substr(std::min(prefix.size() + (digits == 0 ? 1 : 0), name.size()), kDigitsPerWord);
   std::uint64_t index = 0;
   std::from_chars(number.data(), number.data() + number.size(), index, digits == 0 ? 10 : 16);
   if (digits != 0) index = Unmix(index) - kGoldenGamma;

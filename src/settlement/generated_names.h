@@ -19,6 +19,7 @@ inline constexpr std::size_t kMostNameDigits = 256;
 // Otherwise it is that many lower-case hex digits that look random, as a ledger's addresses do.
 struct GeneratedNames {
   std::size_t digits = 0;
+  std::string_view prefix;  // Goes before each. The text must outlive the names.
 
   // The index is below kMaxGenerated. No two indexes give the same name.
   void Append(std::string& out, std::uint64_t index) const;

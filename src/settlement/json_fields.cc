@@ -4,6 +4,26 @@
 
 namespace tallyfold::json_fields {
 
+Status FindFields(Element element, std::string_view what, std::span<const std::string_view> known,
+                  std::span<Field> fields) {
+  simdjson::dom::object object;
+  if (element.get(object) != simdjson::SUCCESS) {
+    return Error(Code::kInvalid, "{} must be an object", what);
+  }
+  for (const auto [name, value] : object) {
+    const auto place = std::ranges::find_if(known, [wanted = name](std::string_view one) {
+      return one.size() == wanted.size() && one[0] == wanted[0] && one == wanted;
+    });
+    if (place == known.end()) {
+      return Error(Code::kInvalid, "{} has the unknown field {}", what, Quote(name));
+    }
+    Field& field = fields[place - known.begin()];
+    if (field) return Error(Code::kInvalid, "{} has the field {} twice", what, Quote(name));
+    field = value;
+  }
+  return {};
+}
+
 Result<std::string_view> AsText(const Field& field, std::string_view name) {
   if (!field) return Error(Code::kInvalid, "\"{}\" is missing", name);
   std::string_view text;

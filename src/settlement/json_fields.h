@@ -8,11 +8,13 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "settlement/rules.h"
 
 namespace tallyfold::json_fields {
 
@@ -21,25 +23,16 @@ using Field = std::optional<Element>;
 
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-// The object's fields in the order of `names`. An unknown or repeated field is an error.
+// Finds the object's fields, in the order of `known`. An unknown or repeated field is an error.
+Status FindFields(Element element, std::string_view what, std::span<const std::string_view> known,
+                  std::span<Field> fields);
+
 template <typename... Names>
 Result<std::array<Field, sizeof...(Names)>> Fields(Element element, std::string_view what,
                                                    Names... names) {
-  simdjson::dom::object object;
-  if (element.get(object) != simdjson::SUCCESS) {
-    return Error(Code::kInvalid, "{} must be an object", what);
-  }
   const std::array<std::string_view, sizeof...(Names)> known{names...};
   std::array<Field, sizeof...(Names)> fields;
-  for (const auto [name, value] : object) {
-    const auto place = std::ranges::find(known, name);
-    if (place == known.end()) {
-      return Error(Code::kInvalid, "{} has the unknown field {}", what, Quote(name));
-    }
-    Field& field = fields[place - known.begin()];
-    if (field) return Error(Code::kInvalid, "{} has the field {} twice", what, Quote(name));
-    field = value;
-  }
+  TF_TRY(FindFields(element, what, known, fields));
   return fields;
 }
 
@@ -47,6 +40,16 @@ Result<std::string_view> AsText(const Field& field, std::string_view name);
 Result<std::uint64_t> AsInteger(const Field& field, std::string_view name);
 // An absent list is an empty one.
 Result<std::vector<Element>> AsList(const Field& field, std::string_view name);
+// Of keys or signatures.
+Status ReadHexList(const Field& field, std::string_view name, auto& list) {
+  TF_ASSIGN(const auto items, AsList(field, name));
+  for (const Element item : items) {
+    TF_ASSIGN(const std::string_view hex, AsText(item, name));
+    TF_ASSIGN(const std::string bytes, FromHex(hex));
+    TF_TRY(AddRaw(name, bytes, list));
+  }
+  return {};
+}
 
 Status NotUtf8();
 // `text` is the line, or the part of it that is at fault.

@@ -11,12 +11,10 @@ namespace {
 
 using Read = Result<std::vector<Value>> (Snapshot::*)(std::span<const std::string_view>) const;
 
-Result<std::uint64_t> SequenceBy(Read read, const Snapshot& snapshot, std::string_view client) {
-  const std::string key = ClientKey(client);
-  const std::string_view view = key;
-  TF_ASSIGN(const std::vector<Value> values, (snapshot.*read)({&view, 1}));
-  TF_ASSIGN(const std::optional<std::uint64_t> sequence, DecodeNumber(values[0]));
-  return sequence.value_or(0);
+Result<std::uint64_t> NumberBy(Read read, const Snapshot& snapshot, std::string_view key) {
+  TF_ASSIGN(const std::vector<Value> values, (snapshot.*read)({&key, 1}));
+  TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(values[0]));
+  return number.value_or(0);
 }
 
 Result<std::uint64_t> LastSequenceAt(const Engine& engine, Version version,
@@ -27,8 +25,43 @@ Result<std::uint64_t> LastSequenceAt(const Engine& engine, Version version,
 
 }  // namespace
 
+Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_view outcome) {
+  TF_ASSIGN(const auto decoded, DecodeOutcomeAndStep(outcome));
+  return Receipt{version, static_cast<std::uint32_t>(index), decoded.first, decoded.second};
+}
+
+Result<Rules> RulesAt(const Snapshot& snapshot) {
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Get({&kRulesKey, 1}));
+  return DecodeRules(values[0]);
+}
+
+Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time) {
+  // Every version that is held below `low` is early enough, and none from `high` on is.
+  std::uint64_t high = Number(newest) + 1;
+  std::optional<Version> found;
+  const auto floor = [&] { return Number(engine.floor().value_or(newest)); };
+  for (std::uint64_t low = floor(); low < high; low = std::max(low, floor())) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    const auto snapshot = engine.ReadAt(Version{middle});
+    const Result<std::uint64_t> then =
+        snapshot.ok() ? NumberBy(&Snapshot::Get, **snapshot, kTimeKey) : snapshot.status();
+    if (then.status().code() == Code::kPruned && floor() > middle) continue;
+    TF_TRY(then.status());
+    if (*then <= time) {
+      found = Version{middle};
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  if (found && Number(*found) + 1 == high) return *found;
+  if (high == 0) return Error(Code::kNotFound, "the ledger opened after the time {}", time);
+  return Error(Code::kPruned, "the time {} is before version {}, where this node's history starts",
+               time, floor());
+}
+
 Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client) {
-  return SequenceBy(&Snapshot::Get, snapshot, client);
+  return NumberBy(&Snapshot::Get, snapshot, ClientKey(client));
 }
 
 Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& snapshot) {
@@ -66,7 +99,7 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
 Result<ReceiptFinder::Sample> ReceiptFinder::SampleAt(std::uint64_t version,
                                                       std::string_view client) const {
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(Version{version}));
-  TF_ASSIGN(const std::uint64_t sequence, SequenceBy(&Snapshot::Peek, *snapshot, client));
+  TF_ASSIGN(const std::uint64_t sequence, NumberBy(&Snapshot::Peek, *snapshot, ClientKey(client)));
   return Sample{version, sequence};
 }
 
@@ -121,9 +154,13 @@ Result<std::optional<Receipt>> ReceiptFinder::Scan(Version version, const Sender
   for (std::uint32_t index = 0; index < records.transactions.size(); ++index) {
     const std::optional<Sender> user = SenderOf(records.transactions[index]);
     if (!user) continue;
-    TF_ASSIGN(const Outcome outcome, DecodeOutcome(records.outcomes[index]));
-    if (!UsesSequence(outcome)) continue;
-    const Receipt receipt{.version = version, .index = index, .outcome = outcome};
+    TF_ASSIGN(const Receipt receipt, DecodeReceipt(version, index, records.outcomes[index]));
+    if (!UsesSequence(receipt.outcome)) continue;
+    if (visit && index > 0 && IsCover(records.transactions[index - 1])) {
+      TF_ASSIGN(const Receipt cover,
+                DecodeReceipt(version, index - 1, records.outcomes[index - 1]));
+      if (cover.outcome == Outcome::kOk) visit(*user, cover, records.transactions[index - 1]);
+    }
     if (user->client == sender.client && user->sequence == sender.sequence) found = receipt;
     if (visit) visit(*user, receipt, records.transactions[index]);
   }

@@ -20,9 +20,17 @@ struct Receipt {
   Version version{};
   std::uint32_t index = 0;
   Outcome outcome = Outcome::kOk;
+  FailedStep step;
 
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
+Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_view outcome);
+
+Result<Rules> RulesAt(const Snapshot& snapshot);
+
+// The last version up to `newest` whose ledger time is at most `time`. It is kPruned if that lies
+// below the history floor.
+Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time);
 
 // Zero for a client that has sent nothing.
 Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client);
@@ -43,7 +51,8 @@ class ReceiptFinder {
 
   // Nothing if the number is unused, and kPruned if it was used below the history floor.
   // `visit` sees every transaction that used up a number in the block that is scanned, so whoever
-  // wants many receipts need not have a block read twice.
+  // wants many receipts need not have a block read twice. It also sees each good cover, under the
+  // first number of its batch.
   using Visitor = std::function<void(const Sender&, const Receipt&, std::string_view transaction)>;
   Result<std::optional<Receipt>> Find(const Sender& sender, const Visitor& visit = {}) const;
 

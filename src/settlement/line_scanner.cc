@@ -11,12 +11,15 @@ namespace {
 // The brackets around the transactions, and around the keys: {"txns":[{"write":{"puts":[
 constexpr std::int64_t kTransactionDepth = 2;
 constexpr std::int64_t kKeyDepth = 5;
+// A group's steps lie at that depth, and their own keys at this one.
+constexpr std::int64_t kStepKeyDepth = 8;
 
 // Base64 takes four bytes for three, and the rest is room for white space.
 constexpr std::size_t kMaxStringBytes = kMaxValueBytes * 3 / 2;
 constexpr std::size_t kMaxTextBytes = kMaxTransactionBytes * 3 / 2;
 constexpr std::size_t kTextBytesPerKey = 48;
-constexpr std::size_t kMaxSyntaxBytes = 1024;
+constexpr std::size_t kSyntaxBytesPerStep = 64;
+constexpr std::size_t kMaxSyntaxBytes = 1024 + kSyntaxBytesPerStep * kMaxGroupSteps;
 constexpr std::size_t kSyntaxBytesPerKey = 12;
 
 }  // namespace
@@ -39,7 +42,7 @@ Result<std::optional<std::size_t>> LineScanner::Scan(std::string_view text) {
       ++depth_;
     } else if (letter == '}' || letter == ']') {
       --depth_;
-    } else if (letter == ',' && depth_ == kKeyDepth) {
+    } else if (letter == ',' && (depth_ == kKeyDepth || depth_ == kStepKeyDepth)) {
       ++transaction_.keys;
       ++block_keys_;
     } else if (letter == ',' && depth_ == kTransactionDepth) {

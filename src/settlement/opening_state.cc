@@ -116,6 +116,7 @@ Status CheckValueSize(std::size_t bytes) {
 
 Status CheckOpening(std::string_view ledger_id, const OpeningState& opening) {
   TF_TRY(CheckName("ledger id", ledger_id));
+  TF_TRY(CheckRules(opening.rules));
   if (std::max(opening.generated_accounts, opening.generated_records) > kMaxGenerated) {
     return Error(Code::kInvalid, "at most {} accounts or records can be generated", kMaxGenerated);
   }
@@ -141,6 +142,7 @@ PackedList::PackedList(const OpeningState& lists) {
   for (const auto& [name, balance] : lists.accounts) add(AccountKey(name), EncodeNumber(balance));
   for (const auto& [key, value] : lists.records) add(RecordKey(key), EncodeRecord(value));
   for (const auto& [name, sequence] : lists.clients) add(ClientKey(name), EncodeNumber(sequence));
+  if (lists.rules.number > 0) add(kRulesKey, EncodeRules(lists.rules));
   std::ranges::sort(order);
 
   auto next = order.begin();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "settlement/generated_names.h"
+#include "settlement/rules.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -19,6 +20,7 @@ struct OpeningState {
   std::map<std::string, std::uint64_t> accounts;
   std::map<std::string, std::string> records;
   std::map<std::string, std::uint64_t> clients;  // Each one's last sequence.
+  Rules rules;
 
   // Accounts and records for load tests, named by generated_names(0) and up.
   std::uint64_t generated_accounts = 0;

@@ -1,11 +1,14 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <unordered_set>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
+#include "settlement/cover.h"
 #include "settlement/execution.h"
-#include "settlement/state_keys.h"
+#include "settlement/mentions.h"
 
 namespace tallyfold {
 namespace {
@@ -31,31 +34,48 @@ void AddKey(ByteList& keys, std::string_view prefix, std::string_view name) {
   keys.EndItem();
 }
 
-void AddKeys(ByteList& keys, const Transaction& transaction) {
-  if (transaction.sender) AddKey(keys, kClientPrefix, transaction.sender->client);
-  if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
-    AddKey(keys, kAccountPrefix, transfer->from);
-    AddKey(keys, kAccountPrefix, transfer->to);
-  } else if (const auto* open = std::get_if<OpenAccount>(&transaction.operation)) {
-    AddKey(keys, kAccountPrefix, open->account);
-  } else {
-    const auto& write = std::get<WriteRecords>(transaction.operation);
-    for (const auto& put : write.puts) AddKey(keys, kRecordPrefix, put.key);
-    for (const std::string_view key : write.deletes) AddKey(keys, kRecordPrefix, key);
-  }
-}
-
-Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part) {
+Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
+                  std::vector<BlockPlan::CheckedCover>& covers) {
   const std::size_t begin = number * kPartTransactions;
   const std::size_t end = std::min(begin + kPartTransactions, block.transactions.size());
   part.transactions.reserve(end - begin);
-  part.keys.Reserve(3 * (end - begin), 48 * (end - begin));
+  part.keys.Reserve(3 * (end - begin) + 2, 48 * (end - begin));
+  std::unordered_set<std::string_view> prefixes;
+  bool needs_time = false;
   for (std::size_t i = begin; i < end; ++i) {
-    TF_ASSIGN(part.transactions.emplace_back(), DecodeTransaction(block.transactions[i]));
-    AddKeys(part.keys, part.transactions.back());
+    Result<Transaction> decoded = DecodeTransaction(block.transactions[i]);
+    if (!decoded.ok()) return decoded.status();
+    const Transaction& transaction = part.transactions.emplace_back(*std::move(decoded));
+    ForEachKey(transaction, [&](const NamedKey& key) {
+      AddKey(part.keys, key.space, key.name);
+      ForEachOwnedPrefix(key, [&](std::string_view prefix) { prefixes.insert(prefix); });
+    });
+    needs_time = needs_time || NeedsRules(transaction);
+    if (std::holds_alternative<Cover>(transaction.operation)) covers.push_back({.index = i});
   }
+  part.first_shared_key = part.keys.size();
+  if (number == 0) part.keys.Add(kRulesKey);
+  if (needs_time) part.keys.Add(kTimeKey);
+  for (const std::string_view prefix : prefixes) AddKey(part.keys, kOwnerPrefix, prefix);
   part.slots.resize(part.keys.size());
   return {};
+}
+
+void CheckCover(const BlockPlan& plan, const Hash& ledger, BlockPlan::CheckedCover& checked) {
+  const BlockPlan::Part& part = plan.parts[checked.index / kPartTransactions];
+  const auto& cover =
+      std::get<Cover>(part.transactions[checked.index % kPartTransactions].operation);
+  const ByteList& transactions = plan.block->transactions;
+  const std::optional<Sender> start = BatchStart(cover, transactions, checked.index + 1);
+  if (!start) {
+    checked.outcome = Outcome::kInvalid;
+  } else if (!AllHaveSigned(cover, CoverMessage(ledger, cover, transactions, checked.index + 1))) {
+    checked.outcome = Outcome::kUnauthorized;
+  } else {
+    checked.start = *start;
+    const auto client = std::ranges::lower_bound(plan.key_hashes, Sha256(ClientKey(start->client)));
+    checked.client = static_cast<Slot>(client - plan.key_hashes.begin());
+  }
 }
 
 HashedPart HashPart(const ByteList& keys, std::size_t number) {
@@ -118,12 +138,19 @@ class ShardKeys {
 
 }  // namespace
 
-Result<BlockPlan> PlanBlock(BlockPointer block, WorkerPool& workers) {
+Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine) {
+  const std::optional<Committed> committed = engine.committed();
+  if (!committed) return Error(Code::kNotReady, "there is no version for a block to follow");
+  return PlanBlock(std::move(block), committed->header.ledger, engine.workers());
+}
+
+Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers) {
   BlockPlan plan{.block = std::move(block)};
   plan.parts.resize((plan.block->transactions.size() + kPartTransactions - 1) / kPartTransactions);
   std::vector<HashedPart> hashed(plan.parts.size());
+  std::vector<std::vector<BlockPlan::CheckedCover>> covers(plan.parts.size());
   TF_TRY(workers.TryEach(plan.parts.size(), [&](std::size_t number) {
-    TF_TRY(DecodePart(*plan.block, number, plan.parts[number]));
+    TF_TRY(DecodePart(*plan.block, number, plan.parts[number], covers[number]));
     hashed[number] = HashPart(plan.parts[number].keys, number);
     return Status();
   }));
@@ -151,6 +178,13 @@ Result<BlockPlan> PlanBlock(BlockPointer block, WorkerPool& workers) {
     plan.read_hashes.push_back(plan.key_hashes[slot]);
     plan.read_slots.push_back(slot);
   }
+
+  for (const auto& found : covers)
+    plan.covers.insert(plan.covers.end(), found.begin(), found.end());
+  if (plan.covers.empty()) return plan;
+  workers.ForRanges(plan.covers.size(), 1, [&](std::size_t begin, std::size_t end) {
+    for (std::size_t i = begin; i < end; ++i) CheckCover(plan, ledger, plan.covers[i]);
+  });
   return plan;
 }
 

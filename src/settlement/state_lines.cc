@@ -22,11 +22,18 @@ Status Add(EntryList& entries, std::string_view key, std::string_view value) {
   return {};
 }
 
-Status AddAccount(Element line, EntryList& entries) {
-  TF_ASSIGN(const auto fields, Fields(line, "an account", "account", "balance"));
+Status LacksRules() { return Error(Code::kInvalid, "it needs `rules = 1` in the genesis"); }
+
+Status AddAccount(Element line, const Rules& rules, EntryList& entries) {
+  TF_ASSIGN(const auto fields, Fields(line, "an account", "account", "balance", "asset"));
   TF_ASSIGN(const std::string_view name, AsName(fields[0], "account"));
   TF_ASSIGN(const std::uint64_t balance, AsInteger(fields[1], "balance"));
-  return Add(entries, AccountKey(name), EncodeNumber(balance));
+  std::string_view asset;
+  if (fields[2]) {
+    if (rules.number == 0) return LacksRules();
+    TF_ASSIGN(asset, AsName(fields[2], "asset"));
+  }
+  return Add(entries, AccountKey(name), EncodeAccount({balance, asset}));
 }
 
 Status AddClient(Element line, EntryList& entries) {
@@ -47,7 +54,61 @@ Status AddRecord(Element line, EntryList& entries) {
   return Add(entries, RecordKey(key), EncodeRecord(value));
 }
 
-Status AddLine(simdjson::dom::parser& json, std::string_view text, EntryList& entries) {
+Status AddHold(Element line, EntryList& entries) {
+  TF_ASSIGN(const auto fields, Fields(line, "a hold", "hold", "from", "to", "amount", "expires"));
+  HoldName name;
+  HoldValue hold;
+  TF_ASSIGN(name.id, AsName(fields[0], "hold"));
+  TF_ASSIGN(name.from, AsName(fields[1], "from"));
+  TF_ASSIGN(name.to, AsName(fields[2], "to"));
+  TF_ASSIGN(hold.amount, AsInteger(fields[3], "amount"));
+  TF_ASSIGN(hold.expires, AsInteger(fields[4], "expires"));
+  if (name.from == name.to || hold.amount == 0) {
+    return Error(Code::kInvalid, "a hold needs two accounts and an amount above zero");
+  }
+  return Add(entries, HoldKey(name), EncodeHold(hold));
+}
+
+Result<PrefixOwner> AsOwner(const Field& threshold, const Field& keys) {
+  PrefixOwner owner;
+  TF_ASSIGN(owner.threshold, AsInteger(threshold, "threshold"));
+  TF_TRY(ReadHexList(keys, "keys", owner.keys));
+  TF_TRY(CheckPrefixOwner(owner));
+  return owner;
+}
+
+Status AddOwner(Element line, const Rules& rules, EntryList& entries) {
+  if (!rules.registrar) return Error(Code::kInvalid, "an owner needs a [registrar] in the genesis");
+  TF_ASSIGN(const auto fields, Fields(line, "an owner", "owner", "threshold", "keys"));
+  TF_ASSIGN(const std::string_view prefix, AsText(fields[0], "owner"));
+  TF_TRY(CheckPrefix(prefix));
+  TF_ASSIGN(const PrefixOwner owner, AsOwner(fields[1], fields[2]));
+  return Add(entries, PrefixKey(prefix), EncodeOwner(owner));
+}
+
+Status AddTime(Element line, EntryList& entries) {
+  TF_ASSIGN(const auto fields, Fields(line, "the time", "time"));
+  TF_ASSIGN(const std::uint64_t time, AsInteger(fields[0], "time"));
+  return Add(entries, kTimeKey, EncodeNumber(time));
+}
+
+// The genesis itself says whom to trust, so this line adds nothing.
+Status MatchRules(Element line, const Rules& rules) {
+  TF_ASSIGN(const auto fields, Fields(line, "the rules", "rules", "registrar"));
+  Rules listed;
+  TF_ASSIGN(listed.number, AsInteger(fields[0], "rules"));
+  if (fields[1]) {
+    TF_ASSIGN(const auto registrar, Fields(*fields[1], "the registrar", "threshold", "keys"));
+    TF_ASSIGN(listed.registrar, AsOwner(registrar[0], registrar[1]));
+  }
+  if (listed == rules) return {};
+  return Error(Code::kInvalid,
+               "the genesis has other `rules`, or another [registrar]: give it these, or delete "
+               "the line to change them");
+}
+
+Status AddLine(simdjson::dom::parser& json, std::string_view text, const Rules& rules,
+               EntryList& entries) {
   TF_TRY(CheckStateLine(text));
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   if (text.find_first_not_of(" \t\r") == std::string_view::npos) return {};
@@ -56,9 +117,13 @@ Status AddLine(simdjson::dom::parser& json, std::string_view text, EntryList& en
     return SyntaxError(error, text);
   }
   const auto has = [&](std::string_view name) { return line[name].error() == simdjson::SUCCESS; };
-  if (has("account")) return AddAccount(line, entries);
+  if (has("account")) return AddAccount(line, rules, entries);
   if (has("record")) return AddRecord(line, entries);
   if (has("client")) return AddClient(line, entries);
+  if (has("hold")) return rules.number > 0 ? AddHold(line, entries) : LacksRules();
+  if (has("time")) return rules.number > 0 ? AddTime(line, entries) : LacksRules();
+  if (has("owner")) return AddOwner(line, rules, entries);
+  if (has("rules")) return MatchRules(line, rules);
   return Error(Code::kInvalid, "{} is no kind of line that `export` prints", Quote(text));
 }
 
@@ -75,13 +140,14 @@ Status CheckStateLine(std::string_view line) {
                "it is too long: each line is one JSON object, and ends with a line feed");
 }
 
-Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line) {
+Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line,
+                                  const Rules& rules) {
   simdjson::dom::parser json;
   EntryList entries;
   for (std::uint64_t number = first_line; !text.empty(); ++number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
-    if (const Status added = AddLine(json, line, entries); !added.ok()) {
+    if (const Status added = AddLine(json, line, rules, entries); !added.ok()) {
       return added.During(fmt::format("line {}", number));
     }
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "settlement/rules.h"
 #include "tallyfold/status.h"
 #include "tallyfold/types.h"
 
@@ -18,7 +19,8 @@ inline constexpr std::size_t kMaxStateLineBytes = 8 << 20;
 Status CheckStateLine(std::string_view line);
 
 // `text` is whole lines, of which the first has the number `first_line`. The entries keep their
-// order.
-Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line);
+// order. `rules` are those of the genesis, which must be able to take each line.
+Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line,
+                                  const Rules& rules);
 
 }  // namespace tallyfold

@@ -11,20 +11,25 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::uint8_t kOpenKind = 1;
-constexpr std::uint8_t kTransferKind = 2;
-constexpr std::uint8_t kWriteKind = 3;
 constexpr std::uint8_t kHasSender = 0x80;
 
-void AppendOperation(std::string& out, const OpenAccount& open) {
-  PutBytes(out, open.account);
-  PutVarint(out, open.balance);
+std::uint8_t KindOf(std::string_view bytes) { return Reader(bytes).ReadByte() & ~kHasSender; }
+
+void AppendField(std::string& out, std::string_view name) { PutBytes(out, name); }
+void AppendField(std::string& out, std::uint64_t number) { PutVarint(out, number); }
+template <typename Raw>
+void AppendField(std::string& out, const std::vector<Raw>& list) {
+  PutRawList(out, list);
 }
 
-void AppendOperation(std::string& out, const Transfer& transfer) {
-  PutBytes(out, transfer.from);
-  PutBytes(out, transfer.to);
-  PutVarint(out, transfer.amount);
+void AppendOperation(std::string& out, const auto& operation) {
+  ForEachField(operation, [&](std::string_view, const auto& value) { AppendField(out, value); });
+}
+
+void AppendOperation(std::string& out, const StepGroup& group) {
+  PutBytes(out, group.reference);
+  PutVarint(out, group.steps.size());
+  for (const Transaction& step : group.steps) AppendTransaction(out, step);
 }
 
 void AppendOperation(std::string& out, const WriteRecords& write) {
@@ -42,24 +47,95 @@ std::optional<Sender> ReadSender(Reader& reader, std::uint8_t first_byte) {
   return Sender{.client = reader.ReadBytes(), .sequence = reader.ReadVarint()};
 }
 
-WriteRecords ReadWrite(Reader& reader) {
-  WriteRecords write;
+void ReadField(Reader& reader, std::string_view& name) { name = reader.ReadBytes(); }
+void ReadField(Reader& reader, std::uint64_t& number) { number = reader.ReadVarint(); }
+template <typename Raw>
+void ReadField(Reader& reader, std::vector<Raw>& list) {
+  ReadRawList(reader, list);
+}
+
+void ReadOperation(Reader& reader, auto& operation) {
+  ForEachField(operation, [&](std::string_view, auto& value) { ReadField(reader, value); });
+}
+
+void ReadOperation(Reader& reader, WriteRecords& write) {
   write.puts.resize(reader.ReadCount(3));
   for (auto& put : write.puts) put = {.key = reader.ReadBytes(), .value = reader.ReadBytes()};
   write.deletes.resize(reader.ReadCount(2));
   for (auto& key : write.deletes) key = reader.ReadBytes();
-  return write;
 }
 
-Result<std::size_t> CheckOperation(const OpenAccount& open) {
-  TF_TRY(CheckName("account", open.account));
-  return open.account.size();
+void ReadOperation(Reader& reader, StepGroup& group) {
+  group.reference = reader.ReadBytes();
+  const std::size_t count = reader.ReadCount();
+  if (count > kMaxGroupSteps) return reader.Fail();
+  group.steps.resize(count);
+  for (Transaction& step : group.steps) {
+    const std::uint8_t kind = reader.ReadByte();
+    const bool known = FindKind([&]<typename Kind>(std::type_identity<Kind>) {
+      if constexpr (StepKind<Kind>) {
+        if (kind == Kind::kKind) ReadOperation(reader, step.operation.emplace<Kind>());
+      }
+      return StepKind<Kind> && kind == Kind::kKind;
+    });
+    if (!known) return reader.Fail();
+  }
 }
 
-Result<std::size_t> CheckOperation(const Transfer& transfer) {
-  TF_TRY(CheckName("from", transfer.from));
-  TF_TRY(CheckName("to", transfer.to));
-  return transfer.from.size() + transfer.to.size();
+Result<std::size_t> CheckFields(const auto& operation) {
+  std::size_t bytes = 0;
+  Status status;
+  ForEachField(operation, [&]<typename T>(std::string_view what, const T& value) {
+    if constexpr (OneOf<T, std::string_view>) {
+      if (Status fit = CheckName(what, value); !fit.ok() && status.ok()) status = std::move(fit);
+      bytes += value.size();
+    } else if constexpr (!OneOf<T, std::uint64_t>) {
+      bytes += std::span(value).size_bytes();
+    }
+  });
+  if (!status.ok()) return status;
+  return bytes;
+}
+
+Result<std::size_t> CheckOperation(const auto& operation) { return CheckFields(operation); }
+
+Result<std::size_t> CheckOperation(const Cover& cover) {
+  TF_TRY(CheckOwnerKeys(cover.keys));
+  if (cover.signatures.size() != cover.keys.size()) {
+    return Error(Code::kInvalid, "the cover has {} keys and {} signatures", cover.keys.size(),
+                 cover.signatures.size());
+  }
+  return CheckFields(cover);
+}
+
+Result<std::size_t> CheckOperation(const SetOwner& set) {
+  TF_TRY(CheckPrefix(set.prefix));
+  TF_TRY(CheckPrefixOwner(set.owner));
+  return CheckFields(set);
+}
+
+Result<std::size_t> CheckStep(const Transaction& step) {
+  if (step.sender) return Error(Code::kInvalid, "a step takes no client or sequence");
+  if (!std::visit([]<typename Kind>(const Kind&) { return StepKind<Kind>; }, step.operation)) {
+    return Error(Code::kInvalid, "a step cannot be a group, a tick or a cover");
+  }
+  return CheckTransaction(step);
+}
+
+Result<std::size_t> CheckOperation(const StepGroup& group) {
+  std::size_t bytes = group.reference.size();
+  if (bytes > kMaxReferenceBytes) {
+    return Error(Code::kInvalid, "\"reference\" has {} bytes, over the limit of {}", bytes,
+                 kMaxReferenceBytes);
+  }
+  if (bytes > 0) TF_TRY(CheckName("reference", group.reference));
+  TF_TRY(CheckStepCount(group.steps.size()));
+  for (std::size_t index = 0; index < group.steps.size(); ++index) {
+    const Result<std::size_t> more = CheckStep(group.steps[index]);
+    if (!more.ok()) return more.status().During(fmt::format("step {}", index));
+    bytes += *more;
+  }
+  return bytes;
 }
 
 Result<std::size_t> CheckOperation(const WriteRecords& write) {
@@ -82,7 +158,8 @@ Result<std::size_t> CheckOperation(const WriteRecords& write) {
 }  // namespace
 
 void AppendTransaction(std::string& out, const Transaction& transaction) {
-  const auto kind = static_cast<std::uint8_t>(kOpenKind + transaction.operation.index());
+  const std::uint8_t kind =
+      std::visit([]<typename Kind>(const Kind&) { return Kind::kKind; }, transaction.operation);
   PutByte(out, transaction.sender ? kind | kHasSender : kind);
   if (transaction.sender) {
     PutBytes(out, transaction.sender->client);
@@ -98,31 +175,42 @@ std::string EncodeTransaction(const Transaction& transaction) {
   return out;
 }
 
-Result<Transaction> DecodeTransaction(std::string_view bytes) {
+[[gnu::flatten]] Result<Transaction> DecodeTransaction(std::string_view bytes) {
   Reader reader(bytes);
   const std::uint8_t first_byte = reader.ReadByte();
-  Transaction transaction{.operation = {}, .sender = ReadSender(reader, first_byte)};
-  switch (first_byte & ~kHasSender) {
-    case kOpenKind:
-      transaction.operation = OpenAccount{reader.ReadBytes(), reader.ReadVarint()};
-      break;
-    case kTransferKind:
-      transaction.operation = Transfer{reader.ReadBytes(), reader.ReadBytes(), reader.ReadVarint()};
-      break;
-    case kWriteKind:
-      transaction.operation = ReadWrite(reader);
-      break;
-    default:
-      reader.Fail();
-  }
-  TF_TRY(reader.Finish("a transaction"));
-  return transaction;
+  // It is built in place, since moving an operation costs nearly as much as reading one.
+  Result<Transaction> decoded = Transaction{};
+  Transaction& transaction = *decoded;
+  transaction.sender = ReadSender(reader, first_byte);
+  const bool known = FindKind([&]<typename Kind>(std::type_identity<Kind>) {
+    if ((first_byte & ~kHasSender) != Kind::kKind) return false;
+    ReadOperation(reader, transaction.operation.emplace<Kind>());
+    return !OneOf<Kind, Tick, Cover> || !transaction.sender;
+  });
+  if (!known) reader.Fail();
+  if (!reader.ok() || !reader.done()) decoded = reader.Finish("a transaction");
+  return decoded;
 }
 
 std::optional<Sender> SenderOf(std::string_view bytes) {
   Reader reader(bytes);
   const std::optional<Sender> sender = ReadSender(reader, reader.ReadByte());
   return reader.ok() ? sender : std::nullopt;
+}
+
+bool IsTick(std::string_view bytes) { return KindOf(bytes) == Tick::kKind; }
+bool IsCover(std::string_view bytes) { return KindOf(bytes) == Cover::kKind; }
+bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > WriteRecords::kKind; }
+
+Status CheckPrefix(std::string_view prefix) {
+  TF_TRY(CheckName("prefix", prefix));
+  if (!PrefixOfName(prefix)) return {};
+  return Error(Code::kInvalid, "\"prefix\" is what precedes a name's first slash, so it has none");
+}
+
+Status CheckStepCount(std::size_t count) {
+  if (count >= 1 && count <= kMaxGroupSteps) return {};
+  return Error(Code::kInvalid, "a group must have 1 to {} steps, not {}", kMaxGroupSteps, count);
 }
 
 Status CheckName(std::string_view what, std::string_view name) {
@@ -139,6 +227,10 @@ Result<std::size_t> CheckTransaction(const Transaction& transaction) {
             std::visit([](const auto& operation) { return CheckOperation(operation); },
                        transaction.operation));
   if (transaction.sender) {
+    if (std::holds_alternative<Tick>(transaction.operation) ||
+        std::holds_alternative<Cover>(transaction.operation)) {
+      return Error(Code::kInvalid, "a tick or a cover takes no client or sequence");
+    }
     TF_TRY(CheckName("client", transaction.sender->client));
     bytes += transaction.sender->client.size();
   }
@@ -156,21 +248,38 @@ Result<std::size_t> CheckTransaction(std::string_view bytes) {
 
 std::string_view OutcomeName(Outcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"ok", "exists", "invalid", "missing", "short", "overflow", "duplicate", "out_of_order"});
+      {"ok", "exists", "invalid", "missing", "short", "overflow", "duplicate", "out_of_order",
+       "unsigned", "unauthorized", "wrong_asset", "expired"});
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
-Result<Outcome> DecodeOutcome(std::string_view bytes) {
+void AppendOutcome(std::string& out, Outcome outcome, FailedStep step) {
+  PutByte(out, static_cast<std::uint8_t>(outcome));
+  if (step) PutVarint(out, *step);
+}
+
+Result<std::pair<Outcome, FailedStep>> DecodeOutcomeAndStep(std::string_view bytes) {
   Reader reader(bytes);
   const auto outcome = static_cast<Outcome>(reader.ReadByte());
-  if (outcome > Outcome::kOutOfOrder) reader.Fail();
+  if (outcome > Outcome::kExpired) reader.Fail();
+  FailedStep step;
+  if (!reader.done() && outcome != Outcome::kOk && UsesSequence(outcome)) {
+    const std::uint64_t index = reader.ReadVarint();
+    if (index >= kMaxGroupSteps) reader.Fail();
+    step = static_cast<std::uint8_t>(index);
+  }
   TF_TRY(reader.Finish("an outcome"));
-  return outcome;
+  return std::pair(outcome, step);
+}
+
+Result<Outcome> DecodeOutcome(std::string_view bytes) {
+  TF_ASSIGN(const auto decoded, DecodeOutcomeAndStep(bytes));
+  return decoded.first;
 }
 
 std::string_view EventName(Event::Kind kind) {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"opened", "debited", "credited", "put", "deleted"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"opened", "debited", "credited", "put", "deleted", "held", "released", "owned"});
   return kNames.at(static_cast<std::size_t>(kind) - 1);
 }
 
@@ -185,7 +294,7 @@ Result<std::vector<Event>> DecodeEvents(std::string_view bytes) {
   Reader reader(bytes);
   while (!reader.done()) {
     Event event{.kind = static_cast<Event::Kind>(reader.ReadByte()), .name = reader.ReadBytes()};
-    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kDeleted) reader.Fail();
+    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kOwned) reader.Fail();
     if (event.has_amount()) event.amount = reader.ReadVarint();
     events.push_back(event);
   }

@@ -2,10 +2,10 @@
 
 // Transactions and their canonical bytes, which are what is ordered, stored and hashed:
 //
-//   kind (1 open, 2 transfer, 3 write), plus 0x80 if a client and a sequence follow
-//   open:      account, balance
-//   transfer:  from, to, amount
-//   write:     count, then each key and value; count, then each key to delete
+//   the operation's kind, plus 0x80 if a client and a sequence follow
+//   write:      count, then each key and value; count, then each key to delete
+//   group:      reference; count, then each step's bytes
+//   any other:  its fields in order, with a list of keys or signatures as a count and raw bytes
 //
 // Numbers are varints and names are byte strings, as in base/coding.h.
 
@@ -14,9 +14,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <variant>
+#include <utility>
 #include <vector>
 
+#include "settlement/operations.h"
 #include "tallyfold/status.h"
 
 namespace tallyfold {
@@ -27,38 +28,8 @@ inline constexpr std::size_t kMaxValueBytes = 4 << 20;
 inline constexpr std::size_t kMaxTransactionBytes = 16 << 20;
 inline constexpr std::size_t kMaxBlockBytes = 64 << 20;
 inline constexpr std::size_t kMaxBlockTransactions = 100'000;
-
-struct OpenAccount {
-  std::string_view account;
-  std::uint64_t balance = 0;
-};
-
-struct Transfer {
-  std::string_view from;
-  std::string_view to;
-  std::uint64_t amount = 0;
-};
-
-struct WriteRecords {
-  struct Put {
-    std::string_view key;
-    std::string_view value;
-  };
-  std::vector<Put> puts;
-  std::vector<std::string_view> deletes;
-};
-
-// What makes a retry safe. A client's first sequence is 1.
-struct Sender {
-  std::string_view client;
-  std::uint64_t sequence = 0;
-};
-
-// A view of text that is held elsewhere.
-struct Transaction {
-  std::variant<OpenAccount, Transfer, WriteRecords> operation;
-  std::optional<Sender> sender;
-};
+inline constexpr std::size_t kMaxGroupSteps = 256;
+inline constexpr std::size_t kMaxReferenceBytes = 128;
 
 void AppendTransaction(std::string& out, const Transaction& transaction);
 std::string EncodeTransaction(const Transaction& transaction);
@@ -66,6 +37,14 @@ std::string EncodeTransaction(const Transaction& transaction);
 Result<Transaction> DecodeTransaction(std::string_view bytes);
 // The same, reading only as far as the sender.
 std::optional<Sender> SenderOf(std::string_view bytes);
+// These read only the first byte.
+bool IsTick(std::string_view bytes);
+bool IsCover(std::string_view bytes);
+// Whether a ledger without settlement rules refuses it.
+bool NeedsRules(std::string_view bytes);
+inline bool NeedsRules(const Transaction& transaction) {
+  return transaction.operation.index() >= WriteRecords::kKind;
+}
 
 // Checks the limits, and that names and keys are UTF-8. Returns the bytes that count towards a
 // block's limit. Every transaction passes this before it is ordered.
@@ -73,8 +52,11 @@ Result<std::size_t> CheckTransaction(const Transaction& transaction);
 Result<std::size_t> CheckTransaction(std::string_view bytes);
 // `what` names the field in the error, such as "account".
 Status CheckName(std::string_view what, std::string_view name);
+// A name with no slash.
+Status CheckPrefix(std::string_view prefix);
+Status CheckStepCount(std::size_t count);
 
-// Stored as one byte.
+// Stored as one byte. If it is that of a group's failed step, the step's index follows as a varint.
 enum class Outcome : std::uint8_t {
   kOk = 0,
   kExists = 1,
@@ -84,23 +66,41 @@ enum class Outcome : std::uint8_t {
   kOverflow = 5,
   kDuplicate = 6,
   kOutOfOrder = 7,
+  kUnsigned = 8,
+  kUnauthorized = 9,
+  kWrongAsset = 10,
+  kExpired = 11,
 };
 // Whether a numbered transaction with this outcome used up its sequence number.
 constexpr bool UsesSequence(Outcome outcome) {
-  return outcome != Outcome::kDuplicate && outcome != Outcome::kOutOfOrder;
+  return outcome != Outcome::kDuplicate && outcome != Outcome::kOutOfOrder &&
+         outcome != Outcome::kUnsigned;
 }
 std::string_view OutcomeName(Outcome outcome);
+using FailedStep = std::optional<std::uint8_t>;
+void AppendOutcome(std::string& out, Outcome outcome, FailedStep step);
+Result<std::pair<Outcome, FailedStep>> DecodeOutcomeAndStep(std::string_view bytes);
 Result<Outcome> DecodeOutcome(std::string_view bytes);
 
-// A transaction's events are stored end to end: the kind, the name, and for the first three kinds
-// the amount.
+// A transaction's events are stored end to end: the kind, the name, and any amount.
 struct Event {
-  enum class Kind : std::uint8_t { kOpened = 1, kDebited, kCredited, kPut, kDeleted };
+  enum class Kind : std::uint8_t {
+    kOpened = 1,
+    kDebited,
+    kCredited,
+    kPut,
+    kDeleted,
+    kHeld,
+    kReleased,
+    kOwned
+  };
   Kind kind = Kind::kOpened;
-  std::string_view name;  // An account, or a record's key.
+  std::string_view name;  // An account, a record's key, a hold's id or a prefix.
   std::uint64_t amount = 0;
 
-  bool has_amount() const { return kind <= Kind::kCredited; }
+  bool has_amount() const {
+    return kind <= Kind::kCredited || kind == Kind::kHeld || kind == Kind::kReleased;
+  }
 };
 std::string_view EventName(Event::Kind kind);
 void AppendEvent(std::string& out, const Event& event);

@@ -1,6 +1,7 @@
 #include "base/check.h"
+#include "execute.h"
 #include "settlement/block.h"
-#include "settlement/execution.h"
+#include "settlement/state_keys.h"
 
 using namespace tallyfold;
 
@@ -14,6 +15,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(EncodeHeader(*header) == bytes);
   std::ignore = DecodeEvents(bytes);
   std::ignore = DecodeWriteSet(bytes);
+  std::ignore = DecodeOutcome(bytes);
+  std::ignore = DecodeRules(Value(bytes));
+  if (const auto hold = DecodeHoldKey(bytes); hold.ok()) TF_CHECK(HoldKey(*hold) == bytes);
 
   Reader reader(bytes);
   const BlockPointer block = ReadBlock(reader);
@@ -23,9 +27,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   TF_CHECK(encoded == bytes);
 
   if (!CheckBlock(block->transactions).ok()) return 0;
-  static const auto runtime = NewRealRuntime();
-  WorkerPool workers(*runtime, "fuzz", 1);
-  const Result<BlockPlan> plan = PlanBlock(block, workers);
-  TF_CHECK(ExecuteBlock(*plan, std::vector<Value>(plan->read_hashes.size()), workers).ok());
+  ExecuteUnderAllRules(block);
   return 0;
 }

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "sim/banks.h"
+
 namespace tallyfold::sim {
 namespace {
 
@@ -52,6 +54,10 @@ Clients::Clients(Cluster& cluster, std::uint64_t seed, Duration pause)
   start([this](Random random) { SubmitMixed(random); });
   start([this](Random random) { SubmitMixed(random); });
   start([this](Random random) { SubmitOutOfTurn(random); });
+  if (!cluster.has_rules()) return;
+  for (const char* const name : {"A/first", "A/second"}) {
+    start([=, this](Random random) { SubmitSigned(random, name); });
+  }
 }
 
 void Clients::Stop() {
@@ -80,6 +86,37 @@ void Clients::SubmitNumbered(Random random, const std::string& client) {
       }
     }
     if (answer->receipts.front().version < answer->version) ++retried_;
+  }
+}
+
+void Clients::SubmitSigned(Random random, const std::string& client) {
+  for (std::uint64_t sequence = 0; Rest(random);) {
+    ByteList batch;
+    for (std::size_t count = 1 + random() % 4; count > 0; --count) {
+      batch.Add(RandomSettlement(random, Sender{client, ++sequence}, cluster_.NowMs()));
+    }
+    // Somebody strips the cover, which must not use up the numbers.
+    if (random() % 4 == 0) std::ignore = Submit(random, {batch});
+    Submission submission;
+    for (bool has_run = false; !has_run && Rest(random);) {
+      if (submission.transactions.empty() || random() % 2 == 0) {
+        const std::uint64_t expires = cluster_.NowMs() + random() % 2000;
+        submission.transactions =
+            WithCover(cluster_.genesis().LedgerHash(), batch, expires, RandomSigners(random));
+      }
+      const Result<Acknowledgement> answer = Submit(random, submission);
+      has_run = answer.status().code() == Code::kPruned;
+      if (!answer.ok()) continue;
+      has_run = answer->receipts.front().outcome != Outcome::kExpired;
+      signed_batches_ += has_run ? 1 : 0;
+      for (const Receipt& receipt : std::span(answer->receipts).subspan(1)) {
+        if (has_run ? UsesSequence(receipt.outcome) : receipt.outcome == Outcome::kUnsigned)
+          continue;
+        cluster_.oracle().Report("A6: client {} was told {} under a cover that was {}", client,
+                                 OutcomeName(receipt.outcome),
+                                 OutcomeName(answer->receipts.front().outcome));
+      }
+    }
   }
 }
 

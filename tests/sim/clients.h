@@ -27,6 +27,7 @@ class Clients {
 
   std::uint64_t acknowledged() const { return acknowledged_; }
   std::uint64_t retried() const { return retried_; }  // And given an earlier version's receipt.
+  std::uint64_t signed_batches() const { return signed_batches_; }
   std::uint64_t reads() const { return reads_; }
 
  private:
@@ -34,6 +35,8 @@ class Clients {
 
   // Sends each submission until it is acknowledged, wherever it can.
   void SubmitNumbered(Random random, const std::string& client);
+  // The same under covers that soon expire, some of which it renews for a retry.
+  void SubmitSigned(Random random, const std::string& client);
   void SubmitWholeBlocks(Random random);
   // Every such client sends the same block, again and again.
   void SubmitLookalikes(Random random);
@@ -59,6 +62,7 @@ class Clients {
   std::atomic<std::uint64_t> acknowledged_ = 0;
   std::atomic<std::uint64_t> retried_ = 0;
   std::atomic<std::uint64_t> reads_ = 0;
+  std::atomic<std::uint64_t> signed_batches_ = 0;
   std::mutex mutex_;
   // Guarded by mutex_.
   std::vector<std::string> unique_;

@@ -21,8 +21,9 @@ using std::chrono::milliseconds;
 constexpr std::string_view kLedgerId = "simulated";
 constexpr const char* kBackupDirectory = "/backups";
 
-KeyValues OpeningState() {
-  KeyValues state{{"m/ledger", std::string(kLedgerId)}};
+KeyValues OpeningState(const ClusterOptions& options) {
+  KeyValues state = options.more_state;
+  state["m/ledger"] = kLedgerId;
   for (std::size_t i = 0; i < kOpeningAccounts; ++i) {
     state["a/" + AccountName(i)] = LedgerModel::Number64(kOpeningBalance);
   }
@@ -35,7 +36,7 @@ Genesis GenesisOf(const ClusterOptions& options) {
     (i < options.validators ? genesis.validators : genesis.stubs)
         .push_back(Cluster::KeyOf(NodeId{i}).public_key());
   }
-  genesis.state.read = [state = OpeningState()](const Prefix& prefix) -> Result<EntryList> {
+  genesis.state.read = [state = OpeningState(options)](const Prefix& prefix) -> Result<EntryList> {
     return ModelEntries(state, prefix);
   };
   genesis.block_limit = options.block_limit;
@@ -92,7 +93,7 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       genesis_(GenesisOf(options_)),
-      oracle_(genesis_, OpeningState()),
+      oracle_(genesis_, OpeningState(options_)),
       network_(runtime, genesis_, Number(genesis_.Follower(options_.followers)), options_.seed,
                [this](NodeId from, NodeId to, const wire::Message& message) {
                  oracle_.Observe(from, message);
@@ -309,10 +310,15 @@ Status Cluster::Verify(NodeId id) {
   return {};
 }
 
+std::uint64_t Cluster::NowMs() const {
+  return 1'800'000'000'000 + runtime_.Now().time_since_epoch() / milliseconds(1);
+}
+
 ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   ReplicaOptions options{.genesis = genesis_, .self = id, .timing = options_.timing};
   if (genesis_.IsValidator(id)) options.key = KeyOf(id);
   options.pin = kPinPath;
+  options.wall_clock_ms = [this] { return NowMs(); };
   options.engine.directory = kDataDirectory;
   options.engine.memory_bytes = 8 << 20;
   options.engine.threads = 2;

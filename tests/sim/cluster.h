@@ -30,6 +30,7 @@ struct ClusterOptions {
   Duration disk_latency = std::chrono::microseconds(300);
   Timing timing;
   BlockLimit block_limit;
+  KeyValues more_state;  // At version 0, beside the usual accounts.
   std::function<void(ReplicaOptions&)> adjust_replica;
   std::function<void(OrdererOptions&)> adjust_stub;
   // Hears what members log, and sees what they send, after the oracle has.
@@ -53,6 +54,9 @@ class Cluster {
 
   const Genesis& genesis() const { return genesis_; }
   Runtime& runtime() const { return runtime_; }
+  // The true time, in milliseconds since 1970.
+  std::uint64_t NowMs() const;
+  bool has_rules() const { return options_.more_state.contains("m/rules"); }
   Network& network() { return network_; }
   Oracle& oracle() { return oracle_; }
   const std::vector<NodeId>& replicas() const { return replicas_; }

@@ -3,8 +3,10 @@
 // The settlement rules, written plainly on top of the naive Model. It shares the byte encodings
 // with the node, and none of its execution, hashing or storage.
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "settlement/block.h"
@@ -24,20 +26,41 @@ class LedgerModel {
   static std::string Number64(std::uint64_t number);
 
  private:
+  // Of the transaction in hand.
   struct Effects {
     std::string events;
-    std::string write_set;
+    std::vector<std::pair<std::string, Value>> writes;
+    FailedStep step;
   };
 
-  Outcome Run(const Transaction& transaction, Effects& effects);
-  Outcome Run(const OpenAccount& open, Effects& effects);
-  Outcome Run(const Transfer& transfer, Effects& effects);
-  Outcome Run(const WriteRecords& write, Effects& effects);
-  std::optional<std::uint64_t> NumberAt(const std::string& key) const;
-  void Set(const std::string& key, const Value& value, Effects& effects);
+  Outcome Run(const Transaction& transaction);
+  Outcome Run(const OpenAccount& open);
+  Outcome Run(const OpenAsset& open);
+  Outcome Run(const Transfer& transfer);
+  Outcome Run(const WriteRecords& write);
+  Outcome Run(const Tick& tick);
+  Outcome Run(const Cover& cover);
+  Outcome Run(const StepGroup& group);
+  Outcome Run(const PlaceHold& hold);
+  Outcome Run(const PostHold& post) { return End(post, post.amount); }
+  Outcome Run(const VoidHold& hold) { return End(hold, std::nullopt); }
+  Outcome Run(const SetOwner& set);
+  Outcome CheckPayment(std::string_view from, std::string_view to, std::uint64_t amount) const;
+  Outcome End(const HoldName& hold, std::optional<std::uint64_t> posted);
+
+  std::optional<PrefixOwner> OwnerOf(std::string_view name) const;
+  bool LacksConsent(std::string_view name) const;
+  std::uint64_t NumberAt(const std::string& key, std::size_t offset = 0) const;
+  std::uint64_t Balance(std::string_view account) const;
+  void Move(Event::Kind kind, std::string_view account, std::uint64_t amount);
+  void Set(const std::string& key, const Value& value);
 
   KeyValues state_;
   Model history_;
+  const ByteList* block_ = nullptr;
+  std::size_t index_ = 0;
+  std::vector<std::vector<OwnerKey>> signers_;  // For each transaction of the block.
+  Effects effects_;
 };
 
 }  // namespace tallyfold::sim

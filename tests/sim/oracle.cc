@@ -138,7 +138,8 @@ void Oracle::CheckAcknowledged(const Submission& submission,
         model_.history().block(std::min(receipt.version, version)).records;
     if (receipt.version > version || receipt.index >= records.transactions.size() ||
         records.transactions[receipt.index] != submission.transactions[i] ||
-        records.outcomes[receipt.index][0] != static_cast<char>(receipt.outcome)) {
+        *DecodeOutcomeAndStep(records.outcomes[receipt.index]) !=
+            std::pair(receipt.outcome, receipt.step)) {
       Violate(fmt::format("A6: a false receipt for index {} of version {}", receipt.index,
                           Number(receipt.version)));
     }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "sim/banks.h"
 #include "sim/clients.h"
 #include "support/sim_runtime.h"
 
@@ -25,6 +26,7 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
                          .followers = random() % 3,
                          .disk_latency = microseconds(1 + random() % 1500),
                          .log = simulation.log};
+  if (HasSettlementRules(simulation.seed)) options.more_state = BanksState();
   options.adjust_stub = [fan_out = 2 + random() % 4,
                          full = 2 + random() % 20](OrdererOptions& stub) {
     stub.fan_out = fan_out;
@@ -144,6 +146,7 @@ void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
   tallies["versions fetched"] = counters.versions_fetched;
   tallies["submissions acknowledged"] = clients.acknowledged();
   tallies["retries given their first receipt"] = clients.retried();
+  tallies["signed batches run"] = clients.signed_batches();
   tallies["reads checked"] = clients.reads();
 }
 

@@ -16,6 +16,11 @@ struct SimulationOptions {
   LogSink log;
 };
 
+// The seeds from 300 to 699 in each thousand add banks that sign, hold and swap.
+constexpr bool HasSettlementRules(std::uint64_t seed) {
+  return seed % 1000 >= 300 && seed % 1000 < 700;
+}
+
 struct SimulationResult {
   Status verdict;
   std::uint64_t fingerprint = 0;  // Of the schedule. The same seed gives the same one.

@@ -8,6 +8,7 @@ namespace {
 class Seeded : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Simulation, Seeded, testing::Range(1, 101));
 INSTANTIATE_TEST_SUITE_P(Further, Seeded, testing::Range(250, 280));
+INSTANTIATE_TEST_SUITE_P(Settling, Seeded, testing::Range(300, 330));
 // Seeds that once failed. What a seed plays changes whenever the protocol or the faults do.
 INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(603135, 1000722));
 

@@ -34,7 +34,7 @@ KeyValues OpeningAccounts(std::size_t accounts) {
 Result<Header> CommitBlock(Engine& engine, ByteList transactions) {
   const Header parent = engine.committed()->header;
   const BlockPointer block = MakeBlock(Next(parent.version), parent.block, std::move(transactions));
-  TF_ASSIGN(const BlockPlan plan, PlanBlock(block, engine.workers()));
+  TF_ASSIGN(const BlockPlan plan, PlanBlock(block, engine));
   TF_ASSIGN(const AppliedBlock applied, ApplyBlock(engine, plan));
   TF_TRY(engine.Commit(applied.header, TestCertificate(applied.header)));
   return applied.header;

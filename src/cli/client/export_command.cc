@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/transaction_json.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "merkle/sha256.h"
@@ -26,18 +27,50 @@ struct ExportArguments {
   std::string state_root;
 };
 
-// Null for the keys that describe the ledger itself.
+// Null for the ledger id.
 Result<Json> LineOf(std::string_view key, std::string_view stored) {
   const auto name_after = [&](std::string_view prefix) { return key.substr(prefix.size()); };
   if (key.starts_with(kRecordPrefix)) {
     TF_ASSIGN(const Value value, DecodeRecord(Value(stored)));
     return Json{{"record", name_after(kRecordPrefix)}, {"value", ToBase64(*value)}};
   }
-  const bool is_account = key.starts_with(kAccountPrefix);
-  if (!is_account && !key.starts_with(kClientPrefix)) return Json();
-  TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(Value(stored)));
-  if (is_account) return Json{{"account", name_after(kAccountPrefix)}, {"balance", *number}};
-  return Json{{"client", name_after(kClientPrefix)}, {"sequence", *number}};
+  if (key.starts_with(kAccountPrefix)) {
+    TF_ASSIGN(const AccountValue account, DecodeAccount(stored));
+    Json line{{"account", name_after(kAccountPrefix)}, {"balance", account.balance}};
+    if (!account.asset.empty()) line["asset"] = account.asset;
+    return line;
+  }
+  if (key.starts_with(kClientPrefix) || key == kTimeKey) {
+    TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(Value(stored)));
+    if (key == kTimeKey) return Json{{"time", *number}};
+    return Json{{"client", name_after(kClientPrefix)}, {"sequence", *number}};
+  }
+  if (key.starts_with(kHoldPrefix)) {
+    TF_ASSIGN(const HoldName name, DecodeHoldKey(key));
+    TF_ASSIGN(const HoldValue hold, DecodeHold(stored));
+    return Json{{"hold", name.id},
+                {"from", name.from},
+                {"to", name.to},
+                {"amount", hold.amount},
+                {"expires", hold.expires}};
+  }
+  if (key.starts_with(kOwnerPrefix)) {
+    TF_ASSIGN(const PrefixOwner owner, DecodeOwner(stored));
+    return Json{{"owner", name_after(kOwnerPrefix)},
+                {"threshold", owner.threshold},
+                {"keys", HexList(owner.keys)}};
+  }
+  if (key == kRulesKey) {
+    TF_ASSIGN(const Rules rules, DecodeRules(Value(stored)));
+    Json line{{"rules", rules.number}};
+    if (const auto& registrar = rules.registrar) {
+      line["registrar"] = {{"threshold", registrar->threshold}, {"keys", HexList(registrar->keys)}};
+    }
+    return line;
+  }
+  if (key == kLedgerKey) return Json();
+  return Error(Code::kNewerFormat, "this release has no line for the key {}: upgrade it",
+               Quote(key));
 }
 
 class Exporter {
@@ -144,7 +177,9 @@ Status Export(const ExportArguments& arguments) {
     }
     if (!key.starts_with(kAccountPrefix) && !key.starts_with(kRecordPrefix) &&
         !key.starts_with(kClientPrefix)) {
-      return Error(Code::kInvalid, "--after takes a/ACCOUNT, r/RECORD or c/CLIENT");
+      return Error(
+          Code::kInvalid,
+          "--after takes a/ACCOUNT, r/RECORD or c/CLIENT. Drop any lines after the last of those");
     }
   }
   TF_ASSIGN(const std::optional<Hash> state_root, ParseStateRoot(arguments.state_root));

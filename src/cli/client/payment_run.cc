@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "base/wall_clock.h"
 #include "node/host/console.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -21,8 +22,22 @@ namespace {
 constexpr std::size_t kBatchTransactions = 5'000;
 constexpr std::size_t kBatchBytes = 4 << 20;
 constexpr std::chrono::milliseconds kLongestPause{100};
+constexpr std::uint64_t kCoverLifeMs = 60'000;
 
 Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).value_or(Sender{}); }
+
+bool Follows(std::string_view earlier, std::string_view later) {
+  const Sender first = NumberOf(earlier);
+  const Sender second = NumberOf(later);
+  return first.client == second.client && second.sequence > 0 &&
+         first.sequence == second.sequence - 1;
+}
+
+// Zero for all but a cover.
+std::uint64_t BatchSize(std::string_view transaction) {
+  return IsCover(transaction) ? std::get<Cover>(DecodeTransaction(transaction)->operation).count
+                              : 0;
+}
 
 }  // namespace
 
@@ -45,20 +60,58 @@ Status PaymentRun::SendBlock(const ByteList& transactions) {
   newest_block_at_ = std::chrono::steady_clock::now();
   newest_block_ = Version{reply.version()};
   for (const v1::Receipt& receipt : reply.receipts()) {
-    TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
-    Report({newest_block_, receipt.index()}, OutcomeName(outcome), /*replayed=*/false);
+    TF_ASSIGN(const Receipt checked, FromMessage(receipt));
+    Report(checked, OutcomeName(checked.outcome), /*replayed=*/false);
   }
   return Print();
 }
 
 Status PaymentRun::Add(std::string_view transaction) {
   const std::uint64_t cost_bytes = CostOf(transaction).memory_bytes;
-  if (!waiting_.empty() && waiting_cost_bytes_ + cost_bytes > batch_cost_bytes_) TF_TRY(Finish());
+  if (batch_left_ > 0) {
+    --batch_left_;
+  } else if (IsCover(transaction)) {
+    // Its batch may need a whole block.
+    if (!waiting_.empty()) TF_TRY(Finish());
+    batch_left_ = BatchSize(transaction);
+  } else {
+    const std::uint64_t all_bytes = waiting_cost_bytes_ + cost_bytes + CostOfSigning(transaction);
+    if (!waiting_.empty() && all_bytes > batch_cost_bytes_) TF_TRY(Finish());
+    waiting_cost_bytes_ += CostOfSigning(transaction);
+  }
   waiting_cost_bytes_ += cost_bytes;
   waiting_.Add(transaction);
   const bool is_full =
       waiting_.size() >= kBatchTransactions || waiting_.bytes().size() >= kBatchBytes;
-  return is_full ? Finish() : Status();
+  return is_full && batch_left_ == 0 ? Finish() : Status();
+}
+
+std::uint64_t PaymentRun::CostOfSigning(std::string_view transaction) const {
+  const std::size_t keys = start_.signers.size();
+  if (keys == 0 || (!waiting_.empty() && Follows(waiting_[waiting_.size() - 1], transaction)))
+    return 0;
+  return CostOf(EncodeTransaction({Cover{.signatures = std::vector<OwnerSignature>(keys)}}))
+      .memory_bytes;
+}
+
+PaymentRun::Request PaymentRun::Sign(const ByteList& transactions, std::uint64_t expires) const {
+  if (start_.signers.empty()) return {transactions, std::vector(transactions.size(), true)};
+  Request request;
+  for (std::size_t index = 0; index < transactions.size();) {
+    const std::size_t covered_end = index + 1 + BatchSize(transactions[index]);
+    const bool has_cover = IsCover(transactions[index]);
+    ByteList batch;
+    do {
+      batch.Add(transactions[index++]);
+    } while (has_cover ? index < covered_end
+                       : index < transactions.size() &&
+                             Follows(transactions[index - 1], transactions[index]));
+    if (!has_cover) request.has_line.push_back(false);
+    request.transactions.Append(
+        has_cover ? batch : WithCover(start_.ledger, batch, expires, start_.signers));
+    request.has_line.resize(request.transactions.size(), true);
+  }
+  return request;
 }
 
 Status PaymentRun::Finish() {
@@ -84,7 +137,7 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
   std::vector<std::string_view> others;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     const std::string_view client = NumberOf(transactions[index]).client;
-    if (used_.try_emplace(std::string(client)).second) others.push_back(client);
+    if (!client.empty() && used_.try_emplace(std::string(client)).second) others.push_back(client);
   }
   if (!others.empty()) {
     TF_ASSIGN(const ProvedLedger::Sequences sequences, ledger_.LastSequences(others));
@@ -93,10 +146,15 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
   }
   std::vector<bool> used(transactions.size());
   for (std::size_t index = 0; index < used.size(); ++index) {
-    const Sender sender = NumberOf(transactions[index]);
-    used[index] = sender.sequence > 0 && sender.sequence <= used_.find(sender.client)->second;
+    used[index] = IsUsed(transactions[index]);
+    index += BatchSize(transactions[index]);
   }
   return used;
+}
+
+bool PaymentRun::IsUsed(std::string_view transaction) const {
+  const Sender sender = NumberOf(transaction);
+  return sender.sequence > 0 && sender.sequence <= used_.find(sender.client)->second;
 }
 
 Status PaymentRun::Recall(std::string_view transaction) {
@@ -136,11 +194,25 @@ Status PaymentRun::Recall(std::string_view transaction) {
   return {};
 }
 
-Status PaymentRun::SendNumbered(const ByteList& transactions) {
-  TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/false));
+Status PaymentRun::SendNumbered(const ByteList& lines) {
+  const std::uint64_t expires = WallClockMs() + kCoverLifeMs;
+  Request request = Sign(lines, expires);
+  const ByteList& transactions = request.transactions;
+  std::vector<bool> had_run(transactions.size());
+  for (std::size_t index = 0; index < had_run.size(); ++index) {
+    had_run[index] = IsUsed(transactions[index + (IsCover(transactions[index]) ? 1 : 0)]);
+  }
+  TF_ASSIGN(v1::SubmitReply reply, Send(transactions, /*as_block=*/false));
+  // An outage may have outlasted the covers.
+  if (!start_.signers.empty() && WallClockMs() >= expires &&
+      std::ranges::count(reply.receipts(), v1::OUTCOME_UNSIGNED, &v1::Receipt::outcome) > 0) {
+    request = Sign(lines, WallClockMs() + kCoverLifeMs);
+    TF_ASSIGN(reply, Send(transactions, /*as_block=*/false));
+  }
   Status conflict;
   std::set<std::pair<Version, std::uint32_t>> places;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
+    if (!request.has_line[index]) continue;
     const v1::Receipt& receipt = reply.receipts(static_cast<int>(index));
     const Receipt place{Version{receipt.version()}, receipt.index()};
     if (receipt.outcome() == v1::OUTCOME_CONFLICT) {
@@ -158,10 +230,13 @@ Status PaymentRun::SendNumbered(const ByteList& transactions) {
     }
     // A retry within this run is no replay. A number that the request held twice is.
     const bool is_repeat = !places.emplace(place.version, place.index).second;
-    TF_ASSIGN(const Outcome outcome, FromMessage(receipt.outcome()));
+    TF_ASSIGN(const Receipt checked, FromMessage(receipt));
     // A version says nothing of this, since the ledger may have gone back since the run began.
-    const bool is_earlier = is_repeat || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
-    Report(place, OutcomeName(outcome), is_earlier && outcome != Outcome::kOutOfOrder);
+    const bool is_earlier =
+        is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
+    const bool left_number =
+        checked.outcome == Outcome::kOutOfOrder || checked.outcome == Outcome::kUnsigned;
+    Report(checked, OutcomeName(checked.outcome), is_earlier && !left_number);
   }
   return conflict;
 }
@@ -228,10 +303,12 @@ void PaymentRun::ReportWithoutOutcome(bool is_own) {
 
 // Versions stay far below 2^53, so these lines need not go through the slower FormatJson.
 void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool replayed) {
-  fmt::format_to(std::back_inserter(lines_), R"({{"version":{},"index":{},"outcome":"{}"{}}}{})",
+  fmt::format_to(std::back_inserter(lines_), R"({{"version":{},"index":{},"outcome":"{}"{}{}}}{})",
                  Number(receipt.version), receipt.index, outcome,
+                 receipt.step ? fmt::format(R"(,"step":{})", *receipt.step) : "",
                  replayed ? R"(,"replayed":true)" : "", '\n');
   ++tally_.printed;
+  if (receipt.outcome == Outcome::kUnsigned) ++tally_.left_unsigned;
   if (replayed) ++tally_.replayed;
 }
 

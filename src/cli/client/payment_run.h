@@ -8,6 +8,8 @@
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed.
+// - A cover of the file's goes with its whole batch, even if that has run. One that the run makes
+//   itself has no line.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
 #include <chrono>
@@ -16,8 +18,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cli/client/proved_ledger.h"
+#include "protocol/cover_signing.h"
 
 namespace tallyfold {
 
@@ -29,12 +33,15 @@ class PaymentRun {
     std::string client;      // The name that the run numbers under.
     std::uint64_t used = 0;  // Its last sequence at that version. They were used for this content.
     std::uint64_t resume_after = 0;  // How many of the first transactions the caller vouches for.
+    // If there are any, they cover all that the file does not, for this ledger.
+    std::vector<SigningKey> signers;
+    Hash ledger;
   };
   PaymentRun(ClientOptions options, ProvedLedger& ledger, const BlockLimit& limit, Start start);
 
   // Makes them exactly one version.
   Status SendBlock(const ByteList& transactions);
-  // Takes a numbered transaction, which may wait for others until Finish.
+  // Takes a numbered transaction or a cover, which may wait for others until Finish.
   Status Add(std::string_view transaction);
   Status Finish();
 
@@ -43,6 +50,7 @@ class PaymentRun {
     std::uint64_t replayed = 0;
     std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
     std::uint64_t unknown = 0;  // Their own numbers are used, and the caller vouches for them.
+    std::uint64_t left_unsigned = 0;
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.
@@ -56,7 +64,15 @@ class PaymentRun {
  private:
   Result<std::vector<bool>> AreUsed(const ByteList& transactions);
   Status Recall(std::string_view transaction);
-  Status SendNumbered(const ByteList& transactions);
+  // What is sent, and which of those have lines.
+  struct Request {
+    ByteList transactions;
+    std::vector<bool> has_line;
+  };
+  Request Sign(const ByteList& transactions, std::uint64_t expires) const;
+  std::uint64_t CostOfSigning(std::string_view transaction) const;
+  bool IsUsed(std::string_view transaction) const;
+  Status SendNumbered(const ByteList& lines);
   Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
   Status LearnEra();
   void ReportWithoutOutcome(bool is_own);
@@ -74,7 +90,8 @@ class PaymentRun {
   std::optional<std::uint64_t> era_;  // Empty until a node has said that the run may submit.
   std::uint64_t waiting_cost_bytes_ = 0;
   ByteList waiting_;
-  std::string lines_;  // Reported, and not yet printed.
+  std::uint64_t batch_left_ = 0;  // How many are still to come under the file's last cover.
+  std::string lines_;             // Reported, and not yet printed.
   Tally tally_;
 };
 

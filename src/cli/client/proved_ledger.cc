@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -52,6 +53,17 @@ std::uint32_t RunLength(const v1::SubmitReply& reply, int first) {
     ++end;
   }
   return end - first;
+}
+
+// Any node can strip a cover and show a true record of `unsigned`. One that answers for a batch
+// must lie in its place after that very cover.
+Status CheckUnsigned(std::string_view cover, const v1::SubmitReply& reply, int index) {
+  TF_ASSIGN(const Transaction decoded, DecodeTransaction(cover));
+  const auto count = static_cast<int>(std::get<Cover>(decoded.operation).count);
+  // Once the first number is used, no copy of the cover can be good again. If one was, all ran.
+  const bool could_run = reply.receipts(index + 1).outcome() == v1::OUTCOME_UNSIGNED;
+  if (!could_run || std::cmp_greater(RunLength(reply, index), count)) return {};
+  return FalseReceipt(reply.receipts(index + 1));
 }
 
 }  // namespace
@@ -250,15 +262,42 @@ Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumber
   Version newest = acknowledged_;
   for (int index = 0; index < reply.receipts_size(); ++index) {
     const v1::Receipt& claimed = reply.receipts(index);
+    if (IsCover(transactions[index])) {
+      TF_TRY(CheckUnsigned(transactions[index], reply, index));
+      continue;
+    }
     const Sender sender = SenderOf(transactions[index]).value_or(Sender{});
     const std::string client(sender.client);
     std::uint64_t& last = shown.try_emplace(client, used[client]).first->second;
     TF_TRY(CheckNumbered(transactions[index], claimed, last));
-    if (claimed.outcome() != v1::OUTCOME_OUT_OF_ORDER) last = std::max(last, sender.sequence);
+    if (claimed.outcome() != v1::OUTCOME_OUT_OF_ORDER && claimed.outcome() != v1::OUTCOME_UNSIGNED)
+      last = std::max(last, sender.sequence);
     newest = std::max(newest, Version{claimed.version()});
   }
+  TF_TRY(CheckStillUnused(transactions, reply));
   for (const auto& [client, last] : shown) used[client] = last;
   acknowledged_ = newest;
+  return {};
+}
+
+// A true record of `unsigned` must not hide a signed copy that ran.
+Status ProvedLedger::CheckStillUnused(const ByteList& transactions, const v1::SubmitReply& reply) {
+  std::map<std::string_view, std::uint64_t> lowest;
+  for (int index = 0; index < reply.receipts_size(); ++index) {
+    if (reply.receipts(index).outcome() == v1::OUTCOME_UNSIGNED) {
+      const Sender sender = SenderOf(transactions[index]).value_or(Sender{});
+      std::uint64_t& known = lowest.try_emplace(sender.client, sender.sequence).first->second;
+      known = std::min(known, sender.sequence);
+    }
+  }
+  if (lowest.empty()) return {};
+  const auto names = std::views::keys(lowest);
+  TF_ASSIGN(const Sequences fresh, LastSequences(std::vector(names.begin(), names.end())));
+  auto last = fresh.last.begin();
+  for (const auto& [client, sequence] : lowest) {
+    if (sequence > *last++) continue;
+    return Error(Code::kUnavailable, "sequence {} has been used, and is called unsigned", sequence);
+  }
   return {};
 }
 
@@ -276,7 +315,9 @@ Status ProvedLedger::CheckRecords(const ByteList& transactions, bool as_block,
     if (run == 0) run = RunLength(reply, index);
     TF_ASSIGN(const Recorded recorded, At(Version{claimed.version()}, claimed.index(), run));
     const bool is_conflict = !as_block && claimed.outcome() == v1::OUTCOME_CONFLICT;
-    if (recorded.transaction != transactions[index] ||
+    const FailedStep step = recorded.receipt.step;
+    if (recorded.transaction != transactions[index] || claimed.has_step() != step.has_value() ||
+        claimed.step() != step.value_or(0) ||
         ToMessage(recorded.receipt.outcome) !=
             (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
       return FalseReceipt(claimed);
@@ -300,6 +341,8 @@ Status ProvedLedger::CheckNumbered(std::string_view transaction, const v1::Recei
     // The record is of another copy. A stub may answer with an earlier run's for a moment.
     return Error(Code::kUnavailable, "sequence {} was in order, and is called out of order",
                  sender.sequence);
+  } else if (claimed.outcome() == v1::OUTCOME_UNSIGNED) {
+    is_true = sender.sequence > used;
   }
   return is_true ? Status() : FalseReceipt(claimed);
 }
@@ -315,9 +358,10 @@ Result<ProvedLedger::Recorded> ProvedLedger::At(Version version, std::uint32_t i
 
 Result<ProvedLedger::Recorded> ProvedLedger::InPage(std::size_t offset) const {
   const TransactionRecords& records = page_.records[offset];
-  TF_ASSIGN(const Outcome outcome, DecodeOutcome(records.outcome));
-  const auto index = static_cast<std::uint32_t>(page_request_.first_index() + offset);
-  return Recorded{{Version{page_request_.version()}, index, outcome}, records.transaction};
+  TF_ASSIGN(const Receipt receipt,
+            DecodeReceipt(Version{page_request_.version()}, page_request_.first_index() + offset,
+                          records.outcome));
+  return Recorded{receipt, records.transaction};
 }
 
 Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint32_t count) {

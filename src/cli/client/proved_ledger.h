@@ -74,6 +74,7 @@ class ProvedLedger {
   // Prepares to ask that node for the records of these transactions.
   void TurnTo(std::size_t node, const ByteList& transactions);
   Status CheckRecords(const ByteList& transactions, bool as_block, const v1::SubmitReply& reply);
+  Status CheckStillUnused(const ByteList& transactions, const v1::SubmitReply& reply);
   Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
                        std::uint64_t used);
 

@@ -9,6 +9,7 @@
 #include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
 #include "cli/client/saved_proof.h"
+#include "cli/common/ledger_time.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "rpc/client/verifier.h"
@@ -29,6 +30,8 @@ struct ReadArguments {
   std::string save;
   std::string kind;
   std::string name;
+  std::string from;  // These two are a hold's accounts.
+  std::string to;
   std::uint64_t number = 0;  // A statement's limit, a transaction's index or a sequence.
   std::uint64_t since = 0;   // A statement's oldest version.
 
@@ -40,6 +43,19 @@ Result<v1::Key> KeyOf(const ReadArguments& arguments) {
   if (arguments.kind == "account") key.set_account(arguments.name);
   if (arguments.kind == "record") key.set_record(arguments.name);
   if (arguments.kind == "client") key.set_client(arguments.name);
+  if (arguments.kind == "owner") key.set_owner(arguments.name);
+  if (arguments.kind == "time") key.set_time(true);
+  if (arguments.kind == "rules") key.set_rules(true);
+  if (arguments.kind == "hold") {
+    key.mutable_hold()->set_id(arguments.name);
+    key.mutable_hold()->set_from(arguments.from);
+    key.mutable_hold()->set_to(arguments.to);
+  } else if (!arguments.from.empty() || !arguments.to.empty()) {
+    return Error(Code::kInvalid, "only a hold takes --from and --to");
+  }
+  if ((key.has_time() || key.has_rules()) && !arguments.name.empty()) {
+    return Error(Code::kInvalid, "{} takes no name", arguments.kind);
+  }
   TF_TRY(StateKeyOf(key).status());
   return key;
 }
@@ -176,6 +192,32 @@ Status ShowTransaction(const ReadArguments& arguments) {
   return PrintTransaction(reply, {.json = arguments.json, .verified = arguments.proves()});
 }
 
+Status FindVersion(const ReadArguments& arguments) {
+  v1::FindVersionRequest request;
+  TF_ASSIGN(const std::uint64_t time, ParseLedgerTime(arguments.name));
+  request.set_time(time);
+  request.set_prove(true);
+  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
+  request.set_version(Number(newest.version));
+  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::FindVersion, request));
+  const std::uint64_t version = reply.found().version();
+  const v1::Entry& entry = reply.found().entries(0);
+  const bool is_final = version < reply.version();
+  if (!is_final && !entry.found()) {
+    return Error(Code::kNotFound, "the ledger has no time as of version {}", version);
+  }
+  if (arguments.json) {
+    PrintJson({{"version", version}, {"time", entry.time()}, {"final", is_final}});
+  } else {
+    PrintLine(fmt::format("version {}, whose time is {}{}", version, DescribeTime(entry.time()),
+                          is_final ? "" : ". It is the newest, so a later one may yet be in time"));
+  }
+  return {};
+}
+
 Status ShowReceipt(const ReadArguments& arguments) {
   TF_TRY(CheckName("client", arguments.name));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
@@ -190,12 +232,15 @@ Status ShowReceipt(const ReadArguments& arguments) {
   TF_ASSIGN(const ProvedLedger::Recorded use, ledger.UseOf(sender));
   const Receipt& receipt = use.receipt;
   if (arguments.json) {
-    PrintJson({{"version", Number(receipt.version)},
-               {"index", receipt.index},
-               {"outcome", OutcomeName(receipt.outcome)}});
+    Json json = {{"version", Number(receipt.version)},
+                 {"index", receipt.index},
+                 {"outcome", OutcomeName(receipt.outcome)}};
+    if (receipt.step) json["step"] = *receipt.step;
+    PrintJson(json);
   } else {
-    PrintLine(fmt::format("transaction {} of version {}: {}", receipt.index,
-                          Number(receipt.version), OutcomeName(receipt.outcome)));
+    PrintLine(fmt::format("transaction {} of version {}: {}{}", receipt.index,
+                          Number(receipt.version), OutcomeName(receipt.outcome),
+                          receipt.step ? fmt::format(" at step {}", *receipt.step) : ""));
   }
   return {};
 }
@@ -210,9 +255,11 @@ std::shared_ptr<ReadArguments> Declare(Command& command, Status (*action)(const 
 
 void AddKey(Command& command, ReadArguments& arguments) {
   command.Add("kind", arguments.kind, "What to read")
-      .OneOf({"account", "record", "client"})
+      .OneOf({"account", "record", "client", "hold", "owner", "time", "rules"})
       .Required();
-  command.Add("key", arguments.name, "Its name").Named("").Required();
+  command.Add("key", arguments.name, "Its name, unless it is the time or the rules").Named("");
+  command.Add("--from", arguments.from, "The account that a hold debits").Named("ACCOUNT");
+  command.Add("--to", arguments.to, "The account that it is for").Named("ACCOUNT");
   command.Add("--version", arguments.version, "Read at this version, not the newest");
 }
 
@@ -226,7 +273,7 @@ void AddProofOptions(Command& command, ReadArguments& arguments) {
 }  // namespace
 
 void AddReadCommands(Command program) {
-  Command get = program.Subcommand("get", "Read an account, a record or a client's sequence");
+  Command get = program.Subcommand("get", "Read an account, a record, or any other key");
   auto arguments = Declare(get, Get);
   AddKey(get, *arguments);
   AddProofOptions(get, *arguments);
@@ -246,6 +293,13 @@ void AddReadCommands(Command program) {
       .Between(0, UINT32_MAX)
       .Required();
   AddProofOptions(transaction, *arguments);
+
+  Command version_at =
+      program.Subcommand("version-at", "Find the last version by a time, verified");
+  arguments = Declare(version_at, FindVersion);
+  version_at.Add("time", arguments->name, "Milliseconds since 1970, or as 2030-01-31T17:00:00Z")
+      .Named("")
+      .Required();
 
   Command receipt = program.Subcommand("receipt", "Find how a numbered transaction ended");
   arguments = Declare(receipt, ShowReceipt);

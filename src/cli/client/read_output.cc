@@ -8,8 +8,11 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/client/transaction_json.h"
+#include "cli/common/ledger_time.h"
 #include "node/host/console.h"
 #include "rpc/messages.h"
+#include "settlement/state_keys.h"
 
 namespace tallyfold {
 namespace {
@@ -41,43 +44,49 @@ std::string Reveal(std::string_view text) {
   return shown;
 }
 
-// The form that a block file has.
-Json ToJson(const v1::Transaction& transaction) {
-  Json json;
-  if (transaction.has_open()) {
-    const v1::Open& open = transaction.open();
-    json["open"] = {{"account", open.account()}, {"balance", open.balance()}};
-  } else if (transaction.has_transfer()) {
-    const v1::Transfer& transfer = transaction.transfer();
-    json["transfer"] = {
-        {"from", transfer.from()}, {"to", transfer.to()}, {"amount", transfer.amount()}};
-  } else {
-    Json& write = json["write"] = {{"puts", Json::array()}, {"deletes", Json::array()}};
-    for (const v1::Write::Put& put : transaction.write().puts()) {
-      write["puts"].push_back({{"key", put.key()}, {"value", ToBase64(put.value())}});
-    }
-    for (const std::string& key : transaction.write().deletes()) write["deletes"].push_back(key);
-  }
-  if (transaction.has_client()) {
-    json["client"] = transaction.client();
-    json["sequence"] = transaction.sequence();
-  }
+Json ToJson(const v1::Entry::Owner& owner) {
+  Json json = {{"threshold", owner.threshold()}, {"keys", Json::array()}};
+  for (const std::string& key : owner.keys()) json["keys"].push_back(ToHex(key));
+  return json;
+}
+
+Json ContentOf(const v1::Entry& entry) {
+  if (entry.has_owner()) return ToJson(entry.owner());
+  if (entry.has_hold())
+    return {{"amount", entry.hold().amount()}, {"expires", entry.hold().expires()}};
+  Json json = Json::object();
+  if (entry.has_balance()) json["balance"] = entry.balance();
+  if (!entry.asset().empty()) json["asset"] = entry.asset();
+  if (entry.has_value()) json["value"] = ToBase64(entry.value());
+  if (entry.has_sequence()) json["sequence"] = entry.sequence();
+  if (entry.has_time()) json["time"] = entry.time();
+  if (entry.has_rules()) json["rules"] = entry.rules().number();
+  if (entry.rules().has_registrar()) json["registrar"] = ToJson(entry.rules().registrar());
   return json;
 }
 
 Json ToJson(std::uint64_t version, const v1::Entry& entry) {
   Json json = {{"version", version}, {"found", entry.found()}};
-  if (entry.has_balance()) json["balance"] = entry.balance();
-  if (entry.has_value()) json["value"] = ToBase64(entry.value());
-  if (entry.has_sequence()) json["sequence"] = entry.sequence();
+  json.update(ContentOf(entry));
   return json;
 }
 
+std::string Quoted(const std::string& name) {
+  return fmt::format("\"{}\"", Reveal(absl::Utf8SafeCHexEscape(name)));
+}
+
 std::string ToText(const v1::Entry& entry) {
+  if (!entry.asset().empty())
+    return fmt::format("balance {} of {}", entry.balance(), Quoted(entry.asset()));
   if (entry.has_balance()) return fmt::format("balance {}", entry.balance());
   if (entry.has_sequence()) return fmt::format("last sequence {}", entry.sequence());
   if (entry.has_value()) return fmt::format("value (base64) {}", ToBase64(entry.value()));
-  return "absent";
+  if (entry.has_time()) return DescribeTime(entry.time());
+  if (entry.has_hold()) {
+    return fmt::format("{} held until {}", entry.hold().amount(),
+                       DescribeTime(entry.hold().expires()));
+  }
+  return entry.found() ? FormatJson(ContentOf(entry)) : "absent";
 }
 
 std::string SignedAmount(const v1::AccountEntry& entry) {
@@ -112,12 +121,15 @@ std::string ToText(const v1::AccountEntry& entry) {
 Result<Json> ToJson(const v1::GetTransactionReply& reply) {
   const v1::ExecutedTransaction& executed = reply.executed();
   TF_ASSIGN(const Outcome outcome, FromMessage(executed.outcome()));
+  const Result<Transaction> transaction = FromMessage(executed.transaction());
+  if (!transaction.ok()) return Status(Code::kCorrupt, transaction.status().message());
   Json json = {{"version", reply.version()},
                {"index", reply.index()},
-               {"transaction", ToJson(executed.transaction())},
+               {"transaction", TransactionJson(*transaction)},
                {"outcome", OutcomeName(outcome)},
                {"events", Json::array()},
                {"write_set", Json::array()}};
+  if (executed.has_step()) json["step"] = executed.step();
   for (const v1::Event& message : executed.events()) {
     if (message.kind() < v1::Event::KIND_OPENED || message.kind() > v1::Event::Kind_MAX) {
       return Error(Code::kCorrupt, "an event of unknown kind");
@@ -129,6 +141,9 @@ Result<Json> ToJson(const v1::GetTransactionReply& reply) {
   for (const v1::StateWrite& write : executed.write_set()) {
     const Json value = write.has_value() ? Json(ToBase64(write.value())) : Json();
     json["write_set"].push_back({{"key", write.key()}, {"value", value}});
+    // A hold's key has lengths in it, so it need not be UTF-8.
+    if (write.key().starts_with(kHoldPrefix))
+      json["write_set"].back()["key_base64"] = ToBase64(write.key());
   }
   return json;
 }
@@ -143,26 +158,34 @@ std::string DescribeProof(const v1::Confirmation& confirmation) {
                      certificate.votes_size(), certificate.header().version());
 }
 
-// What kind of key it is, and its name.
-std::pair<std::string, std::string> Describe(const v1::Key& key) {
-  if (key.has_account()) return {"account", key.account()};
-  if (key.has_record()) return {"record", key.record()};
-  return {"client", key.client()};
+// Each part of the key's name, after what that part is. The time and the rules have none.
+std::vector<std::pair<std::string, std::string>> Describe(const v1::Key& key) {
+  if (key.has_account()) return {{"account", key.account()}};
+  if (key.has_record()) return {{"record", key.record()}};
+  if (key.has_client()) return {{"client", key.client()}};
+  if (key.has_owner()) return {{"owner", key.owner()}};
+  if (!key.has_hold()) return {};
+  return {{"hold", key.hold().id()}, {"from", key.hold().from()}, {"to", key.hold().to()}};
 }
 
 }  // namespace
 
 void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const OutputOptions& options) {
-  const auto [kind, name] = Describe(key);
   const v1::Entry& entry = reply.entries(0);
   if (!options.json) {
-    PrintLine(fmt::format("{} \"{}\" at version {}: {}", kind,
-                          Reveal(absl::Utf8SafeCHexEscape(name)), reply.version(), ToText(entry)));
+    std::string subject = key.has_time() ? "time " : (key.has_rules() ? "rules " : "");
+    for (const auto& [kind, name] : Describe(key))
+      subject += fmt::format("{} {} ", kind, Quoted(name));
+    PrintLine(fmt::format("{}at version {}: {}", subject, reply.version(), ToText(entry)));
     if (options.verified) PrintLine(DescribeProof(reply.confirmation()));
     return;
   }
   Json json = ToJson(reply.version(), entry);
-  if (options.names_key) json[kind] = name;
+  if (options.names_key) {
+    for (const auto& [kind, name] : Describe(key)) json[kind] = name;
+    if (!entry.found() && (key.has_time() || key.has_rules()))
+      json[key.has_time() ? "time" : "rules"] = 0;
+  }
   if (options.verified) {
     json["verified"] = true;
     json["state_root"] = ToHex(reply.confirmation().header().state_root());

@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "cli/client/block_spool.h"
 #include "cli/client/payment_run.h"
+#include "cli/client/signers.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "node/host/console.h"
@@ -25,6 +26,7 @@ struct SubmitArguments {
   bool as_blocks = false;
   std::uint64_t resume_after = 0;
   std::string file;
+  std::vector<std::string> key_files;
 };
 
 using TransactionVisitor = std::function<Status(std::string_view transaction)>;
@@ -37,7 +39,8 @@ Status ForEachNumbered(BlockSpool& spool, std::string_view client,
   return spool.ForEach([&](const ByteList& block, std::size_t /*line_number*/) -> Status {
     for (std::size_t index = 0; index < block.size(); ++index) {
       TF_ASSIGN(Transaction transaction, DecodeTransaction(block[index]));
-      if (!transaction.sender) transaction.sender = Sender{client, ++sequence};
+      if (!transaction.sender && !IsCover(block[index]))
+        transaction.sender = Sender{client, ++sequence};
       numbered.clear();
       AppendTransaction(numbered, transaction);
       TF_TRY(visit(numbered));
@@ -51,15 +54,22 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
                                      const BlockLimit& limit) {
   std::uint64_t count = 0;
   bool numbered_by_hand = false;
+  std::uint64_t batch_left = 0;
+  BlockCost cost;  // Of what cannot be split: a transaction, or a cover and its batch.
   const auto check = [&](std::string_view bytes) -> Status {
     TF_ASSIGN(Transaction transaction, DecodeTransaction(bytes));
-    if (!transaction.sender) {
+    if (const auto* cover = std::get_if<Cover>(&transaction.operation)) {
+      batch_left = 1 + cover->count;
+    } else if (!transaction.sender) {
       transaction.sender = Sender{client, ++count};
       TF_TRY(CheckTransaction(transaction).status());
     } else if (transaction.sender->client == client) {
       numbered_by_hand = true;
     }
-    TF_TRY(limit.Check(CostOf(EncodeTransaction(transaction))));
+    cost += CostOf(EncodeTransaction(transaction));
+    TF_TRY(limit.Check(cost));
+    if (batch_left > 0) --batch_left;
+    if (batch_left == 0) cost = {};
     if (!numbered_by_hand || count == 0) return {};
     return Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
                  Quote(client));
@@ -199,7 +209,7 @@ Exit SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& l
 }
 
 Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const ClientOptions& nodes,
-                    ProvedLedger& ledger, const BlockLimit& limit) {
+                    ProvedLedger& ledger, const BlockLimit& limit, PaymentRun::Start start) {
   const bool is_default_name = arguments.client.empty();
   std::vector<std::string> names{is_default_name ? ToHex(spool.hash()) : arguments.client};
   TF_TRY(CheckName("client", names.front()));
@@ -213,8 +223,14 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences(views));
   const auto used = std::ranges::max_element(newest.last);
   const std::string& name = names[used - newest.last.begin()];
-  PaymentRun::Start start{.version = newest.version};
-  if (*count > 0) start = {newest.version, name, *used};
+  start.version = newest.version;
+  if (*count > 0) {
+    start.client = name;
+    start.used = *used;
+  }
+  if (!start.signers.empty() && start.used < *count) {
+    TF_TRY(CheckSigners(ledger, start.version, name, start.signers).During("nothing was sent"));
+  }
   if (start.used > *count) {
     return NameRefusal(Code::kMismatch, start,
                        fmt::format("that is in conflict with this file of {}", *count));
@@ -238,6 +254,13 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
         "{} transactions had run before, so long ago that no node can show their outcomes. "
         "Their lines say null.",
         tally.pruned));
+  }
+  if (tally.left_unsigned > 0) {
+    PrintNote(
+        fmt::format("{} transactions did not run, since their client is owned and they had no good "
+                    "cover. Their "
+                    "numbers are still free, so a signed copy can yet run.",
+                    tally.left_unsigned));
   }
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);
@@ -265,11 +288,40 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
                tally.printed, *count > 0 ? "a new --client NAME" : "them new sequence numbers");
 }
 
+// Refuses what any node would, while it is still sure that nothing can run.
+Status CheckOperations(const SubmitArguments& arguments, BlockSpool& spool, ProvedLedger& ledger) {
+  Status without_rules;
+  TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
+    const auto located = [&](const Status& status) {
+      return status.ok() ? status
+                         : status.During(fmt::format("{}: line {}", arguments.file, line_number));
+    };
+    if (without_rules.ok()) without_rules = located(CheckWithoutRules(block));
+    return located(CheckSubmitted(block, arguments.as_blocks));
+  }));
+  if (without_rules.ok() && !arguments.key_files.empty()) {
+    without_rules =
+        Error(Code::kInvalid, "--sign needs settlement rules 1, which this ledger does not have");
+  }
+  if (without_rules.ok()) return {};
+  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
+  v1::Key key;
+  key.set_rules(true);
+  TF_ASSIGN(const ProvedLedger::ProvedEntry rules, ledger.EntryAt(newest.version, key));
+  return rules.entry.found() ? Status() : without_rules;
+}
+
 Exit Submit(const SubmitArguments& arguments) {
   if (arguments.as_blocks && arguments.resume_after > 0) {
     return Error(Code::kInvalid,
                  "--as-blocks sends every line again, so it takes no --resume-after");
   }
+  if (arguments.as_blocks && !arguments.key_files.empty()) {
+    return Error(Code::kInvalid,
+                 "--as-blocks sends the lines as written, so cover them with `sign`, not --sign");
+  }
+  PaymentRun::Start start;
+  TF_ASSIGN(start.signers, LoadSigners(arguments.key_files));
   TF_ASSIGN(Target target, ResolveTarget(arguments.target));
   const BlockLimit limit = target.network.block_limit();
   // Without --as-blocks a line may be sent in parts, so a small network does not shorten it.
@@ -278,9 +330,12 @@ Exit Submit(const SubmitArguments& arguments) {
   target.client.patience = arguments.target.timeout;
   target.client.outlast_outages = true;
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
+  start.ledger = genesis.LedgerHash();
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
+  TF_TRY(CheckOperations(arguments, spool, ledger));
   const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
-  if (!arguments.as_blocks) return SubmitNumbered(arguments, spool, nodes, ledger, limit);
+  if (!arguments.as_blocks)
+    return SubmitNumbered(arguments, spool, nodes, ledger, limit, std::move(start));
   if (!arguments.client.empty()) {
     PrintNote("--as-blocks sends the lines as written, so --client numbers nothing.");
   }
@@ -300,6 +355,9 @@ void AddSubmitCommand(Command program) {
       .Add("--resume-after", arguments->resume_after,
            "An earlier run printed this many lines, with no conflict")
       .Named("LINE");
+  command.Add("--sign", arguments->key_files, "Sign with this key. Repeat it for cosigners")
+      .Named("KEYFILE")
+      .OneEach();
   command.AddFlag("--as-blocks", arguments->as_blocks,
                   "Make each line exactly one version, as written");
   command.Run([arguments] { return Submit(*arguments); });

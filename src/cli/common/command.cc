@@ -74,6 +74,8 @@ Option Option::OneOf(const std::vector<std::string>& choices) {
   return Named(fmt::format("{}", fmt::join(choices, "|")));
 }
 
+Option Option::OneEach() { return Option(option_->allow_extra_args(false)); }
+
 Option Option::Between(double least, double most) {
   return Option(option_->check(CLI::Range(least, most).description("")));
 }

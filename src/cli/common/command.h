@@ -38,6 +38,8 @@ class Option {
 
   Option Required();
   Option OneOf(const std::vector<std::string>& choices);
+  // A list takes one value each time that it is named.
+  Option OneEach();
   Option Between(double least, double most);
   // What the help calls the value, such as "DIR".
   Option Named(const std::string& placeholder);

@@ -156,6 +156,8 @@ class Benchmark {
     }
     if (options_.name_digits != 0)
       member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
+    opening.rules = traffic_options_.rules();
+    if (opening.rules.number > 0) member.genesis.ledger_id += "-" + options_.work;
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
     TF_ASSIGN(const std::uint64_t engine_bytes,
               MemberEngineMemory(options_.memory_bytes, member.genesis.validators.size()));
@@ -205,7 +207,8 @@ class Benchmark {
   Status CheckOutcomes(Version version) const {
     TF_ASSIGN(const auto snapshot, replica_->ReadAt(version));
     TF_ASSIGN(const BlockRecords records, snapshot->Records());
-    const std::string all_ok(options_.block_transactions, static_cast<char>(Outcome::kOk));
+    const std::string all_ok(std::max(options_.block_transactions, records.transactions.size()),
+                             static_cast<char>(Outcome::kOk));
     if (records.outcomes.bytes() == all_ok) return {};
     return Error(Code::kMismatch, "version {} holds a failed transaction", Number(version));
   }
@@ -237,10 +240,9 @@ class Benchmark {
 };
 
 Status Bench(const BenchOptions& options, const ProgramContext& context) {
-  const std::map<std::string, Work> works{{"transfers", Work::kTransfers},
-                                          {"opens", Work::kOpens},
-                                          {"writes", Work::kWrites},
-                                          {"deletes", Work::kDeletes}};
+  const std::map<std::string, Work> works{
+      {"transfers", Work::kTransfers}, {"opens", Work::kOpens},   {"writes", Work::kWrites},
+      {"deletes", Work::kDeletes},     {"signed", Work::kSigned}, {"groups", Work::kGroups}};
   bench::TrafficOptions traffic{.work = works.at(options.work),
                                 .keys = options.accounts,
                                 .names = {options.name_digits},
@@ -248,6 +250,7 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
                                 .drift_transactions = options.drift_transactions,
                                 .block_transactions = options.block_transactions,
                                 .seed = options.seed};
+  if (traffic.work == Work::kSigned) traffic.names.prefix = bench::kOwnedNames;
   if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
   if (traffic.block_transactions * (32 + 2 * options.name_digits + traffic.record_bytes) >
       kMaxBlockBytes) {
@@ -289,7 +292,7 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
   command.Add("--seed", options->seed, "Picks the traffic");
   command.AddFlag("--json", options->json, "Print JSON");
   command.Add("--work", options->work, "What each transaction does")
-      .OneOf({"transfers", "opens", "writes", "deletes"});
+      .OneOf({"transfers", "opens", "writes", "deletes", "signed", "groups"});
   command.AddSize("--record-bytes", options->record_bytes,
                   "A value's size, for writes and deletes");
   command.Add("--warmup", options->warmup_seconds, "Seconds of unmeasured load first")

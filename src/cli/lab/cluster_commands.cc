@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/common/rules_options.h"
 #include "cli/operator/outlook.h"
 #include "cli/operator/permits.h"
 #include "cli/operator/survey.h"
@@ -34,7 +35,8 @@ constexpr std::string_view kAllowFaultsFile = "allow-faults";
 struct ClusterArguments {
   std::string directory;
   std::string name;
-  ClusterShape shape;
+  ClusterShape shape;  // Without its rules.
+  RulesArguments rules;
   std::string hosts;
   std::string follower_hosts;
   std::string stub_hosts;
@@ -171,11 +173,18 @@ Status AwaitServing(const Cluster& cluster, const Members& members, Duration tim
   }
 }
 
+Result<ClusterShape> ShapeOf(const ClusterArguments& arguments) {
+  ClusterShape shape = arguments.shape;
+  TF_ASSIGN(shape.rules, arguments.rules.Parse());
+  return shape;
+}
+
 Status Up(const ClusterArguments& arguments) {
+  TF_ASSIGN(const ClusterShape shape, ShapeOf(arguments));
   const bool existed = IsCluster(arguments.directory);
-  if (!existed) TF_TRY(CreateLocalCluster(arguments.directory, arguments.shape));
+  if (!existed) TF_TRY(CreateLocalCluster(arguments.directory, shape));
   TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
-  if (existed) TF_TRY(CheckSameShape(cluster.directory, cluster.network, arguments.shape));
+  if (existed) TF_TRY(CheckSameShape(cluster.directory, cluster.network, shape));
   const Members local = cluster.Local();
   if (local.empty()) {
     return Error(Code::kInvalid, "{} holds no member: start each host's own directory",
@@ -312,7 +321,8 @@ Status Plan(const ClusterArguments& arguments) {
   };
   const Hosts hosts{split(arguments.hosts), split(arguments.follower_hosts),
                     split(arguments.stub_hosts)};
-  TF_ASSIGN(const auto shares, PlanCluster(arguments.directory, arguments.shape, hosts));
+  TF_ASSIGN(const ClusterShape shape, ShapeOf(arguments));
+  TF_ASSIGN(const auto shares, PlanCluster(arguments.directory, shape, hosts));
   for (const Path& share : shares) PrintLine(share.string());
   PrintNote("Copy each directory to its host, and there run: tallyfold cluster up --dir DIR");
   return {};
@@ -354,6 +364,7 @@ void AddClusterCommands(Command program) {
 
   Command up = declare("up", "Make the cluster if it is new, and start it", Up);
   AddShapeOptions(up, arguments->shape);
+  AddRulesOptions(up, arguments->rules);
   up.AddFlag("--allow-faults", arguments->allow_faults, "Let `tallyfold fault` break its members");
   up.AddFlag("--no-wait", arguments->no_wait, "Return once the processes run");
   up.Add("--timeout", arguments->timeout, "How long to wait for every node to serve");
@@ -380,6 +391,7 @@ void AddClusterCommands(Command program) {
   plan.Add("--stub-hosts", arguments->stub_hosts, "Other hosts for the two stubs")
       .Named("HOST,...");
   AddShapeOptions(plan, arguments->shape);
+  AddRulesOptions(plan, arguments->rules);
 }
 
 }  // namespace tallyfold

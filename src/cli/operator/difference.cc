@@ -153,9 +153,9 @@ Result<std::optional<Difference>> CompareNextBlock(const Snapshot& here, Source&
                                                    WorkerPool& workers) {
   Difference difference{.version = Next(here.header().version)};
   TF_ASSIGN(const BlockRecords theirs, RecordsOf(there, difference.version));
-  TF_ASSIGN(
-      const BlockPlan plan,
-      PlanBlock(MakeBlock(difference.version, here.header().block, theirs.transactions), workers));
+  TF_ASSIGN(const BlockPlan plan,
+            PlanBlock(MakeBlock(difference.version, here.header().block, theirs.transactions),
+                      here.header().ledger, workers));
   std::vector<std::string_view> keys;
   keys.reserve(plan.read_slots.size());
   for (const Slot slot : plan.read_slots) keys.push_back(plan.keys[slot]);

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/common/input.h"
+#include "cli/common/rules_options.h"
 #include "cli/program.h"
 #include "disk/batch_reader.h"
 #include "node/host/console.h"
@@ -16,6 +17,7 @@
 #include "protocol/window.h"
 #include "replica/commit/pipeline.h"
 #include "settlement/block_file.h"
+#include "settlement/ledger_view.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
 #include "tallyfold/directory.h"
@@ -27,6 +29,7 @@ struct ReplayOptions {
   std::string directory;
   std::string file;
   std::uint64_t memory_bytes = DefaultMemory();
+  RulesArguments rules;
 };
 
 // Until it is committed, a block is held several times over, as records and as store frames, and
@@ -83,8 +86,10 @@ class Committer {
 
   void OnSynced(const AppliedBlock& applied) {
     const Header& header = applied.header;
-    const auto succeeded =
-        std::ranges::count(applied.outcomes.bytes(), static_cast<char>(Outcome::kOk));
+    std::size_t succeeded = 0;
+    for (std::size_t i = 0; i < applied.outcomes.size(); ++i) {
+      if (applied.outcomes[i].front() == static_cast<char>(Outcome::kOk)) ++succeeded;
+    }
     const Json report{{"version", Number(header.version)},
                       {"state_root", ToHex(header.state_root)},
                       {"accumulator_root", ToHex(header.accumulator_root)},
@@ -152,24 +157,39 @@ class GenesisSource final : public RepairSource {
 };
 
 // Damage that a read meets is repaired from the other stores, if they can.
-Result<Header> ReadHeader(Engine& engine, Version version, RepairSource& source) {
-  Result<Header> header = engine.HeaderAt(version);
-  if (header.status().code() != Code::kCorrupt) return header;
+template <typename Read>
+std::invoke_result_t<Read> ReadRepairing(Engine& engine, RepairSource& source, const Read& read) {
+  auto found = read();
+  if (found.status().code() != Code::kCorrupt) return found;
   TF_TRY(engine.Repair(&source));
-  return engine.HeaderAt(version);
+  return read();
+}
+
+Status CheckSameRules(Engine& engine, const Rules& given, RepairSource& source) {
+  const auto read = [&]() -> Result<Rules> {
+    TF_ASSIGN(const auto snapshot, engine.ReadAt(engine.committed()->header.version));
+    return RulesAt(*snapshot);
+  };
+  TF_ASSIGN(const Rules stored, ReadRepairing(engine, source, read));
+  if (stored == given) return {};
+  return Error(Code::kMismatch, "its ledger was made with {}: give the same options again",
+               stored.number == given.number ? "another --registrar"
+                                             : fmt::format("--rules {}", stored.number));
 }
 
 // The blocks of a file, numbered and chained.
 class FileBlocks {
  public:
-  FileBlocks(std::istream& input, BlockLimit limit)
-      : reader_(input, limit.most_keys()), limit_(limit) {}
+  FileBlocks(std::istream& input, BlockLimit limit, const Rules& rules)
+      : reader_(input, limit.most_keys()), limit_(limit), has_rules_(rules.number > 0) {}
 
   // Null at the end of the file.
   Result<BlockPointer> Next() {
     TF_ASSIGN(std::optional<ByteList> transactions, reader_.Next());
     if (!transactions) return BlockPointer();
-    TF_TRY(limit_.Check(CostOf(*transactions)).During(fmt::format("line {}", line_number())));
+    const Status known = has_rules_ ? Status() : CheckWithoutRules(*transactions);
+    const Status fit = known.ok() ? limit_.Check(CostOf(*transactions)) : known;
+    TF_TRY(fit.During(fmt::format("line {}", line_number())));
     version_ = tallyfold::Next(version_);
     BlockPointer block = MakeBlock(version_, parent_, *std::move(transactions));
     parent_ = block->hash;
@@ -182,6 +202,7 @@ class FileBlocks {
  private:
   BlockFileReader reader_;
   const BlockLimit limit_;
+  const bool has_rules_;
   Version version_{};
   Hash parent_;
 };
@@ -196,7 +217,8 @@ struct FileBlock {
 Status CheckRun(std::span<const FileBlock> run, Engine& engine, RepairSource& source) {
   const FileBlock* differing = nullptr;
   for (; !run.empty(); run = run.first(run.size() - 1)) {
-    TF_ASSIGN(const Header header, ReadHeader(engine, run.back().version, source));
+    const auto read = [&] { return engine.HeaderAt(run.back().version); };
+    TF_ASSIGN(const Header header, ReadRepairing(engine, source, read));
     if (header.block == run.back().hash) break;
     differing = &run.back();
   }
@@ -251,6 +273,7 @@ Result<std::unique_ptr<Engine>> OpenEngine(EngineOptions options, Disk& disk, Ru
 }
 
 Status Replay(const ReplayOptions& options, const ProgramContext& context) {
+  TF_ASSIGN(const Rules rules, options.rules.Parse());
   TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(options.file));
   TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options.memory_bytes));
   TF_TRY(CheckControlGroup(options.memory_bytes));
@@ -262,7 +285,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
   const auto runtime = NewRealRuntime(NewLogSink(Severity::kWarning));
   const auto disk = NewRealDisk();
   LogHowReadsAreBatched(*runtime);
-  TF_ASSIGN(const GenesisState opening, MakeGenesisState(genesis.ledger_id, {}));
+  TF_ASSIGN(const GenesisState opening, MakeGenesisState(genesis.ledger_id, {.rules = rules}));
   GenesisSource source(opening);
   TF_ASSIGN(const auto engine, OpenEngine({.directory = options.directory,
                                            .ledger = genesis.LedgerHash(),
@@ -276,7 +299,9 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
   }
   if (engine->phase() == Phase::kEmpty) TF_TRY(engine->Initialize(opening).status());
 
-  FileBlocks blocks(*input, BlockLimit(options.memory_bytes));
+  TF_TRY(CheckSameRules(*engine, rules, source).During(options.directory));
+
+  FileBlocks blocks(*input, BlockLimit(options.memory_bytes), rules);
   TF_TRY(CheckStored(blocks, *engine, source).During(options.file));
   Committer committer(*engine, *runtime, key, options.memory_bytes / 8);
   const Status pushed = PushRest(blocks, committer);
@@ -291,6 +316,7 @@ void AddReplayCommand(Command program, const ProgramContext& context) {
   Command command = program.Subcommand("replay", "Commit a file of blocks, with no cluster");
   command.Add("--data", options->directory, "The ledger, made if needed").Named("DIR").Required();
   command.AddSize("--memory", options->memory_bytes, "The bound on the whole process");
+  AddRulesOptions(command, options->rules);
   command.Add("FILE", options->file, "JSON Lines, one block a line; - is standard input")
       .Required();
   command.Run([options, &context] { return Replay(*options, context); });

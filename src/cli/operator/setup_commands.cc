@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "cli/operator/permits.h"
 #include "cli/program.h"
 #include "node/config/member_setup.h"
@@ -45,6 +46,14 @@ Status Keygen(const MemberArguments& arguments) {
       return Error(Code::kExists, "{} exists, and keys are never replaced",
                    (directory / file).string());
     }
+  }
+  if (arguments.role == "owner") {
+    const SigningKey key = SigningKey::Generate();
+    TF_TRY(SaveSigningKey(directory, key));
+    PrintNote(fmt::format("Made {}, which is secret. Its public key is:",
+                          (directory / kSigningKeyFile).string()));
+    PrintLine(ToHex(key.public_key().view()));
+    return {};
   }
   if (arguments.role == "client") {
     TF_TRY(MakeClientKeys(directory, arguments.name));
@@ -156,8 +165,9 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
                "The network has never run. Leave it out when replacing a validator's machine");
   init.Run([member] { return Init(*member); });
 
-  Command keygen = program.Subcommand("keygen", "Make the keys of a member or a client");
-  const auto owner = AddMemberArguments(keygen, {"validator", "follower", "stub", "client"});
+  Command keygen = program.Subcommand("keygen", "Make the keys of a member, a client or an owner");
+  const auto owner =
+      AddMemberArguments(keygen, {"validator", "follower", "stub", "client", "owner"});
   keygen.Run([owner] { return Keygen(*owner); });
 
   const auto path = std::make_shared<std::string>();

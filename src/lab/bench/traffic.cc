@@ -1,6 +1,7 @@
 #include "lab/bench/traffic.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -18,12 +19,25 @@ constexpr std::uint64_t kSpreadSamples = 2048;
 constexpr std::uint64_t kSampleBytes = 4 << 20;
 constexpr std::size_t kPartTransactions = 1000;
 constexpr std::uint64_t kLargestAmount = 100;
+constexpr std::uint64_t kSignedBatch = 250;
+
+// It is both the registrar and the one owner.
+SigningKey BankKey() { return SigningKey::Insecure("bench"); }
 
 }  // namespace
 
+Rules TrafficOptions::rules() const {
+  if (work == Work::kSigned) return {1, PrefixOwner{1, {OwnerKeyOf(BankKey())}}};
+  return {.number = work == Work::kGroups ? 1U : 0U};
+}
+
 Traffic::Traffic(const TrafficOptions& options)
-    : options_(options), picker_(options.keys, options.skew, options.drift_transactions) {
-  for (std::size_t i = 0; i < kClients; ++i) clients_.push_back(fmt::format("gate{:03}", i));
+    : options_(options),
+      picker_(options.keys, options.skew, options.drift_transactions),
+      turn_(options.work == Work::kSigned ? kSignedBatch : 1),
+      key_(BankKey()) {
+  for (std::size_t i = 0; i < kClients; ++i)
+    clients_.push_back(fmt::format("{}gate{:03}", options.names.prefix, i));
 }
 
 void Traffic::ChooseSample() {
@@ -49,6 +63,7 @@ std::string Traffic::KeyOf(std::uint64_t item) const {
 Status Traffic::Begin(const Snapshot& snapshot) {
   version_ = snapshot.header().version;
   parent_ = snapshot.header().block;
+  ledger_ = snapshot.header().ledger;
   for (const std::string& client : clients_) {
     TF_ASSIGN(const std::uint64_t last, LastSequence(snapshot, client));
     first_sequences_.push_back(last + 1);
@@ -66,13 +81,11 @@ BlockPointer Traffic::NextBlock(WorkerPool& workers) {
   workers.ForRanges(count, kPartTransactions, [&](std::size_t begin, std::size_t end) {
     // The version is in the seed, so a directory that is used again gets new traffic.
     std::mt19937_64 random(options_.seed * 0x9e3779b97f4a7c15 + (Number(version_) << 20) + begin);
-    for (std::size_t i = begin; i < end; ++i) {
-      Generate(generated_ + i, random, parts[begin / kPartTransactions]);
-    }
+    GeneratePart(generated_ + begin, generated_ + end, random, parts[begin / kPartTransactions]);
   });
   generated_ += count;
 
-  ByteList transactions;
+  ByteList transactions = Preamble();
   transactions.Reserve(count, parts.size() * (parts[0].transactions.bytes().size() + 256));
   for (Part& part : parts) {
     transactions.Append(part.transactions);
@@ -87,19 +100,56 @@ BlockPointer Traffic::NextBlock(WorkerPool& workers) {
   return block;
 }
 
+// These are not counted as transactions, and nor are covers.
+ByteList Traffic::Preamble() const {
+  ByteList preamble;
+  if (options_.rules().number > 0) preamble.Add(EncodeTransaction({Tick{Number(version_)}}));
+  if (options_.work != Work::kSigned || version_ != Version{1}) return preamble;
+  ByteList appointment;
+  appointment.Add(
+      EncodeTransaction({SetOwner{*PrefixOfName(kOwnedNames), *options_.rules().registrar},
+                         Sender{"/registrar", 1}}));
+  preamble.Append(WithCover(ledger_, appointment, UINT64_MAX, {&key_, 1}));
+  return preamble;
+}
+
+void Traffic::GeneratePart(std::uint64_t first, std::uint64_t end, std::mt19937_64& random,
+                           Part& part) const {
+  const bool signs = options_.work == Work::kSigned;
+  ByteList covered;
+  for (std::uint64_t number = first; number < end;) {
+    Generate(number++, random, part);
+    if (signs && (number == end || number % turn_ == 0)) {
+      covered.Append(
+          WithCover(ledger_, std::exchange(part.transactions, {}), UINT64_MAX, {&key_, 1}));
+    }
+  }
+  if (signs) part.transactions = std::move(covered);
+}
+
 void Traffic::Generate(std::uint64_t number, std::mt19937_64& random, Part& part) const {
-  const std::size_t client = number % kClients;
-  const Sender sender{clients_[client], first_sequences_[client] + number / kClients};
+  const std::size_t client = number / turn_ % kClients;
+  const Sender sender{clients_[client], first_sequences_[client] +
+                                            number / turn_ / kClients * turn_ + number % turn_};
   const auto add = [&](auto operation) {
     AppendTransaction(part.transactions.buffer(), {std::move(operation), sender});
     part.transactions.EndItem();
   };
-  if (options_.work == Work::kTransfers) {
+  const auto transfer = [&](std::array<std::string, 2>& names) {
     const auto [from, to] = picker_.PickPair(random, earlier_ + number);
     const auto amount = static_cast<std::int64_t>(1 + random() % kLargestAmount);
-    add(Transfer{options_.names(from), options_.names(to), static_cast<std::uint64_t>(amount)});
     Note(from, {.added = -amount}, part);
     Note(to, {.added = amount}, part);
+    options_.names.Append(names[0], from);
+    options_.names.Append(names[1], to);
+    return Transfer{names[0], names[1], static_cast<std::uint64_t>(amount)};
+  };
+  std::array<std::string, 2> leg;
+  if (options_.work == Work::kTransfers || options_.work == Work::kSigned) {
+    add(transfer(leg));
+  } else if (options_.work == Work::kGroups) {
+    std::array<std::string, 2> other_leg;
+    add(StepGroup{std::to_string(number), {{transfer(leg)}, {transfer(other_leg)}}});
   } else if (options_.work == Work::kOpens) {
     add(OpenAccount{fmt::format("{}/{}", sender.client, sender.sequence), kLargestAmount});
   } else {
@@ -127,8 +177,12 @@ Status Traffic::Check(const Snapshot& snapshot) const {
   TF_CHECK(snapshot.header().version == version_);
   std::vector<std::string> keys = sample_keys_;
   std::vector<Value> expected = sample_values_;
-  for (std::size_t client = 0; client < std::min<std::uint64_t>(kClients, generated_); ++client) {
-    const std::uint64_t last = first_sequences_[client] + (generated_ - 1 - client) / kClients;
+  const std::uint64_t round = kClients * turn_;
+  for (std::size_t client = 0; client < kClients && client * turn_ < generated_; ++client) {
+    const std::uint64_t in_last_round =
+        std::clamp(generated_ % round, client * turn_, (client + 1) * turn_) - client * turn_;
+    const std::uint64_t last =
+        first_sequences_[client] + generated_ / round * turn_ + in_last_round - 1;
     keys.push_back(ClientKey(clients_[client]));
     expected.emplace_back(EncodeNumber(last));
     if (options_.work != Work::kOpens) continue;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/worker_pool.h"
+#include "protocol/cover_signing.h"
 #include "settlement/block.h"
 #include "settlement/generated_names.h"
 #include "settlement/workload.h"
@@ -20,7 +21,12 @@ enum class Work : std::uint8_t {
   kOpens,    // Each transaction creates an account.
   kWrites,   // Each overwrites a record.
   kDeletes,  // Each deletes a record or writes it again, at even odds.
+  kSigned,   // Transfers between owned accounts, in signed batches of 250.
+  kGroups,   // Each is a group of two transfers.
 };
+
+// Of the accounts and clients of signed work.
+inline constexpr std::string_view kOwnedNames = "B/";
 
 struct TrafficOptions {
   Work work = Work::kTransfers;
@@ -33,6 +39,7 @@ struct TrafficOptions {
   std::uint64_t seed = 0;
 
   bool uses_records() const { return work == Work::kWrites || work == Work::kDeletes; }
+  Rules rules() const;
 };
 
 // Makes the benchmark's blocks, and follows what they must do to a sample of the keys: the hottest
@@ -70,11 +77,17 @@ class Traffic {
 
   void ChooseSample();
   std::string KeyOf(std::uint64_t item) const;
+  ByteList Preamble() const;
+  void GeneratePart(std::uint64_t first, std::uint64_t end, std::mt19937_64& random,
+                    Part& part) const;
   void Generate(std::uint64_t number, std::mt19937_64& random, Part& part) const;
   void Note(std::uint64_t item, Change change, Part& part) const;
 
   const TrafficOptions options_;
   const KeyPicker picker_;
+  const std::uint64_t turn_;  // How many transactions each client sends before the next one does.
+  const SigningKey key_;
+  Hash ledger_;
   std::vector<std::string> clients_;
   std::vector<std::uint64_t> first_sequences_;
   absl::flat_hash_map<std::uint64_t, std::size_t> sample_of_item_;

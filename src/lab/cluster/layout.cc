@@ -149,6 +149,7 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   network.opening.generated_accounts = shape.accounts.value_or(0);
   network.opening.generated_records = shape.records.value_or(0);
   network.opening.generated_names.digits = shape.name_digits;
+  network.opening.rules = shape.rules;
   for (const Placed& placed : members) network.members.push_back(placed.keys.member);
   TF_TRY(network.ToGenesis().status());
   TF_ASSIGN(const TlsIdentity client, GenerateTlsIdentity("operator"));
@@ -236,6 +237,8 @@ Status CheckSameShape(const Path& directory, const Network& network, const Clust
   compare("--accounts", shape.accounts, network.opening.generated_accounts);
   compare("--records", shape.records, network.opening.generated_records);
   compare("--name-digits", shape.name_digits, network.opening.generated_names.digits);
+  compare("--registrar", shape.rules.registrar, network.opening.rules.registrar);
+  compare("--rules", shape.rules.number, network.opening.rules.number);
   compare("--base-port", shape.base_port, ParseAddress(network.members[0].endpoint.address)->port);
   for (const Member& member : network.members) {
     const Path path = directory / member.endpoint.name / kConfigFile;

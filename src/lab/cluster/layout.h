@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "node/config/node_config.h"
+#include "settlement/rules.h"
 
 namespace tallyfold {
 
@@ -31,6 +32,7 @@ struct ClusterShape {
   std::optional<std::uint64_t> replay_limit_versions;
   Duration block_interval{};
   std::optional<std::uint64_t> block_transactions;
+  Rules rules;
 };
 
 // Members are dealt to their hosts in turn.

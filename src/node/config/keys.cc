@@ -21,12 +21,13 @@ Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
   return keys;
 }
 
-Status SaveMemberKeys(const Path& directory, const MemberKeys& keys) {
+Status SaveSigningKey(const Path& directory, const SigningKey& key) {
   TF_TRY(MakeDirectories(directory));
-  if (keys.signing_key) {
-    TF_TRY(WriteNewFile(directory / kSigningKeyFile, ToHex(keys.signing_key->seed()) + '\n',
-                        Secrecy::kPrivate));
-  }
+  return WriteNewFile(directory / kSigningKeyFile, ToHex(key.seed()) + '\n', Secrecy::kPrivate);
+}
+
+Status SaveMemberKeys(const Path& directory, const MemberKeys& keys) {
+  if (keys.signing_key) TF_TRY(SaveSigningKey(directory, *keys.signing_key));
   return SaveTlsIdentity(directory, keys.identity);
 }
 

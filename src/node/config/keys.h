@@ -27,6 +27,7 @@ Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
 
 // These create the directory if need be, and never replace a key.
 Status SaveMemberKeys(const Path& directory, const MemberKeys& keys);
+Status SaveSigningKey(const Path& directory, const SigningKey& key);
 Status SaveTlsIdentity(const Path& directory, const TlsIdentity& identity);
 
 Result<SigningKey> LoadSigningKey(const Path& path);

@@ -86,12 +86,42 @@ void ReadOpening(TomlTable table, Network& network) {
   table.ReadSize("generated_record_size", opening.generated_record_bytes);
   table.Read("generated_name_digits", opening.generated_names.digits);
   ReadOpeningLists(table, opening);
-  network.opening_file = OpeningFile::NamedIn(table);
+  network.opening_file = OpeningFile::NamedIn(table, opening.rules);
   if (network.opening_file &&
       (opening.generated_accounts + opening.generated_records > 0 || table.Has("accounts") ||
        table.Has("records") || table.Has("clients"))) {
     table.Check("file", Error(Code::kInvalid, "nothing else can be listed or generated beside it"));
   }
+}
+
+Rules ReadRules(TomlTable& file) {
+  std::uint64_t number = 0;
+  std::uint64_t threshold = 1;
+  std::vector<std::string> keys;
+  file.Read("rules", number);
+  file.Check("rules", CheckRules({.number = number}));
+  if (file.Has("registrar")) {
+    TomlTable registrar = file.Table("registrar");
+    registrar.Require("keys", keys);
+    // With several keys, no default is safe.
+    keys.size() > 1 ? registrar.Require("threshold", threshold)
+                    : registrar.Read("threshold", threshold);
+  }
+  const Result<Rules> rules = MakeRules(number, keys, threshold);
+  if (file.Has("registrar")) file.Check("registrar", rules.status());
+  return rules.ok() ? *rules : Rules{};
+}
+
+std::string FormatRules(const Rules& rules) {
+  if (rules.number == 0) return "";
+  std::string text =
+      fmt::format("# The settlement rules, and any registrar, are part of version 0.\nrules = {}\n",
+                  rules.number);
+  if (!rules.registrar) return text;
+  text += fmt::format("\n[registrar]\nthreshold = {}\nkeys = [\n", rules.registrar->threshold);
+  for (const OwnerKey& key : rules.registrar->keys)
+    text += fmt::format("  \"{}\",\n", ToHex(ViewOf(key)));
+  return text + "]\n";
 }
 
 std::string FormatMembers(const Network& network, Role role) {
@@ -161,6 +191,7 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
     genesis_file.ReadSize("least_memory", network.least_memory_bytes.emplace());
     genesis_file.Check("least_memory", EngineMemory(*network.least_memory_bytes).status());
   }
+  network.opening.rules = ReadRules(genesis_file);
   ReadOpening(genesis_file.Table("opening"), network);
   reader.ReadAll(genesis_file, Role::kValidator);
   reader.ReadAll(genesis_file, Role::kStub);
@@ -191,7 +222,7 @@ std::string FormatGenesis(const Network& network) {
 ledger = {}
 # No member starts with less memory, and no block is ordered that needs more. It may change.
 least_memory = {}
-
+{}
 [opening]
 # Accounts and records for load tests. With no digits they are named n0000000000 and up.
 generated_accounts = {}
@@ -201,8 +232,8 @@ generated_record_size = {}
 generated_name_digits = {}
 {}{})",
       TomlString(network.ledger_id), SizeText(network.block_limit().least_memory_bytes()),
-      opening.generated_accounts, opening.generated_balance, opening.generated_records,
-      opening.generated_record_bytes, opening.generated_names.digits,
+      FormatRules(opening.rules), opening.generated_accounts, opening.generated_balance,
+      opening.generated_records, opening.generated_record_bytes, opening.generated_names.digits,
       FormatMembers(network, Role::kValidator), FormatMembers(network, Role::kStub));
 }
 

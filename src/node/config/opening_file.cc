@@ -87,9 +87,10 @@ std::string Describe(const Path& path) { return "the opening state in " + path.s
 
 }  // namespace
 
-std::optional<OpeningFile> OpeningFile::NamedIn(TomlTable& table) {
+std::optional<OpeningFile> OpeningFile::NamedIn(TomlTable& table, const Rules& rules) {
   if (!table.Has("file") && !table.Has("file_sha256")) return std::nullopt;
   OpeningFile file;
+  file.rules_ = rules;
   std::string hex;
   table.Require("file", file.path_);
   table.Require("file_sha256", hex);
@@ -169,7 +170,7 @@ Status OpeningFile::ReadInto(HashSorter& sorter, WorkerPool& workers) const {
         return {};
       }
       const Slicer::Slice& slice = slices[task - 1];
-      TF_ASSIGN(const EntryList entries, ParseStateLines(slice.text, slice.first_line));
+      TF_ASSIGN(const EntryList entries, ParseStateLines(slice.text, slice.first_line, rules_));
       return sorter.Add(entries);
     }));
   }

@@ -7,6 +7,7 @@
 
 #include "node/config/hash_sorter.h"
 #include "node/config/toml_file.h"
+#include "settlement/rules.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -17,7 +18,7 @@ namespace tallyfold {
 class OpeningFile {
  public:
   // From `file` and `file_sha256`. Nothing if the table has neither.
-  static std::optional<OpeningFile> NamedIn(TomlTable& table);
+  static std::optional<OpeningFile> NamedIn(TomlTable& table, const Rules& rules);
 
   // By default it is sorted in the temporary directory, and in little memory.
   void SortIn(Path directory, std::uint64_t memory_bytes);
@@ -36,6 +37,7 @@ class OpeningFile {
 
   Path path_;
   Hash hash_;
+  Rules rules_;
   std::uint64_t bytes_ = 0;  // When the genesis was read.
   Path scratch_directory_;
   std::size_t threads_ = 2;

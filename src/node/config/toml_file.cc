@@ -175,6 +175,17 @@ void TomlTable::Read(std::string_view key, std::vector<Path>& values) {
   });
 }
 
+void TomlTable::Read(std::string_view key, std::vector<std::string>& values) {
+  place_->ReadWith(key, values, [](const toml::node& node) -> Result<std::vector<std::string>> {
+    if (!node.is_array() || !node.is_homogeneous(toml::node_type::string)) {
+      return Error(Code::kInvalid, "expected a list of one or more strings");
+    }
+    std::vector<std::string> texts;
+    for (const toml::node& item : *node.as_array()) texts.push_back(item.as_string()->get());
+    return texts;
+  });
+}
+
 void TomlTable::ReadSize(std::string_view key, std::uint64_t& bytes) {
   place_->ReadWith(key, bytes, ToSize);
 }

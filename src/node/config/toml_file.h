@@ -31,6 +31,7 @@ class TomlTable {
   void Read(std::string_view key, Duration& value);
   void Read(std::string_view key, Path& value);
   void Read(std::string_view key, std::vector<Path>& values);
+  void Read(std::string_view key, std::vector<std::string>& values);
   void ReadSize(std::string_view key, std::uint64_t& bytes);
 
   template <typename T>

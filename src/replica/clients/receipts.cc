@@ -30,8 +30,8 @@ Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
   acknowledgement.receipts.reserve(count);
   acknowledgement.credits.resize(count, Credit::kThisCall);
   for (std::size_t index = first_index; index < first_index + count; ++index) {
-    TF_ASSIGN(const Outcome outcome, DecodeOutcome(outcomes[index]));
-    acknowledgement.receipts.push_back({version, static_cast<std::uint32_t>(index), outcome});
+    TF_ASSIGN(acknowledgement.receipts.emplace_back(),
+              DecodeReceipt(version, index, outcomes[index]));
   }
   return acknowledgement;
 }
@@ -60,8 +60,9 @@ OriginalsSearch::OriginalsSearch(const Engine& engine, const ByteList& transacti
       acknowledgement_(std::make_shared<Acknowledgement>(std::move(acknowledgement))) {
   for (std::size_t i = 0; i < transactions.size(); ++i) {
     if (acknowledgement_->receipts[i].outcome != Outcome::kDuplicate) continue;
-    const Sender sender = *SenderOf(transactions[i]);
-    duplicates_.push_back({{sender.client, sender.sequence}, i});
+    // A cover can be a duplicate too, and has no number.
+    const std::optional<Sender> sender = SenderOf(transactions[i]);
+    if (sender) duplicates_.push_back({{sender->client, sender->sequence}, i});
   }
   std::ranges::sort(duplicates_, {}, &Duplicate::number);
   if (done()) return;
@@ -74,6 +75,12 @@ Status OriginalsSearch::Step() {
     for (const Duplicate& duplicate : std::ranges::equal_range(
              duplicates_, std::pair(sender.client, sender.sequence), {}, &Duplicate::number)) {
       const std::size_t i = duplicate.index;
+      if (IsCover(original)) {
+        if (i == 0 || original != transactions_[i - 1]) continue;
+        acknowledgement_->receipts[i - 1] = receipt;
+        acknowledgement_->credits[i - 1] = Credit::kUntraced;
+        continue;
+      }
       const bool is_retry = original == transactions_[i];
       if (is_retry) acknowledgement_->receipts[i] = receipt;
       acknowledgement_->credits[i] = is_retry ? Credit::kUntraced : Credit::kConflict;
@@ -104,11 +111,14 @@ void OriginalsSearch::SkipSettled() {
 }
 
 void OriginalsSearch::TakeUp(const Acknowledgement& earlier) {
-  for (const Duplicate& duplicate : duplicates_) {
-    const std::size_t i = duplicate.index;
+  const auto take = [&](std::size_t i) {
     const Credit credit = earlier.credits[i];
     if (credit == Credit::kUntraced) acknowledgement_->receipts[i] = earlier.receipts[i];
     if (credit != Credit::kThisCall) acknowledgement_->credits[i] = credit;
+  };
+  for (const auto& [number, index] : duplicates_) {
+    take(index);
+    if (index > 0 && IsCover(transactions_[index - 1])) take(index - 1);
   }
   SkipSettled();
 }

@@ -29,8 +29,9 @@ Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
 bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome);
 
 // Gives each duplicate the receipt of the transaction that used its number, as kUntraced, or else
-// marks it as a conflict. It works in steps, so that its caller can stop or serve others between
-// them, and reads no version twice. One thread at a time may use it.
+// marks it as a conflict. The very cover that it ran under gets its first receipt too. It works in
+// steps, so that its caller can stop or serve others between them, and reads no version twice. One
+// thread at a time may use it.
 class OriginalsSearch {
  public:
   // It goes on from what `found` has kept. The first three must outlive it, and all searches that

@@ -391,7 +391,7 @@ void Submitter::SendOffer(std::uint64_t number) {
   const Submission& submission = entry.request.submission;
   context_.messenger.Send(
       stub_, wire::Offer{stream(), number, submission.whole_block_after, entry.transactions(),
-                         submission.request, submission.era});
+                         submission.request, submission.era, entry.request.keeps_time});
 }
 
 void Submitter::Requeue(const EntryPointer& entry) {
@@ -487,9 +487,10 @@ void Submitter::Trace(Candidate candidate, Time now) {
   Acknowledgement& acknowledgement = candidate.acknowledgement;
   const Version version = acknowledgement.version;
   const bool is_numbered = entry->request.safe_to_repeat && !entry->is_whole();
-  // Being out of order uses no number up, so a later offer may yet run it. That one will answer.
+  // These outcomes use no number up, so a later offer may yet run it. That one will answer.
   if (is_numbered && candidate.offer < entry->offers &&
-      HasOutcome(acknowledgement, Outcome::kOutOfOrder)) {
+      (HasOutcome(acknowledgement, Outcome::kOutOfOrder) ||
+       HasOutcome(acknowledgement, Outcome::kUnsigned))) {
     return;
   }
 

@@ -46,6 +46,7 @@ class Submitter {
     bool safe_to_repeat = false;
     Time deadline;
     Replica::SubmitCallback done;
+    bool keeps_time = false;  // As in an offer.
   };
   void Submit(Request request);
 

@@ -93,7 +93,7 @@ Status Pipeline::PrefetchLoop() {
     lock.unlock();
 
     TF_TRY(MakeRoomFor(engine_, *block));
-    TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_.workers()));
+    TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_));
     TF_ASSIGN(prefetched.pin, engine_.Prefetch(prefetched.plan.key_hashes));
     TF_ASSIGN(prefetched.reads.values, engine_.ReadTip(prefetched.plan.read_hashes));
 

@@ -163,7 +163,9 @@ void Lifecycle::Watch(Time now) {
     inspect_at_ = now + context_.timing.takeover / 2;
   }
 
-  if (!failure.ok()) {
+  if (failure.code() == Code::kNewerFormat) {
+    Halt({HaltReason::kNeedsUpgrade, failure.message()});
+  } else if (!failure.ok()) {
     Apply(event::CommitFailed{failure});
   } else if (!damage.ok()) {
     Apply(event::DamageFound{damage});

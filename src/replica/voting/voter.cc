@@ -437,7 +437,8 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .founding = founding(),
                     .fence = fences_.told(),
                     .seat = seat_,
-                    .seatings = seats_.List()};
+                    .seatings = seats_.List(),
+                    .clock_ms = context_.options.wall_clock_ms()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
@@ -487,6 +488,7 @@ void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
   ballot.term = record_.term;
   ballot.committed = Report();
   ballot.can_vote = CanVote();
+  ballot.clock_ms = context_.options.wall_clock_ms();
   if (stub == stub_) {
     told_committed_ = ballot.committed;
     told_at_ = context_.runtime.Now();

@@ -1,6 +1,7 @@
 #include "rpc/calls/service.h"
 
 #include <google/protobuf/descriptor.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
 #include <string_view>
@@ -22,10 +23,22 @@ struct Items {
   std::size_t all = 0;
 };
 
+// The parser takes a field that comes in another type's form for an unknown one.
+bool IsKnown(const WireField& found, const FieldDescriptor* field) {
+  using Format = google::protobuf::internal::WireFormatLite;
+  return field != nullptr && (found.type == Format::WireTypeForFieldType(
+                                                static_cast<Format::FieldType>(field->type())) ||
+                              (found.bytes && field->is_packable()));
+}
+
 Status AddItems(std::string_view bytes, const Descriptor& type, bool is_outer, Items& items) {
   while (!bytes.empty()) {
     TF_ASSIGN(const WireField found, TakeField(bytes));
     const FieldDescriptor* field = type.FindFieldByNumber(found.number);
+    // The protocols of health and reflection may grow, and mean nothing to the ledger.
+    if (!IsKnown(found, field) && type.file()->package() == "tallyfold.v1") {
+      return UnknownField(type.name(), found.number);
+    }
     // The parser keeps unknown fields too.
     if (field == nullptr || field->is_repeated()) {
       ++items.all;

@@ -20,7 +20,8 @@ namespace tallyfold {
 inline constexpr std::size_t kMostPlainRequestItems = 64;
 
 // The entries of an encoded request's lists, and its unknown fields. Each grows tenfold when it is
-// parsed, so a request with more than `most_items` is kInvalid.
+// parsed, so a request with more than `most_items` is kInvalid. So is one of this API's own
+// with any unknown field, which might have changed what its sender meant.
 Result<std::size_t> CountItems(std::string_view bytes, const google::protobuf::Descriptor& type,
                                std::size_t most_items);
 

@@ -39,8 +39,13 @@ Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
 TreeHead HeadOf(const Header& header) { return {header.accumulator_size, header.accumulator_root}; }
 
 bool SameContent(const v1::Entry& a, const v1::Entry& b) {
+  const auto same = [](const auto& x, const auto& y) {
+    return x.SerializeAsString() == y.SerializeAsString();
+  };
   return a.found() == b.found() && a.content_case() == b.content_case() &&
-         a.balance() == b.balance() && a.value() == b.value() && a.sequence() == b.sequence();
+         a.balance() == b.balance() && a.value() == b.value() && a.sequence() == b.sequence() &&
+         a.asset() == b.asset() && a.time() == b.time() && same(a.hold(), b.hold()) &&
+         same(a.owner(), b.owner()) && same(a.rules(), b.rules());
 }
 
 Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
@@ -99,6 +104,24 @@ Status Verifier::Check(const v1::GetTransactionRequest& request,
     return Error(Code::kCorrupt, "the transaction is not what its proof shows");
   }
   return {};
+}
+
+Status Verifier::Check(const v1::FindVersionRequest& request, const v1::FindVersionReply& reply) {
+  const Version found{reply.found().version()};
+  TF_TRY(Check(TimeRequest(found, /*prove=*/true), reply.found()));
+  bool is_last = Number(found) == reply.version();
+  if (Number(found) < reply.version()) {
+    TF_TRY(Check(TimeRequest(Next(found), /*prove=*/true), reply.next()));
+    TF_ASSIGN(const Header header, FromMessage(reply.found().confirmation().header()));
+    is_last = reply.next().entries(0).time() > request.time() &&
+              reply.next().confirmation().header().parent() == HeaderHash(header).view();
+  }
+  if (is_last && reply.found().entries(0).time() <= request.time() &&
+      (!request.has_version() || request.version() == reply.version())) {
+    return {};
+  }
+  return Error(Code::kCorrupt, "version {} is not shown to be the last by that time",
+               Number(found));
 }
 
 Result<Verifier::Leaves> Verifier::Check(const v1::GetLeavesRequest& request,

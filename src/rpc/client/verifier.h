@@ -29,6 +29,7 @@ class Verifier {
   // The request must have asked for proofs.
   Status Check(const v1::GetBatchRequest& request, const v1::GetBatchReply& reply);
   Status Check(const v1::GetTransactionRequest& request, const v1::GetTransactionReply& reply);
+  Status Check(const v1::FindVersionRequest& request, const v1::FindVersionReply& reply);
   // The records point into the reply. There is at least one, unless none was asked for.
   struct Leaves {
     std::uint64_t transaction_count = 0;  // Of the whole version.

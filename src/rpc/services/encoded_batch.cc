@@ -1,6 +1,7 @@
 #include "rpc/services/encoded_batch.h"
 
 #include "base/check.h"
+#include "rpc/calls/service.h"
 #include "rpc/calls/wire_fields.h"
 
 namespace tallyfold {
@@ -35,6 +36,8 @@ Result<EncodedBatch> EncodedBatch::Of(std::string_view bytes) {
       batch.version_ = Version{*field.varint};
     } else if (field.varint && field.number == Request::kProveFieldNumber) {
       batch.prove_ = *field.varint != 0;
+    } else {
+      return UnknownField(Request::descriptor()->name(), field.number);
     }
   }
   return batch;
@@ -47,6 +50,7 @@ Result<Request> EncodedBatch::TakeKeys(std::size_t most) {
     TF_ASSIGN(const WireField field, TakeField(rest_));
     if (!IsKey(field)) continue;
     const std::string_view key = *field.bytes;
+    TF_TRY(CountItems(key, *v1::Key::descriptor(), kMostPlainRequestItems).status());
     if (!slice.add_keys()->ParseFromArray(key.data(), static_cast<int>(key.size()))) {
       return Unparseable();
     }

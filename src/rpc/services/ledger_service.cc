@@ -131,6 +131,7 @@ class LedgerService final : public StatusService {
     AddRead("/tallyfold.v1.Ledger/GetStatement", &LedgerService::GetStatement);
     AddRead("/tallyfold.v1.Ledger/GetEntries", &LedgerService::GetEntries);
     AddRead("/tallyfold.v1.Ledger/GetStatePage", &LedgerService::GetStatePage);
+    AddRead("/tallyfold.v1.Ledger/FindVersion", &LedgerService::FindVersion);
     AddRead("/tallyfold.v1.Ledger/GetTransaction", &LedgerService::GetTransaction);
     AddRead("/tallyfold.v1.Ledger/GetLeaves", &LedgerService::GetLeaves);
     AddRead("/tallyfold.v1.Ledger/GetReceipt", &LedgerService::GetReceipt);
@@ -253,6 +254,25 @@ class LedgerService final : public StatusService {
                       v1::GetStatePageReply& reply) {
     TF_TRY(AnswerStatePage(read.snapshot, request, read.claim, reply));
     return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
+  }
+
+  Status FindVersion(const Read& read, const v1::FindVersionRequest& request,
+                     v1::FindVersionReply& reply) {
+    const Version newest = read.snapshot.header().version;
+    Version found{};
+    TF_TRY(read.claim.Look(1, [&]() -> Status {
+      TF_ASSIGN(found, VersionAtTime(*replica_.engine(), newest, request.time()));
+      return {};
+    }));
+    const auto read_time = [&](Version version, v1::GetBatchReply& out) -> Status {
+      const std::string encoded = TimeRequest(version, request.prove()).SerializeAsString();
+      TF_ASSIGN(const EncodedBatch batch, EncodedBatch::Of(encoded));
+      TF_ASSIGN(const SnapshotPointer snapshot, replica_.ReadAt(version));
+      out.set_version(Number(version));
+      return GetBatch({read.context, *snapshot, read.claim}, batch, out);
+    };
+    TF_TRY(read_time(found, *reply.mutable_found()));
+    return found == newest ? Status() : read_time(Next(found), *reply.mutable_next());
   }
 
   Status GetTransaction(const Read& read, const v1::GetTransactionRequest& request,

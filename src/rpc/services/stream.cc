@@ -163,7 +163,9 @@ class Stream {
     PartEncoder parts(unsent_.back(), ending,
                       {.transaction_count = snapshot.transaction_count(),
                        .first_index = is_first_ ? request_.from_index() : 0,
-                       .whole_transactions = request_.whole_transactions()});
+                       .whole_transactions = request_.whole_transactions(),
+                       .account_prefix = request_.account_prefix(),
+                       .prove_skipped = request_.prove()});
     // A version that is large enough to borrow is a run of its own.
     bool forgotten = false;
     const std::function<void()> forget = [&] {

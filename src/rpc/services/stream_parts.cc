@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "rpc/messages.h"
 #include "rpc/services/answers.h"
+#include "rpc/services/stream_filter.h"
 
 namespace tallyfold {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::size_t kTransactionOverheadBytes = 32;
 constexpr std::size_t kFieldOverheadBytes = 4;
 // Small transactions take many times their bytes as messages, so this much is encoded at a time.
 constexpr std::size_t kSliceBytes = 16 << 10;
+// A run that is left out has two subtrees of each size at most.
+constexpr std::size_t kMostSkippedBytes = 2 << 10;
 
 TransactionRecords RecordsAt(const BlockRecords& records, std::size_t index) {
   return {records.transactions[index], records.outcomes[index], records.events[index],
@@ -78,6 +81,12 @@ Status PartEncoder::AddTransactions(std::string& part) {
   auto* slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
   const BlockRecords& records = version_.records;
   for (std::size_t bytes = 0, encoded = 0; next_ < records.transactions.size(); ++next_) {
+    if (!options_.account_prefix.empty()) {
+      if (bytes + kMostSkippedBytes > kPartBytes) break;
+      TF_ASSIGN(const std::size_t skipped_bytes, SkipUnwanted(*slice));
+      bytes += skipped_bytes;
+      if (next_ == records.transactions.size()) break;
+    }
     const TransactionRecords one = RecordsAt(records, next_);
     // A message is hardly ever smaller than its records, so this spares decoding one twice.
     if (bytes > 0 && bytes + BytesOf(one) > kPartBytes) break;
@@ -99,6 +108,17 @@ Status PartEncoder::AddTransactions(std::string& part) {
   }
   TF_CHECK(slice->AppendToString(&part));
   return {};
+}
+
+// Returns the bytes that it added.
+Result<std::size_t> PartEncoder::SkipUnwanted(v1::VersionPart& slice) {
+  const std::size_t first = next_;
+  TF_ASSIGN(next_, NextWanted(version_.records.transactions, first, options_.account_prefix));
+  if (next_ == first) return std::size_t{0};
+  v1::ExecutedTransaction& added = *slice.add_transactions();
+  added.mutable_skipped()->set_count(static_cast<std::uint32_t>(next_ - first));
+  if (options_.prove_skipped) ProveSkipped(version_, first, next_, *added.mutable_skipped());
+  return added.ByteSizeLong() + kFieldOverheadBytes;
 }
 
 void PartEncoder::AddPiece(std::string& part) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "tallyfold/block.h"
 #include "tallyfold/v1/ledger.pb.h"
@@ -17,6 +18,8 @@ class PartEncoder {
     std::size_t transaction_count = 0;  // The records are empty in a stream of headers.
     std::size_t first_index = 0;
     bool whole_transactions = false;  // One that is larger than a part goes alone, not in pieces.
+    std::string_view account_prefix;  // Empty for no filter.
+    bool prove_skipped = false;
   };
 
   // The last part also gets the fields of `ending`. Both arguments must outlive the encoder.
@@ -34,6 +37,7 @@ class PartEncoder {
 
  private:
   Status AddTransactions(std::string& part);
+  Result<std::size_t> SkipUnwanted(v1::VersionPart& slice);
   void AddPiece(std::string& part);
 
   const VersionRecords& version_;

@@ -61,7 +61,7 @@ def _encode_operation(transaction: pb.Transaction) -> tuple[int, bytes]:
             puts = [_name(put.key) + counted(put.value) for put in write.puts]
             deletes = [_name(key) for key in write.deletes]
             return 3, b"".join([varint(len(puts)), *puts, varint(len(deletes)), *deletes])
-    raise VerificationError("a transaction has no operation")
+    raise VerificationError("a transaction has no operation that this client knows")
 
 
 def encode_transaction(transaction: pb.Transaction) -> bytes:

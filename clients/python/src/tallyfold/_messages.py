@@ -130,6 +130,8 @@ def _from_operation(transaction: pb.Transaction) -> Operation:
     if transaction.HasField("transfer"):
         transfer = transaction.transfer
         return Transfer(getattr(transfer, "from"), transfer.to, transfer.amount)
+    if not transaction.HasField("write"):
+        raise VerificationError("a transaction has an operation that this client does not know")
     write = transaction.write
     return Write({put.key: put.value for put in write.puts}, tuple(write.deletes))
 

@@ -26,11 +26,14 @@ def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
         return None
     if key.HasField("record"):
         return _RECORD_TAG + entry.value
-    return (entry.balance if key.HasField("account") else entry.sequence).to_bytes(8, "big")
+    if key.HasField("account"):
+        return entry.balance.to_bytes(8, "big") + entry.asset.encode()
+    return entry.sequence.to_bytes(8, "big")
 
 
 def as_number(stored: bytes | None) -> int | None:
-    return None if stored is None else int.from_bytes(stored, "big")
+    """An account's asset follows its balance."""
+    return None if stored is None else int.from_bytes(stored[:8], "big")
 
 
 def as_record(stored: bytes | None) -> bytes | None:

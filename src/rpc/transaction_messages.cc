@@ -1,0 +1,174 @@
+// The transactions' part of messages.h.
+
+#include <variant>
+
+#include "base/check.h"
+#include "rpc/messages.h"
+
+namespace tallyfold {
+namespace {
+
+void SetRawList(const auto& list, HashList& out) {
+  for (const auto& raw : list) out.Add()->assign(ViewOf(raw));
+}
+
+Status ReadRawList(std::string_view what, const HashList& items, auto& list) {
+  for (const std::string& bytes : items) TF_TRY(AddRaw(what, bytes, list));
+  return {};
+}
+
+template <typename Message>
+Message& SetHoldName(const HoldName& name, Message& out) {
+  out.mutable_id()->assign(name.id);
+  out.mutable_from()->assign(name.from);
+  out.mutable_to()->assign(name.to);
+  return out;
+}
+
+HoldName HoldNameIn(const auto& message) { return {message.id(), message.from(), message.to()}; }
+
+// Where `out` is generic, it is a transaction or a group's step.
+
+void SetOperation(const OpenAccount& open, auto& out) {
+  v1::Open& message = *out.mutable_open();
+  message.mutable_account()->assign(open.account);
+  message.set_balance(open.balance);
+}
+
+void SetOperation(const Transfer& transfer, auto& out) {
+  v1::Transfer& message = *out.mutable_transfer();
+  message.mutable_from()->assign(transfer.from);
+  message.mutable_to()->assign(transfer.to);
+  message.set_amount(transfer.amount);
+}
+
+void SetOperation(const WriteRecords& write, auto& out) {
+  v1::Write& message = *out.mutable_write();
+  for (const WriteRecords::Put& put : write.puts) {
+    v1::Write::Put& added = *message.add_puts();
+    added.mutable_key()->assign(put.key);
+    added.mutable_value()->assign(put.value);
+  }
+  for (const std::string_view key : write.deletes) message.add_deletes()->assign(key);
+}
+
+void SetOperation(const OpenAsset& open, auto& out) {
+  v1::OpenAsset& message = *out.mutable_open_asset();
+  message.mutable_account()->assign(open.account);
+  message.mutable_asset()->assign(open.asset);
+  message.set_balance(open.balance);
+}
+
+void SetOperation(const PlaceHold& hold, auto& out) {
+  v1::Hold& message = SetHoldName(hold, *out.mutable_hold());
+  message.set_amount(hold.amount);
+  message.set_expires(hold.expires);
+}
+
+void SetOperation(const PostHold& post, auto& out) {
+  SetHoldName(post, *out.mutable_post()).set_amount(post.amount);
+}
+
+void SetOperation(const VoidHold& hold, auto& out) { SetHoldName(hold, *out.mutable_void_()); }
+
+void SetOperation(const SetOwner& set, auto& out) {
+  v1::SetOwner& message = *out.mutable_owner();
+  message.mutable_prefix()->assign(set.prefix);
+  message.set_threshold(set.owner.threshold);
+  SetRawList(set.owner.keys, *message.mutable_keys());
+}
+
+void SetOperation(const Tick& tick, v1::Transaction& out) {
+  out.mutable_tick()->set_time(tick.time);
+}
+
+void SetOperation(const Cover& cover, v1::Transaction& out) {
+  v1::Cover& message = *out.mutable_cover();
+  message.set_count(cover.count);
+  message.set_expires(cover.expires);
+  SetRawList(cover.keys, *message.mutable_keys());
+  SetRawList(cover.signatures, *message.mutable_signatures());
+}
+
+void SetOperation(const StepGroup& group, v1::Transaction& out) {
+  v1::Group& message = *out.mutable_group();
+  message.mutable_reference()->assign(group.reference);
+  const auto add = [&]<typename Kind>(const Kind& operation) {
+    TF_CHECK(StepKind<Kind>);
+    if constexpr (StepKind<Kind>) SetOperation(operation, *message.add_steps());
+  };
+  for (const Transaction& step : group.steps) std::visit(add, step.operation);
+}
+
+Status ReadStep(const auto& message, Transaction::Operation& out) {
+  if (message.has_transfer()) {
+    const v1::Transfer& transfer = message.transfer();
+    out = Transfer{transfer.from(), transfer.to(), transfer.amount()};
+  } else if (message.has_open()) {
+    out = OpenAccount{message.open().account(), message.open().balance()};
+  } else if (message.has_write()) {
+    WriteRecords& write = out.emplace<WriteRecords>();
+    for (const auto& put : message.write().puts()) write.puts.push_back({put.key(), put.value()});
+    write.deletes.assign(message.write().deletes().begin(), message.write().deletes().end());
+  } else if (message.has_open_asset()) {
+    const v1::OpenAsset& open = message.open_asset();
+    out = OpenAsset{open.account(), open.asset(), open.balance()};
+  } else if (message.has_hold()) {
+    out = PlaceHold{HoldNameIn(message.hold()), message.hold().amount(), message.hold().expires()};
+  } else if (message.has_post()) {
+    out = PostHold{HoldNameIn(message.post()), message.post().amount()};
+  } else if (message.has_void_()) {
+    out = VoidHold{HoldNameIn(message.void_())};
+  } else if (message.has_owner()) {
+    out = SetOwner{message.owner().prefix(), {.threshold = message.owner().threshold()}};
+    return ReadRawList("keys", message.owner().keys(), std::get<SetOwner>(out).owner.keys);
+  } else {
+    return Error(Code::kInvalid, "it needs an operation, such as open, transfer or write");
+  }
+  return {};
+}
+
+Status ReadOperation(const v1::Transaction& message, Transaction::Operation& out) {
+  if (message.has_tick()) {
+    out = Tick{message.tick().time()};
+    return {};
+  }
+  if (message.has_cover()) {
+    Cover& cover = out.emplace<Cover>(Cover{message.cover().count(), message.cover().expires()});
+    TF_TRY(ReadRawList("keys", message.cover().keys(), cover.keys));
+    return ReadRawList("signatures", message.cover().signatures(), cover.signatures);
+  }
+  if (!message.has_group()) return ReadStep(message, out);
+  StepGroup& group = out.emplace<StepGroup>();
+  group.reference = message.group().reference();
+  TF_TRY(CheckStepCount(message.group().steps_size()));
+  group.steps.resize(message.group().steps_size());
+  for (int index = 0; index < message.group().steps_size(); ++index) {
+    const Status read = ReadStep(message.group().steps(index), group.steps[index].operation);
+    if (!read.ok()) return read.During(fmt::format("step {}", index));
+  }
+  return {};
+}
+
+}  // namespace
+
+void ToMessage(const Transaction& transaction, v1::Transaction& out) {
+  std::visit([&](const auto& operation) { SetOperation(operation, out); }, transaction.operation);
+  if (transaction.sender) {
+    out.mutable_client()->assign(transaction.sender->client);
+    out.set_sequence(transaction.sender->sequence);
+  }
+}
+
+Result<Transaction> FromMessage(const v1::Transaction& transaction) {
+  Transaction out;
+  TF_TRY(ReadOperation(transaction, out.operation));
+  if (transaction.has_client() != transaction.has_sequence()) {
+    return Error(Code::kInvalid, "client and sequence go together: give both or neither");
+  }
+  if (transaction.has_client()) out.sender = Sender{transaction.client(), transaction.sequence()};
+  TF_TRY(CheckTransaction(out).status());
+  return out;
+}
+
+}  // namespace tallyfold

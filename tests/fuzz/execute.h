@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/check.h"
+#include "merkle/sha256.h"
+#include "protocol/cover_signing.h"
+#include "settlement/execution.h"
+#include "settlement/state_keys.h"
+
+namespace tallyfold {
+
+// Executes a legal block on a new ledger of each kind. The seeds hold covers of the registrar's.
+inline void ExecuteUnderAllRules(const BlockPointer& block) {
+  static const auto runtime = NewRealRuntime();
+  static const PrefixOwner registrar{1, {OwnerKeyOf(SigningKey::Insecure("R"))}};
+  std::ignore = CheckSubmitted(block->transactions, /*as_block=*/false);
+  WorkerPool workers(*runtime, "fuzz", 1);
+  const Result<BlockPlan> plan = PlanBlock(block, Sha256(kDefaultLedgerId), workers);
+  for (const Rules& rules : {Rules{}, Rules{1}, Rules{1, registrar}}) {
+    std::vector<Value> values(plan->read_slots.size());
+    for (std::size_t i = 0; i < values.size() && rules.number > 0; ++i) {
+      if (plan->keys[plan->read_slots[i]] == kRulesKey) values[i] = EncodeRules(rules);
+    }
+    TF_CHECK(ExecuteBlock(*plan, values, workers).ok());
+  }
+}
+
+}  // namespace tallyfold
