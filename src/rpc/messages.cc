@@ -139,6 +139,7 @@ void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
   out.set_amount(entry.amount);
   if (entry.counterparty) out.mutable_counterparty()->assign(*entry.counterparty);
   out.set_balance(entry.balance);
+  if (!entry.reference.empty()) out.mutable_reference()->assign(entry.reference);
 }
 
 Result<std::string> StateKeyOf(const v1::Key& key) {

@@ -16,7 +16,8 @@ struct AccountEntry {
   Event::Kind kind = Event::Kind::kOpened;  // Opened, debited or credited.
   std::uint64_t amount = 0;
   std::optional<std::string_view> counterparty;
-  std::uint64_t balance = 0;  // After this entry.
+  std::uint64_t balance = 0;   // After this entry.
+  std::string_view reference;  // A group's.
 };
 
 struct AccountEntries {

@@ -227,6 +227,27 @@ def test_time_expires_holds_and_finds_versions(banks, keys):
     assert version_at(NEVER) == {"version": newest, "time": times[-1], "final": False}
 
 
+def test_entries_name_each_steps_counterparty(banks, keys):
+    steps = group(
+        {"hold": {**HOLD, "amount": 9, "expires": NEVER}},
+        {"open_asset": {"account": "A/new", "asset": "E/EUR", "balance": 0}},
+        transfer("A/eur", "A/new", 4),
+        {"post": {**HOLD, "amount": 7}},
+        transfer("A/new", "A/eur", 1),
+        reference="inv-7",
+    )
+    banks.submit([[steps]], "--client", "A/c", "--sign", keys["A"], "--sign", keys["B"])
+    lines = json_lines(banks.run("statement", "--entries", "--json", "account", "A/eur").stdout)
+    fields = ("amount", "counterparty", "balance", "reference")
+    assert [tuple(map(line.get, fields)) for line in lines] == [
+        (1, "A/new", 90, "inv-7"),
+        (2, "B/eur", 89, "inv-7"),
+        (-4, "A/new", 87, "inv-7"),
+        (-9, "B/eur", 91, "inv-7"),
+        (100, None, 100, None),
+    ]
+
+
 def refusal(node, method, request):
     with pytest.raises(grpc.RpcError) as caught:
         node.channel.unary_unary(SERVICE + method)(request)
@@ -312,6 +333,8 @@ def test_the_python_client_misreads_nothing(banks):
             assert client.balance("A/eur").value == 100
             with pytest.raises(VerificationError):
                 client.transaction(2, 2)
+    with Client(banks.directory) as client, pytest.raises(VerificationError):
+        list(client.entries("A/eur"))
 
 
 def test_an_export_opens_a_ledger_with_the_same_rules_only(banks, keys, make_cluster):

@@ -105,15 +105,17 @@ Json ToJson(const v1::AccountEntry& entry) {
   }
   json["counterparty"] = entry.has_counterparty() ? Json(entry.counterparty()) : Json();
   json["balance"] = entry.balance();
+  if (!entry.reference().empty()) json["reference"] = entry.reference();
   return json;
 }
 
 std::string ToText(const v1::AccountEntry& entry) {
   std::string party = "at opening";
   if (entry.has_counterparty()) {
-    party = fmt::format("{} \"{}\"", entry.kind() == v1::Event::KIND_DEBITED ? "to" : "from",
-                        Reveal(absl::Utf8SafeCHexEscape(entry.counterparty())));
+    party = fmt::format("{} {}", entry.kind() == v1::Event::KIND_DEBITED ? "to" : "from",
+                        Quoted(entry.counterparty()));
   }
+  if (!entry.reference().empty()) party += " for " + Quoted(entry.reference());
   return fmt::format("version {}, transaction {}: {} {}, balance {}", entry.version(),
                      entry.index(), SignedAmount(entry), party, entry.balance());
 }

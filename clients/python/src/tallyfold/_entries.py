@@ -45,6 +45,8 @@ def _movements(
     if operation & _HAS_SENDER:
         transaction.string()
         transaction.varint()
+    if operation & ~_HAS_SENDER > _TRANSFER:
+        raise VerificationError("an entry is of an operation that this client does not know")
     counterparty = None
     if operation & ~_HAS_SENDER == _TRANSFER:
         source, target = transaction.string(), transaction.string()
