@@ -1,18 +1,13 @@
 #include "settlement/block.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "settlement/cover.h"
+#include "settlement/long_assets.h"
 #include "settlement/mentions.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
-
-// Every write of an account repeats its asset, which a block's cost cannot count, since a transfer
-// does not name it. With 4 KiB, one legal block took a member to twice its memory.
-constexpr std::size_t kMaxSubmittedAssetBytes = 64;
 
 Status CheckSubmittedOperation(const ByteList& transactions, std::size_t index, bool as_block) {
   if (IsTick(transactions[index])) {
@@ -25,13 +20,11 @@ Status CheckSubmittedOperation(const ByteList& transactions, std::size_t index, 
         Code::kInvalid,
         "a cover must be followed by its whole batch, numbered consecutively by one client");
   }
-  std::size_t asset_bytes = 0;
+  Status status;
   ForEachKey(transaction, [&](const NamedKey& key) {
-    if (key.space == kAccountPrefix) asset_bytes = std::max(asset_bytes, key.value.size());
+    if (key.space == kAccountPrefix && status.ok()) status = CheckNetworkAsset(key.value);
   });
-  if (asset_bytes <= kMaxSubmittedAssetBytes) return {};
-  return Error(Code::kInvalid, "\"asset\" has {} bytes, over a network's limit of {}", asset_bytes,
-               kMaxSubmittedAssetBytes);
+  return status;
 }
 
 }  // namespace

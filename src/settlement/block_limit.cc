@@ -13,9 +13,7 @@ namespace {
 
 // A key has a place in the plan, the updates, the events, the write sets and the shard's frame.
 constexpr std::uint64_t kCostPerKey = 512;
-// A value is held as a submission, a block, write sets and three frames. A name is in the plan and
-// the events as well.
-constexpr std::uint64_t kCostPerValueByte = 6;
+// A name is held wherever a value is, and in the plan and the events as well.
 constexpr std::uint64_t kCostPerNameByte = 10;
 // A group's step is held decoded.
 constexpr std::uint64_t kCostPerStep = 128;

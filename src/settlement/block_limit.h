@@ -16,6 +16,9 @@
 
 namespace tallyfold {
 
+// A value is held as a submission, a block, write sets and three frames.
+inline constexpr std::uint64_t kCostPerValueByte = 6;
+
 struct BlockCost {
   std::uint64_t keys = 0;  // Each mention of a key of the state.
   std::uint64_t memory_bytes = 0;

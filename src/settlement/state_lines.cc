@@ -2,6 +2,7 @@
 
 #include "merkle/sha256_lanes.h"
 #include "settlement/json_fields.h"
+#include "settlement/long_assets.h"
 #include "settlement/state_keys.h"
 #include "settlement/transaction.h"
 
@@ -32,6 +33,7 @@ Status AddAccount(Element line, const Rules& rules, EntryList& entries) {
   if (fields[2]) {
     if (rules.number == 0) return LacksRules();
     TF_ASSIGN(asset, AsName(fields[2], "asset"));
+    TF_TRY(CheckNetworkAsset(asset));
   }
   return Add(entries, AccountKey(name), EncodeAccount({balance, asset}));
 }

@@ -130,6 +130,21 @@ def test_malformed_operations_are_refused_by_name(tmp_path):
     assert len(json_lines(replay(tmp_path / "data", large, *RULES).stdout)) == 3
 
 
+def test_replay_takes_a_long_asset_only_in_blocks_that_fit_its_memory(tmp_path):
+    def opened(asset, *names):
+        return [{"open_asset": {"account": n, "asset": asset, "balance": 10**6}} for n in names]
+
+    blocks = [
+        [group(*opened("x" * 4096, "a", "b")), *opened("y" * 64, "c", "d")],
+        [transfer("a", "b", 1)] * 300 + [transfer("c", "d", 1)] * 20_000,
+        [transfer("a", "b", 1)] * 20_000,
+    ]
+    for failed in ([0, 0], []):
+        run = replay(tmp_path / "data", blocks, "--rules", 1, "--memory", "128MiB", code=INVALID)
+        assert [line["failed"] for line in json_lines(run.stdout)] == failed
+        assert "line 3: the long assets" in run.stderr
+
+
 def test_only_an_owner_pays_and_a_rerun_pays_nobody_twice(banks, keys):
     file = [[transfer("A/eur", "B/eur", 10), transfer("A/eur", "A/usd", 1), swap(1, 1)]]
     assert outcomes(banks.submit(file, "--client", "A/pay")) == ["unsigned"] * 3
@@ -350,6 +365,8 @@ def test_an_export_opens_a_ledger_with_the_same_rules_only(banks, keys, make_clu
         assert "genesis" in plain.refusal(INVALID)
 
     new = Ledger(lambda **options: make_cluster(*RULES, **options))
+    new.open_with(json.dumps({"account": "a", "balance": 0, "asset": "x" * 65}).encode())
+    assert "limit of 64" in new.refusal(INVALID)
     stray = {"id": "x", "from": "gone", "to": "B/eur"}
     stray_line = '{"hold":"x","from":"gone","to":"B/eur","amount":9,"expires":1}'
     new.open_with(f"{text}{stray_line}\n".encode())

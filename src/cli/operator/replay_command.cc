@@ -18,6 +18,7 @@
 #include "replica/commit/pipeline.h"
 #include "settlement/block_file.h"
 #include "settlement/ledger_view.h"
+#include "settlement/long_assets.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
 #include "tallyfold/directory.h"
@@ -31,6 +32,9 @@ struct ReplayOptions {
   std::uint64_t memory_bytes = DefaultMemory();
   RulesArguments rules;
 };
+
+// What the blocks under way may hold without asking the engine for room.
+std::uint64_t WindowBytes(std::uint64_t memory_bytes) { return memory_bytes / 8; }
 
 // Until it is committed, a block is held several times over, as records and as store frames, and
 // each key keeps the bucket of the state that it replaced.
@@ -52,8 +56,8 @@ class Committer {
              .on_committed = [this](const Committed& done) { OnCommitted(done.header.version); },
              .on_failed = [this](const Status& error) { OnFailed(error); }}) {}
 
-  Status Push(BlockPointer block) {
-    const std::size_t bytes = HeldBytes(*block);
+  Status Push(BlockPointer block, std::uint64_t asset_cost_bytes) {
+    const std::size_t bytes = HeldBytes(*block) + asset_cost_bytes;
     std::unique_lock lock(mutex_);
     progressed_->Wait(lock, [&] {
       return !error_.ok() || pending_.empty() ||
@@ -187,9 +191,7 @@ class FileBlocks {
   Result<BlockPointer> Next() {
     TF_ASSIGN(std::optional<ByteList> transactions, reader_.Next());
     if (!transactions) return BlockPointer();
-    const Status known = has_rules_ ? Status() : CheckWithoutRules(*transactions);
-    const Status fit = known.ok() ? limit_.Check(CostOf(*transactions)) : known;
-    TF_TRY(fit.During(fmt::format("line {}", line_number())));
+    TF_TRY(Admit(*transactions).During(fmt::format("line {}", line_number())));
     version_ = tallyfold::Next(version_);
     BlockPointer block = MakeBlock(version_, parent_, *std::move(transactions));
     parent_ = block->hash;
@@ -198,11 +200,28 @@ class FileBlocks {
 
   Version version() const { return version_; }
   std::size_t line_number() const { return reader_.line_number(); }
+  std::uint64_t asset_cost_bytes() const { return asset_cost_bytes_; }
 
  private:
+  Status Admit(const ByteList& transactions) {
+    if (!has_rules_) TF_TRY(CheckWithoutRules(transactions));
+    asset_cost_bytes_ = long_assets_.CostOfNext(transactions);
+    if (asset_cost_bytes_ > WindowBytes(limit_.least_memory_bytes())) {
+      return Error(
+          Code::kInvalid,
+          "the long assets of the block's accounts need {}, over an eighth of --memory: split it",
+          FormatSize(asset_cost_bytes_));
+    }
+    BlockCost cost = CostOf(transactions);
+    cost.memory_bytes += asset_cost_bytes_;
+    return limit_.Check(cost);
+  }
+
   BlockFileReader reader_;
   const BlockLimit limit_;
   const bool has_rules_;
+  LongAssets long_assets_;
+  std::uint64_t asset_cost_bytes_ = 0;
   Version version_{};
   Hash parent_;
 };
@@ -250,7 +269,7 @@ Status PushRest(FileBlocks& blocks, Committer& committer) {
   while (true) {
     TF_ASSIGN(BlockPointer block, blocks.Next());
     if (block == nullptr) return {};
-    TF_TRY(committer.Push(std::move(block)));
+    TF_TRY(committer.Push(std::move(block), blocks.asset_cost_bytes()));
   }
 }
 
@@ -303,7 +322,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
 
   FileBlocks blocks(*input, BlockLimit(options.memory_bytes), rules);
   TF_TRY(CheckStored(blocks, *engine, source).During(options.file));
-  Committer committer(*engine, *runtime, key, options.memory_bytes / 8);
+  Committer committer(*engine, *runtime, key, WindowBytes(options.memory_bytes));
   const Status pushed = PushRest(blocks, committer);
   TF_TRY(committer.Drain());
   return pushed.During(options.file);
