@@ -51,3 +51,5 @@ Throughput flat out, on a quiet machine, has not been measured.
 - Assets were to have the 4 KiB of any name. But a block's cost depends only on its bytes, and a transfer does not name the asset that its write set holds twice.
   A legal block of 100,000 such transfers took 948 MiB under a bound of 512. Networks now refuse assets of over 64 bytes before ordering, which changes no root.
   A genesis refuses them too. `replay` sees every account opened, so it keeps the 4 KiB and adds the repeats to each block's cost. A stub has no state to do that from.
+- Plans first listed the owner of every prefix, so `customer/account` names cost a disk read each on ledgers where nothing can be owned. A plan now asks the state for a registrar.
+  Execution refuses a plan that was made before one appeared, so planning ahead cannot change a result.

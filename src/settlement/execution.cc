@@ -67,6 +67,10 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
   const std::size_t count = plan.block->transactions.size();
   BlockState state(plan);
   TF_ASSIGN(Rules rules, state.Load(values));
+  if (rules.registrar && plan.omits_owners) {
+    return Error(Code::kInternal, "version {} was planned before the ledger had a registrar",
+                 Number(plan.block->version));
+  }
   Execution execution{.had_rules = rules.number > 0};
   Settler settler(plan, state, std::move(rules));
   execution.outcomes.Reserve(count, count);

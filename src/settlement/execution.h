@@ -32,7 +32,7 @@ struct BlockPlan {
   struct Part {
     std::vector<Transaction> transactions;
     // Each transaction's keys in turn, as ForEachKey lists them. From `first_shared_key` on come
-    // those that any of them may consult: the rules, the time and owners.
+    // those that any of the block's may consult: the rules, the time and owners.
     ByteList keys;
     std::size_t first_shared_key = 0;
     std::vector<Slot> slots;  // For each of `keys`.
@@ -54,11 +54,16 @@ struct BlockPlan {
   // All of `key_hashes` but the records, which are written without being read.
   std::vector<Hash> read_hashes;
   std::vector<Slot> read_slots;  // For each of read_hashes.
+  bool omits_owners =
+      false;  // It has names with prefixes, and was made for a ledger with no registrar.
 };
 
-// `ledger` is the hash of the ledger id, which covers sign.
-Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers);
-// The same for an engine's ledger, on its workers.
+// `ledger` is the hash of the ledger id, which covers sign. `has_registrar` is asked only if some
+// name has a prefix. Without a registrar nothing is owned, so no owner is read.
+Result<BlockPlan> PlanBlock(
+    BlockPointer block, const Hash& ledger, WorkerPool& workers,
+    const std::function<Result<bool>()>& has_registrar = [] { return true; });
+// The same for an engine's ledger, on its workers, by the rules of its newest prepared version.
 Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine);
 
 // It points into its plan, which must outlive it.
@@ -73,7 +78,8 @@ struct Execution {
   bool had_rules = false;  // Whether it found settlement rules. An empty block does not look.
 };
 
-// `values` are those of the plan's read_hashes before the block.
+// `values` are those of the plan's read_hashes before the block. It refuses a plan that omits
+// owners if they show a registrar.
 Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> values,
                                WorkerPool& workers);
 

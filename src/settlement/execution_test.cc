@@ -202,6 +202,26 @@ TEST_P(ExecutionTest, StaleReadsGiveTheSameResult) {
   }
 }
 
+TEST_P(ExecutionTest, OwnersAreReadOnlyUnderARegistrar) {
+  ByteList transactions;
+  transactions.Add(EncodeTransaction({Transfer{"A/x", "B/y", 1}, Sender{"C/z", 1}}));
+  const BlockPointer block = MakeBlock(Version{1}, {}, transactions);
+  const auto keys_of = [](const BlockPlan& plan) {
+    return std::set<std::string>(plan.keys.begin(), plan.keys.end());
+  };
+  std::set<std::string> expected{"a/A/x", "a/B/y", "c/C/z", "m/rules"};
+  const auto plan = PlanBlock(block, Hash{}, workers_, [] { return false; });
+  EXPECT_EQ(keys_of(*plan), expected);
+  expected.insert({"o/A", "o/C"});
+  EXPECT_EQ(keys_of(*PlanBlock(block, Hash{}, workers_)), expected);
+
+  std::vector<Value> values(plan->keys.size());
+  EXPECT_TRUE(ExecuteBlock(*plan, values, workers_).ok());
+  values[std::ranges::find(plan->keys, kRulesKey) - plan->keys.begin()] =
+      EncodeRules({1, PrefixOwner{1, {OwnerKey{}}}});
+  EXPECT_TRUE(HasCode(ExecuteBlock(*plan, values, workers_), Code::kInternal));
+}
+
 INSTANTIATE_TEST_SUITE_P(Workers, ExecutionTest, testing::Values(1, 2, 5));
 
 }  // namespace

@@ -29,18 +29,23 @@ struct HashedPart {
   std::array<std::size_t, kShardCount + 1> shard_starts{};
 };
 
+// What a part leaves for the whole block to deal with.
+struct Deferred {
+  std::vector<BlockPlan::CheckedCover> covers;
+  std::unordered_set<std::string_view> prefixes;  // Those whose owners may be asked.
+};
+
 void AddKey(ByteList& keys, std::string_view prefix, std::string_view name) {
   keys.buffer().append(prefix).append(name);
   keys.EndItem();
 }
 
 Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
-                  std::vector<BlockPlan::CheckedCover>& covers) {
+                  Deferred& deferred) {
   const std::size_t begin = number * kPartTransactions;
   const std::size_t end = std::min(begin + kPartTransactions, block.transactions.size());
   part.transactions.reserve(end - begin);
   part.keys.Reserve(3 * (end - begin) + 2, 48 * (end - begin));
-  std::unordered_set<std::string_view> prefixes;
   bool needs_time = false;
   for (std::size_t i = begin; i < end; ++i) {
     Result<Transaction> decoded = DecodeTransaction(block.transactions[i]);
@@ -48,15 +53,16 @@ Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
     const Transaction& transaction = part.transactions.emplace_back(*std::move(decoded));
     ForEachKey(transaction, [&](const NamedKey& key) {
       AddKey(part.keys, key.space, key.name);
-      ForEachOwnedPrefix(key, [&](std::string_view prefix) { prefixes.insert(prefix); });
+      ForEachOwnedPrefix(key, [&](std::string_view prefix) { deferred.prefixes.insert(prefix); });
     });
     needs_time = needs_time || NeedsRules(transaction);
-    if (std::holds_alternative<Cover>(transaction.operation)) covers.push_back({.index = i});
+    if (std::holds_alternative<Cover>(transaction.operation)) {
+      deferred.covers.push_back({.index = i});
+    }
   }
   part.first_shared_key = part.keys.size();
   if (number == 0) part.keys.Add(kRulesKey);
   if (needs_time) part.keys.Add(kTimeKey);
-  for (const std::string_view prefix : prefixes) AddKey(part.keys, kOwnerPrefix, prefix);
   part.slots.resize(part.keys.size());
   return {};
 }
@@ -91,6 +97,12 @@ HashedPart HashPart(const ByteList& keys, std::size_t number) {
         .top = hashed.hashes[i].top(), .part = static_cast<std::uint32_t>(number), .index = i};
   }
   return hashed;
+}
+
+Result<bool> HasRegistrar(Engine& engine) {
+  TF_ASSIGN(const std::vector<Value> values, engine.ReadTip(std::array{Sha256(kRulesKey)}));
+  TF_ASSIGN(const Rules rules, DecodeRules(values[0]));
+  return rules.registrar.has_value();
 }
 
 // The distinct keys of one shard, and who mentions each.
@@ -141,19 +153,37 @@ class ShardKeys {
 Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine) {
   const std::optional<Committed> committed = engine.committed();
   if (!committed) return Error(Code::kNotReady, "there is no version for a block to follow");
-  return PlanBlock(std::move(block), committed->header.ledger, engine.workers());
+  return PlanBlock(std::move(block), committed->header.ledger, engine.workers(),
+                   [&] { return HasRegistrar(engine); });
 }
 
-Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers) {
+Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers,
+                            const std::function<Result<bool>()>& has_registrar) {
   BlockPlan plan{.block = std::move(block)};
   plan.parts.resize((plan.block->transactions.size() + kPartTransactions - 1) / kPartTransactions);
   std::vector<HashedPart> hashed(plan.parts.size());
-  std::vector<std::vector<BlockPlan::CheckedCover>> covers(plan.parts.size());
+  std::vector<Deferred> deferred(plan.parts.size());
   TF_TRY(workers.TryEach(plan.parts.size(), [&](std::size_t number) {
-    TF_TRY(DecodePart(*plan.block, number, plan.parts[number], covers[number]));
+    TF_TRY(DecodePart(*plan.block, number, plan.parts[number], deferred[number]));
     hashed[number] = HashPart(plan.parts[number].keys, number);
     return Status();
   }));
+
+  std::unordered_set<std::string_view> prefixes;
+  for (Deferred& found : deferred) {
+    plan.covers.insert(plan.covers.end(), found.covers.begin(), found.covers.end());
+    prefixes.merge(found.prefixes);
+  }
+  if (!prefixes.empty()) {
+    TF_ASSIGN(const bool may_be_owned, has_registrar());
+    plan.omits_owners = !may_be_owned;
+    if (may_be_owned) {
+      BlockPlan::Part& last = plan.parts.back();
+      for (const std::string_view prefix : prefixes) AddKey(last.keys, kOwnerPrefix, prefix);
+      last.slots.resize(last.keys.size());
+      hashed.back() = HashPart(last.keys, hashed.size() - 1);
+    }
+  }
 
   // A small block is not worth waking the workers for.
   const std::size_t grain = kShardCount / std::clamp<std::size_t>(hashed.size(), 1, kShardCount);
@@ -179,8 +209,6 @@ Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& 
     plan.read_slots.push_back(slot);
   }
 
-  for (const auto& found : covers)
-    plan.covers.insert(plan.covers.end(), found.begin(), found.end());
   if (plan.covers.empty()) return plan;
   workers.ForRanges(plan.covers.size(), 1, [&](std::size_t begin, std::size_t end) {
     for (std::size_t i = begin; i < end; ++i) CheckCover(plan, ledger, plan.covers[i]);
