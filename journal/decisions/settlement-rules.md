@@ -53,3 +53,4 @@ Throughput flat out, on a quiet machine, has not been measured.
   A genesis refuses them too. `replay` sees every account opened, so it keeps the 4 KiB and adds the repeats to each block's cost. A stub has no state to do that from.
 - Plans first listed the owner of every prefix, so `customer/account` names cost a disk read each on ledgers where nothing can be owned. A plan now asks the state for a registrar.
   Execution refuses a plan that was made before one appeared, so planning ahead cannot change a result.
+- The stub ticked only if a block's first offer asked. On an idle ledger, a node that left the flag out could have run a batch long after its expiry. Any operation of these rules now asks.

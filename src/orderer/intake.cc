@@ -6,6 +6,7 @@
 
 #include "protocol/era.h"
 #include "protocol/window.h"
+#include "settlement/block.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold::orderer {
@@ -52,6 +53,8 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     bytes_ += sizeof(waiter);
     return;
   }
+  // Whatever its sender says, what can expire never runs by an old time.
+  offer.keeps_time = offer.keeps_time || !CheckWithoutRules(offer.transactions).ok();
   transactions_ += offer.transactions.size();
   queue_.push_back(
       std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));
@@ -86,7 +89,7 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   const std::size_t ticks = transactions.size();
   std::uint64_t cost_bytes = 0;
   const auto next_fits = [&] {
-    return !whole && !empty() && !front().whole_block_after &&
+    return !whole && !empty() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
            transactions.size() - ticks + front().transactions.size() <=
                context_.options.block_transactions &&
            ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes &&

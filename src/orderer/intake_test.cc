@@ -69,5 +69,25 @@ TEST(Intake, RefusesOnlyAnOfferOfAnEarlierEra) {
   }
 }
 
+TEST(Intake, TicksBeforeWhatCanExpireThoughNoOfferAsksForIt) {
+  const auto runtime = NewRealRuntime();
+  LastMessage sent;
+  const PublicKey key = SigningKey::Insecure("stub").public_key();
+  StubContext context({.genesis = {.validators = {key}, .stubs = {key}}, .self = NodeId{1}},
+                      *runtime, sent);
+  Intake intake(context, Term{1});
+  std::uint64_t number = 0;
+  for (const Transaction& transaction :
+       {Transaction{OpenAccount{"a", 1}}, Transaction{PostHold{{"h", "a", "b"}, 1}}}) {
+    wire::Offer offer{.stream = {.term = Term{1}}, .number = number++};
+    offer.transactions.Add(EncodeTransaction(transaction));
+    intake.OnOffer(NodeId{0}, std::move(offer));
+  }
+  ASSERT_EQ(intake.Cut({}).block->transactions.size(), 1);
+  const BlockPointer second = intake.Cut({}).block;
+  ASSERT_EQ(second->transactions.size(), 2);
+  EXPECT_TRUE(IsTick(second->transactions[0]));
+}
+
 }  // namespace
 }  // namespace tallyfold::orderer
