@@ -54,3 +54,5 @@ Throughput flat out, on a quiet machine, has not been measured.
 - Plans first listed the owner of every prefix, so `customer/account` names cost a disk read each on ledgers where nothing can be owned. A plan now asks the state for a registrar.
   Execution refuses a plan that was made before one appeared, so planning ahead cannot change a result.
 - The stub ticked only if a block's first offer asked. On an idle ledger, a node that left the flag out could have run a batch long after its expiry. Any operation of these rules now asks.
+- `submit --sign` renewed a cover if the local clock had passed its expiry and the reply said `unsigned`. After a real outage of 66 seconds that reply is in doubt, so the run stopped instead,
+  and a signer whose clock was a minute slow could never pay. It now renews on a proved `expired`, from the ledger's time.

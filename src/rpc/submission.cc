@@ -23,11 +23,11 @@ bool HasOneOutcome(const v1::SubmitRequest& request) {
          std::ranges::adjacent_find(transactions, breaks_run) == transactions.end();
 }
 
+}  // namespace
+
 bool LeftItsNumber(const v1::Receipt& receipt) {
   return receipt.outcome() == v1::OUTCOME_OUT_OF_ORDER || receipt.outcome() == v1::OUTCOME_UNSIGNED;
 }
-
-}  // namespace
 
 RequestId NewRequestId() {
   std::random_device random;

@@ -12,6 +12,9 @@ namespace tallyfold {
 
 RequestId NewRequestId();
 
+// Whether the number is still free, so that another copy of the transaction can run.
+bool LeftItsNumber(const v1::Receipt& receipt);
+
 void ToMessage(const Acknowledgement& acknowledgement, v1::SubmitReply& out);
 
 // A quorum holds the transactions, and the reply says how each ended.

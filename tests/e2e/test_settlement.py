@@ -242,6 +242,14 @@ def test_time_expires_holds_and_finds_versions(banks, keys):
     assert version_at(NEVER) == {"version": newest, "time": times[-1], "final": False}
 
 
+def test_a_signer_whose_clock_is_behind_renews_its_cover(make_cluster, keys):
+    ledger = Ledger(lambda **options: make_cluster(*RULES, **options))
+    ledger.open_with(json.dumps({"time": 2**50}).encode())
+    ledger.start()
+    mint = [[{"open": {"account": "a", "balance": 1}}]]
+    assert outcomes(ledger.cluster.submit(mint, "--client", "/c", "--sign", keys["R"])) == ["ok"]
+
+
 def test_entries_name_each_steps_counterparty(banks, keys):
     steps = group(
         {"hold": {**HOLD, "amount": 9, "expires": NEVER}},

@@ -94,9 +94,9 @@ std::uint64_t PaymentRun::CostOfSigning(std::string_view transaction) const {
       .memory_bytes;
 }
 
-PaymentRun::Request PaymentRun::Sign(const ByteList& transactions, std::uint64_t expires) const {
+PaymentRun::Request PaymentRun::Sign(const ByteList& transactions) const {
   if (start_.signers.empty()) return {transactions, std::vector(transactions.size(), true)};
-  Request request;
+  Request request{.expires = std::max(WallClockMs(), ledger_time_ms_) + kCoverLifeMs};
   for (std::size_t index = 0; index < transactions.size();) {
     const std::size_t covered_end = index + 1 + BatchSize(transactions[index]);
     const bool has_cover = IsCover(transactions[index]);
@@ -108,7 +108,7 @@ PaymentRun::Request PaymentRun::Sign(const ByteList& transactions, std::uint64_t
                              Follows(transactions[index - 1], transactions[index]));
     if (!has_cover) request.has_line.push_back(false);
     request.transactions.Append(
-        has_cover ? batch : WithCover(start_.ledger, batch, expires, start_.signers));
+        has_cover ? batch : WithCover(start_.ledger, batch, request.expires, start_.signers));
     request.has_line.resize(request.transactions.size(), true);
   }
   return request;
@@ -195,20 +195,13 @@ Status PaymentRun::Recall(std::string_view transaction) {
 }
 
 Status PaymentRun::SendNumbered(const ByteList& lines) {
-  const std::uint64_t expires = WallClockMs() + kCoverLifeMs;
-  Request request = Sign(lines, expires);
+  Request request = Sign(lines);
   const ByteList& transactions = request.transactions;
   std::vector<bool> had_run(transactions.size());
   for (std::size_t index = 0; index < had_run.size(); ++index) {
     had_run[index] = IsUsed(transactions[index + (IsCover(transactions[index]) ? 1 : 0)]);
   }
-  TF_ASSIGN(v1::SubmitReply reply, Send(transactions, /*as_block=*/false));
-  // An outage may have outlasted the covers.
-  if (!start_.signers.empty() && WallClockMs() >= expires &&
-      std::ranges::count(reply.receipts(), v1::OUTCOME_UNSIGNED, &v1::Receipt::outcome) > 0) {
-    request = Sign(lines, WallClockMs() + kCoverLifeMs);
-    TF_ASSIGN(reply, Send(transactions, /*as_block=*/false));
-  }
+  TF_ASSIGN(const v1::SubmitReply reply, SendRenewing(lines, request));
   Status conflict;
   std::set<std::pair<Version, std::uint32_t>> places;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
@@ -234,11 +227,29 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
     // A version says nothing of this, since the ledger may have gone back since the run began.
     const bool is_earlier =
         is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
-    const bool left_number =
-        checked.outcome == Outcome::kOutOfOrder || checked.outcome == Outcome::kUnsigned;
-    Report(checked, OutcomeName(checked.outcome), is_earlier && !left_number);
+    Report(checked, OutcomeName(checked.outcome), is_earlier && !LeftItsNumber(receipt));
   }
   return conflict;
+}
+
+// An outage may outlast the covers, or this machine's clock may be behind the ledger's.
+Result<v1::SubmitReply> PaymentRun::SendRenewing(const ByteList& lines, Request& request) {
+  cover_expired_at_.reset();
+  Result<v1::SubmitReply> first = Send(request.transactions, /*as_block=*/false);
+  if (start_.signers.empty() || !cover_expired_at_) return first;
+  v1::Key key;
+  key.set_time(true);
+  const Result<ProvedLedger::ProvedEntry> then = ledger_.EntryAt(*cover_expired_at_, key);
+  if (!then.ok() || then->entry.time() < request.expires) return first;
+  ledger_time_ms_ = then->entry.time();
+  request = Sign(lines);
+  Result<v1::SubmitReply> second = Send(request.transactions, /*as_block=*/false);
+  // Doubt about the first ends only once every number is used.
+  if (first.ok() || (second.ok() && std::ranges::none_of(second->receipts(), LeftItsNumber))) {
+    return second;
+  }
+  tally_.refused = false;
+  return first;
 }
 
 Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_block) {
@@ -251,10 +262,17 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_b
   request.set_request_id(static_cast<std::uint64_t>(NewRequestId()));
   request.set_as_block(as_block);
   if (as_block) request.set_after_version(Number(newest_block_));
-  const auto check = [&](const v1::SubmitReply& claimed) {
+  const auto check = [&](const v1::SubmitReply& claimed) -> Status {
     const std::size_t node = client_.current();
-    return as_block ? ledger_.CheckBlockReply(transactions, newest_block_, claimed, node)
-                    : ledger_.CheckNumberedReply(transactions, used_, claimed, node);
+    if (as_block) return ledger_.CheckBlockReply(transactions, newest_block_, claimed, node);
+    TF_TRY(ledger_.CheckNumberedReply(transactions, used_, claimed, node));
+    for (int index = 0; index < claimed.receipts_size(); ++index) {
+      const v1::Receipt& receipt = claimed.receipts(index);
+      if (receipt.outcome() == v1::OUTCOME_EXPIRED && IsCover(transactions[index])) {
+        cover_expired_at_ = Version{receipt.version()};
+      }
+    }
+    return {};
   };
   const auto deliver = [&] {
     request.set_era(*era_);

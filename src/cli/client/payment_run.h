@@ -68,11 +68,13 @@ class PaymentRun {
   struct Request {
     ByteList transactions;
     std::vector<bool> has_line;
+    std::uint64_t expires = 0;  // Of the covers that the run made.
   };
-  Request Sign(const ByteList& transactions, std::uint64_t expires) const;
+  Request Sign(const ByteList& transactions) const;
   std::uint64_t CostOfSigning(std::string_view transaction) const;
   bool IsUsed(std::string_view transaction) const;
   Status SendNumbered(const ByteList& lines);
+  Result<v1::SubmitReply> SendRenewing(const ByteList& lines, Request& request);
   Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
   Status LearnEra();
   void ReportWithoutOutcome(bool is_own);
@@ -93,6 +95,9 @@ class PaymentRun {
   std::uint64_t batch_left_ = 0;  // How many are still to come under the file's last cover.
   std::string lines_;             // Reported, and not yet printed.
   Tally tally_;
+
+  std::optional<Version> cover_expired_at_;  // By a checked reply to the request in hand.
+  std::uint64_t ledger_time_ms_ = 0;         // When a cover of the run last expired.
 };
 
 }  // namespace tallyfold
