@@ -99,6 +99,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a certificate that expires within 30 days"
 
+      - alert: TallyfoldListedCertificateExpires
+        expr: tallyfold_listed_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lists a certificate of {{ $labels.holder }} that expires within 14 days"
+
+      - alert: TallyfoldFilesProblem
+        expr: tallyfold_files_problems > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a problem with its files, and its status says which"
+
       - alert: TallyfoldPinFailing
         expr: tallyfold_pin_failing == 1
         for: 1m

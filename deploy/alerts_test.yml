@@ -18,6 +18,10 @@ tests:
       - {series: 'tallyfold_unlisted_by_validators{instance="rekeyed"}', values: 2+0x15}
       - {series: 'tallyfold_blocked_seconds{instance="standby"}', values: 0+0x15}
       - {series: 'tallyfold_unlisted_by_validators{instance="standby"}', values: 0+0x15}
+      - {series: 'tallyfold_listed_certificate_expiry_timestamp_seconds{instance="idle",holder="south"}', values: 864000+0x5}
+      - {series: 'tallyfold_listed_certificate_expiry_timestamp_seconds{instance="idle",holder="east"}', values: 8640000+0x5}
+      - {series: 'tallyfold_files_problems{instance="mistyped"}', values: 1+0x5}
+      - {series: 'tallyfold_files_problems{instance="idle"}', values: 0+0x5}
       - {series: 'tallyfold_pin_failing{instance="unpinned"}', values: 1+0x5}
       - {series: 'tallyfold_pin_failing{instance="idle"}', values: 0+0x5}
       - {series: 'tallyfold_history_missing_versions{instance="synced"}', values: 500+0x70}
@@ -53,6 +57,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: unpinned, severity: ticket}
             exp_annotations: {summary: unpinned cannot write its pin}
+      - eval_time: 3m
+        alertname: TallyfoldListedCertificateExpires
+        exp_alerts:
+          - exp_labels: {instance: idle, holder: south, severity: ticket}
+            exp_annotations: {summary: idle lists a certificate of south that expires within 14 days}
+      - eval_time: 3m
+        alertname: TallyfoldFilesProblem
+        exp_alerts:
+          - exp_labels: {instance: mistyped, severity: ticket}
+            exp_annotations: {summary: "mistyped has a problem with its files, and its status says which"}
       - eval_time: 65m
         alertname: TallyfoldHistoryMissing
         exp_alerts:

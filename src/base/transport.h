@@ -11,7 +11,7 @@
 namespace tallyfold {
 
 // A member of the network: the validators in genesis order, then the ordering stubs in genesis
-// order, then the followers.
+// order, then the followers, and then any that the process has come to know since it started.
 enum class NodeId : std::uint32_t {};
 constexpr std::uint32_t Number(NodeId node) { return static_cast<std::uint32_t>(node); }
 

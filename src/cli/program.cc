@@ -65,6 +65,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddLoadCommand(program);
     AddChaosCommands(program);
     AddSetupCommands(program, context);
+    AddCardCommands(program);
     AddStatusCommand(program);
     AddAdminCommands(program);
     AddAdoptCommand(program);

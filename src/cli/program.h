@@ -24,6 +24,7 @@ void AddVerifyProofCommand(Command program);
 void AddLoadCommand(Command program);
 void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
+void AddCardCommands(Command program);
 void AddAdminCommands(Command program);
 void AddAdoptCommand(Command program);
 void AddBackupCommands(Command program, const ProgramContext& context);

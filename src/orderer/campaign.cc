@@ -134,7 +134,8 @@ void Campaign::Claim(Time now) {
   // While their lists agree each stub has its own terms, so of two that claim at once, one wins
   // everywhere. Otherwise they may split a term's grants, and both back off.
   claimed_ = Next(highest_);
-  while ((Number(claimed_) - 1) % context_.genesis.stubs.size() != context_.rank()) {
+  const std::size_t stubs = context_.genesis.ListedStubs().size();
+  while ((Number(claimed_) - 1) % stubs != context_.rank() % stubs) {
     claimed_ = Next(claimed_);
   }
   highest_ = claimed_;

@@ -80,8 +80,8 @@ void Handover::DriveStandingBy(Time now) {
   const Duration expected =
       std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip : Duration{});
   const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
-  for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
-    if (i != context_.rank()) context_.messenger.Send(context_.genesis.Stub(i), pace);
+  for (const NodeId stub : context_.genesis.ListedStubs()) {
+    if (stub != context_.options.self) context_.messenger.Send(stub, pace);
   }
 }
 
@@ -128,7 +128,7 @@ bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {
   const Genesis& genesis = context_.genesis;
   const Duration gap = kProbeGap * context_.timing.heartbeat;
   if (!probe_) {
-    if (genesis.stubs.size() == 1 || now < probed_at_ + gap) return false;
+    if (genesis.ListedStubs().size() == 1 || now < probed_at_ + gap) return false;
     probe_.emplace(genesis, context_.options.self,
                    wire::Probe{context_.runtime.Random(), context_.badge}, gap, gap);
     probed_at_ = now;

@@ -56,8 +56,7 @@ class ThreadedOrderer final : public Orderer {
     // One malformed transaction in a block would stop every replica.
     if (const auto* offer = std::get_if<wire::Offer>(&*message);
         offer != nullptr &&
-        (context_.options.barred_from_offers.contains(from) ||
-         !CheckBlock(offer->transactions).ok() ||
+        (!context_.genesis.MaySubmit(from) || !CheckBlock(offer->transactions).ok() ||
          !CheckSubmitted(offer->transactions, offer->whole_block_after.has_value()).ok())) {
       return;
     }

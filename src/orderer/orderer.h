@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/transport.h"
@@ -24,8 +23,6 @@ struct OrdererOptions {
   NodeId self{};
   std::optional<SigningKey> key;
   Timing timing;
-  // The members that the network's files do not let pass on submissions.
-  std::set<NodeId> barred_from_offers;
   // The least time between blocks that are not full. By default it is 0.2 ms for each validator,
   // and 4 ms or more, and a small block waits up to 25 ms for the last to be acknowledged. The stub
   // stretches it by itself when commits are slow.

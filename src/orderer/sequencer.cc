@@ -404,12 +404,12 @@ void Sequencer::Review(Time now) {
     // Its own large blocks may be what holds the ballots up, and a standby's would do the same.
     const bool deaf =
         roster_.VotersSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
-    for (std::size_t i = 0; i < context_.genesis.stubs.size(); ++i) {
-      if (i == context_.rank()) continue;
+    for (const NodeId stub : context_.genesis.ListedStubs()) {
+      if (stub == context_.options.self) continue;
       if (deaf || handover_.gives_way()) {
-        context_.messenger.Send(context_.genesis.Stub(i), wire::Appeal{term_});
+        context_.messenger.Send(stub, wire::Appeal{term_});
       } else {
-        recipients.push_back(context_.genesis.Stub(i));
+        recipients.push_back(stub);
       }
     }
   }

@@ -32,7 +32,10 @@ struct StubContext {
     return {.nonce = runtime.Random(), .of_unhealed_too = true, .badge = badge};
   }
   // Its place in its own list of stubs. Another stub's list may give that one the same.
-  std::size_t rank() const { return Number(options.self) - Number(genesis.Stub(0)); }
+  std::size_t rank() const {
+    const std::vector<NodeId> stubs = genesis.ListedStubs();
+    return std::ranges::find(stubs, options.self) - stubs.begin();
+  }
 
   const OrdererOptions options;
   const Genesis& genesis;

@@ -7,6 +7,15 @@
 #include "merkle/sha256.h"
 
 namespace tallyfold {
+namespace {
+
+std::vector<NodeId> NumbersFrom(NodeId first, std::size_t count) {
+  std::vector<NodeId> numbers(count);
+  for (std::uint32_t i = 0; i < count; ++i) numbers[i] = NodeId{Number(first) + i};
+  return numbers;
+}
+
+}  // namespace
 
 Hash Genesis::LedgerHash() const { return Sha256(ledger_id); }
 
@@ -24,13 +33,48 @@ Hash Genesis::Identity() const {
 }
 
 std::optional<NodeId> Genesis::FindStub(const PublicKey& key) const {
-  const auto found = std::ranges::find(stubs, key);
-  if (found == stubs.end()) return std::nullopt;
-  return Stub(static_cast<std::size_t>(found - stubs.begin()));
+  for (const NodeId stub : ListedStubs()) {
+    if (KeyOf(stub) == key) return stub;
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> Genesis::ListedStubs() const {
+  if (!peers) return NumbersFrom(Stub(0), stubs.size());
+  return peers->Select([](const PeerList::Entry& entry) { return entry.stub_key.has_value(); });
+}
+
+std::vector<NodeId> Genesis::ListedFollowers() const {
+  if (!peers) return NumbersFrom(Follower(0), followers);
+  return peers->Select([](const PeerList::Entry& entry) { return !entry.stub_key; });
+}
+
+bool Genesis::IsListed(NodeId node) const {
+  return !peers || IsValidator(node) || peers->Find(node);
+}
+
+bool Genesis::MaySubmit(NodeId node) const {
+  return !peers || IsValidator(node) || peers->Find(node).value_or(PeerList::Entry()).may_submit;
+}
+
+std::optional<std::uint32_t> Genesis::TagOf(NodeId replica) const {
+  if (IsValidator(replica)) return Number(replica);
+  if (!peers) return Number(replica) - stubs.size();
+  const std::optional<PeerList::Entry> entry = peers->Find(replica);
+  return entry ? std::optional(entry->tag) : std::nullopt;
+}
+
+std::optional<NodeId> Genesis::FindTagged(std::uint32_t tag) const {
+  if (tag < validators.size()) return Validator(tag);
+  if (!peers) return Follower(tag - validators.size());
+  const std::vector<NodeId> found = peers->Select(
+      [tag](const PeerList::Entry& entry) { return !entry.stub_key && entry.tag == tag; });
+  return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
 const PublicKey& Genesis::KeyOf(NodeId node) const {
   TF_CHECK(!IsFollower(node));
+  if (node >= Follower(0)) return *peers->StubKeyOf(node);
   return IsValidator(node) ? validators[Number(node)] : stubs[Number(node) - validators.size()];
 }
 
@@ -48,7 +92,7 @@ Status CheckGenesis(const Genesis& genesis) {
   }
   if (genesis.stubs.empty()) return Error(Code::kInvalid, "the genesis has no ordering stub");
   std::set<PublicKey> seen;
-  for (std::uint32_t number = 0; !genesis.IsFollower(NodeId{number}); ++number) {
+  for (std::uint32_t number = 0; NodeId{number} < genesis.Follower(0); ++number) {
     if (!seen.insert(genesis.KeyOf(NodeId{number})).second) {
       return Error(Code::kInvalid, "the genesis gives {} the key of an earlier member",
                    genesis.Describe(NodeId{number}));

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/transport.h"
+#include "protocol/peer_list.h"
 #include "protocol/signing.h"
 #include "settlement/block_limit.h"
 #include "tallyfold/engine.h"
@@ -26,6 +28,8 @@ struct Genesis {
   BlockLimit block_limit;
   // How many are listed beside the genesis. Nor is this.
   std::size_t followers = 0;
+  // If set, the stubs and followers may change, and those above are only the ones at the start.
+  std::shared_ptr<const PeerList> peers;
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;
@@ -39,16 +43,28 @@ struct Genesis {
   // More than a third of them, which is enough to meet every quorum.
   std::size_t over_a_third() const { return validators.size() / 3 + 1; }
 
-  // Member numbers: the validators in order, then the stubs, then the followers.
+  // Member numbers: the validators in order, then the stubs, then the followers. Members that
+  // are listed later follow, and one that is no longer listed keeps its number and its role.
   static NodeId Validator(std::size_t index) { return static_cast<NodeId>(index); }
   NodeId Stub(std::size_t index) const { return static_cast<NodeId>(validators.size() + index); }
   NodeId Follower(std::size_t index) const { return Stub(stubs.size() + index); }
   bool IsValidator(NodeId node) const { return Number(node) < validators.size(); }
   bool IsStub(NodeId node) const { return !IsValidator(node) && !IsFollower(node); }
-  bool IsFollower(NodeId node) const { return node >= Follower(0); }
+  bool IsFollower(NodeId node) const {
+    return node >= Follower(0) && (!peers || peers->StubKeyOf(node) == nullptr);
+  }
   // Of a validator or a stub.
   const PublicKey& KeyOf(NodeId node) const;
+
+  // These go by who is listed now.
   std::optional<NodeId> FindStub(const PublicKey& key) const;
+  std::vector<NodeId> ListedStubs() const;
+  std::vector<NodeId> ListedFollowers() const;
+  bool IsListed(NodeId node) const;
+  bool MaySubmit(NodeId node) const;
+  // What a validator or a follower is called among members whose lists differ.
+  std::optional<std::uint32_t> TagOf(NodeId replica) const;
+  std::optional<NodeId> FindTagged(std::uint32_t tag) const;
 
   // Such as "validator 3", for messages.
   std::string Describe(NodeId node) const;

@@ -270,7 +270,7 @@ struct Appeal {
 struct Inventory {
   // What the sender has heard of another member.
   struct Rumour {
-    std::uint32_t replica = 0;  // Its place among the validators and then the followers.
+    std::uint32_t replica = 0;  // As Genesis::TagOf gives it.
     std::uint64_t age_ms = 0;
     Holding holding;
   };

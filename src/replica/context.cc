@@ -8,7 +8,8 @@ std::vector<NodeId> Context::LikelySources() {
   const Time lately = runtime.Now() - 2 * timing.takeover;
   std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranked;
   for (const auto& [node, peer] : peers) {
-    if (!genesis.IsStub(node)) ranked.emplace_back(peer.heard < lately, runtime.Random(), node);
+    if (genesis.IsStub(node) || !genesis.IsListed(node)) continue;
+    ranked.emplace_back(peer.heard < lately, runtime.Random(), node);
   }
   for (std::size_t i = 0; i < genesis.validators.size(); ++i) {
     const NodeId node = Genesis::Validator(i);
@@ -23,8 +24,8 @@ std::vector<NodeId> Context::LikelySources() {
   }
   // The only validator has nobody else to ask, and its followers may not have spoken yet.
   if (ranked.empty() && is_validator()) {
-    for (std::size_t i = 0; i < genesis.followers; ++i) {
-      ranked.emplace_back(true, runtime.Random(), genesis.Follower(i));
+    for (const NodeId follower : genesis.ListedFollowers()) {
+      ranked.emplace_back(true, runtime.Random(), follower);
     }
   }
   std::ranges::sort(ranked);

@@ -41,6 +41,13 @@ bool IsSafeToRepeat(const Submission& submission) {
   return true;
 }
 
+// A follower that only other operators list may ask how far the ledger has got, and nothing else.
+bool IsOpenToGuests(const wire::Message& message) {
+  const auto* const ask = std::get_if<wire::Ask>(&message);
+  return ask != nullptr ? !ask->raise_to && !ask->badge
+                        : std::holds_alternative<wire::Inventory>(message);
+}
+
 // Carries calls from any thread to the loop, and the loop's status back.
 class ThreadedReplica final : public Replica {
  public:
@@ -67,6 +74,7 @@ class ThreadedReplica final : public Replica {
     }
     Result<wire::Message> message =
         context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
+    if (message.ok() && !context_.genesis.IsListed(from) && !IsOpenToGuests(*message)) return;
     // A copy of a dear block for each who asks would not fit beside its commit. They ask again.
     // A stub may have nobody else to ask.
     if (auto* const want = message.ok() ? std::get_if<wire::Want>(&*message) : nullptr;

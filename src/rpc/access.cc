@@ -1,5 +1,7 @@
 #include "rpc/access.h"
 
+#include <tuple>
+
 #include "base/check.h"
 
 namespace tallyfold {
@@ -21,7 +23,19 @@ Status Caller::Require(Right right) const {
   return CheckDates();
 }
 
+bool Caller::HasSameRights(const Caller& other) const {
+  const auto rights = [](const Caller& one) {
+    return std::tuple(one.member_ && !one.guest_, one.listed_, one.listed_ || one.anyone_reads_,
+                      one.submits_ && one.node_takes_submissions_, one.administers_);
+  };
+  return rights(*this) == rights(other);
+}
+
 Result<NodeId> Caller::RequireMember() const {
+  return guest_ ? Caller().RequirePeer() : RequirePeer();
+}
+
+Result<NodeId> Caller::RequirePeer() const {
   if (!member_) {
     return Error(Code::kDenied,
                  "this certificate is in neither the genesis nor the followers file");
@@ -45,7 +59,12 @@ AccessList::AccessList(const Membership& membership, NodeId self) {
     return caller;
   };
   for (std::uint32_t index = 0; index < membership.members.size(); ++index) {
-    list(membership.members[index].endpoint.certificate).member_ = NodeId{index};
+    const Endpoint& endpoint = membership.members[index].endpoint;
+    if (endpoint.welcome == Welcome::kGone || listed_.contains(endpoint.certificate)) continue;
+    Caller& caller = list(endpoint.certificate);
+    caller.member_ = NodeId{index};
+    caller.guest_ = endpoint.welcome == Welcome::kGuest;
+    caller.listed_ = !caller.guest_;
   }
   for (const std::string& reader : membership.readers) list(reader);
   for (const std::string& submitter : membership.submitters) list(submitter).submits_ = true;

@@ -20,9 +20,12 @@ class Caller {
   // The certificate's dates are checked each time, since a connection may outlast them.
   Status Require(Right right) const;
   Result<NodeId> RequireMember() const;
+  // The same, but a guest will do.
+  Result<NodeId> RequirePeer() const;
 
   // Whether any list names its certificate.
   bool is_listed() const { return listed_; }
+  bool HasSameRights(const Caller& other) const;
 
  private:
   friend class AccessList;
@@ -30,6 +33,7 @@ class Caller {
   Status CheckDates() const;
 
   std::optional<NodeId> member_;
+  bool guest_ = false;
   bool listed_ = false;
   bool submits_ = false;
   bool administers_ = false;

@@ -3,12 +3,14 @@
 #include <array>
 #include <utility>
 
+#include "rpc/cards/courier.h"
+
 namespace tallyfold {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<std::string_view, 2> kProtocols = {links::kProtocol, "h2"};
+constexpr std::array<std::string_view, 3> kProtocols = {links::kProtocol, kCardProtocol, "h2"};
 
 // Tells a dialler why it gets no link, and leaves it to close, so that the reason is sure to
 // arrive.
@@ -48,20 +50,37 @@ class Door::Handshake final : public Connection {
   Door& door_;
 };
 
-Door::Door(const Options& options, Runtime& runtime)
+Door::Door(const Options& options, AccessList access, const TlsIdentity& identity, Runtime& runtime)
     : options_(options),
-      tls_(TlsContext::Side::kAccepting, options.identity, kProtocols),
+      access_(std::move(access)),
+      tls_(TlsContext::Side::kAccepting, identity, kProtocols),
       loop_("door", runtime),
       handshakes_(WithinFileLimit(options.most_handshakes, 8)),
       listener_(loop_, [this](Descriptor accepted) {
         handshakes_.Admit(std::make_shared<Handshake>(*this, Socket(std::move(accepted), &tls_)));
       }) {}
 
+void Door::Update(const AccessList& access, const TlsIdentity& identity) {
+  AccessList before = access;
+  loop_.Run([&] {
+    std::swap(access_, before);
+    tls_.Show(identity);
+  });
+  options_.calls.Review(before, access);
+}
+
 void Door::Pass(Socket socket) {
-  const Caller caller = options_.access.Identify(socket.certificate());
+  Reception* const reception = options_.reception;
+  if (reception != nullptr && socket.protocol() == kCardProtocol) {
+    return handshakes_.Admit(std::make_shared<links::Strand>(
+        loop_, std::move(socket),
+        NewCardAnswerer(std::bind_front(&Reception::AnswerAboutCards, reception))));
+  }
+  const Caller caller = access_.Identify(socket.certificate());
   if (socket.protocol() != links::kProtocol) return options_.calls.Adopt(caller, std::move(socket));
-  const Result<NodeId> member = caller.RequireMember();
+  const Result<NodeId> member = caller.RequirePeer();
   if (member.ok()) return options_.transport.Adopt(*member, std::move(socket));
+  if (reception != nullptr) reception->OnRefused(socket.certificate().pem);
   handshakes_.Admit(std::make_shared<links::Strand>(loop_, std::move(socket),
                                                     std::make_shared<Refuser>(member.status())));
 }

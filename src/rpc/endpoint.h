@@ -2,9 +2,19 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 
 namespace tallyfold {
+
+class CardBook;
+
+// What a member is to this process.
+enum class Welcome : std::uint8_t {
+  kListed,
+  kGuest,  // A follower that only other validators list. It is never dialled, and makes no calls.
+  kGone,   // It only keeps its number from being used again.
+};
 
 // Where a member listens, and how to know that it is the one that answers.
 struct Endpoint {
@@ -13,6 +23,9 @@ struct Endpoint {
   std::string certificate;  // Canonical PEM.
   // A longer message from it is thrown away as it comes.
   std::size_t max_message_bytes = SIZE_MAX;
+  Welcome welcome = Welcome::kListed;
+  // If set, a client that cannot connect looks for the member's newer card, and keeps it here.
+  std::shared_ptr<CardBook> cards;
 };
 
 }  // namespace tallyfold

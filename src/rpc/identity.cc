@@ -28,6 +28,11 @@ using Buffer = Owned<BIO, BIO_free>;
 using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owned<X509, X509_free>;
 using Extension = Owned<X509_EXTENSION, X509_EXTENSION_free>;
+using Digest = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+const unsigned char* Unsigned(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
 
 Buffer BufferOver(std::string_view text) {
   return Buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
@@ -211,6 +216,34 @@ Status CheckMemberCertificate(std::string_view pem) {
   return Error(
       Code::kInvalid, "gRPC needs a self-signed server's certificate with the DNS name {}: {}",
       kTlsServerName, X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
+Result<std::string> SignAsHolder(const TlsIdentity& identity, std::string_view message) {
+  const Key key(PEM_read_bio_PrivateKey(BufferOver(identity.private_key).get(), nullptr, NoPassword,
+                                        nullptr));
+  const Digest digest(EVP_MD_CTX_new());
+  std::size_t size = key ? EVP_PKEY_get_size(key.get()) : 0;
+  std::string signature(size, '\0');
+  if (!key || EVP_DigestSignInit(digest.get(), nullptr, EVP_sha256(), nullptr, key.get()) != 1 ||
+      EVP_DigestSign(digest.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
+                     Unsigned(message), message.size()) != 1) {
+    return Error(Code::kInvalid, "cannot sign with the TLS key");
+  }
+  signature.resize(size);
+  return signature;
+}
+
+bool IsSignedByHolder(std::string_view pem, std::string_view message, std::string_view signature) {
+  const Result<Certificate> certificate = ParseCertificate(pem);
+  EVP_PKEY* const key = certificate.ok() ? X509_get0_pubkey(certificate->get()) : nullptr;
+  const Digest digest(EVP_MD_CTX_new());
+  const bool is_signed =
+      key != nullptr &&
+      EVP_DigestVerifyInit(digest.get(), nullptr, EVP_sha256(), nullptr, key) == 1 &&
+      EVP_DigestVerify(digest.get(), Unsigned(signature), signature.size(), Unsigned(message),
+                       message.size()) == 1;
+  ERR_clear_error();
+  return is_signed;
 }
 
 Status CheckTlsIdentity(const TlsIdentity& identity) {

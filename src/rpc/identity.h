@@ -56,6 +56,10 @@ Result<Validity> ValidityOf(std::string_view pem);
 Status CheckClientCertificate(std::string_view pem);
 Status CheckMemberCertificate(std::string_view pem);
 
+// Show, outside a handshake, that someone holds a certificate's key.
+Result<std::string> SignAsHolder(const TlsIdentity& identity, std::string_view message);
+bool IsSignedByHolder(std::string_view pem, std::string_view message, std::string_view signature);
+
 // Checks that both parts parse, and that the key is the certificate's.
 Status CheckTlsIdentity(const TlsIdentity& identity);
 // The same, and has the context show it, with any certificates that follow the first.

@@ -15,12 +15,20 @@ enum class Role : std::uint8_t { kValidator, kStub, kFollower };
 struct Member {
   Role role = Role::kValidator;
   Endpoint endpoint;
-  std::optional<PublicKey> key;  // Followers sign nothing.
+  std::optional<PublicKey> key;  // A follower signs only its cards, and need not have one.
   bool marked_to_submit = false;
+  bool signs_cards = true;  // False once its key may be in other hands.
 
   // Whoever runs such a member chooses its payers, and so can move anyone's money.
   bool PassesOnSubmissions() const { return role == Role::kValidator || marked_to_submit; }
 };
+
+inline std::vector<Endpoint> EndpointsOf(const std::vector<Member>& members) {
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(members.size());
+  for (const Member& member : members) endpoints.push_back(member.endpoint);
+  return endpoints;
+}
 
 // Who validates, orders, follows, submits, administers and reads. Certificates are canonical PEM.
 struct Membership {

@@ -12,20 +12,26 @@ constexpr std::uint64_t kMemoryPerHandshake = 1 << 20;
 
 Server::Server(const ServerOptions& options, Runtime& runtime)
     : listen_address_(options.listen_address),
-      access_(options.membership, options.self),
+      self_(options.self),
       transport_(options.peers, runtime),
       calls_({options.memory_bytes, options.tasks, options.peers.on_arrival}, runtime) {
   // When a whole network starts, every member is in a handshake at once.
   const std::size_t handshakes =
       options.memory_bytes / kMemoryPerHandshake + options.membership.members.size();
-  door_.emplace(Door::Options{options.peers.identity, access_, transport_, calls_, handshakes},
-                runtime);
+  door_.emplace(Door::Options{transport_, calls_, handshakes, options.reception},
+                AccessList(options.membership, self_), options.peers.identity, runtime);
 }
 
 Status Server::Start(Receiver& receiver, std::vector<std::unique_ptr<Service>> services) {
   calls_.Start(std::move(services));
   transport_.Start(receiver);
   return door_->Open(listen_address_);
+}
+
+void Server::Update(const Membership& membership, const TlsIdentity& identity) {
+  // The transport must know of a member before the door passes it one.
+  transport_.Update(EndpointsOf(membership.members), identity);
+  door_->Update(AccessList(membership, self_), identity);
 }
 
 void Server::Stop() {

@@ -17,6 +17,7 @@ struct ServerOptions {
   NodeId self{};
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;  // The bound on the whole process.
   std::optional<std::uint64_t> tasks;                   // The system's limit on its threads.
+  Reception* reception = nullptr;  // If set, it lasts until the server has stopped.
 };
 
 // A member's one port, which is always TLS, with its gRPC services and its transport to the other
@@ -30,12 +31,16 @@ class Server {
 
   // The receiver must last until Stop returns.
   Status Start(Receiver& receiver, std::vector<std::unique_ptr<Service>> services);
+  // If it cannot listen there, it goes on listening where it did.
+  Status MoveTo(std::string_view address) { return door_->Open(address); }
+  // Returns once the connections that are no longer welcome have been closed.
+  void Update(const Membership& membership, const TlsIdentity& identity);
   // Cancels every call, and waits for their handlers.
   void Stop();
 
  private:
   const std::string listen_address_;
-  const AccessList access_;
+  const NodeId self_;
   PeerTransport transport_;
   CallServer calls_;
   std::optional<Door> door_;

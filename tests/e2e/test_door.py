@@ -192,9 +192,9 @@ def test_a_log_that_nobody_reads_costs_lines_and_not_commits(node, cleanup):
     assert not log.read().strip()
 
 
-def test_sighup_is_logged_and_ignored(node):
+def test_sighup_is_logged_and_stops_nothing(node):
     os.kill(node.cluster.pid("v0"), signal.SIGHUP)
-    wait_for(lambda: "ignoring SIGHUP" in node.cluster.log("v0"), "the signal to be noted")
+    wait_for(lambda: "reloaded its files" in node.cluster.log("v0"), "the signal to be noted")
     assert node.put("k", b"").version == 1
 
 

@@ -78,6 +78,10 @@ def test_the_alerts_and_the_dashboard_use_metrics_that_exist(make_cluster):
         (ROOT / "deploy" / name).read_text() for name in ("alerts.yml", "dashboard.json")
     )
     metrics += fetch(cluster.status()["stubs"][0], "/metrics")[1]
-    only_at_times = {"tallyfold_halt_info", "tallyfold_sync_progress_ratio"}
+    only_at_times = {
+        "tallyfold_halt_info",
+        "tallyfold_sync_progress_ratio",
+        "tallyfold_listed_certificate_expiry_timestamp_seconds",
+    }
     used = set(re.findall(r"tallyfold_\w+", files)) - only_at_times
     assert used <= set(re.findall(r"^tallyfold_\w+", metrics, re.MULTILINE))

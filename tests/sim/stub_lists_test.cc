@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
 #include <set>
 
 #include "sim/scenario.h"
@@ -28,6 +29,75 @@ ClusterOptions WithLoneStubs(std::uint64_t seed) {
             options.genesis.stubs = {options.key->public_key()};
             options.self = options.genesis.Stub(0);
           }};
+}
+
+// Each validator's own list of the two stubs and the follower, which can change while it runs.
+class LiveLists {
+ public:
+  ClusterOptions Options(std::uint64_t seed) {
+    for (const NodeId validator : {kA, kB, kC, kD}) {
+      lists_[validator] = std::make_shared<PeerList>();
+      Set(validator, {kStub, kStandby, kFollower});
+    }
+    return {.seed = seed,
+            .stubs = 2,
+            .followers = 1,
+            .adjust_replica = [this](ReplicaOptions& options) {
+              options.genesis.peers = lists_[options.self];
+            }};
+  }
+
+  void Set(NodeId validator, const std::vector<NodeId>& members) {
+    std::vector<PeerList::Entry> entries;
+    for (const NodeId member : members) {
+      entries.push_back({.id = member, .tag = 4});
+      if (member != kFollower) entries.back().stub_key = Cluster::KeyOf(member).public_key();
+    }
+    lists_[validator]->Replace(entries);
+  }
+
+ private:
+  std::map<NodeId, std::shared_ptr<PeerList>> lists_;
+};
+
+TEST(StubLists, ListsThatChangeInTheMiddleOfTermsLoseNothing) {
+  const std::vector<std::vector<NodeId>> choices = {{kStub}, {kStandby}, {kStandby, kStub}};
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    LiveLists lists;
+    Scenario::Run(lists.Options(seed), [&](Scenario& s) {
+      std::mt19937_64 random(seed);
+      s.Bring({kA, kB, kC, kD, kStub, kStandby});
+      for (int step = 0; step < 60; ++step) {
+        if (step % 6 == 0) s.PayLater(kA);
+        s.Sleep(std::chrono::microseconds(random() % 5'000));
+        const NodeId validator = Genesis::Validator(random() % 4);
+        lists.Set(validator, choices[random() % choices.size()]);
+        s.Sleep(std::chrono::milliseconds(random() % 700));
+      }
+      for (const NodeId validator : {kA, kB, kC, kD}) lists.Set(validator, {kStandby});
+      s.AwaitServing({kA, kB, kC, kD}, s.Pay(kA));
+      EXPECT_TRUE(s.StubStatusOf(kStandby).ordering);
+    });
+  }
+}
+
+TEST(StubLists, AFollowerThatOneValidatorListsGetsBlocksOnlyFromThatOne) {
+  LiveLists lists;
+  Scenario::Run(lists.Options(1), [&](Scenario& s) {
+    for (const NodeId validator : {kA, kC, kD}) lists.Set(validator, {kStub, kStandby});
+    s.on_message = [](NodeId from, NodeId to, const wire::Message& message) {
+      if (to != kFollower || from == kB) return;
+      EXPECT_TRUE(Is<wire::Answer>(&message) || Is<wire::Inventory>(&message));
+    };
+    s.BringAll();
+    for (const NodeId stub : {kStub, kStandby}) {
+      const Version paid = s.Pay(kA);
+      const auto fresh = s.replica(kFollower)->ReadFresh(kPatience);
+      ASSERT_OK(fresh);
+      EXPECT_EQ((*fresh)->header().version, paid);
+      if (stub == kStub) s.Stop(stub, Ending::kKill);
+    }
+  });
 }
 
 TEST(StubLists, AStubThatNoQuorumListsClaimsNoTermAndSaysWhy) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 #include <memory>
 #include <thread>
@@ -11,12 +12,14 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/common/rules_options.h"
+#include "cli/operator/card_change.h"
 #include "cli/operator/outlook.h"
 #include "cli/operator/permits.h"
 #include "cli/operator/survey.h"
 #include "cli/program.h"
 #include "lab/cluster/launcher.h"
 #include "lab/cluster/layout.h"
+#include "node/config/card_files.h"
 #include "node/config/member_setup.h"
 #include "node/config/target.h"
 #include "node/host/console.h"
@@ -35,6 +38,7 @@ constexpr std::string_view kAllowFaultsFile = "allow-faults";
 struct ClusterArguments {
   std::string directory;
   std::string name;
+  std::string role;
   ClusterShape shape;  // Without its rules.
   RulesArguments rules;
   std::string hosts;
@@ -300,6 +304,88 @@ Status StopOne(const ClusterArguments& arguments) {
   return {};
 }
 
+Status RequireFollower(std::string_view role) {
+  if (role == RoleName(Role::kFollower)) return {};
+  return Error(Code::kInvalid,
+               "only a follower can be added, removed or rotated: {}. `tallyfold renew` replaces "
+               "any member's TLS key",
+               role == RoleName(Role::kStub)
+                   ? "the stubs are changed in genesis.toml"
+                   : "a ledger's validators and their signing keys cannot change yet");
+}
+
+// As each operator would.
+Status ListFollowers(const Cluster& cluster) {
+  TF_TRY(ReplaceFile(cluster.directory / kFollowersFile, FormatFollowers(cluster.network)));
+  TF_ASSIGN(Target target, ResolveTarget({.cluster = cluster.directory}));
+  for (const Member* member : cluster.Local()) {
+    if (!RunningProcess(cluster.DirectoryOf(*member))) continue;
+    target.client.nodes = {member->endpoint};
+    TF_ASSIGN(const bool reached, ReloadIfRunning(target.client));
+    if (!reached) SignalProcess(cluster.DirectoryOf(*member), SIGHUP);
+  }
+  return {};
+}
+
+Status Add(const ClusterArguments& arguments) {
+  TF_ASSIGN(Cluster cluster, Cluster::Open(arguments.directory));
+  TF_TRY(RequireFollower(arguments.role));
+  Members models = cluster.Local();
+  std::erase_if(models, [](const Member* member) { return member->role != Role::kValidator; });
+  if (models.empty())
+    return Error(Code::kInvalid, "{} holds no validator to list a follower", arguments.directory);
+  TF_ASSIGN(const Member added, CreateFollower(cluster.directory, cluster.network, *models[0]));
+  cluster.network.members.push_back(added);
+  TF_TRY(ListFollowers(cluster));
+  TF_TRY(cluster.Start(added));
+  PrintLine(added.endpoint.name);
+  return AwaitServing(cluster, {&added}, arguments.timeout);
+}
+
+Status Remove(const ClusterArguments& arguments) {
+  TF_ASSIGN(Cluster cluster, Cluster::Open(arguments.directory));
+  TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
+  TF_TRY(RequireFollower(RoleName(member->role)));
+  TF_TRY(cluster.Stop({member}));
+  std::erase_if(cluster.network.members,
+                [&](const Member& one) { return one.endpoint.name == arguments.name; });
+  TF_TRY(ListFollowers(cluster));
+  PrintNote(fmt::format("Removed {}. Its keys and data are still in {}.", arguments.name,
+                        (cluster.directory / arguments.name).string()));
+  return {};
+}
+
+// A member saves a card once it has dropped the links under the certificate before it.
+Status AwaitCard(const Cluster& cluster, const Card& card, Duration timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  for (const Member* member : cluster.Local()) {
+    TF_ASSIGN(const NodeConfig config, LoadNodeConfig(cluster.ConfigOf(*member)));
+    while (RunningProcess(cluster.DirectoryOf(*member))) {
+      TF_ASSIGN(const std::vector<Card> saved, LoadCards(SavedCardsOf(config)));
+      if (std::ranges::count(saved, card.signature, &Card::signature) > 0) break;
+      if (Clock::now() > deadline)
+        return Error(Code::kNotReady, "{} has yet to save the new card", config.name);
+      std::this_thread::sleep_for(30ms);
+    }
+  }
+  return {};
+}
+
+Status Rotate(const ClusterArguments& arguments) {
+  TF_ASSIGN(const Cluster before, Cluster::Open(arguments.directory));
+  TF_ASSIGN(const Member* member, before.FindLocal(arguments.name));
+  TF_TRY(RequireFollower(RoleName(member->role)));
+  if (!RunningProcess(before.DirectoryOf(*member))) {
+    return Error(Code::kUnavailable, "{} must be running, to tell the others", arguments.name);
+  }
+  TF_ASSIGN(const TlsIdentity identity, GenerateTlsIdentity(arguments.name));
+  TF_ASSIGN(const bool taken,
+            ChangeCard({.config = before.ConfigOf(*member)}, {.identity = identity}));
+  if (!taken) SignalProcess(before.DirectoryOf(*member), SIGHUP);
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
+  return AwaitCard(cluster, cluster.network.cards->Find(*member->key), arguments.timeout);
+}
+
 Status Permit(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
   for (const Member* member : cluster.Local()) TF_TRY(cluster.MakeDataDirectory(*member));
@@ -379,6 +465,16 @@ void AddClusterCommands(Command program) {
       .Add("name", arguments->name, "Such as v0, f0 or stub0")
       .Named("")
       .Required();
+  Command add = declare("add", "Add a member to the running cluster, and print its name", Add);
+  add.Add("--role", arguments->role, "What it is").OneOf({"validator", "follower"}).Required();
+  Command remove = declare("remove", "Stop a follower, and take it off every list", Remove);
+  Command rotate = declare("rotate", "Give a running follower a new TLS key", Rotate);
+  for (Command* command : {&remove, &rotate}) {
+    command->Add("name", arguments->name, "Such as f0").Named("").Required();
+  }
+  for (Command* command : {&add, &rotate}) {
+    command->Add("--timeout", arguments->timeout, "How long to wait for the change to hold");
+  }
   declare("down", "Stop every member, and keep the data", Down);
   Command permit = declare(
       "permit", "Let validators with blank disks go on from the highest version held", Permit);

@@ -139,6 +139,7 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   };
   add(status.name(), fmt::format("{} of {}", status.role(), status.ledger()));
   add("state", status.state() + (status.reason().empty() ? "" : ": " + status.reason()));
+  if (!status.files_problem().empty()) add("files", status.files_problem());
   if (status.has_sync()) add("sync", SyncText(status.sync()));
   if (status.has_version()) {
     add("commit point",
@@ -191,6 +192,7 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
 }
 
 std::string Remark(const v1::NodeStatus& status) {
+  if (!status.files_problem().empty()) return status.files_problem();
   if (status.has_sync()) return SyncText(status.sync());
   if (!status.reason().empty() || !status.history().has_missing()) return status.reason();
   return "lacks " + RangeText(status.history().missing());

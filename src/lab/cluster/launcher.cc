@@ -65,9 +65,7 @@ void BecomeNode(const char* pid_path, const char* log_path, int report, char* co
 }
 
 void SignalAll(std::span<const Path> member_directories, int signal) {
-  for (const Path& directory : member_directories) {
-    if (const std::optional<pid_t> pid = RunningProcess(directory)) kill(*pid, signal);
-  }
+  for (const Path& directory : member_directories) SignalProcess(directory, signal);
 }
 
 bool AwaitExits(std::span<const Path> member_directories) {
@@ -92,6 +90,10 @@ std::optional<pid_t> RunningProcess(const Path& member_directory) {
   // A holder in another process namespace shows as zero, which kill would take as "this group".
   const bool held = fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
   return held ? std::optional(lock.l_pid) : std::nullopt;
+}
+
+void SignalProcess(const Path& member_directory, int signal) {
+  if (const std::optional<pid_t> pid = RunningProcess(member_directory)) kill(*pid, signal);
 }
 
 Status StartProcess(const Path& member_directory, const std::vector<std::string>& arguments) {

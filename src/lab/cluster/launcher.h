@@ -20,6 +20,8 @@ namespace tallyfold {
 Path LogPath(const Path& member_directory);
 
 std::optional<pid_t> RunningProcess(const Path& member_directory);
+// Does nothing if none runs there.
+void SignalProcess(const Path& member_directory, int signal);
 
 // Runs this program with the arguments, detached from the caller, unless a process is running
 // there already. Returns once it runs.

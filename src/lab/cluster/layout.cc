@@ -126,6 +126,12 @@ NodeConfig ConfigOf(const Placed& placed, const ClusterShape& shape, std::uint64
   return config;
 }
 
+Status WriteMember(const Path& own, const MemberKeys& keys, const NodeConfig& config) {
+  TF_TRY(SaveMemberKeys(own, keys));
+  TF_TRY(WriteNewFile(own / kConfigFile, FormatNodeConfig(config, keys.member.role)));
+  return config.data_dir.empty() ? Status() : MakeDirectories(own / config.data_dir);
+}
+
 // The genesis file goes last, since it is what makes the directory a cluster.
 Status WriteSharedFiles(const Path& directory, const Network& network, const TlsIdentity& client) {
   TF_TRY(SaveTlsIdentity(directory / kClientDirectory, client));
@@ -168,9 +174,7 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
     const NodeConfig config =
         ConfigOf(placed, shape, std::ranges::count(members, placed.host, &Placed::host));
     const Path own = *shares.insert(directory_of_host(placed.host)).first / config.name;
-    TF_TRY(SaveMemberKeys(own, placed.keys));
-    TF_TRY(WriteNewFile(own / kConfigFile, FormatNodeConfig(config, placed.keys.member.role)));
-    if (!config.data_dir.empty()) TF_TRY(MakeDirectories(own / config.data_dir));
+    TF_TRY(WriteMember(own, placed.keys, config));
     if (placed.keys.member.role == Role::kValidator)
       TF_TRY(DeclareNewLedger(own / config.data_dir));
   }
@@ -224,6 +228,37 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
             Generate(directory, chosen, hosts,
                      [&](const std::string& host) { return directory / host; }));
   return std::vector<Path>(shares.begin(), shares.end());
+}
+
+Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model) {
+  std::string name = "f0";
+  for (int index = 1; network.Find(name).ok() || Exists(directory / name); ++index) {
+    name = fmt::format("f{}", index);
+  }
+  TF_ASSIGN(const HostAndPort beside, ParseAddress(model.endpoint.address));
+  // A member that is stopped will want its ports again.
+  std::uint64_t port = 0;
+  for (const Member& member : network.members) {
+    TF_ASSIGN(const HostAndPort taken, ParseAddress(member.endpoint.address));
+    if (taken.host == beside.host) port = std::max(port, taken.port + kPortsPerMember);
+  }
+  while (FirstBusyPort(port, kPortsPerMember)) port += kPortsPerMember;
+  Placed placed{.host = beside.host, .port = port};
+  TF_ASSIGN(placed.keys,
+            GenerateMemberKeys(Role::kFollower, name, fmt::format("{}:{}", beside.host, port)));
+  placed.keys.member.marked_to_submit = true;
+
+  TF_ASSIGN(const NodeConfig like, LoadNodeConfig(directory / model.endpoint.name / kConfigFile));
+  NodeConfig config = ConfigOf(placed,
+                               {.memory_bytes = like.memory_bytes,
+                                .threads = like.threads,
+                                .retained_versions = like.retained_versions,
+                                .segment_bytes = like.segment_bytes,
+                                .replay_limit_versions = like.replay_limit_versions},
+                               network.members.size());
+  config.timing = like.timing;
+  TF_TRY(WriteMember(directory / name, placed.keys, config));
+  return placed.keys.member;
 }
 
 Status CheckSameShape(const Path& directory, const Network& network, const ClusterShape& shape) {

@@ -14,10 +14,7 @@ Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
   MemberKeys keys;
   TF_ASSIGN(keys.identity, GenerateTlsIdentity(name));
   keys.member = {.role = role, .endpoint = {name, address, keys.identity.certificate}};
-  if (role != Role::kFollower) {
-    keys.signing_key = SigningKey::Generate();
-    keys.member.key = keys.signing_key->public_key();
-  }
+  keys.member.key = keys.signing_key.public_key();
   return keys;
 }
 
@@ -27,7 +24,7 @@ Status SaveSigningKey(const Path& directory, const SigningKey& key) {
 }
 
 Status SaveMemberKeys(const Path& directory, const MemberKeys& keys) {
-  if (keys.signing_key) TF_TRY(SaveSigningKey(directory, *keys.signing_key));
+  TF_TRY(SaveSigningKey(directory, keys.signing_key));
   return SaveTlsIdentity(directory, keys.identity);
 }
 

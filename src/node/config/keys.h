@@ -20,7 +20,7 @@ inline constexpr std::string_view kTlsCertificateFile = "tls.crt";
 struct MemberKeys {
   Member member;
   TlsIdentity identity;
-  std::optional<SigningKey> signing_key;
+  SigningKey signing_key = SigningKey::Generate();
 };
 Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
                                       const std::string& address);

@@ -12,21 +12,20 @@
 namespace tallyfold {
 namespace {
 
-Result<std::vector<std::string>> LoadAccessList(const std::vector<Path>& paths) {
-  std::vector<std::string> certificates;
-  for (const Path& path : paths) {
-    TF_ASSIGN(const std::vector<std::string> more, LoadCertificates(path));
-    certificates.insert(certificates.end(), more.begin(), more.end());
-  }
-  return certificates;
-}
-
-Result<Membership> LoadMembership(const NodeConfig& config, const Network& network) {
-  Membership membership{.members = network.members, .anyone_reads = config.anyone_reads};
-  TF_ASSIGN(membership.submitters, LoadAccessList(config.submit_certificates));
-  TF_ASSIGN(membership.admins, LoadAccessList(config.admin_certificates));
-  TF_ASSIGN(membership.readers, LoadAccessList(config.read_certificates));
-  return membership;
+Status LoadAccessLists(MemberSetup& setup) {
+  const auto load = [&](const std::vector<Path>& paths, std::vector<std::string>& list) -> Status {
+    for (const Path& path : paths) {
+      TF_ASSIGN(const std::vector<std::string> more, LoadCertificates(path));
+      list.insert(list.end(), more.begin(), more.end());
+      setup.certificate_files[path] = more;
+    }
+    return {};
+  };
+  Membership& membership = setup.server.membership;
+  membership.anyone_reads = setup.config.anyone_reads;
+  TF_TRY(load(setup.config.submit_certificates, membership.submitters));
+  TF_TRY(load(setup.config.admin_certificates, membership.admins));
+  return load(setup.config.read_certificates, membership.readers);
 }
 
 // Retention frees whole segments, so one should hold about a window of the smallest versions. A
@@ -45,14 +44,17 @@ Status LoadOwnKeys(MemberSetup& setup) {
   const Member& member = setup.member();
   TF_ASSIGN(setup.server.peers.identity, LoadTlsIdentity(config.tls_certificate, config.tls_key));
   if (setup.server.peers.identity.certificate != member.endpoint.certificate) {
-    return Error(Code::kMismatch, "{} is not the certificate that the network lists for {}",
+    return Error(Code::kMismatch,
+                 "{} is not the certificate that the network lists for {}, which only "
+                 "`tallyfold renew` changes",
                  config.tls_certificate.string(), config.name);
   }
   if (const MonitorOptions& monitor = config.monitor;
       !monitor.listen.empty() && !monitor.key.empty()) {
-    TF_TRY(LoadTlsIdentity(monitor.certificate, monitor.key).status());
+    TF_ASSIGN(const TlsIdentity shown, LoadTlsIdentity(monitor.certificate, monitor.key));
+    setup.certificate_files[monitor.certificate] = {shown.certificate};
   }
-  if (!member.key) return {};
+  if (!member.key || (member.role == Role::kFollower && config.signing_key.empty())) return {};
   if (config.signing_key.empty()) {
     return Error(Code::kInvalid, "a {} needs keys.signing_key", RoleName(member.role));
   }
@@ -72,23 +74,28 @@ std::size_t MaxMessageBytes(Role from, Role to) {
 
 }  // namespace
 
-Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
+Result<MemberSetup> LoadMemberFiles(const Path& config_path) {
   MemberSetup setup;
   TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
   const NodeConfig& config = setup.config;
-  TF_ASSIGN(setup.network, LoadNetwork(config.genesis, config.followers));
+  TF_ASSIGN(setup.network, LoadMemberNetwork(config));
   if (auto& file = setup.network.opening_file) file->SortIn(config.data_dir, config.memory_bytes);
   TF_ASSIGN(setup.self, setup.network.Find(config.name));
   TF_TRY(LoadOwnKeys(setup));
-  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(config, setup.network));
   setup.server.listen_address = config.grpc_address;
-  setup.server.peers.members = setup.network.Endpoints();
-  for (std::size_t i = 0; i < setup.network.members.size(); ++i) {
-    setup.server.peers.members[i].max_message_bytes =
-        MaxMessageBytes(setup.network.members[i].role, setup.member().role);
+  std::vector<Member>& members = setup.server.membership.members = setup.network.members;
+  for (Member& member : members) {
+    member.endpoint.max_message_bytes = MaxMessageBytes(member.role, setup.member().role);
   }
+  setup.server.peers.members = EndpointsOf(members);
   setup.server.self = setup.self;
-  TF_ASSIGN(setup.server.membership, LoadMembership(config, setup.network));
+  TF_TRY(LoadAccessLists(setup));
+  return setup;
+}
+
+Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
+  TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network));
   return setup;
 }
 

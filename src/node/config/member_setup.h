@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "node/config/node_config.h"
 #include "rpc/server.h"
@@ -15,11 +18,15 @@ struct MemberSetup {
   NodeId self{};
   std::optional<SigningKey> signing_key;
   ServerOptions server;
+  // The certificates in each file of the access lists, and in the monitor's.
+  std::map<Path, std::vector<std::string>> certificate_files;
 
   const Member& member() const { return network.members[Number(self)]; }
 };
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path);
+// The same, without a look at the volumes, so that a dead one keeps no right from being withdrawn.
+Result<MemberSetup> LoadMemberFiles(const Path& config_path);
 
 // Where the engine's stores are, and what it may use. The ledger's identity is left unset.
 // It fails unless the stores are where they should be.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "node/config/card_files.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
 #include "rpc/identity.h"
@@ -55,9 +56,10 @@ class MemberReader {
     if (certificate.ok()) endpoint.certificate = *certificate;
     Claim(entry, "certificate", endpoint.certificate);
 
+    entry.Read("cards", member.signs_cards);
     if (role == Role::kFollower) {
       entry.Read("may_submit", member.marked_to_submit);
-      return member;
+      if (!entry.Has("public_key")) return member;
     }
     std::string hex;
     entry.Require("public_key", hex);
@@ -147,11 +149,12 @@ Result<NodeId> Network::Find(std::string_view name) const {
                members.front().endpoint.name);
 }
 
-std::vector<Endpoint> Network::Endpoints() const {
-  std::vector<Endpoint> endpoints;
-  endpoints.reserve(members.size());
-  for (const Member& member : members) endpoints.push_back(member.endpoint);
-  return endpoints;
+void Network::Learn(std::span<const Card> found) {
+  for (const Card& card : found) cards->Learn(card);
+  members = cards->Members();
+  for (Member& member : members) {
+    if (member.key && member.signs_cards) member.endpoint.cards = cards;
+  }
 }
 
 std::size_t Network::Count(Role role) const {
@@ -196,12 +199,17 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
   reader.ReadAll(genesis_file, Role::kValidator);
   reader.ReadAll(genesis_file, Role::kStub);
   TF_TRY(genesis_file.Finish());
-  TF_TRY(network.ToGenesis().status().During(genesis.string()));
+  const Result<Genesis> checked = network.ToGenesis();
+  TF_TRY(checked.status().During(genesis.string()));
 
-  if (followers.empty()) return network;
-  TF_ASSIGN(TomlTable followers_file, TomlTable::Load(followers));
-  reader.ReadAll(followers_file, Role::kFollower);
-  TF_TRY(followers_file.Finish());
+  if (!followers.empty()) {
+    TF_ASSIGN(TomlTable followers_file, TomlTable::Load(followers));
+    reader.ReadAll(followers_file, Role::kFollower);
+    TF_TRY(followers_file.Finish());
+  }
+  network.cards = std::make_shared<CardBook>(checked->LedgerHash(), network.members);
+  TF_ASSIGN(const std::vector<Card> given, LoadCards(genesis.parent_path() / kCardsFile));
+  network.Learn(given);
   return network;
 }
 
@@ -210,6 +218,7 @@ std::string FormatMember(const Member& member) {
       fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", RoleName(member.role),
                   TomlString(member.endpoint.name), TomlString(member.endpoint.address));
   if (member.key) text += fmt::format("public_key = \"{}\"\n", ToHex(member.key->view()));
+  if (!member.signs_cards) text += "cards = false\n";
   if (member.marked_to_submit) text += "may_submit = true\n";
   return text + fmt::format("certificate = '''\n{}'''\n", member.endpoint.certificate);
 }
@@ -218,7 +227,7 @@ std::string FormatGenesis(const Network& network) {
   const OpeningState& opening = network.opening;
   return fmt::format(
       R"(# What every member and client of this ledger trusts. The ledger id, the opening state, and the
-# validators' public keys and their order are fixed for good. Addresses and certificates may change.
+# validators' public keys and their order are fixed for good. Cards outrank the rest of an entry.
 ledger = {}
 # No member starts with less memory, and no block is ordered that needs more. It may change.
 least_memory = {}

@@ -1,6 +1,6 @@
 #pragma once
 
-// Who is in a network, from the genesis file and the followers file. Every member has the same two.
+// Who is in a network, from the genesis file and the followers file.
 
 #include <cstdint>
 #include <optional>
@@ -12,11 +12,14 @@
 #include "node/config/opening_lists.h"
 #include "node/host/local_files.h"
 #include "protocol/genesis.h"
+#include "rpc/cards/card_book.h"
 #include "rpc/membership.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
+
+inline constexpr std::string_view kCardsFile = "members.cards";
 
 std::string_view RoleName(Role role);
 
@@ -27,10 +30,12 @@ struct Network {
   std::optional<OpeningFile> opening_file;  // Stands in for all that those two list and generate.
   // What every member must have, which sets the limit on a block. A genesis need not say.
   std::optional<std::uint64_t> least_memory_bytes;
-  std::vector<Member> members;  // Indexed by NodeId.
+  std::vector<Member> members;      // Indexed by NodeId.
+  std::shared_ptr<CardBook> cards;  // Loading sets it.
 
+  // Gives the members the addresses and certificates of those that are newer.
+  void Learn(std::span<const Card> found);
   Result<NodeId> Find(std::string_view name) const;
-  std::vector<Endpoint> Endpoints() const;
   std::size_t Count(Role role) const;
   BlockLimit block_limit() const;
   Result<Genesis> ToGenesis() const;
@@ -38,7 +43,7 @@ struct Network {
   Status CheckOpeningState() const;
 };
 
-// An empty `followers` means that there are none.
+// An empty `followers` means that there are none. Any cards in kCardsFile beside the genesis count.
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers);
 
 // A member's entry. Entries put end to end make a genesis file or a followers file.

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "node/config/card_files.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
 
@@ -204,7 +205,7 @@ NodeConfig DefaultConfig(Role role, const std::string& name) {
   const Path client = Path(kClientDirectory) / kTlsCertificateFile;
   return {.name = name,
           .genesis = kGenesisFile,
-          .signing_key = role == Role::kFollower ? "" : kSigningKeyFile,
+          .signing_key = kSigningKeyFile,
           .tls_key = kTlsKeyFile,
           .tls_certificate = kTlsCertificateFile,
           .submit_certificates = {client},
@@ -215,6 +216,24 @@ NodeConfig DefaultConfig(Role role, const std::string& name) {
 Path SecondHaltDirectoryOf(const NodeConfig& config) {
   const Path& beside = config.pin.empty() ? config.tls_key : config.pin;
   return beside.parent_path() / (config.name + ".halt");
+}
+
+Path OwnCardPath(const Path& tls_certificate) { return tls_certificate.string() + ".card"; }
+
+Path SavedCardsOf(const NodeConfig& config) {
+  return SecondHaltDirectoryOf(config).replace_extension(".cards");
+}
+
+Result<Network> LoadMemberNetwork(const NodeConfig& config) {
+  TF_ASSIGN(Network network, LoadNetwork(config.genesis, config.followers));
+  TF_ASSIGN(const NodeId self, network.Find(config.name));
+  TF_ASSIGN(std::vector<Card> saved, LoadCards(SavedCardsOf(config)));
+  std::erase_if(saved,
+                [&](const Card& card) { return card.key == network.members[Number(self)].key; });
+  network.Learn(saved);
+  TF_ASSIGN(const std::vector<Card> own, LoadCards(OwnCardPath(config.tls_certificate)));
+  network.Learn(own);
+  return network;
 }
 
 Status CheckSegmentSize(std::uint64_t bytes) {

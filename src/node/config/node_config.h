@@ -29,7 +29,7 @@ struct NodeConfig {
   Path genesis;
   Path followers;  // Empty if there are none.
 
-  Path signing_key;  // Empty on a follower.
+  Path signing_key;  // A follower need not have one.
   Path pin;  // Only a validator uses it. Loading puts it beside the signing key, if it is not set.
   Path tls_key;
   Path tls_certificate;
@@ -67,6 +67,14 @@ NodeConfig DefaultConfig(Role role, const std::string& name);
 
 // Where a halt waits while the data directory refuses it: beside the pin, or else the TLS key.
 Path SecondHaltDirectoryOf(const NodeConfig& config);
+// The member's own card, which only its operator's commands write.
+Path OwnCardPath(const Path& tls_certificate);
+// The cards that it has heard of, which only it writes, in the same folder as such a halt.
+Path SavedCardsOf(const NodeConfig& config);
+
+// With the cards that the member has saved. Its own entry is as its own files have it, even if the
+// network knows better, since that is how its process is reached.
+Result<Network> LoadMemberNetwork(const NodeConfig& config);
 
 Status CheckSegmentSize(std::uint64_t bytes);
 

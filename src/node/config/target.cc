@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "node/config/card_files.h"
 #include "rpc/client/grpc_library.h"
 
 namespace tallyfold {
@@ -15,7 +16,16 @@ ClientOptions Target::FirstNodes(std::size_t count) const {
 
 Result<Network> LoadClusterNetwork(const Path& directory) {
   const Path followers = directory / kFollowersFile;
-  return LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path());
+  TF_ASSIGN(Network network,
+            LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path()));
+  std::vector<Card> local;
+  for (const Member& member : network.members) {
+    TF_ASSIGN(const std::vector<Card> own,
+              LoadCards(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
+    local.insert(local.end(), own.begin(), own.end());
+  }
+  network.Learn(local);
+  return network;
 }
 
 Result<Target> ResolveTarget(const TargetArguments& arguments) {
@@ -32,7 +42,7 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
     if (!node.empty() && Exists(config)) target.config = config;
   } else {
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(arguments.config));
-    TF_ASSIGN(target.network, LoadNetwork(config.genesis, config.followers));
+    TF_ASSIGN(target.network, LoadMemberNetwork(config));
     if (node.empty()) node = config.name;
     if (node == config.name) target.config = arguments.config;
     directory = AbsolutePath(arguments.config).parent_path();

@@ -48,12 +48,14 @@ std::string FaultHelp() {
 )";
 }
 
-FaultSeams::FaultSeams(const MemberSetup& setup, const Path& config_directory, Disk& disk,
-                       Transport& transport, Runtime& runtime)
+FaultSeams::FaultSeams(const MemberSetup& setup, const LiveMembers& members,
+                       const Path& config_directory, Disk& disk, Transport& transport,
+                       Runtime& runtime)
     : setup_(setup),
+      members_(members),
       runtime_(runtime),
       disk_(NewFaultDisk(disk, runtime, DiskOptions(setup.config, config_directory, runtime))),
-      partition_(transport, setup.network.members.size()) {}
+      partition_(transport) {}
 
 StateOpener FaultSeams::WrapState(StateOpener inner) const {
   return WrongState(inner ? std::move(inner) : OpenBuiltInState, executes_wrongly_);
@@ -96,7 +98,8 @@ Result<std::string> FaultSeams::CutOff(std::span<const std::string> settings) {
   if (direction == directions.end()) {
     return Error(Code::kInvalid, "the direction is one of both, in and out");
   }
-  TF_ASSIGN(const std::vector<NodeId> peers, ParsePeers(setup_.network, values["peers"]));
+  TF_ASSIGN(const std::vector<NodeId> peers,
+            ParsePeers({.members = members_.Members()}, values["peers"]));
   for (const NodeId peer : peers) partition_.Cut(peer, direction->second);
   return fmt::format("cut off from {}, direction {}", values["peers"], direction->first);
 }

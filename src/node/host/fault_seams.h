@@ -8,6 +8,7 @@
 
 #include "disk/fault_disk.h"
 #include "node/config/member_setup.h"
+#include "node/host/live_members.h"
 #include "node/host/partition.h"
 
 namespace tallyfold {
@@ -21,8 +22,8 @@ std::string FaultHelp();
 class FaultSeams {
  public:
   // Everything that it is given must outlive it.
-  FaultSeams(const MemberSetup& setup, const Path& config_directory, Disk& disk,
-             Transport& transport, Runtime& runtime);
+  FaultSeams(const MemberSetup& setup, const LiveMembers& members, const Path& config_directory,
+             Disk& disk, Transport& transport, Runtime& runtime);
 
   Disk& disk() { return *disk_; }
   Partition& partition() { return partition_; }
@@ -37,6 +38,7 @@ class FaultSeams {
   Result<std::string> CutOff(std::span<const std::string> settings);
 
   const MemberSetup& setup_;
+  const LiveMembers& members_;
   Runtime& runtime_;
   const std::unique_ptr<FaultDisk> disk_;
   Partition partition_;

@@ -108,4 +108,19 @@ Status WriteNewFile(const Path& path, std::string_view contents, Secrecy secrecy
   return SyncParent(path);
 }
 
+Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy) {
+  const Path target = AbsolutePath(path);
+  const Path fresh = target.string() + ".partial";
+  unlink(fresh.c_str());
+  TF_TRY(WriteNewFile(fresh, contents, secrecy));
+  struct stat owner{};
+  if (geteuid() == 0 &&
+      (stat(target.c_str(), &owner) == 0 || stat(target.parent_path().c_str(), &owner) == 0) &&
+      lchown(fresh.c_str(), owner.st_uid, owner.st_gid) != 0) {
+    return SystemError("set the owner of", fresh);
+  }
+  if (rename(fresh.c_str(), target.c_str()) != 0) return SystemError("replace", target);
+  return SyncParent(target);
+}
+
 }  // namespace tallyfold

@@ -28,5 +28,8 @@ Result<std::string> ReadLocalFile(const Path& path, Secrecy secrecy = Secrecy::k
 // Durable on return. It never replaces a file: one that is there is kExists.
 Status WriteNewFile(const Path& path, std::string_view contents,
                     Secrecy secrecy = Secrecy::kPublic);
+// The same, but a crash leaves either the file that was there or the new one. If root calls it, the
+// file gets the owner of the old one, or else of its directory.
+Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy = Secrecy::kPublic);
 
 }  // namespace tallyfold

@@ -12,6 +12,7 @@
 #include "disk/batch_reader.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
+#include "node/host/card_gossip.h"
 #include "node/host/control_group.h"
 #include "node/host/fault_seams.h"
 #include "node/host/log_writer.h"
@@ -36,13 +37,6 @@ sigset_t BlockSignals() {
   return signals;
 }
 
-// Log rotation and a closing terminal both send SIGHUP, and neither means that the node should end.
-void AwaitStopSignal(const sigset_t& signals, Runtime& runtime) {
-  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
-    runtime.Log(Severity::kInfo, "ignoring SIGHUP: the configuration is read only at the start");
-  }
-}
-
 LogSink NewMemberLog(Severity least, LogFormat format) {
   const auto writer = std::make_shared<LogWriter>(STDERR_FILENO, [format](std::uint64_t lines) {
     return FormatLogLine(Severity::kWarning,
@@ -54,8 +48,9 @@ LogSink NewMemberLog(Severity least, LogFormat format) {
   };
 }
 
-ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom) {
+ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom, Reception& reception) {
   ServerOptions options = setup.server;
+  options.reception = &reception;
   // A stub has no cache to give up.
   if (setup.member().role == Role::kStub) return options;
   options.peers.on_arrival = std::bind_front(&Headroom::Expect, &headroom);
@@ -76,12 +71,13 @@ class MemberProcess {
         options_(options),
         runtime_(runtime),
         started_(runtime.Now()),
-        validity_(*ValidityOf(setup_.member().endpoint.certificate)),
         real_disk_(NewRealDisk()),
         headroom_(setup_.config.memory_bytes, runtime),
-        server_(ServerOptionsOf(setup_, headroom_), runtime) {
+        gossip_(*setup_.network.cards, setup_.self, runtime),
+        server_(ServerOptionsOf(setup_, headroom_, gossip_), runtime),
+        members_(setup_, options.config, server_, runtime) {
     if (options.allow_faults) {
-      faults_.emplace(setup_, AbsolutePath(options.config).parent_path(), *real_disk_,
+      faults_.emplace(setup_, members_, AbsolutePath(options.config).parent_path(), *real_disk_,
                       server_.transport(), runtime);
     }
   }
@@ -90,7 +86,8 @@ class MemberProcess {
 
   Status Start() {
     // It starts all the same, since the clock may be what is wrong.
-    if (const Status dates = validity_.Check(); !dates.ok()) {
+    if (const Status dates = ValidityOf(setup_.member().endpoint.certificate)->Check();
+        !dates.ok()) {
       runtime_.Log(Severity::kError,
                    dates.During("members and clients will refuse this one").message());
     }
@@ -102,6 +99,7 @@ class MemberProcess {
                    "least_memory in every genesis file");
     }
     genesis.block_limit = limit;
+    genesis.peers = members_.peers();
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis))
                                                : StartReplica(std::move(genesis)));
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
@@ -110,7 +108,8 @@ class MemberProcess {
                            .block_limit = limit,
                            .headroom = &headroom_,
                            .status = [this] { return Describe(); },
-                           .ready = [this] { return IsReady(); }};
+                           .ready = [this] { return IsReady(); },
+                           .reload = [this] { return Reload(); }};
     if (faults_) {
       faults_->partition().DeliverTo(*receiver);
       receiver = &faults_->partition();
@@ -121,13 +120,15 @@ class MemberProcess {
     services.push_back(NewAdminService(context));
     services.push_back(NewHealthService(context));
     services.push_back(NewReflectionService());
-    services.push_back(NewOlderPeerService(setup_.server.peers.members, runtime_));
+    services.push_back(NewOlderPeerService(
+        [this](NodeId id) { return members_.Members()[Number(id)].endpoint.name; }, runtime_));
     Status listening = server_.Start(*receiver, std::move(services));
     if (!listening.ok()) {
       // If this node is already running, its lock says so more clearly than its port does.
       TF_TRY(WaitUntilOpen());
       return listening;
     }
+    gossip_.Start(members_, server_.transport());
     if (!setup_.config.monitor.listen.empty()) {
       TF_ASSIGN(monitor_, StartMonitor(setup_.config.monitor, context.status));
     }
@@ -138,12 +139,25 @@ class MemberProcess {
     return {};
   }
 
+  Result<std::uint64_t> Reload() {
+    // The genesis file's long lists are read again, and a node that cannot make room reloads
+    // anyway.
+    if (const std::uint64_t held = setup_.network.long_lists.held_bytes(); held > 0 && replica_) {
+      static_cast<void>(replica_->MakeRoom(2 * held));
+    }
+    TF_TRY(members_.Reload());
+    gossip_.Wake();
+    return setup_.network.cards->Find(setup_.member().key.value_or(PublicKey())).serial;
+  }
+
   Status WaitUntilOpen() { return replica_ ? replica_->WaitUntilOpen() : Status(); }
 
   // Each step frees what the next one waits for: the replica's threads may be in calls to peers,
   // and the server's handlers may be waiting on the replica.
   void Stop() {
     if (faults_) faults_->Release();
+    gossip_.Stop();
+    members_.Stop();
     headroom_.Stop();
     server_.transport().Disconnect();
     if (replica_) replica_->Stop();
@@ -173,8 +187,10 @@ class MemberProcess {
     ReplicaOptions options;
     options.genesis = std::move(genesis);
     options.self = setup_.self;
-    options.key = setup_.signing_key;
-    if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
+    if (setup_.member().role == Role::kValidator) {
+      options.key = setup_.signing_key;
+      TF_TRY(CheckPin(config, setup_.network));
+    }
     options.pin = config.pin;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
@@ -207,10 +223,6 @@ class MemberProcess {
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
-    const std::vector<Member>& members = setup_.server.membership.members;
-    for (std::uint32_t index = 0; index < members.size(); ++index) {
-      if (!members[index].PassesOnSubmissions()) options.barred_from_offers.insert(NodeId{index});
-    }
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
@@ -225,7 +237,7 @@ class MemberProcess {
   }
 
   v1::NodeStatus Describe() {
-    const std::vector<Endpoint>& members = setup_.server.peers.members;
+    const std::vector<Endpoint> members = EndpointsOf(members_.Members());
     v1::NodeStatus status;
     status.set_name(setup_.config.name);
     status.mutable_role()->assign(RoleName(setup_.member().role));
@@ -238,8 +250,7 @@ class MemberProcess {
       const std::size_t validators = setup_.network.Count(Role::kValidator);
       DescribeOrderer(*orderer_, std::span(members).first(validators), status);
     }
-    (*status.mutable_gauges())["certificate_expiry_timestamp_seconds"] =
-        validity_.until.time_since_epoch().count();
+    members_.Describe(status);
     v1::Process& process = *status.mutable_process();
     DescribeProcess(process);
     process.set_release(TALLYFOLD_VERSION);
@@ -253,10 +264,11 @@ class MemberProcess {
   const MemberProcessOptions& options_;
   Runtime& runtime_;
   const Time started_;
-  const Validity validity_;  // Of its own certificate.
   const std::unique_ptr<Disk> real_disk_;
   Headroom headroom_;
+  CardGossip gossip_;
   Server server_;
+  LiveMembers members_;
   std::optional<FaultSeams> faults_;
   // One of these two is set.
   std::unique_ptr<Replica> replica_;
@@ -287,7 +299,10 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
       opened = process.WaitUntilOpen();
       if (!opened.ok()) kill(getpid(), SIGTERM);
     });
-    AwaitStopSignal(signals, *runtime);
+    for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+      // A refusal is in the log and the status.
+      static_cast<void>(process.Reload());
+    }
     process.Stop();
   }
   if (!opened.ok() && opened.code() != Code::kCancelled) return opened;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <span>
-#include <vector>
+#include <map>
+#include <mutex>
 
 #include "base/transport.h"
 
@@ -15,15 +14,18 @@ class Partition final : public Transport, public Receiver {
  public:
   enum Direction : std::uint8_t { kNeither = 0, kOut = 1, kIn = 2, kBoth = kOut | kIn };
 
-  Partition(Transport& transport, std::size_t member_count)
-      : transport_(transport), lost_(member_count) {}
+  explicit Partition(Transport& transport) : transport_(transport) {}
 
   // Call it before anything is delivered.
   void DeliverTo(Receiver& receiver) { receiver_ = &receiver; }
 
-  void Cut(NodeId peer, Direction direction) { lost_[Number(peer)] |= direction; }
+  void Cut(NodeId peer, Direction direction) {
+    const std::lock_guard lock(mutex_);
+    lost_[peer] |= direction;
+  }
   void Heal() {
-    for (auto& lost : lost_) lost = kNeither;
+    const std::lock_guard lock(mutex_);
+    lost_.clear();
   }
 
   void Send(NodeId to, std::shared_ptr<const std::string> message) override {
@@ -46,13 +48,15 @@ class Partition final : public Transport, public Receiver {
 
  private:
   bool IsLost(NodeId peer, Direction direction) const {
-    return Number(peer) < lost_.size() && (lost_[Number(peer)] & direction) != 0;
+    const std::lock_guard lock(mutex_);
+    return lost_.contains(peer) && (lost_.at(peer) & direction) != 0;
   }
   static Status CutOff() { return {Code::kUnavailable, "an injected partition is in the way"}; }
 
   Transport& transport_;
   Receiver* receiver_ = nullptr;
-  std::vector<std::atomic<std::uint8_t>> lost_;  // Indexed by NodeId.
+  mutable std::mutex mutex_;
+  std::map<NodeId, std::uint8_t> lost_;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

@@ -188,6 +188,11 @@ std::string MetricsText(const v1::NodeStatus& status) {
     metrics.Counter(name, InWords(name) + ", since the process started.", value);
   }
   for (const auto& [name, value] : status.gauges()) metrics.Gauge(name, InWords(name) + ".", value);
+  for (const auto& [holder, seconds] : status.certificate_expiries()) {
+    metrics.Gauge("listed_certificate_expiry_timestamp_seconds",
+                  "When a member's certificate, or the first of those in a file, ends.",
+                  static_cast<double>(seconds), {{"holder", holder}});
+  }
   metrics.Histogram("commit_latency_seconds", "From a block's ordering until it is committed.",
                     status.commit_latency());
   const v1::Process& process = status.process();

@@ -264,7 +264,7 @@ std::optional<NodeId> Fetcher::NextSource() {
   if (RepairsFromPeers(now) && attempts_ < kAttemptsAtHelpers) return NextHelper(now);
   const std::optional<NodeId> stub = relay_.LiveStub(now);
   if (stub && attempts_ == 0) return relay_.news()->sender;
-  if (stub && attempts_ % 2 == 1 && context_.is_validator()) return stub;
+  if (stub && attempts_ % 2 == 1) return context_.is_validator() ? stub : relay_.news()->sender;
   if (reporter_ && attempts_ == 0) return reporter_;
   // A report that nobody backs is not chased for ever.
   if (attempts_ > 2 * kAttemptsBeforeHistory) reported_ = Version{0};

@@ -56,7 +56,10 @@ void Relay::Drive(Time now) {
   if (context_.is_validator()) return;
 
   if (now > parent_heard_ + kParentSilence * heartbeat) {
-    parent_ = AnyParent();
+    // Few members may list this follower, so every other try is at the one that last fed it.
+    const bool goes_back =
+        news_ && parent_ != news_->sender && !context_.genesis.IsStub(news_->sender);
+    parent_ = goes_back ? news_->sender : AnyParent();
     parent_heard_ = renew_at_ = now;
   }
   if (now >= renew_at_) {

@@ -14,17 +14,6 @@ constexpr int kRumourLife = 30;
 constexpr int kLongestWait = 3;
 constexpr std::size_t kMostRumours = 8192;
 
-// A rumour numbers its member without the stubs, of which two nodes may list different numbers.
-std::uint32_t ReplicaNumber(const Genesis& genesis, NodeId member) {
-  return genesis.IsValidator(member) ? Number(member) : Number(member) - genesis.stubs.size();
-}
-
-NodeId MemberOf(const Genesis& genesis, std::uint32_t replica) {
-  const std::size_t validators = genesis.validators.size();
-  return replica < validators ? Genesis::Validator(replica)
-                              : genesis.Follower(replica - validators);
-}
-
 }  // namespace
 
 Census::Census(Context& context, std::function<Own()> describe)
@@ -42,6 +31,7 @@ void Census::OnInventory(NodeId from, const wire::Inventory& inventory) {
     if (inventory.rumours) answer.rumours.emplace();
     Send(from, std::move(answer));
   }
+  if (!context_.genesis.IsListed(from)) return;
   Origin& origin = origins_[from];
   origin.same_ledger = inventory.identity == identity_;
   if (inventory.opening) origin.opening = inventory.opening;
@@ -57,11 +47,11 @@ void Census::OnInventory(NodeId from, const wire::Inventory& inventory) {
   const auto life_ms =
       static_cast<std::uint64_t>(kRumourLife * context_.timing.takeover / milliseconds(1));
   for (const auto& [replica, age_ms, holding] : *inventory.rumours) {
-    const NodeId member = MemberOf(context_.genesis, replica);
-    if (member == context_.options.self || context_.genesis.IsStub(member)) continue;
+    const std::optional<NodeId> member = context_.genesis.FindTagged(replica);
+    if (!member || member == context_.options.self || context_.genesis.IsStub(*member)) continue;
     // A rumour ages on its way too, and one that did not would circle for ever.
     const Time said = now - milliseconds(std::min(age_ms, life_ms)) - context_.timing.heartbeat;
-    Update(rumours_, member, {said, holding});
+    Update(rumours_, *member, {said, holding});
   }
   informed_ = informed_ || inventory.is_answer;
   ListKeepers();
@@ -71,7 +61,9 @@ void Census::Drive(Time now) {
   if (now < swap_at_) return;
   swap_at_ = now + context_.timing.takeover;
   const Time oldest = now - kRumourLife * context_.timing.takeover;
-  std::erase_if(rumours_, [&](const auto& rumour) { return rumour.second.time < oldest; });
+  std::erase_if(rumours_, [&](const auto& rumour) {
+    return rumour.second.time < oldest || !context_.genesis.IsListed(rumour.first);
+  });
   ListKeepers();
   if (const std::optional<NodeId> validator = context_.RandomValidator()) {
     wire::Inventory question{.nonce = Nonce()};
@@ -147,8 +139,9 @@ void Census::Send(NodeId to, wire::Inventory inventory) {
     const Time now = context_.runtime.Now();
     for (const auto& [member, rumour] : rumours_) {
       const auto age_ms = static_cast<std::uint64_t>((now - rumour.time) / milliseconds(1));
-      inventory.rumours->push_back(
-          {ReplicaNumber(context_.genesis, member), age_ms, rumour.holding});
+      if (const auto tag = context_.genesis.TagOf(member)) {
+        inventory.rumours->push_back({*tag, age_ms, rumour.holding});
+      }
     }
   }
   context_.messenger.Send(to, std::move(inventory));

@@ -134,7 +134,7 @@ Facts Lifecycle::Gather() const {
   return {.may_start_job = jobs_under_way_ == 0 && setbacks_.MayRetry(now) && keeper_is_done,
           .repair_is_due = setbacks_.RepairIsDue(now),
           .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
-                       context_.genesis.followers > 0 || !census_.origins().empty(),
+                       !context_.genesis.ListedFollowers().empty() || !census_.origins().empty(),
           .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),

@@ -147,10 +147,11 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
 // Those outside its quorum may be the ones that hear another process with its key.
 void Healer::Announce(const wire::Seating& seating) {
   const wire::Bytes bytes = wire::Encode(wire::Seated{seating});
-  for (NodeId member{0}; !context_.genesis.IsFollower(member);
+  for (NodeId member{0}; context_.genesis.IsValidator(member);
        member = NodeId{Number(member) + 1}) {
     if (member != context_.options.self) context_.messenger.Send(member, bytes);
   }
+  for (const NodeId stub : context_.genesis.ListedStubs()) context_.messenger.Send(stub, bytes);
 }
 
 void Healer::DriveRounds(Time now) {
@@ -242,8 +243,10 @@ bool Healer::HasHeardEveryValidator() const {
 }
 
 bool Healer::AwaitsOthers(Time now) const {
+  const auto is_unheard = [this](NodeId follower) { return !followers_.contains(follower); };
   return !weighed_others_ && !IsLedgerGoingOn() &&
-         (followers_.size() < context_.genesis.followers || !HasHeardEveryValidator()) &&
+         (std::ranges::any_of(context_.genesis.ListedFollowers(), is_unheard) ||
+          !HasHeardEveryValidator()) &&
          (!others_due_at_ || now < *others_due_at_);
 }
 
@@ -352,8 +355,8 @@ void Healer::AskFollowers(Time now) {
   if (now < ask_followers_at_) return;
   const bool is_waiting = !weighed_others_ && now < others_due_at_;
   ask_followers_at_ = now + (is_waiting ? 2 * timing.heartbeat : timing.takeover);
-  for (std::size_t i = 0; i < context_.genesis.followers; ++i) {
-    context_.messenger.Send(context_.genesis.Follower(i), first_ask_);
+  for (const NodeId follower : context_.genesis.ListedFollowers()) {
+    context_.messenger.Send(follower, first_ask_);
   }
 }
 

@@ -119,6 +119,17 @@ void CallServer::Adopt(const Caller& caller, Socket socket) {
   });
 }
 
+void CallServer::Review(const AccessList& before, const AccessList& now) {
+  const auto has_changed = [&](const Socket& socket) {
+    const ShownCertificate certificate = socket.certificate();
+    return !before.Identify(certificate).HasSameRights(now.Identify(certificate));
+  };
+  const Status reason = Error(Code::kDenied, "the caller's rights have changed");
+  for (Gallery* gallery : {&listed_, &strangers_}) {
+    gallery->loop.Run([&] { gallery->connections.CloseIf(has_changed, reason); });
+  }
+}
+
 void CallServer::Stop() {
   for (Gallery* gallery : {&listed_, &strangers_}) {
     gallery->loop.Run([gallery] { gallery->connections.CloseAll(); });

@@ -81,6 +81,8 @@ class CallServer {
   void Start(std::vector<std::unique_ptr<Service>> services);
   // Takes a connection whose handshake is complete. Any thread may call it, until Stop.
   void Adopt(const Caller& caller, Socket socket);
+  // Closes each connection whose rights differ between the lists, and so ends its calls.
+  void Review(const AccessList& before, const AccessList& now);
   // Cancels every call, and waits for their handlers.
   void Stop();
 

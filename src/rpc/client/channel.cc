@@ -3,6 +3,8 @@
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
+#include "rpc/cards/card_book.h"
+
 namespace tallyfold {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr int kKeepaliveTimeoutMs = 2'000;
 }  // namespace
 
 std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsIdentity& identity) {
+  const Endpoint current = Current(endpoint);
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(std::string(kTlsServerName));
   arguments.SetMaxReceiveMessageSize(-1);
@@ -30,11 +33,11 @@ std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsId
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  const auto credentials = grpc::SslCredentials({.pem_root_certs = endpoint.certificate,
+  const auto credentials = grpc::SslCredentials({.pem_root_certs = current.certificate,
                                                  .pem_private_key = identity.private_key,
                                                  .pem_cert_chain = identity.certificate});
   // Naming the scheme keeps an address from choosing another, such as a Unix socket.
-  return grpc::CreateCustomChannel("dns:///" + endpoint.address, credentials, arguments);
+  return grpc::CreateCustomChannel("dns:///" + current.address, credentials, arguments);
 }
 
 gpr_timespec DeadlineAfter(Duration timeout) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "replica/replica.h"
+#include "rpc/cards/courier.h"
 #include "rpc/client/attempts.h"
 #include "rpc/client/channel.h"
 #include "rpc/errors.h"
@@ -77,18 +78,23 @@ struct Answer {
   Clock::time_point at{};
 };
 
+bool FailedToConnect(const grpc::Status& reported) {
+  return FromGrpc(reported).message().starts_with("failed to connect");
+}
+
 Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
   const Status status = FromGrpc(reported);
-  if (!status.message().starts_with("failed to connect")) {
+  if (!FailedToConnect(reported)) {
     return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code())};
   }
-  if (const Result<Validity> validity = ValidityOf(node.certificate); validity.ok()) {
+  const Endpoint current = Current(node);
+  if (const Result<Validity> validity = ValidityOf(current.certificate); validity.ok()) {
     const Status dates = validity->Check().During("cannot reach " + node.name);
     if (!dates.ok()) return {Status(Code::kUnavailable, dates.message()), false, true};
   }
   // gRPC's account is a chain of causes, of which only the last is of use.
   const std::size_t last = status.message().rfind(": ");
-  return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, node.address,
+  return {Error(Code::kUnavailable, "cannot reach {} at {}{}", node.name, current.address,
                 last == std::string::npos ? "" : status.message().substr(last)),
           false, true};
 }
@@ -145,15 +151,23 @@ class Client::Tour {
 
     const std::size_t node = round_.back();
     round_.pop_back();
+    cards_known_[node] = CardsKnown(node);
     Channel& channel = channels_[node];
     if (!channel) channel = OpenChannel(options_.nodes[node], options_.identity);
     if (std::exchange(started_, true)) ++client_.retries_;
     const Duration left = std::max<Duration>(give_up_at_ - now, options_.attempt_timeout / 4);
     attempts_.Start(node, patient ? std::min(timeout_, left) : timeout_,
                     [this, node, channel](grpc::ClientContext& context) {
-                      return errand_.send(node, channel, context);
+                      grpc::Status status = errand_.send(node, channel, context);
+                      if (FailedToConnect(status)) SeekCard(options_.nodes[node]);
+                      return status;
                     });
     if (errand_.hedge) start_at_ = now + Lateness();
+  }
+
+  std::uint64_t CardsKnown(std::size_t node) const {
+    const std::shared_ptr<CardBook>& cards = options_.nodes[node].cards;
+    return cards ? cards->changes() : 0;
   }
 
   std::size_t MostAtOnce() const {
@@ -223,6 +237,10 @@ class Client::Tour {
       // A new connection is tried at once, where an old one would wait before it reconnects.
       channels_.erase(ended.node);
     }
+    // It may have another address or certificate than was tried.
+    if (!answer.connected && CardsKnown(ended.node) != cards_known_[ended.node]) {
+      round_.push_back(ended.node);
+    }
     const bool ran_out = now - ended.began > timeout_ * 3 / 4;
     if (ran_out) timeout_ = std::min(2 * timeout_, std::max<Duration>(options_.patience, 30s));
     silences_ = ended.status.error_code() == grpc::DEADLINE_EXCEEDED ? silences_ + 1 : 0;
@@ -274,6 +292,7 @@ class Client::Tour {
   std::size_t silences_ = 0;                // Attempts in a row that ran out of time.
   std::vector<std::size_t> round_;          // The nodes still to ask, with the next at the back.
   std::map<std::size_t, Answer> failures_;  // Each node's last.
+  std::map<std::size_t, std::uint64_t> cards_known_;  // When each was last tried.
 
   Attempts attempts_;
 };

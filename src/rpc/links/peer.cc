@@ -35,6 +35,7 @@ constexpr auto kLongestBetweenDateChecks = 60s;
 static_assert(wire::kMostPackedBytes <= kLargeMessageBytes);
 
 Status Stopping() { return Error(Code::kUnavailable, "this node is stopping"); }
+Status Unlisted() { return Error(Code::kUnavailable, "one end does not list the other"); }
 
 // A failure travels as its code (1 byte) and its message.
 std::string EncodeFailure(const Status& failure) {
@@ -79,16 +80,25 @@ class Peer::Greeter final : public Strand::Owner {
   Peer& peer_;
 };
 
-Peer::Peer(PeerContext& context, NodeId id, const Endpoint& endpoint)
+Peer::Peer(PeerContext& context, NodeId id, Endpoint endpoint)
     : context_(context),
       loop_(context.links.loop),
       id_(id),
-      endpoint_(endpoint),
+      endpoint_(std::move(endpoint)),
       accepted_(kMostAcceptedStrands),
       incoming_calls_("calls from this member", kMostIncomingCalls) {}
 
+void Peer::Update(Endpoint endpoint) {
+  const Endpoint old = std::exchange(endpoint_, std::move(endpoint));
+  if (old.certificate == endpoint_.certificate && old.welcome == endpoint_.welcome) return;
+  untried_.clear();
+  CloseLinks(Unlisted());
+}
+
 void Peer::Adopt(Socket socket) {
-  if (disconnected_) return;
+  if (disconnected_ || endpoint_.welcome == Welcome::kGone) return;
+  // The door may have gone by the list before this one.
+  if (socket.certificate().pem != endpoint_.certificate) return;
   accepted_.Admit(
       std::make_shared<Strand>(loop_, std::move(socket), std::make_shared<Greeter>(*this)));
 }
@@ -103,6 +113,7 @@ Status Peer::Greet(Strand& strand, const Hello& hello) {
 }
 
 Status Peer::Recognize(const Socket& socket) const {
+  if (endpoint_.welcome != Welcome::kListed) return Unlisted();
   const ShownCertificate certificate = socket.certificate();
   if (certificate.pem != endpoint_.certificate) {
     return Error(Code::kDenied, "another certificate answers there");
@@ -209,7 +220,7 @@ void Peer::Route(Lane lane, OutgoingRecord record) {
   if (links_.empty()) {
     waiting_bytes_ += record.cost();
     waiting_.emplace_back(lane, std::move(record));
-    return DialSoon();
+    return endpoint_.welcome == Welcome::kListed ? DialSoon() : GiveUpWaiting(Unlisted());
   }
   if (record.header.kind == Kind::kRequest) {
     const auto call = calls_.find(record.header.call_id);
@@ -297,6 +308,7 @@ void Peer::Answer(Link& link, const RecordHeader& header, std::string request) {
   Status started = served->pass.Take(1);
   if (!started.ok() && link.queued_bytes(Lane::kCalls) >= context_.queue_bytes) return;
   if (receiver == nullptr) started = Error(Code::kNotReady, "this node is starting");
+  if (endpoint_.welcome != Welcome::kListed) started = Unlisted();
   if (started.ok()) {
     started = context_.threads->Run([this, receiver, reply, request = std::move(request)] {
       reply(receiver->OnCall(id_, request));
@@ -310,8 +322,8 @@ void Peer::DialSoon() {
   loop_.After(next_dial_ - std::min(next_dial_, loop_.Now()), [this] {
     next_dial_ = loop_.Now() + kLeastDialGap;
     if (disconnected_ || !links_.empty()) return DialNext({});
-    const Status started = context_.threads->Run([this] {
-      loop_.Post([this, addresses = Resolve(endpoint_.address)] {
+    const Status started = context_.threads->Run([this, address = endpoint_.address] {
+      loop_.Post([this, addresses = Resolve(address)] {
         if (addresses.ok()) untried_.assign(addresses->rbegin(), addresses->rend());
         DialNext(addresses.status());
       });
@@ -384,10 +396,14 @@ void Peer::OnClosed(Link& link, const Status& reason) {
 
 void Peer::Disconnect() {
   disconnected_ = true;
-  if (attempt_) attempt_->Close(Stopping());
-  while (!links_.empty()) links_.back()->Close(Stopping());
+  CloseLinks(Stopping());
+}
+
+void Peer::CloseLinks(const Status& reason) {
+  if (attempt_) attempt_->Close(reason);
+  while (!links_.empty()) links_.back()->Close(reason);
   accepted_.CloseAll();
-  GiveUpWaiting(Stopping());
+  GiveUpWaiting(reason);
 }
 
 void Peer::OnSent(std::size_t wire_bytes) {

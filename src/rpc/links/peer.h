@@ -53,8 +53,11 @@ struct PeerContext {
 // call it.
 class Peer final : public Link::Peer {
  public:
-  Peer(PeerContext& context, NodeId id, const Endpoint& endpoint);
+  Peer(PeerContext& context, NodeId id, Endpoint endpoint);
 
+  const Endpoint& endpoint() const { return endpoint_; }
+  // Ends the links if the certificate is another, or the member has gone.
+  void Update(Endpoint endpoint);
   void Adopt(Socket socket);
   void Send(Lane lane, std::shared_ptr<const std::string> message);
   // The call lasts until it is answered, its link ends, or OnTimeout ends it.
@@ -96,6 +99,7 @@ class Peer final : public Link::Peer {
   Status Greet(Strand& strand, const Hello& hello);
   void Route(Lane lane, OutgoingRecord record);
   void Answer(Link& link, const RecordHeader& header, std::string request);
+  void CloseLinks(const Status& reason);
   void WatchDates();
   void DialSoon();
   void DialNext(const Status& last_failure);
@@ -110,7 +114,7 @@ class Peer final : public Link::Peer {
   PeerContext& context_;
   IoLoop& loop_;
   const NodeId id_;
-  const Endpoint& endpoint_;
+  Endpoint endpoint_;
 
   std::vector<std::shared_ptr<Link>> links_;  // Those that are open, oldest first.
   Crowd accepted_;

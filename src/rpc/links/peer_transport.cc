@@ -24,10 +24,7 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                .largest_offers = std::vector<std::size_t>(options_.validators),
                .replies = replies_} {
   context_.threads.emplace();
-  for (std::uint32_t index = 0; index < options_.members.size(); ++index) {
-    peers_.push_back(
-        std::make_unique<links::Peer>(context_, NodeId{index}, options_.members[index]));
-  }
+  SetPeers(options_.members);
   if (options_.memory == nullptr) return;
   options_.memory->SetShed([this](bool arrivals_too) {
     loop_.Post([this, arrivals_too] {
@@ -40,16 +37,36 @@ void PeerTransport::Start(Receiver& receiver) {
   loop_.Run([&] { context_.receiver = &receiver; });
 }
 
-void PeerTransport::Disconnect() {
-  loop_.Run([this] {
-    for (const auto& peer : peers_) peer->Disconnect();
+void PeerTransport::Update(const std::vector<Endpoint>& members, const TlsIdentity& identity) {
+  loop_.Run([&] {
+    context_.links.tls.Show(identity);
+    SetPeers(members);
   });
 }
 
+void PeerTransport::SetPeers(const std::vector<Endpoint>& members) {
+  for (std::uint32_t index = 0; index < members.size(); ++index) {
+    if (index < peers_.size()) {
+      peers_[index]->Update(members[index]);
+    } else {
+      peers_.push_back(std::make_unique<links::Peer>(context_, NodeId{index}, members[index]));
+    }
+  }
+  peer_count_ = peers_.size();
+  if (disconnected_) DisconnectPeers();
+}
+
+void PeerTransport::DisconnectPeers() {
+  disconnected_ = true;
+  for (const auto& peer : peers_) peer->Disconnect();
+}
+
+void PeerTransport::Disconnect() {
+  loop_.Run([this] { DisconnectPeers(); });
+}
+
 void PeerTransport::Withdraw() {
-  loop_.Post([this] {
-    for (const auto& peer : peers_) peer->Disconnect();
-  });
+  loop_.Post([this] { DisconnectPeers(); });
 }
 
 void PeerTransport::Stop() {
@@ -66,7 +83,7 @@ void PeerTransport::Adopt(NodeId from, Socket socket) {
 }
 
 void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) {
-  if (Number(to) >= peers_.size()) return;
+  if (Number(to) >= peer_count_) return;
   context_.NoteDeparture(message);
   const links::Lane lane = wire::IsPrompt(*message) ? links::Lane::kVotes : links::Lane::kBlocks;
   loop_.Post(
@@ -74,22 +91,26 @@ void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) 
 }
 
 Result<std::string> PeerTransport::Call(NodeId to, std::string_view request, Duration timeout) {
-  if (Number(to) >= peers_.size()) return Error(Code::kNotFound, "no member {}", Number(to));
-  links::Peer& peer = *peers_[Number(to)];
+  if (Number(to) >= peer_count_) return Error(Code::kNotFound, "no member {}", Number(to));
   const std::uint64_t id = ++next_call_id_;
   std::future<Result<std::string>> answer;
-  loop_.Run([&] { answer = peer.Call(id, std::make_shared<const std::string>(request), timeout); });
+  std::string name;
+  loop_.Run([&] {
+    links::Peer& peer = *peers_[Number(to)];
+    name = peer.endpoint().name;
+    answer = peer.Call(id, std::make_shared<const std::string>(request), timeout);
+  });
   if (!answer.valid()) return Error(Code::kUnavailable, "this node is stopping");
   while (answer.wait_for(timeout) != std::future_status::ready) {
-    loop_.Run([&] { peer.OnTimeout(id, timeout); });
+    loop_.Run([&] { peers_[Number(to)]->OnTimeout(id, timeout); });
   }
   Result<std::string> reply = answer.get();
   if (reply.ok()) return reply;
-  return reply.status().During("calling " + options_.members[Number(to)].name);
+  return reply.status().During("calling " + name);
 }
 
 bool PeerTransport::IsArriving(NodeId from) {
-  if (Number(from) >= peers_.size()) return false;
+  if (Number(from) >= peer_count_) return false;
   bool is_arriving = false;
   loop_.Run([&] { is_arriving = peers_[Number(from)]->IsArriving(); });
   return is_arriving;

@@ -52,6 +52,9 @@ class PeerTransport final : public Transport {
   // Nothing is delivered afterwards.
   void Stop();
 
+  // The members keep their numbers, and new ones follow them.
+  void Update(const std::vector<Endpoint>& members, const TlsIdentity& identity);
+
   // Takes a connection whose handshake has shown it to come from this member.
   void Adopt(NodeId from, Socket socket);
 
@@ -64,12 +67,17 @@ class PeerTransport final : public Transport {
   std::vector<PeerTraffic> Traffic();
 
  private:
+  void SetPeers(const std::vector<Endpoint>& members);
+  void DisconnectPeers();
+
   const PeerTransportOptions options_;
   Turnstile arriving_{"bytes of large messages", options_.arriving_bytes, options_.on_arrival};
   Turnstile replies_{"bytes of large replies", options_.arriving_bytes, options_.on_arrival};
   IoLoop loop_;
   links::PeerContext context_;
   std::vector<std::unique_ptr<links::Peer>> peers_;  // Indexed by NodeId.
+  bool disconnected_ = false;                        // Only the loop uses this and the last.
+  std::atomic<std::size_t> peer_count_ = 0;
   std::atomic<std::uint64_t> next_call_id_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -52,6 +53,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Socket& socket() const { return socket_; }
 
  private:
+  friend class Crowd;
+
   void OnReady();
   Status Advance();
   Status Read();
@@ -79,6 +82,7 @@ class Crowd {
   // Starts the connection.
   void Admit(const std::shared_ptr<Connection>& newcomer);
   void CloseAll();
+  void CloseIf(const std::function<bool(const Socket&)>& is_unwelcome, const Status& reason);
 
  private:
   const std::size_t limit_;

@@ -45,19 +45,22 @@ Listener::Listener(IoLoop& loop, std::function<void(Descriptor)> welcome)
 
 Status Listener::Listen(std::string_view address) {
   TF_ASSIGN(const std::vector<SocketAddress> addresses, Resolve(address));
+  std::vector<Descriptor> ports;
   for (const SocketAddress& one : addresses) {
     Descriptor port = Bind(one);
     if (port.is_open()) {
-      ports_.push_back(std::move(port));
-    } else if (errno == EADDRINUSE && ports_.empty()) {
+      ports.push_back(std::move(port));
+    } else if (errno == EADDRINUSE && ports.empty()) {
       break;
     }
   }
-  if (ports_.empty()) {
+  if (ports.empty()) {
     return Error(Code::kUnavailable, "cannot listen on {}: it is in use, or not this machine's",
                  address);
   }
-  loop_.Run([this] {
+  loop_.Run([&] {
+    for (const Descriptor& port : ports_) loop_.Unwatch(port.number());
+    ports_ = std::move(ports);
     for (const Descriptor& port : ports_) {
       loop_.Watch(port.number(), EPOLLIN, [this, number = port.number()] { Accept(number); });
     }
@@ -70,7 +73,9 @@ void Listener::Accept(int port) {
   if (!accepted.is_open()) {
     if (errno == EAGAIN || errno == ECONNABORTED) return;
     loop_.Change(port, 0);
-    loop_.After(kShortagePause, [this, port] { loop_.Change(port, EPOLLIN); });
+    loop_.After(kShortagePause, [this, port] {
+      if (std::ranges::count(ports_, port, &Descriptor::number) > 0) loop_.Change(port, EPOLLIN);
+    });
     return;
   }
   if (silent_.size() >= most_silent_) Take(silent_.begin());

@@ -22,7 +22,8 @@ class Listener {
   // `welcome` runs on the loop.
   Listener(IoLoop& loop, std::function<void(Descriptor)> welcome);
 
-  // Takes "host:port". Call it once, from another thread than the loop's.
+  // Takes "host:port". If it succeeds, any earlier address is given up. Call it from another thread
+  // than the loop's.
   Status Listen(std::string_view address);
 
  private:

@@ -43,8 +43,17 @@ void ClearErrors() {
 
 TlsContext::TlsContext(Side side, const TlsIdentity& identity,
                        std::span<const std::string_view> protocols)
-    : side_(side), context_(SSL_CTX_new(TLS_method())) {
-  TF_CHECK(context_ != nullptr && UseTlsIdentity(identity, context_).ok());
+    : side_(side) {
+  for (const std::string_view name : protocols) PutBytes(protocols_, name);
+  Show(identity);
+}
+
+void TlsContext::Show(const TlsIdentity& identity) {
+  // Each session keeps the context that it was made from.
+  SSL_CTX_free(context_);
+  context_ = SSL_CTX_new(TLS_method());
+  TF_CHECK(context_ != nullptr);
+  TF_CHECK(identity.certificate.empty() || UseTlsIdentity(identity, context_).ok());
   SSL_CTX_set_min_proto_version(context_, TLS1_2_VERSION);
   SSL_CTX_set_options(context_, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
@@ -52,13 +61,12 @@ TlsContext::TlsContext(Side side, const TlsIdentity& identity,
   SSL_CTX_set_mode(context_, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context_, 1);
   SSL_CTX_set_max_cert_list(context_, kMaxCertificateChainBytes);
-  if (protocols.empty()) return;
+  if (protocols_.empty()) return;
 
   // What is skipped is the search for an authority. Lists of certificates take its place.
   SSL_CTX_set_verify(context_, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_cert_verify_callback(context_, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
-  for (const std::string_view protocol : protocols) PutBytes(protocols_, protocol);
-  if (side == Side::kAccepting) {
+  if (side_ == Side::kAccepting) {
     SSL_CTX_set_alpn_select_cb(context_, ChooseProtocol, &protocols_);
   } else {
     TF_CHECK(SSL_CTX_set_alpn_protos(context_, BytesOf(protocols_), protocols_.size()) == 0);

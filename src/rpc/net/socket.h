@@ -23,17 +23,21 @@ class TlsContext {
  public:
   enum class Side : std::uint8_t { kAccepting, kDialling };
 
-  // `protocols` are the ALPN names that it speaks, best first. The identity has been checked.
+  // `protocols` are the ALPN names that it speaks, best first. The identity has been checked,
+  // or is empty for a dialler that shows none.
   TlsContext(Side side, const TlsIdentity& identity, std::span<const std::string_view> protocols);
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
+
+  // For the sockets that are made from now on. No other thread may be making one.
+  void Show(const TlsIdentity& identity);
 
  private:
   friend class Socket;
 
   const Side side_;
   std::string protocols_;  // As they are sent.
-  SSL_CTX* const context_;
+  SSL_CTX* context_ = nullptr;
 };
 
 // What the kernel knows of a TCP connection.

@@ -47,6 +47,13 @@ class AdminService final : public Service {
                                       [this](auto& call, auto& request, auto& reply) {
                                         return ReadBack(call.caller(), request, reply);
                                       });
+    AddCall<v1::ReloadRequest, v1::ReloadReply>(
+        ForAdmins("/tallyfold.v1.Admin/Reload"),
+        [this](auto& /*call*/, auto& /*request*/, auto& reply) -> Status {
+          TF_ASSIGN(const std::uint64_t serial, context_.reload());
+          reply.set_card_serial(serial);
+          return {};
+        });
     AddCall<v1::InjectFaultRequest, v1::InjectFaultReply>(
         ForAdmins("/tallyfold.v1.Admin/InjectFault"),
         [this](auto& /*call*/, auto& request, auto& reply) { return InjectFault(request, reply); });

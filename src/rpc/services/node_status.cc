@@ -137,7 +137,8 @@ void DescribePeers(PeerTransport& transport, std::span<const Endpoint> members,
                    v1::NodeStatus& out) {
   const std::vector<PeerTraffic> traffic = transport.Traffic();
   PeerTraffic total;
-  for (std::size_t index = 0; index < traffic.size(); ++index) {
+  for (std::size_t index = 0; index < std::min(traffic.size(), members.size()); ++index) {
+    if (members[index].welcome == Welcome::kGone) continue;
     const PeerTraffic& peer = traffic[index];
     if (peer.sent_bytes + peer.received_bytes + peer.dropped_messages == 0) continue;
     v1::PeerStatus& added = *out.add_peers();
@@ -182,7 +183,9 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   out.set_certified(Number(status.certified));
   out.set_acknowledged(Number(status.acknowledged));
   out.set_term(Number(status.term));
-  if (status.stub) out.set_stub(members[Number(*status.stub)].name);
+  if (status.stub && Number(*status.stub) < members.size()) {
+    out.set_stub(members[Number(*status.stub)].name);
+  }
   for (const PeerStatus& peer : status.peers) {
     if (Number(peer.node) >= members.size()) continue;
     const auto listed = std::ranges::find(*out.mutable_peers(), members[Number(peer.node)].name,

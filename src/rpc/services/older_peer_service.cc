@@ -10,8 +10,8 @@ namespace {
 // denial.
 class OlderPeerService final : public Service {
  public:
-  OlderPeerService(std::span<const Endpoint> members, Runtime& runtime)
-      : members_(members), runtime_(runtime) {
+  OlderPeerService(std::function<std::string(NodeId)> name_of, Runtime& runtime)
+      : name_of_(std::move(name_of)), runtime_(runtime) {
     for (const char* path : {"/tallyfold.v1.Peer/Link", "/tallyfold.v1.Peer/Call"}) {
       Add<v1::NodeStatus>(
           {path, Right::kNone}, Manner::kUnread,
@@ -23,22 +23,23 @@ class OlderPeerService final : public Service {
   Status Refuse(const Caller& caller) {
     TF_ASSIGN(const NodeId member, caller.RequireMember());
     if (named_.insert(member).second) {
-      runtime_.Log(Severity::kWarning, fmt::format("refusing {}: {}", members_[Number(member)].name,
-                                                   links::kOtherRelease));
+      runtime_.Log(Severity::kWarning,
+                   fmt::format("refusing {}: {}", name_of_(member), links::kOtherRelease));
     }
     return Error(Code::kDenied,
                  "a release before 0.3.0 cannot talk to this newer member: upgrade it");
   }
 
-  const std::span<const Endpoint> members_;
+  const std::function<std::string(NodeId)> name_of_;
   Runtime& runtime_;
   std::set<NodeId> named_;
 };
 
 }  // namespace
 
-std::unique_ptr<Service> NewOlderPeerService(std::span<const Endpoint> members, Runtime& runtime) {
-  return std::make_unique<OlderPeerService>(members, runtime);
+std::unique_ptr<Service> NewOlderPeerService(std::function<std::string(NodeId)> name_of,
+                                             Runtime& runtime) {
+  return std::make_unique<OlderPeerService>(std::move(name_of), runtime);
 }
 
 }  // namespace tallyfold

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,6 +21,7 @@ struct ServiceContext {
   Headroom* headroom = nullptr;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
+  std::function<Result<std::uint64_t>()> reload;  // Gives the serial of the member's card.
   // Empty unless the operator has allowed faults.
   std::function<Result<std::string>(std::string_view command)> inject_fault;
 };
@@ -31,6 +31,7 @@ std::unique_ptr<Service> NewAdminService(const ServiceContext& context);
 std::unique_ptr<Service> NewHealthService(const ServiceContext& context);
 std::unique_ptr<Service> NewReflectionService();
 // Refuses members of the release before links, and names them in the log.
-std::unique_ptr<Service> NewOlderPeerService(std::span<const Endpoint> members, Runtime& runtime);
+std::unique_ptr<Service> NewOlderPeerService(std::function<std::string(NodeId)> name_of,
+                                             Runtime& runtime);
 
 }  // namespace tallyfold

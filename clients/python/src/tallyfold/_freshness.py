@@ -17,6 +17,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing, suppress
 
+from tallyfold._cards import Cards
 from tallyfold._forks import renew_after_fork
 from tallyfold._nodes import Node, ask_each
 from tallyfold._reads import Reads
@@ -47,11 +48,14 @@ class Mark(enum.Enum):
 class Freshness:
     """Any thread may call it."""
 
-    def __init__(self, network: Network, attempt_seconds: float, *, verify: bool) -> None:
+    def __init__(
+        self, network: Network, cards: Cards, attempt_seconds: float, *, verify: bool
+    ) -> None:
         self._network = network
         self._attempt_seconds = attempt_seconds
         self._verify = verify
-        self.verifier = Verifier(network.genesis, self._witness)
+        self._cards = cards
+        self.verifier = Verifier(network.genesis, cards, self._witness)
         # These change under _lock.
         self._newest = dict.fromkeys(Mark, 0)
         self.era = 0
@@ -94,7 +98,7 @@ class Freshness:
 
     def _is_newest_at_a_quorum(self, version: int, seconds: float) -> bool:
         def agrees(validator: Validator) -> bool:
-            node = Node(validator.endpoint, self._network.identity)
+            node = Node(validator.endpoint, self._network.identity, self._cards)
             with closing(node), suppress(TallyfoldError):
                 return Reads(self.verifier).header(node, seconds, None).version == version
             return False
@@ -103,7 +107,10 @@ class Freshness:
 
     def _learn_era(self) -> None:
         def ask(validator: Validator) -> tuple[int, Header] | None:
-            node, seconds = Node(validator.endpoint, self._network.identity), self._attempt_seconds
+            node, seconds = (
+                Node(validator.endpoint, self._network.identity, self._cards),
+                self._attempt_seconds,
+            )
             with closing(node), suppress(TallyfoldError):
                 # The term comes first, so that the header is of no earlier era.
                 status = node.call(

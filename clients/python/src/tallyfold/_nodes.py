@@ -23,6 +23,7 @@ from cryptography import x509
 from google.protobuf.message import Message
 
 from tallyfold import errors
+from tallyfold._cards import Cards
 from tallyfold.config import Endpoint, Identity
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -67,6 +68,10 @@ class TooSlowError(SilenceError):
 
 class TurnedAwayError(errors.UnavailableError):
     """The node did nothing with the request, or was never reached."""
+
+
+class MovedError(TurnedAwayError):
+    """The node was not reached, and a newer card says how it can be."""
 
 
 # A node's error message starts with its cause. Any other is worth trying again.
@@ -115,11 +120,15 @@ def _lapse_of(pem: bytes) -> str | None:
     return None
 
 
+def _failed_to_connect(error: grpc.RpcError) -> bool:
+    return (error.details() or "").startswith("failed to connect")
+
+
 def _translate(error: grpc.RpcError, certificate: bytes) -> errors.TallyfoldError:
     details = error.details() or ""
     if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
         return SilenceError("no answer in time")
-    if details.startswith("failed to connect"):
+    if _failed_to_connect(error):
         return TurnedAwayError(_lapse_of(certificate) or details)
     cause, _, message = details.partition(": ")
     return _CAUSES[cause](message) if cause in _CAUSES else errors.UnavailableError(details)
@@ -152,21 +161,17 @@ def ask_each(ask: Callable[[Member], T], members: Sequence[Member]) -> list[T]:
 class Node:
     """One node's connection, which is made on first use. Any thread may call it."""
 
-    def __init__(self, endpoint: Endpoint, identity: Identity | None) -> None:
+    def __init__(self, endpoint: Endpoint, identity: Identity | None, cards: Cards) -> None:
         self.name = endpoint.name or endpoint.address
-        self._certificate = endpoint.certificate
-        self._credentials = grpc.ssl_channel_credentials(
-            root_certificates=endpoint.certificate,
-            private_key=identity.private_key if identity else None,
-            certificate_chain=identity.certificate if identity else None,
-        )
-        # Naming the scheme keeps an address from choosing another, such as a Unix socket.
-        self._target = f"dns:///{endpoint.address}"
+        self._endpoint = endpoint
+        self._identity = identity
+        self._cards = cards
         self._closed = False
         # By process id. A forked process leaves its parent's alone, since it may be locked.
         self._channels: dict[int, grpc.Channel] = {}
         # Those that were left, with their process ids, for as long as some call still uses them.
         self._left: weakref.WeakKeyDictionary[grpc.Channel, int] = weakref.WeakKeyDictionary()
+        self._endpoints = weakref.WeakKeyDictionary[grpc.Channel, Endpoint]()
 
     def close(self) -> None:
         self._closed = True
@@ -182,10 +187,22 @@ class Node:
         if self._channels.get(os.getpid()) is channel:
             self._channels.pop(os.getpid(), None)
 
+    def _connect(self, endpoint: Endpoint) -> grpc.Channel:
+        credentials = grpc.ssl_channel_credentials(
+            root_certificates=endpoint.certificate,
+            private_key=self._identity.private_key if self._identity else None,
+            certificate_chain=self._identity.certificate if self._identity else None,
+        )
+        # Naming the scheme keeps an address from choosing another, such as a Unix socket.
+        channel = grpc.secure_channel(f"dns:///{endpoint.address}", credentials, _CHANNEL_OPTIONS)
+        self._endpoints[channel] = endpoint
+        return channel
+
     @contextmanager
-    def _channel(self) -> Iterator[grpc.Channel]:
+    def _channel(self, seconds: float) -> Iterator[grpc.Channel]:
+        deadline = time.monotonic() + seconds
         if (channel := self._channels.get(os.getpid())) is None:
-            made = grpc.secure_channel(self._target, self._credentials, _CHANNEL_OPTIONS)
+            made = self._connect(self._cards.current(self._endpoint))
             channel = self._channels.setdefault(os.getpid(), made)
         if self._closed:
             channel.close()
@@ -193,14 +210,30 @@ class Node:
         try:
             yield channel
         except grpc.RpcError as error:
-            raise _translate(error, self._certificate) from None
+            tried = self._endpoints[channel]
+            if _failed_to_connect(error):
+                with _keeping_interrupts():
+                    self._cards.seek(tried, deadline - time.monotonic())
+                if self._cards.current(tried) != tried:
+                    self._leave(channel)
+                    raise MovedError("it has a new address or certificate") from None
+            raise _translate(error, tried.certificate) from None
         except ValueError:
             if self._closed:
                 raise errors.UnavailableError("the client is closed") from None
             raise
 
     def call(self, method: str, request: Message, reply: type[Reply], seconds: float) -> Reply:
-        with self._channel() as channel:
+        deadline = time.monotonic() + seconds
+        try:
+            return self._call(method, request, reply, seconds)
+        except MovedError:
+            if (left := deadline - time.monotonic()) <= 0:
+                raise
+        return self._call(method, request, reply, left)
+
+    def _call(self, method: str, request: Message, reply: type[Reply], seconds: float) -> Reply:
+        with self._channel(seconds) as channel:
             send: grpc.UnaryUnaryMultiCallable[bytes, Reply] = channel.unary_unary(
                 _SERVICE + method, response_deserializer=reply.FromString
             )
@@ -214,7 +247,7 @@ class Node:
     def subscribe(
         self, request: pb.SubscribeRequest, seconds: float
     ) -> Generator[pb.VersionPart, None, None]:
-        with self._channel() as channel:
+        with self._channel(seconds) as channel:
             send: grpc.UnaryStreamMultiCallable[bytes, pb.VersionPart] = channel.unary_stream(
                 _SERVICE + "Subscribe", response_deserializer=pb.VersionPart.FromString
             )

@@ -8,6 +8,7 @@ from contextlib import closing
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from tallyfold._cards import Cards
 from tallyfold._coding import (
     encode_header,
     header_hash,
@@ -35,11 +36,14 @@ def tree_of(header: Header) -> TreeHead:
 class Verifier:
     """Any thread may call it."""
 
-    def __init__(self, genesis: Genesis, witness: Callable[[Header, int], None]) -> None:
+    def __init__(
+        self, genesis: Genesis, cards: Cards, witness: Callable[[Header, int], None]
+    ) -> None:
         """`witness` gets the header and term of each sound certificate, and may refuse it."""
         self._witness = witness
         keys = [validator.public_key for validator in genesis.validators]
         self._genesis = genesis
+        self._cards = cards
         self._keys = [Ed25519PublicKey.from_public_bytes(key) for key in keys]
         self._ledger = sha256(genesis.ledger_id.encode()), sha256(b"".join(keys))
         self._first_header: Header | None = None
@@ -96,7 +100,7 @@ class Verifier:
         def ask(validator: Validator) -> Header | None:
             request = pb.GetHeaderRequest(version=0)
             try:
-                with closing(Node(validator.endpoint, None)) as node:
+                with closing(Node(validator.endpoint, None, self._cards)) as node:
                     reply = node.call(
                         "GetHeader", request, pb.GetHeaderReply, _FIRST_HEADER_SECONDS
                     )

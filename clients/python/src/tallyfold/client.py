@@ -6,6 +6,7 @@ from functools import partial
 from typing import Self, TypeVar
 
 from tallyfold._coding import header_hash
+from tallyfold._cards import Cards
 from tallyfold._entry_pages import EntryPages
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import (
@@ -85,11 +86,12 @@ class Client:
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
         self._status_seconds = min(attempt_seconds, timeout_seconds)
+        cards = Cards(network)
         self._freshness = Freshness(
-            network, min(attempt_seconds, timeout_seconds / 3), verify=verify
+            network, cards, min(attempt_seconds, timeout_seconds / 3), verify=verify
         )
         self._reads = Reads(self._freshness.verifier if verify else None)
-        nodes = [Node(endpoint, network.identity) for endpoint in network.endpoints]
+        nodes = [Node(endpoint, network.identity, cards) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, self._freshness, name)
 

@@ -1,6 +1,7 @@
 """Whom the client trusts, where it connects, and who it is."""
 
 import os
+import re
 import tomllib
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
@@ -23,9 +24,12 @@ class Endpoint:
     address: str  # "host:port".
     certificate: bytes = field(repr=False)  # The node's own, as PEM.
     name: str = ""
+    # With the node's Ed25519 key, the client follows it to a new address or certificate.
+    public_key: bytes = field(default=b"", repr=False)
 
     def __post_init__(self) -> None:
         _require("an address", self.address, str)
+        _require("a public key", self.public_key, bytes)
         with _naming(f"the certificate of {self.name or self.address}"):
             x509.load_pem_x509_certificate(self.certificate)
 
@@ -86,16 +90,18 @@ class Network:
     genesis: Genesis
     endpoints: Sequence[Endpoint]  # The validators and followers to ask.
     identity: Identity | None = None  # Needed unless the nodes let anyone read.
+    cards: Sequence[bytes] = field(default=(), repr=False)  # Any that the members have signed.
 
     def __post_init__(self) -> None:
         _require("the genesis", self.genesis, Genesis)
         _require_each("endpoint", self.endpoints, Endpoint)
+        _require_each("card", self.cards, bytes)
         if self.identity is not None:
             _require("the identity", self.identity, Identity)
 
     @classmethod
     def load(cls, directory: StrPath) -> Self:
-        """Reads genesis.toml and, where they exist, followers.toml and the identity in client/."""
+        """Reads genesis.toml and, where they exist, followers.toml, members.cards and client/."""
         with _naming("the cluster's directory"):
             followers, key = Path(directory, "followers.toml"), Path(directory, "client", "tls.key")
             has_followers, has_key = followers.exists(), key.exists()
@@ -105,7 +111,7 @@ class Network:
             with _naming(followers):
                 endpoints += map(_endpoint_of, _read_toml(followers).get("follower", []))
         identity = Identity.load(key.with_name("tls.crt"), key) if has_key else None
-        return cls(genesis, endpoints, identity)
+        return cls(genesis, endpoints, identity, _read_cards(Path(directory, "members.cards")))
 
 
 def _require(what: str, value: object, kind: type) -> None:
@@ -134,5 +140,12 @@ def _read_toml(path: StrPath) -> dict[str, Any]:
     return tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
 
 
+def _read_cards(path: Path) -> list[bytes]:
+    with _naming(path):
+        lines = path.read_text(errors="replace").split() if path.exists() else []
+    return [bytes.fromhex(line) for line in lines if re.fullmatch("([0-9a-f]{2})+", line)]
+
+
 def _endpoint_of(entry: dict[str, Any]) -> Endpoint:
-    return Endpoint(entry["address"], entry["certificate"].encode(), entry["name"])
+    key = bytes.fromhex(entry.get("public_key", "")) if entry.get("cards", True) else b""
+    return Endpoint(entry["address"], entry["certificate"].encode(), entry["name"], key)

@@ -1,0 +1,162 @@
+#include "node/host/card_gossip.h"
+
+#include <algorithm>
+#include <iterator>
+#include <random>
+#include <utility>
+
+namespace tallyfold {
+namespace {
+
+constexpr Duration kRound = std::chrono::seconds(1);
+constexpr std::uint64_t kRoundsBetweenIdleQuestions = 5;
+// Each question costs both ends a handshake. These bound one round's.
+constexpr std::size_t kAskedAtStart = 3;
+constexpr std::size_t kMostUntold = 2;
+constexpr std::size_t kMostUnlinked = 1;
+// A member that fails to reach over a third of the others is likely to be the one that is not
+// known.
+constexpr std::size_t kMostUnlinkedOfAnOutsider = 16;
+
+}  // namespace
+
+CardGossip::CardGossip(CardBook& book, NodeId self, Runtime& runtime)
+    : book_(book),
+      self_(self),
+      runtime_(runtime),
+      changed_(runtime.NewCondition()),
+      courier_(runtime) {}
+
+void CardGossip::Start(LiveMembers& members, PeerTransport& transport) {
+  thread_ = runtime_.Spawn("cards", [this, &members, &transport] { Run(members, transport); });
+}
+
+void CardGossip::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  Wake();
+  thread_.reset();
+}
+
+void CardGossip::Wake() {
+  const std::lock_guard lock(mutex_);
+  woken_ = true;
+  changed_->NotifyAll();
+}
+
+void CardGossip::WakeIfChanged(std::uint64_t changes_before) {
+  if (book_.changes() != changes_before) Wake();
+}
+
+Result<std::string> CardGossip::AnswerAboutCards(std::string_view question) {
+  const std::uint64_t changes = book_.changes();
+  Result<std::string> answer = book_.Answer(question);
+  WakeIfChanged(changes);
+  return answer;
+}
+
+void CardGossip::OnRefused(const std::string& certificate) {
+  if (certificate.empty() || !book_.IntroductionOf(certificate)) return;
+  {
+    const std::lock_guard lock(mutex_);
+    refused_.insert(certificate);
+  }
+  Wake();
+}
+
+void CardGossip::Run(LiveMembers& members, PeerTransport& transport) {
+  members.FollowCards({});
+  const PublicKey key = members.Members()[Number(self_)].key.value_or(PublicKey());
+  const auto own_serials = [&] {
+    return std::pair(book_.Find(key).serial, book_.Find(key, Card::Kind::kFollowers).serial);
+  };
+  // When a whole network starts, each telling each would double the handshakes. So a start tells
+  // only of a card that was signed while the member was stopped.
+  std::pair told(members.own_serial_saved(), own_serials().second);
+  Time round_at = runtime_.Now();
+  Time tell_at = round_at;
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    changed_->WaitUntil(lock, round_at, [this] { return woken_; });
+    if (stopping_) return;
+    woken_ = false;
+    const std::set<std::string> refused = std::exchange(refused_, {});
+    lock.unlock();
+
+    members.FollowCards(refused);
+    const std::vector<Member> known = members.Members();
+    const std::vector<Card> offered = members.CardsToOffer();
+    const Time now = runtime_.Now();
+    std::vector<NodeId> asked;
+    if (now >= round_at) {
+      asked = ChooseForRound(known, transport.Traffic());
+      round_at = now + kRound;
+    }
+    // Without the pause, two processes with one key and different followers would spin.
+    if (now >= tell_at && own_serials() != told) {
+      told = own_serials();
+      tell_at = now + kRound;
+      asked = Others(known);
+      lock.lock();
+      for (const NodeId other : asked) {
+        if (known[Number(other)].role != Role::kFollower) untold_.insert(other);
+      }
+      lock.unlock();
+    }
+    for (const NodeId member : asked) Ask(member, known[Number(member)].endpoint, offered);
+  }
+}
+
+std::vector<NodeId> CardGossip::Others(const std::vector<Member>& members) const {
+  std::vector<NodeId> others;
+  for (std::uint32_t index = 0; index < members.size(); ++index) {
+    if (NodeId{index} != self_ && members[index].endpoint.welcome == Welcome::kListed) {
+      others.push_back(NodeId{index});
+    }
+  }
+  return others;
+}
+
+std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& members,
+                                               const std::vector<PeerTraffic>& traffic) {
+  std::vector<NodeId> reached, unlinked, untold;
+  const std::lock_guard lock(mutex_);
+  for (const NodeId other : Others(members)) {
+    const std::uint32_t index = Number(other);
+    const bool has_failed = index < traffic.size() && !traffic[index].problem.empty();
+    // A follower need not be reachable.
+    if (has_failed || members[index].role != Role::kFollower) {
+      (has_failed ? unlinked : reached).push_back(other);
+    }
+    if (untold_.contains(other)) untold.push_back(other);
+  }
+  std::set<NodeId> chosen;
+  std::mt19937_64 random(runtime_.Random());
+  const auto choose = [&](const std::vector<NodeId>& among, std::size_t count) {
+    std::sample(among.begin(), among.end(), std::inserter(chosen, chosen.end()), count, random);
+  };
+  choose(untold, kMostUntold);
+  choose(unlinked,
+         unlinked.size() > reached.size() / 2 ? kMostUnlinkedOfAnOutsider : kMostUnlinked);
+  if (!unlinked.empty() || rounds_ % kRoundsBetweenIdleQuestions == 0) {
+    choose(reached, rounds_ == 0 ? kAskedAtStart : 1);
+  }
+  ++rounds_;
+  return {chosen.begin(), chosen.end()};
+}
+
+void CardGossip::Ask(NodeId member, const Endpoint& endpoint, const std::vector<Card>& offered) {
+  const auto done = [this, member](const Result<std::string>& answer) {
+    if (!answer.ok()) return;
+    const std::uint64_t changes = book_.changes();
+    book_.TakeAnswer(*answer);
+    WakeIfChanged(changes);
+    const std::lock_guard lock(mutex_);
+    untold_.erase(member);
+  };
+  courier_.Ask(endpoint.address, book_.Question(offered, endpoint.name), done);
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,63 @@
+#pragma once
+
+// Spreads cards, on a thread of its own.
+//
+//   a member asks                                      so that
+//   everyone, when its own cards change                they drop the old certificate at once
+//   a few, at its start                                it learns what it slept through
+//   those that it cannot link to, and one that it can  it finds them, and they learn who it is
+//   one at random, now and then                        nothing stays unknown
+//
+// Each question offers the asker's own cards, and its answer brings any that the asker lacks.
+
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "node/host/live_members.h"
+#include "rpc/cards/courier.h"
+
+namespace tallyfold {
+
+// One thread starts and stops it. Any thread may call the rest.
+class CardGossip final : public Reception {
+ public:
+  CardGossip(CardBook& book, NodeId self, Runtime& runtime);
+  ~CardGossip() override { Stop(); }
+
+  // Both must last until Stop returns.
+  void Start(LiveMembers& members, PeerTransport& transport);
+  void Stop();
+  // Has it look at once whether there is anything new to tell.
+  void Wake();
+
+  Result<std::string> AnswerAboutCards(std::string_view question) override;
+  void OnRefused(const std::string& certificate) override;
+
+ private:
+  void Run(LiveMembers& members, PeerTransport& transport);
+  std::vector<NodeId> ChooseForRound(const std::vector<Member>& members,
+                                     const std::vector<PeerTraffic>& traffic);
+  std::vector<NodeId> Others(const std::vector<Member>& members) const;
+  void Ask(NodeId member, const Endpoint& endpoint, const std::vector<Card>& offered);
+  void WakeIfChanged(std::uint64_t changes_before);
+
+  CardBook& book_;
+  const NodeId self_;
+  Runtime& runtime_;
+  std::uint64_t rounds_ = 0;  // Only its thread uses it.
+
+  std::mutex mutex_;  // Guards the next five.
+  const std::unique_ptr<Condition> changed_;
+  std::set<std::string> refused_;
+  std::set<NodeId> untold_;  // The validators and stubs that have yet to answer its newest offer.
+  bool woken_ = false;
+  bool stopping_ = false;
+
+  Courier courier_;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace tallyfold

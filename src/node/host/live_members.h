@@ -1,0 +1,78 @@
+#pragma once
+
+// Who a running process knows, and what each may do. Two things change that: its operator's files,
+// when they are reloaded, and cards. Both end in Apply, which tells the protocol, the transport and
+// the door.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "node/config/member_setup.h"
+#include "node/host/member_table.h"
+#include "tallyfold/v1/status.pb.h"
+
+namespace tallyfold {
+
+// Any thread may call it.
+class LiveMembers {
+ public:
+  // The setup is the one that the process started with. It and the server must outlive this.
+  LiveMembers(const MemberSetup& setup, Path config_path, Server& server, Runtime& runtime);
+
+  std::shared_ptr<const PeerList> peers() const { return table_.peers(); }
+  // Indexed by NodeId.
+  std::vector<Member> Members() const;
+  // What it tells those that it asks about cards: its own, and a validator's list of followers.
+  std::vector<Card> CardsToOffer() const;
+
+  // Of its own card, when this member last ran.
+  std::uint64_t own_serial_saved() const { return own_serial_saved_; }
+
+  // Reads the files again. If it fails, nothing has changed.
+  Status Reload();
+  // Saves and applies what the book has learnt. Those of the refused certificates that a validator
+  // has introduced become guests.
+  void FollowCards(const std::set<std::string>& refused);
+  // Nothing changes afterwards, so the server can stop.
+  void Stop();
+
+  void Describe(v1::NodeStatus& status);
+
+ private:
+  // These need `changing_`.
+  Result<std::string> TakeFiles();
+  void Apply();
+  void IntroduceFollowers();
+  void SaveCardsIfNew();
+  Status CheckOwnCard() const;
+  void NoteProblem(std::string& slot, const Status& status);
+
+  const MemberSetup& setup_;
+  const Path config_path_;
+  Server& server_;
+  Runtime& runtime_;
+  CardBook& book_;
+  std::uint64_t own_serial_saved_ = 0;
+
+  std::mutex changing_;  // Held through each change, and guards the next group.
+  ServerOptions files_;  // As they were last taken.
+  MemberTable table_;
+  std::set<std::string> guests_;  // Their certificates.
+  std::uint64_t applied_changes_ = 0;
+  std::vector<Signature> saved_;
+  bool stopped_ = false;
+
+  mutable std::mutex mutex_;  // Guards everything below, and is never held across a wait.
+  std::vector<Member> members_;
+  std::map<Path, std::vector<std::string>> certificate_files_;
+  std::map<std::string, std::chrono::sys_seconds>
+      expiries_;  // By certificate, since parsing is slow.
+  std::string reload_problem_, save_problem_, card_problem_;
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,41 @@
+#include "node/host/member_table.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "merkle/sha256.h"
+
+namespace tallyfold {
+namespace {
+
+bool IsSameMember(const Member& one, const Member& other) {
+  return one.role == other.role && one.key == other.key &&
+         (one.key || one.endpoint.name == other.endpoint.name);
+}
+
+// Its top bit keeps it apart from the validators' numbers.
+std::uint32_t TagOf(const Member& member) {
+  const Hash hash = Sha256(member.key ? member.key->view() : member.endpoint.certificate);
+  return Reader(hash.view()).ReadFixed32() | std::uint32_t{1} << 31;
+}
+
+}  // namespace
+
+void MemberTable::Replace(const std::vector<Member>& present) {
+  for (Member& member : members_) member.endpoint.welcome = Welcome::kGone;
+  std::vector<PeerList::Entry> listed;
+  for (const Member& member : present) {
+    const auto is_same = [&](const Member& known) { return IsSameMember(known, member); };
+    const std::size_t index = std::ranges::find_if(members_, is_same) - members_.begin();
+    members_.resize(std::max(members_.size(), index + 1));
+    members_[index] = member;
+    if (member.role == Role::kValidator || member.endpoint.welcome != Welcome::kListed) continue;
+    listed.push_back({.id = static_cast<NodeId>(index),
+                      .stub_key = member.role == Role::kStub ? member.key : std::nullopt,
+                      .tag = TagOf(member),
+                      .may_submit = member.PassesOnSubmissions()});
+  }
+  peers_->Replace(std::move(listed));
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rpc/cards/card.h"
+#include "rpc/membership.h"
+
+namespace tallyfold {
+
+// The newest genuine cards of the listed keys. A card outranks the member's entry in the network's
+// files. Any thread may call it.
+class CardBook {
+ public:
+  CardBook(const Hash& ledger, std::vector<Member> members);
+
+  const Hash& ledger() const { return ledger_; }
+  // Cards of keys that leave the list are kept, so that listing one again revives no certificate.
+  void List(std::vector<Member> members);
+  // Ignores a card that is not newer, not genuine, or not of a listed key.
+  void Learn(const Card& card);
+  // Counts the cards that it has taken.
+  std::uint64_t changes() const;
+
+  // Its serial is zero if there is none.
+  Card Find(const PublicKey& key, Card::Kind kind = Card::Kind::kOwn) const;
+  std::vector<Card> OwnCards() const;
+  // A validator's card that lists a follower with this certificate.
+  std::optional<Card> IntroductionOf(std::string_view certificate) const;
+  // These give addresses and certificates as the cards have them.
+  std::vector<Member> Members() const;
+  Endpoint Current(Endpoint endpoint) const;
+
+  // Whether a client should look for this member's card again. It says so once a second at most.
+  bool TakeTurnToSeek(const std::string& name);
+
+  // A question offers up to two cards, and says which serials the asker has. The answer has newer
+  // ones, as far as they fit, beginning with that of the member named `first`.
+  std::string Question(std::span<const Card> offered, std::string_view first) const;
+  Result<std::string> Answer(std::string_view question);
+  void TakeAnswer(std::string_view answer);
+
+ private:
+  // A card's kind, and enough of its key to ask for it by.
+  using Label = std::pair<Card::Kind, std::uint64_t>;
+  static Label LabelOf(const PublicKey& key, Card::Kind kind);
+
+  const Card* FindLocked(const PublicKey& key, Card::Kind kind) const;
+  void ApplyLocked(const Member& member, Endpoint& endpoint) const;
+
+  const Hash ledger_;
+  mutable std::mutex mutex_;  // Guards everything below.
+  std::vector<Member> members_;
+  std::multimap<Label, Card> cards_;
+  std::map<std::string, std::chrono::steady_clock::time_point> seek_at_;
+  std::uint64_t changes_ = 0;
+};
+
+// As its newest known card has it, if it has a book.
+inline Endpoint Current(const Endpoint& endpoint) {
+  return endpoint.cards ? endpoint.cards->Current(endpoint) : endpoint;
+}
+
+}  // namespace tallyfold

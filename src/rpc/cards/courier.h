@@ -1,0 +1,40 @@
+#pragma once
+
+// Cards travel on short connections of their own, with one question and one answer. Neither end
+// checks the other's certificate, since a card is how a new certificate comes to be known.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "rpc/cards/card_book.h"
+#include "rpc/links/strand.h"
+
+namespace tallyfold {
+
+inline constexpr std::string_view kCardProtocol = "tallyfold-cards/1";
+
+std::shared_ptr<links::Strand::Owner> NewCardAnswerer(
+    std::function<Result<std::string>(std::string_view question)> answer);
+
+// Asks members about cards. Any thread may call it.
+class Courier {
+ public:
+  using Done = std::function<void(const Result<std::string>& answer)>;
+
+  explicit Courier(Runtime& runtime);
+
+  // It waits only for a name server. `done` runs once on the courier's thread, within two seconds,
+  // unless the courier is destroyed first.
+  void Ask(const std::string& address, std::string question, Done done);
+
+ private:
+  const TlsContext tls_;
+  IoLoop loop_;
+};
+
+// For a client that cannot connect to a member: asks it and a few others for newer cards.
+void SeekCard(const Endpoint& endpoint);
+
+}  // namespace tallyfold
