@@ -5,8 +5,8 @@ from contextlib import closing
 from functools import partial
 from typing import Self, TypeVar
 
-from tallyfold._coding import header_hash
 from tallyfold._cards import Cards
+from tallyfold._coding import header_hash
 from tallyfold._entry_pages import EntryPages
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import (
