@@ -82,6 +82,8 @@ LiveMembers::LiveMembers(const MemberSetup& setup, Path config_path, Server& ser
       members_(files_.membership.members),
       certificate_files_(setup.certificate_files) {
   table_.Replace(members_);
+  // Unlike the network's own entries, these have this member's limits on their messages.
+  book_.List(members_);
   // Among them may be one of its own that its files do not have.
   if (const auto saved = LoadCards(SavedCardsOf(setup.config)); saved.ok()) {
     for (const Card& card : *saved) {
