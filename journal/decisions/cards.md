@@ -22,7 +22,10 @@ A member whose files were put back could sign a higher serial by itself. That wo
 So it only says what is wrong, and `renew` ends that.
 
 **A wrong guess:** that cards take nothing away. Rewriting the runbook showed that a leaver, or the thief of a signing key, used to be kept off the links by changing the entry's certificate, and could now sign itself back in.
-Binding a card to the listed certificate does not help, since the thief can read the new one. Hence `cards = false`, until validators' keys can change.
+Binding a card to the listed certificate does not help, since the thief can read the new one. So an entry can refuse cards, until validators' keys can change.
+At first it had to say `cards = false`. A model-labelled review found that an upgrade then let every such leaver back in, at each operator who missed one line of the changelog.
+Now an entry must say `cards = true`, which `keygen` writes, and an existing ledger pays one edit of its genesis files. Having the listed TLS key endorse the first card
+would need no edit, but the endorsement is public from a successor's first `renew`, and the leaver could then use it too.
 
 ## Lists that change in a running process
 

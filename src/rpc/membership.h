@@ -17,7 +17,8 @@ struct Member {
   Endpoint endpoint;
   std::optional<PublicKey> key;  // A follower signs only its cards, and need not have one.
   bool marked_to_submit = false;
-  bool signs_cards = true;  // False once its key may be in other hands.
+  // An entry must say so, since one from before cards may have a key that is in other hands.
+  bool signs_cards = false;
 
   // Whoever runs such a member chooses its payers, and so can move anyone's money.
   bool PassesOnSubmissions() const { return role == Role::kValidator || marked_to_submit; }

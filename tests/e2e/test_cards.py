@@ -105,11 +105,11 @@ def test_an_entry_without_cards_shuts_out_whoever_has_the_signing_key(bank):
     bank.manage("rotate", "f0")
     as_follower = ("status", "--node", "v0", "--identity", bank.directory / "f0")
     bank.run(*as_follower)
-    edit(bank.directory / "followers.toml", 'name = "f0"', 'name = "f0"\ncards = false')
+    edit(bank.directory / "followers.toml", "cards = true\n", "")  # As earlier releases wrote it.
     bank.run("reload", "--node", "v0")
     bank.run(*as_follower, code=harness.DENIED)
     bank.run("status", "--node", "f0", code=harness.UNAVAILABLE)
-    assert "cards = false" in bank.run("renew", "--node", "f0", code=harness.INVALID).stderr
+    assert "cards = true" in bank.run("renew", "--node", "f0", code=harness.INVALID).stderr
     with Client(bank.directory) as client:
         assert client.status()[1].state != "serving"
 

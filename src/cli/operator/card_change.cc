@@ -80,8 +80,12 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
                  "keys.signing_key, and have its new entry listed",
                  config.name);
   }
-  if (!own.signs_cards)
-    return Error(Code::kInvalid, "the entry of {} has cards = false", config.name);
+  if (!own.signs_cards) {
+    return Error(Code::kInvalid,
+                 "the entry of {} takes no cards: if nobody else has its signing key, first have "
+                 "every operator and client add `cards = true` to it, and reload",
+                 config.name);
+  }
   TF_ASSIGN(const SigningKey key, LoadSigningKey(config.signing_key));
   if (key.public_key() != *own.key) {
     return Error(Code::kMismatch, "{} is not the key that is listed for {}",

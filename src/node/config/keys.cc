@@ -15,6 +15,7 @@ Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
   TF_ASSIGN(keys.identity, GenerateTlsIdentity(name));
   keys.member = {.role = role, .endpoint = {name, address, keys.identity.certificate}};
   keys.member.key = keys.signing_key.public_key();
+  keys.member.signs_cards = true;
   return keys;
 }
 

@@ -218,7 +218,7 @@ std::string FormatMember(const Member& member) {
       fmt::format("\n[[{}]]\nname = {}\naddress = {}\n", RoleName(member.role),
                   TomlString(member.endpoint.name), TomlString(member.endpoint.address));
   if (member.key) text += fmt::format("public_key = \"{}\"\n", ToHex(member.key->view()));
-  if (!member.signs_cards) text += "cards = false\n";
+  if (member.signs_cards) text += "cards = true\n";
   if (member.marked_to_submit) text += "may_submit = true\n";
   return text + fmt::format("certificate = '''\n{}'''\n", member.endpoint.certificate);
 }

@@ -196,6 +196,7 @@ void LiveMembers::Apply() {
 
 void LiveMembers::IntroduceFollowers() {
   if (setup_.member().role != Role::kValidator) return;
+  if (!files_.membership.members[Number(setup_.self)].signs_cards) return;
   std::string hashes;
   for (const Member& member : book_.Members()) {
     if (member.role == Role::kFollower) hashes += Sha256(member.endpoint.certificate).view();

@@ -15,7 +15,9 @@ class CardBookTest : public testing::Test {
   static std::vector<Member> MembersOf(int count) {
     std::vector<Member> members(count);
     for (int i = 0; i < count; ++i) {
-      members[i] = {.endpoint = {std::to_string(i), "listed:1"}, .key = KeyOf(i).public_key()};
+      members[i] = {.endpoint = {std::to_string(i), "listed:1"},
+                    .key = KeyOf(i).public_key(),
+                    .signs_cards = true};
     }
     members.back().role = Role::kFollower;
     return members;

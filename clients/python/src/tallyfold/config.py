@@ -147,5 +147,5 @@ def _read_cards(path: Path) -> list[bytes]:
 
 
 def _endpoint_of(entry: dict[str, Any]) -> Endpoint:
-    key = bytes.fromhex(entry.get("public_key", "")) if entry.get("cards", True) else b""
+    key = bytes.fromhex(entry.get("public_key", "")) if entry.get("cards") is True else b""
     return Endpoint(entry["address"], entry["certificate"].encode(), entry["name"], key)
