@@ -1,5 +1,7 @@
 #include "rpc/cards/card.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -8,6 +10,9 @@
 
 namespace tallyfold {
 namespace {
+
+// The longest name that DNS allows, and a port.
+constexpr std::size_t kMaxAddressBytes = 260;
 
 std::string FieldsOf(const Card& card) {
   std::string out;
@@ -56,7 +61,11 @@ std::string Card::Encode() const { return FieldsOf(*this).append(signature.view(
 
 bool Card::IsGenuine(const Hash& ledger) const {
   if (!IsSignedBy(key, SignedMessage(*this, ledger), signature)) return false;
-  return kind == Kind::kFollowers ||
+  if (kind == Kind::kFollowers) return true;
+  // Both go into every member's log and status, and into clients' lists of trusted roots.
+  const Result<std::string> certificate = CanonicalCertificate(content);
+  return address.size() <= kMaxAddressBytes && std::ranges::all_of(address, absl::ascii_isgraph) &&
+         certificate.ok() && *certificate == content &&
          IsSignedByHolder(content, HolderMessage(key), holder_signature);
 }
 

@@ -62,6 +62,15 @@ TEST_F(CardBookTest, NoMemberClaimsACertificateWhoseKeyItLacks) {
   EXPECT_EQ(book_.changes(), 0);
 }
 
+TEST_F(CardBookTest, IgnoresWhatNoEntryCouldHold) {
+  for (const char* address : {"two\nlines:1", "\xff:1"}) book_.Learn(CardOf(2, address));
+  book_.Learn(CardOf(2, std::string(300, 'a') + ":1"));
+  const TlsIdentity two{identity_.certificate + GenerateTlsIdentity("other")->certificate,
+                        identity_.private_key};
+  book_.Learn(*SignOwnCard({ledger_, KeyOf(2)}, "there:1", two));
+  EXPECT_EQ(book_.changes(), 0);
+}
+
 TEST_F(CardBookTest, OnlyAValidatorsLatestListIntroducesAFollower) {
   const std::string hash(Sha256("guest").view());
   book_.Learn(SignFollowersCard({ledger_, KeyOf(2)}, hash));
