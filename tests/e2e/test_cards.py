@@ -101,6 +101,22 @@ def test_files_that_were_put_back_revive_no_certificate(bank, tmp_path, base_por
     assert not files_problem(bank, "f0")
 
 
+def test_a_member_serves_wherever_its_renewal_was_cut_short(bank):
+    own = bank.directory / "f0"
+    # Each renewal meets what the one before it left.
+    for unwritten in ("tls.crt", "tls.crt.card", "tls.key"):
+        bank.stop("f0")
+        (own / f"{unwritten}.partial").mkdir()
+        assert unwritten in bank.run("renew", "--node", "f0", code=harness.EXISTS).stderr
+        (own / f"{unwritten}.partial").rmdir()
+        bank.start("f0")
+        bank.converge()
+    bank.run("renew", "--node", "f0")
+    assert {path.name for path in own.glob("tls*")} == {"tls.crt", "tls.crt.card", "tls.key"}
+    await_card(bank, "f0", "v0")
+    bank.run("status", "--node", "v0", "--identity", own)
+
+
 def test_an_entry_without_cards_shuts_out_whoever_has_the_signing_key(bank):
     bank.manage("rotate", "f0")
     as_follower = ("status", "--node", "v0", "--identity", bank.directory / "f0")

@@ -21,7 +21,7 @@ class Undo {
       TF_ASSIGN(kept.contents, ReadLocalFile(path));
     }
     TF_TRY(ReplaceFile(path, contents, secrecy));
-    kept_.push_back(std::move(kept));
+    kept_.insert(kept_.begin(), std::move(kept));
     return {};
   }
 
@@ -39,7 +39,7 @@ class Undo {
     Secrecy secrecy;
     std::optional<std::string> contents;
   };
-  std::vector<Kept> kept_;
+  std::vector<Kept> kept_;  // Latest first, so that putting back passes through the same states.
 };
 
 // Each part of listen.grpc that was the old address's follows it. Any other, such as a wildcard or
@@ -94,7 +94,7 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
   TF_ASSIGN(const Card newest, NewestCard(config));
   TF_ASSIGN(const TlsIdentity identity,
             change.identity ? Result<TlsIdentity>(*change.identity)
-                            : LoadTlsIdentity(config.tls_certificate, config.tls_key));
+                            : LoadOwnIdentity(own, config.tls_certificate, config.tls_key));
   const std::string& listed = newest.serial > 0 ? newest.content : own.endpoint.certificate;
   if (!change.identity && identity.certificate != listed) {
     return Error(Code::kMismatch,
@@ -110,6 +110,19 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
   }
   return SignOwnCard({own.endpoint.cards->ledger(), key, newest.serial},
                      change.address.value_or(own.endpoint.address), identity);
+}
+
+// Moves the key that the member's card names into place, if a renewal has yet to.
+Status FinishRenewal(const NodeConfig& config, const Member& own) {
+  if (!Exists(NextKeyPath(config.tls_key))) return {};
+  const Result<TlsIdentity> identity = LoadOwnIdentity(own, config.tls_certificate, config.tls_key);
+  if (identity.ok()) {
+    TF_TRY(ReplaceFile(config.tls_certificate, identity->certificate));
+    TF_TRY(ReplaceFile(config.tls_key, identity->private_key, Secrecy::kPrivate));
+  }
+  std::error_code ignored;
+  std::filesystem::remove(NextKeyPath(config.tls_key), ignored);
+  return {};
 }
 
 }  // namespace
@@ -135,19 +148,23 @@ Result<bool> ChangeCard(const TargetArguments& member, const CardChange& change)
   const Member& own = target.network.members[Number(*target.network.Find(config.name))];
   TF_ASSIGN(const Card card, SignNextCard(config, own, change));
 
+  TF_TRY(FinishRenewal(config, own));
   Undo undo;
   Result<bool> taken = [&]() -> Result<bool> {
     const std::string listen =
         ListenAddressAfter(config.grpc_address, own.endpoint.address, card.address);
     if (listen != config.grpc_address) TF_TRY(SetListenAddress(*target.config, listen, undo));
     if (change.identity) {
-      TF_TRY(undo.Replace(config.tls_key, change.identity->private_key, Secrecy::kPrivate));
-      TF_TRY(undo.Replace(config.tls_certificate, change.identity->certificate));
+      TF_TRY(undo.Replace(NextKeyPath(config.tls_key), change.identity->private_key,
+                          Secrecy::kPrivate));
     }
     TF_TRY(undo.Replace(OwnCardPath(config.tls_certificate), FormatCards({&card, 1})));
     return ReloadIfRunning(target.client, card.serial);
   }();
-  if (taken.ok()) return taken;
+  if (taken.ok()) {
+    TF_TRY(FinishRenewal(config, {.endpoint = {.certificate = card.content}}));
+    return taken;
+  }
   TF_TRY(undo.PutBack());
   // Its status should not go on complaining of files that have gone.
   static_cast<void>(ReloadIfRunning(target.client));

@@ -18,7 +18,10 @@ TlsIdentity SurveyorOf(const Target& target) {
   if (!target.config) return target.client.identity;
   const Result<NodeConfig> config = LoadNodeConfig(*target.config);
   if (!config.ok()) return target.client.identity;
-  Result<TlsIdentity> own = LoadTlsIdentity(config->tls_certificate, config->tls_key);
+  const Result<NodeId> self = target.network.Find(config->name);
+  if (!self.ok()) return target.client.identity;
+  Result<TlsIdentity> own = LoadOwnIdentity(target.network.members[Number(*self)],
+                                            config->tls_certificate, config->tls_key);
   return own.ok() ? *std::move(own) : target.client.identity;
 }
 

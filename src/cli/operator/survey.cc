@@ -14,10 +14,10 @@ namespace {
 constexpr std::size_t kMostAtOnce = 64;
 
 // A member may always read its own status, whichever clients it lists.
-TlsIdentity IdentityIn(const Path& own, const Path& client) {
+TlsIdentity IdentityIn(const Member& member, const Path& own, const Path& client) {
   const Path& holder = Exists(own / kTlsKeyFile) ? own : client;
   Result<TlsIdentity> identity =
-      LoadTlsIdentity(holder / kTlsCertificateFile, holder / kTlsKeyFile);
+      LoadOwnIdentity(member, holder / kTlsCertificateFile, holder / kTlsKeyFile);
   return identity.ok() ? *std::move(identity) : TlsIdentity();
 }
 
@@ -25,11 +25,12 @@ Sighting Look(const Path& directory, const Member& member, const TlsIdentity* as
   const Path own = directory / member.endpoint.name;
   Sighting sighting{.member = &member, .local = Exists(own / kConfigFile), .state = "down"};
   // A local member with no pid file may have been started by hand, so it is asked all the same.
-  Client client(
-      {.nodes = {member.endpoint},
-       .identity = asker != nullptr ? *asker : IdentityIn(own, directory / kClientDirectory),
-       .attempt_timeout = std::chrono::seconds(3),
-       .patience = Duration::zero()});
+  Client client({.nodes = {member.endpoint},
+                 .identity = asker != nullptr
+                                 ? *asker
+                                 : IdentityIn(member, own, directory / kClientDirectory),
+                 .attempt_timeout = std::chrono::seconds(3),
+                 .patience = Duration::zero()});
   v1::GetStatusRequest request;
   request.set_with_lineage(true);
   Result<v1::NodeStatus> status = client.Call(&v1::Ledger::Stub::GetStatus, request);

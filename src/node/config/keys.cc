@@ -53,6 +53,16 @@ Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key) {
   return identity;
 }
 
+Path NextKeyPath(const Path& key) { return key.string() + ".next"; }
+
+Result<TlsIdentity> LoadOwnIdentity(const Member& own, const Path& certificate, const Path& key) {
+  if (const auto next_key = ReadLocalFile(NextKeyPath(key), Secrecy::kPrivate); next_key.ok()) {
+    TlsIdentity next{own.endpoint.certificate, *next_key};
+    if (CheckTlsIdentity(next).ok()) return next;
+  }
+  return LoadTlsIdentity(certificate, key);
+}
+
 Result<std::vector<std::string>> LoadCertificates(const Path& path) {
   TF_ASSIGN(const std::string pem, ReadLocalFile(path));
   Result<std::vector<std::string>> certificates = CanonicalCertificates(pem);

@@ -35,4 +35,14 @@ Result<SigningKey> LoadSigningKey(const Path& path);
 Result<TlsIdentity> LoadTlsIdentity(const Path& certificate, const Path& key);
 Result<std::vector<std::string>> LoadCertificates(const Path& path);
 
+// A renewal replaces three files, in an order that leaves a member able to start:
+//
+//   power cut after      the member uses
+//   the next key         its old files
+//   the card             the card's certificate, and the next key
+//   tls.crt or tls.key   the same, until the next key is removed
+Path NextKeyPath(const Path& key);
+// `own` is as the member's entry or its own card has it. The result may have another certificate.
+Result<TlsIdentity> LoadOwnIdentity(const Member& own, const Path& certificate, const Path& key);
+
 }  // namespace tallyfold

@@ -42,7 +42,8 @@ std::uint64_t SegmentBytesOf(const NodeConfig& config) {
 Status LoadOwnKeys(MemberSetup& setup) {
   const NodeConfig& config = setup.config;
   const Member& member = setup.member();
-  TF_ASSIGN(setup.server.peers.identity, LoadTlsIdentity(config.tls_certificate, config.tls_key));
+  TF_ASSIGN(setup.server.peers.identity,
+            LoadOwnIdentity(member, config.tls_certificate, config.tls_key));
   if (setup.server.peers.identity.certificate != member.endpoint.certificate) {
     return Error(Code::kMismatch,
                  "{} is not the certificate that the network lists for {}, which only "
