@@ -109,6 +109,8 @@ def test_a_member_serves_wherever_its_renewal_was_cut_short(bank):
         (own / f"{unwritten}.partial").mkdir()
         assert unwritten in bank.run("renew", "--node", "f0", code=harness.EXISTS).stderr
         (own / f"{unwritten}.partial").rmdir()
+        # Once the card is written nothing is put back, just as after a power cut.
+        assert (own / "tls.key.next").exists() == (unwritten != "tls.crt.card")
         bank.start("f0")
         bank.converge()
     bank.run("renew", "--node", "f0")
