@@ -10,13 +10,13 @@ add_library(Tallyfold::backup ALIAS tallyfold_sync)
 
 # A binding for another language links these libraries into a shared one. Nothing there replaces
 # their functions, so the compiler may go on inlining them.
-foreach(module IN ITEMS base disk merkle log stores engine sync)
+foreach(module IN ITEMS base disk merkle log stores sealed engine sync)
   set_target_properties(tallyfold_${module} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_compile_options(tallyfold_${module} PRIVATE -fno-semantic-interposition)
 endforeach()
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Tallyfold)
-foreach(module IN ITEMS options base disk merkle log stores engine)
+foreach(module IN ITEMS options base disk merkle log stores sealed engine)
   set_target_properties(tallyfold_${module} PROPERTIES EXPORT_NAME ${module})
   install(TARGETS tallyfold_${module} EXPORT Tallyfold
           ARCHIVE COMPONENT engine

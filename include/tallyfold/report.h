@@ -67,6 +67,15 @@ struct ScrubProgress {
   std::uint64_t checked_bytes = 0;
 };
 
+// The sealed files, which are copies of old versions that are quick to read.
+struct SealedStatistics {
+  CommitPoint point;  // They hold every version above the engine's own floor, up to this one.
+  std::uint64_t files = 0;
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t stray_files = 0;  // No catalog names them, so they are neither read nor deleted.
+  std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
+};
+
 // How far one request of Engine::ReadBack has got.
 struct ReadBackProgress {
   enum class Stage : std::uint8_t {
@@ -96,6 +105,7 @@ struct EngineStatistics {
   std::uint64_t repairs = 0;  // The recoveries that mended something, the first included.
   Status error;               // The latched error, which only Abort clears.
   ScrubProgress scrub;
+  SealedStatistics sealed;
   std::vector<Damage> damage;  // Found by recovery, reads or the scrub, and not yet repaired.
 };
 

@@ -16,6 +16,8 @@ struct Tuning {
   std::uint64_t replay_bytes = std::uint64_t{256} << 20;
   // About how many scattered pages, over all the shards, recovery may have to read.
   std::uint64_t replay_reads = 100'000;
+  // How long a committed version may wait to be copied into sealed files.
+  std::uint32_t seal_interval_ms = 60'000;
 
   // So small that a few dozen keys and versions roll segments, split buckets and take checkpoints.
   static constexpr Tuning Tiny() {

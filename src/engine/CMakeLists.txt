@@ -1,1 +1,1 @@
-tallyfold_module(engine tallyfold_stores)
+tallyfold_module(engine tallyfold_sealed)

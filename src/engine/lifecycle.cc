@@ -142,6 +142,7 @@ void Lifecycle::EndSession() {
     session.swap(session_);
   }
   if (session != nullptr) {
+    session->sealer.reset();
     session->upkeep.reset();
     session->loader.reset();
     session->committer.reset();
@@ -347,6 +348,7 @@ void Lifecycle::StartUpkeep() {
   auto upkeep = std::make_unique<Upkeep>(
       *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_,
       /*disk_full=*/was_full_ || !reserve_.held(), [this] { return KeepReserve(); });
+  session_->sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);
 }
@@ -436,6 +438,9 @@ EngineStatistics Lifecycle::statistics() const {
   }
   statistics.stores = session_->stores->Statistics();
   for (const StoreStatistics& store : statistics.stores) statistics.disk_bytes += store.disk_bytes;
+  statistics.sealed =
+      session_->stores->sealed().Statistics(statistics.own_floor.value_or(Version{0}));
+  statistics.disk_bytes += statistics.sealed.disk_bytes;
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
   if (const Committer* committer = session_->committer.get()) {
     statistics.prepared = committer->prepared();

@@ -9,6 +9,7 @@
 #include "engine/directory/visit.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
+#include "engine/sealing/sealer.h"
 #include "engine/upkeep.h"
 
 namespace tallyfold {
@@ -20,6 +21,7 @@ struct Session {
   std::unique_ptr<Committer> committer;
   std::unique_ptr<Loader> loader;
   std::unique_ptr<Upkeep> upkeep;
+  std::unique_ptr<Sealer> sealer;
 };
 
 // Takes an engine from one session to the next. There is no other rollback than this: drain the

@@ -115,8 +115,8 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
 
 // Only the features that this release knows may be set. Formats 1 to 3 have no such field, and nor
 // have 3001 and 3002, in which their releases wrote a draft of today's state layout.
-Status CheckFeatures(std::uint32_t format, Reader& contents) {
-  if (format <= 3 || format == 3001 || format == 3002) return {};
+Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
+  if (format <= 3 || format == 3001 || format == 3002) return std::uint64_t{0};
   if (format > kDataFormat) {
     return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
                  format, kDataFormat);
@@ -126,7 +126,11 @@ Status CheckFeatures(std::uint32_t format, Reader& contents) {
     return Error(Code::kNewerFormat, "the data needs features {:#x}, which this release lacks",
                  unknown);
   }
-  return {};
+  return features;
+}
+
+bool AreAlike(const OverallMarker& one, const OverallMarker& other) {
+  return one.catalog == other.catalog && EncodeBody(one) == EncodeBody(other);
 }
 
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
@@ -152,6 +156,7 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
   PutFixed64(contents, sequence);
   PutFixed64(contents, kKnownFeatures);
   PutBytes(contents, EncodeBody(marker));
+  PutHash(contents, marker.catalog);
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
@@ -176,8 +181,9 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
     return Error(Code::kCorrupt, "a copy of the overall marker fails its checksum");
   }
   MarkerCopy copy{.format = format, .sequence = contents.ReadFixed64()};
-  TF_TRY(CheckFeatures(format, contents));
+  TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
+  if ((features & kCatalogFeature) != 0) copy.marker.catalog = contents.ReadHash();
   return copy;
 }
 
@@ -205,7 +211,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
       continue;
     }
     if (copy->format != kDataFormat) files.has_earlier_format_ = true;
-    if (files.found_ && EncodeBody(*files.found_) != EncodeBody(copy->marker)) {
+    if (files.found_ && !AreAlike(*files.found_, copy->marker)) {
       files.second_copy_ = Condition::kStale;
     }
     if (!files.found_ || copy->sequence > files.sequence_) {
@@ -224,7 +230,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
 
 bool MarkerFiles::FoundInBoth(const OverallMarker& marker) const {
   return found_ && !copy_lost_ && !has_earlier_format_ && second_copy_ == Condition::kCurrent &&
-         EncodeBody(*found_) == EncodeBody(marker);
+         AreAlike(*found_, marker);
 }
 
 Status MarkerFiles::Write(const OverallMarker& marker) {

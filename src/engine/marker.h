@@ -34,7 +34,8 @@ namespace tallyfold {
 inline constexpr std::uint32_t kDataFormat = 4;
 // The state may name settlement rules, which change what an open, a transfer or a write does.
 inline constexpr std::uint64_t kRulesFeature = 4;
-inline constexpr std::uint64_t kKnownFeatures = kRulesFeature;
+inline constexpr std::uint64_t kCatalogFeature = 1;  // The hash of a catalog follows the body.
+inline constexpr std::uint64_t kKnownFeatures = kCatalogFeature | kRulesFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -71,6 +72,7 @@ struct OverallMarker {
   Phase phase = Phase::kEmpty;  // Never kDamaged.
   Identity identity;
   std::map<std::string, std::string> store_directories;
+  Hash catalog;  // Of the sealed files (sealing/catalog_files.h). All zeros if there is none.
 
   // The commit point when live, and the target when restoring.
   Committed committed;

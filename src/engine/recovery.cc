@@ -85,6 +85,7 @@ class Recovery {
     TF_TRY(WriteMarker());
     // An empty engine may be given another ledger, once nothing is left of the first.
     if (marker().identity != site_.identity()) return StartOver();
+    TF_TRY(RemoveSealedFiles(site_.options, site_.disk));
     TF_TRY(CutStores());
     if (marker().phase == Phase::kEmpty) return {};
     Result<std::vector<Prefix>> chunks = result_.stores->state().BeginLoad(marker().version());

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "engine/key_writes.h"
+#include "engine/sealing/sealed_reads.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/verify.h"
@@ -27,11 +28,11 @@ class GatedSnapshot final : public Snapshot {
   std::size_t transaction_count() const override { return summary_.transaction_count; }
 
   Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const override {
-    return ReadState([&](State& state) { return state.GetChecked(version(), HashesOf(keys)); });
+    return ReadValues(HashesOf(keys), &State::GetChecked);
   }
 
   Result<std::vector<Value>> Peek(std::span<const std::string_view> keys) const override {
-    return ReadState([&](State& state) { return state.Get(version(), HashesOf(keys)); });
+    return ReadValues(HashesOf(keys), &State::Get);
   }
 
   Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
@@ -64,9 +65,12 @@ class GatedSnapshot final : public Snapshot {
     std::vector<Change> changes;
     for (Version newest = version();;) {
       StoreSet& stores = pass->StoresAt(newest);
-      TF_ASSIGN(std::vector<Change> found, stores.Watch(stores.state().ChangesChecked(
-                                               newest, key_hash, limit - changes.size())));
-      std::ranges::move(found, std::back_inserter(changes));
+      const std::size_t wanted = limit - changes.size();
+      auto found = SealedReads(*pass, newest).Changes(key_hash, wanted);
+      if (!found) {
+        TF_ASSIGN(found, stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted)));
+      }
+      std::ranges::move(*found, std::back_inserter(changes));
       newest = pass->FloorOf(stores);
       if (&pass->StoresAt(newest) == &stores) return changes;
       // A change at the floor of these stores only stands for the history that their archive has.
@@ -100,6 +104,10 @@ class GatedSnapshot final : public Snapshot {
 
   Result<StoredTransaction> RecordsOf(std::size_t index) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
+    if (index < transaction_count() && LedgerIn(pass).Recent(version()) == nullptr) {
+      if (auto found = SealedReads(*pass, version()).Transaction(version(), index))
+        return *std::move(found);
+    }
     return LedgerIn(pass).RecordsOf(version(), index);
   }
 
@@ -173,6 +181,16 @@ class GatedSnapshot final : public Snapshot {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     StoreSet& stores = pass->StoresAt(version());
     return stores.Watch(read(stores.state()));
+  }
+
+  // The state gives what the sealed files do not.
+  Result<std::vector<Value>> ReadValues(std::span<const Hash> key_hashes,
+                                        decltype(&State::Get) from_state) const {
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    StoreSet& stores = pass->StoresAt(version());
+    return SealedReads(*pass, version()).Values(key_hashes, [&](std::span<const Hash> rest) {
+      return stores.Watch((stores.state().*from_state)(version(), rest));
+    });
   }
 
   Status WrongNodes(const Gate::Pass& pass) const {

@@ -23,7 +23,7 @@ std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& mark
   const std::uint64_t archive_bytes =
       may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
                        : 0;
-  return options.memory_bytes - LedgerCacheBytes(options) - archive_bytes;
+  return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) - archive_bytes;
 }
 
 }  // namespace
@@ -88,6 +88,8 @@ Status StoreSet::Claim() {
 
 Result<Frontier> StoreSet::Resume() {
   const Header& header = opened_at_.committed.header;
+  // Without the catalog the logs answer, and the sealer tries again.
+  if (state_->HistoryOf(0) != nullptr) static_cast<void>(sealed_.Load(opened_at_.catalog));
   TF_ASSIGN(Frontier frontier, ledger_.Resume(header));
   TF_ASSIGN(const Hash root, Watch(state_->Resume(opened_at_.floor, header.version)));
   if (root == header.state_root) return frontier;

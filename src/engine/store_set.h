@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/marker.h"
+#include "engine/sealing/sealed_files.h"
 #include "engine/site.h"
 #include "stores/ledger/ledger.h"
 #include "stores/state.h"
@@ -41,6 +42,7 @@ class StoreSet {
   const Site& site() const { return site_; }
   Ledger& ledger() { return ledger_; }
   State& state() { return *state_; }
+  SealedFiles& sealed() { return sealed_; }
   // In the order of StoreNames().
   std::span<Store* const> stores() const { return stores_; }
   // The overall marker as it was when the stores were opened.
@@ -83,6 +85,7 @@ class StoreSet {
   const OverallMarker opened_at_;
   Ledger ledger_;
   std::unique_ptr<State> state_;
+  SealedFiles sealed_{site_};
   std::vector<Store*> stores_;
   bool watching_all_ = false;
   // For each store, one more than the version that it has synced, or zero.

@@ -72,6 +72,9 @@ class MisreadingState final : public State {
                                       std::size_t limit_bytes) override {
     return real_->Export(version, prefix, limit_bytes);
   }
+  std::unique_ptr<ShardHistory> HistoryOf(std::size_t shard) override {
+    return real_->HistoryOf(shard);
+  }
   std::uint64_t key_count() const override { return real_->key_count(); }
   Result<Version> PrepareFloor(Version wanted) override { return real_->PrepareFloor(wanted); }
   void OnFloorRaised(Version floor) override { real_->OnFloorRaised(floor); }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kMagic = "TFCATLOG";
 constexpr std::uint32_t kFormat = 1;
+constexpr std::uint64_t kEndOfNotes = 0;
 
 std::pair<Kind, std::size_t> SeriesOf(const ListedFile& file) {
   return {file.description.kind, file.description.shard};
@@ -33,10 +34,19 @@ bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFil
   for (const auto files : {some, others}) {
     for (const ListedFile& file : files) {
       const Description& one = file.description;
-      if (headers.emplace(one.last, one.last_header).first->second != one.last_header) return false;
+      for (const auto& [version, header] : {std::pair(Previous(one.first), one.parent_header),
+                                            std::pair(one.last, one.last_header)}) {
+        if (headers.emplace(version, header).first->second != header) return false;
+      }
     }
   }
   return true;
+}
+
+Status ReadNotes(Reader& reader) {
+  const std::uint64_t tag = reader.ReadVarint();
+  if (tag == kEndOfNotes) return {};
+  return Error(Code::kNewerFormat, "the catalog has a note of kind {}, from a later release", tag);
 }
 
 }  // namespace
@@ -51,8 +61,10 @@ std::string Catalog::Encode() const {
       PutIdentity(out, file.identity);
       PutDescription(out, file.description);
       PutVarint(out, file.file_bytes);
+      PutVarint(out, kEndOfNotes);
     }
   }
+  PutVarint(out, kEndOfNotes);
   return out;
 }
 
@@ -70,8 +82,10 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
     files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
     for (ListedFile& file : *files) {
       file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
+      TF_TRY(ReadNotes(reader));
     }
   }
+  TF_TRY(ReadNotes(reader));
   TF_TRY(reader.Finish("the catalog"));
   if (const auto rule = catalog.BrokenRule()) {
     return Error(Code::kCorrupt, "the catalog has {}", *rule);
@@ -115,10 +129,12 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
   for (const Identity& identity : change.deleted) {
     if (!Take(next.retired_, identity)) return refuse("deleted a file that was not retired");
   }
-  for (const Identity& identity : change.retired) {
-    const std::optional<ListedFile> file = Take(next.listed_, identity);
-    if (!file) return refuse("retired a file that was not listed");
-    next.retired_.push_back(*file);
+  for (const std::vector<Identity>* identities : {&change.given_up, &change.retired}) {
+    for (const Identity& identity : *identities) {
+      const std::optional<ListedFile> file = Take(next.listed_, identity);
+      if (!file) return refuse("retired a file that was not listed");
+      next.retired_.push_back(*file);
+    }
   }
   next.listed_.insert(next.listed_.end(), change.added.begin(), change.added.end());
   std::ranges::sort(next.listed_, {}, OrderOf);

@@ -3,13 +3,19 @@
 // The catalog says which sealed files count, and which may be deleted. It is a plain value with
 // pure functions: storing it, and publishing its hash in the overall marker, is the engine's job.
 //
-//   catalog = "TFCATLOG", format (fixed32, now 1), sequence (fixed64), listed files, retired files
-//   files   = a varint count, and for each its identity, description and size (varint)
+//   catalog = "TFCATLOG", format (fixed32, now 1), sequence (fixed64), listed files, retired files,
+//             notes
+//   files   = a varint count, and for each its identity, description, size (varint) and notes
+//   notes   = for each a tag (varint, not zero) and its bytes; then a zero
+//
+// No tag is defined yet. Notes leave room for what only this node knows of a file, such as its
+// volume or its positions in a log, and for the logs' horizons. An unknown tag is kNewerFormat.
 //
 // The files of one kind and shard form a series. These rules hold in every catalog:
 //
 //   - No two listed files of a series share a version. A range between two of them is a gap.
-//   - All files are of one ledger, and listed files that end at one version name one header.
+//   - All files are of one ledger, and listed files that meet or end at one version name one
+//   header.
 //   - No identity appears twice.
 
 #include <cstdint>
@@ -39,6 +45,9 @@ struct CatalogChange {
   // Retention's licence: versions up to this one need no cover. For tables it is not the floor, but
   // the version of the shard's base, since a key's last write may lie far below the floor.
   Version expired_through{};
+  // Listed files that are retired with no cover. The licence is that the logs hold every retained
+  // version of theirs.
+  std::vector<Identity> given_up;
   // Retired files whose removal is durable.
   std::vector<Identity> deleted;
 };

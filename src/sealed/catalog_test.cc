@@ -39,6 +39,8 @@ TEST(CatalogTest, RetiresOnlyWhatIsCoveredOrExpired) {
   other_history.description.last_header.bytes[0] = 1;
   ListedFile other_ledger = FileOf(10, 19);
   other_ledger.description.ledger.bytes[0] = 1;
+  ListedFile other_parent = FileOf(10, 19);
+  other_parent.description.parent_header.bytes[0] = 1;
   for (const CatalogChange& change : std::vector<CatalogChange>{
            {.retired = both},
            {.retired = both, .expired_through = Version{8}},
@@ -48,6 +50,7 @@ TEST(CatalogTest, RetiresOnlyWhatIsCoveredOrExpired) {
            {.added = {other_history}, .retired = both},
            {.added = {FileOf(1, 4)}, .retired = {both[0]}},
            {.added = {other_ledger}},
+           {.added = {other_parent}},
            {.added = {FileOf(9, 19)}},
            {.added = {FileOf(12, 11)}},
            {.retired = {FileOf(10, 19).identity}, .expired_through = Version{99}},
@@ -88,7 +91,9 @@ TEST(CatalogTest, DecodesOnlyItsOwnEncoding) {
     std::string bytes = whole;
     bytes[i] ^= 0x42;
     const Result<Catalog> changed = Catalog::Decode(bytes);
-    EXPECT_EQ(changed.status().code() == Code::kNewerFormat, i >= 8 && i < 12);
+    // A file's notes follow its size, and the catalog's come last.
+    const bool is_tag = whole.substr(0, i).ends_with("\x80\x40") || i + 1 == whole.size();
+    EXPECT_EQ(changed.status().code() == Code::kNewerFormat, (i >= 8 && i < 12) || is_tag) << i;
     EXPECT_TRUE(!changed.ok() || changed->Encode() == bytes);
   }
 }

@@ -16,7 +16,7 @@ std::shared_ptr<const Catalog> CurrentCatalog::Pin() const {
 
 void CurrentCatalog::Publish(Catalog next) {
   const std::lock_guard lock(mutex_);
-  TF_CHECK(next.sequence() == current_->sequence() + 1);
+  TF_CHECK(next.sequence() > current_->sequence());
   std::erase_if(earlier_, [](const auto& catalog) { return catalog.expired(); });
   earlier_.emplace_back(std::exchange(current_, std::make_shared<Catalog>(std::move(next))));
 }

@@ -18,7 +18,7 @@ class CurrentCatalog {
 
   // The pin lasts as long as any copy of the result.
   std::shared_ptr<const Catalog> Pin() const;
-  // `next` comes from Pin()->With(...), so one thread at a time must make and publish changes.
+  // `next` is later than the current one, so one thread at a time must make and publish changes.
   void Publish(Catalog next);
   // The retired files that no read can still open.
   std::vector<ListedFile> Deletable() const;

@@ -62,8 +62,11 @@ TEST_F(GoldenTest, TheCatalog) {
   ASSERT_EQ(catalog.retired().size(), 1);
   EXPECT_EQ(catalog.retired()[0].description.last, Version{1});
   const ListedFile& table = catalog.listed()[1];
-  EXPECT_EQ(table.description, (Description{Kind::kTable, kShard, ModelSha256("ledger"), Version{1},
-                                            Version{4}, HeaderHash(model.header(Version{4}))}));
+  const Header last = model.header(Version{4});
+  EXPECT_EQ(table.description,
+            (Description{Kind::kTable, kShard, ModelSha256("ledger"), Version{1}, Version{4},
+                         HeaderHash(last), HeaderHash(model.header(Version{0})), 0,
+                         last.accumulator_size, 490, 18242}));
   EXPECT_EQ(table.description, Open<Table>(table)->description());
   EXPECT_EQ(table.file_bytes, Golden("table.sealed").size());
 }

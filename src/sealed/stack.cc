@@ -48,12 +48,30 @@ Status Stack::CheckHolds(const Hash& key_hash, Version version) const {
 }
 
 Result<std::optional<FoundWrite>> Stack::Find(const Hash& key_hash, Version version) const {
-  std::optional<FoundWrite> found;
-  TF_TRY(Writes(Position::EndOf(key_hash, version), [&](const Entry& entry) {
-    found = {entry.position, std::string(entry.key), Value(entry.value)};
-    return false;
-  }));
-  return found;
+  TF_ASSIGN(auto found, FindEach({&key_hash, 1}, version));
+  return std::move(found.front());
+}
+
+Result<std::vector<std::optional<FoundWrite>>> Stack::FindEach(std::span<const Hash> key_hashes,
+                                                               Version version) const {
+  std::vector<TableCursor> cursors;
+  for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
+    if ((*table)->description().first <= version) cursors.emplace_back(**table);
+  }
+  std::vector<std::optional<FoundWrite>> writes;
+  for (const Hash& key_hash : key_hashes) {
+    TF_TRY(CheckHolds(key_hash, version));
+    if (cursors.size() > 1) TableCursor::Preload(cursors, Position::EndOf(key_hash, version));
+    std::optional<FoundWrite>& write = writes.emplace_back();
+    for (TableCursor& cursor : cursors) {
+      TF_ASSIGN(const bool found, cursor.Find(key_hash, version));
+      if (!found) continue;
+      const Entry entry = cursor.entry();
+      write = {entry.position, std::string(entry.key), Value(entry.value)};
+      break;
+    }
+  }
+  return writes;
 }
 
 Status Stack::Writes(const Position& from, const Visitor& visit) const {

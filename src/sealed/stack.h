@@ -35,8 +35,12 @@ class Stack {
   static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables);
   const Description& description() const { return description_; }
 
-  // The key's last write at or before the version. It probes the newest table first.
+  // The key's last write at or before the version. It reads from all the tables in parallel, and
+  // decodes the newest first.
   Result<std::optional<FoundWrite>> Find(const Hash& key_hash, Version version) const;
+  // The same for several keys. In order of hash, neighbours share their reads.
+  Result<std::vector<std::optional<FoundWrite>>> FindEach(std::span<const Hash> key_hashes,
+                                                          Version version) const;
   // The key's writes at or before the position, newest first. A statement resumes by passing the
   // position of the first write that it did not take.
   Status Writes(const Position& from, const Visitor& visit) const;

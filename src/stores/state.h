@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/worker_pool.h"
+#include "merkle/sparse_tree.h"
 #include "stores/store.h"
 #include "tallyfold/engine.h"
 #include "tallyfold/tuning.h"
@@ -60,6 +62,25 @@ struct StateRepaired {
   std::vector<Progress> ends;  // Of the 17 stores. The overall marker must be given them.
   // Why some stores, which still reach the commit point, were left with their damage.
   std::vector<Status> left;
+};
+
+// What sealing needs of a shard. Any thread may call it, for committed versions from the floor up.
+class ShardHistory {
+ public:
+  virtual ~ShardHistory() = default;
+
+  // The base holds the shard's keys at one version, which is at or below the floor.
+  virtual Version base_version() const = 0;
+  struct BaseValues {
+    Version version{};
+    std::vector<Value> values;
+  };
+  // The hashes ascend.
+  virtual Result<BaseValues> ReadBase(std::span<const Hash> key_hashes) const = 0;
+  // Visits what consecutive versions changed, and gives the shard's root after each.
+  using ChangeVisitor = std::function<void(Version, const Write&)>;
+  virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
+                                                   const ChangeVisitor& visit) const = 0;
 };
 
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.
@@ -148,6 +169,8 @@ class State {
   virtual Result<std::unique_ptr<Pin>> Lease(Version version) = 0;
   virtual Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                               std::size_t limit_bytes) = 0;
+  // It must not outlive the state. A layout that gives null is never sealed.
+  virtual std::unique_ptr<ShardHistory> HistoryOf(std::size_t /*shard*/) { return nullptr; }
   // An estimate of the keys at the tip.
   virtual std::uint64_t key_count() const = 0;
 

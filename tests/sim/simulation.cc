@@ -169,8 +169,15 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
 
   result.verdict = Converge(cluster, nemesis, clients);
   clients.Stop();
+  std::uint64_t sealed_reads = 0;
+  for (const NodeId id : cluster.replicas()) {
+    const std::shared_ptr<Replica> replica = cluster.replica(id);
+    if (replica == nullptr || replica->engine() == nullptr) continue;
+    sealed_reads += replica->engine()->statistics().sealed.reads;
+  }
   if (result.verdict.ok()) result.verdict = CheckFinalLedgers(cluster, nemesis);
   Count(cluster, nemesis, clients, result);
+  result.tallies["reads from sealed files"] = sealed_reads;
 }
 
 }  // namespace

@@ -28,7 +28,8 @@ TEST(Simulation, OneSeedReplaysARun) {
 TEST(Simulation, ReachesTheRarePaths) {
   std::set<std::string> unreached = {"blocks replaced",
                                      "halts: root_mismatch",
-                                     "repairs",
+                                     "reads from sealed files",
+"repairs",
                                      "restores that finished",
                                      "retries given their first receipt",
                                      "rollbacks",

@@ -87,6 +87,9 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
                  "peer. If none has it, delete it: only backups use it, to prove the opening state",
                  kOpeningProofName);
   }
+  if (verified.damaged_sealed_files > 0) {
+    return Error(Code::kCorrupt, "{} of the sealed files are missing or damaged. Every version is whole in the logs, from which a running node makes them again", verified.damaged_sealed_files);
+  }
   if (!verified.committed) {
     TF_ASSIGN(const auto identity, ReadIdentity(options.directory, *NewRealDisk()));
     if (!identity) {

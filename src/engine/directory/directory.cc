@@ -13,6 +13,7 @@
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/recovery.h"
+#include "engine/sealing/verify_sealed.h"
 
 namespace tallyfold {
 namespace {
@@ -73,6 +74,7 @@ Result<Inspection> Inspect(const Visit& visit) {
 
 struct VerifiedStores {
   std::uint64_t transactions = 0;
+  std::uint64_t damaged_sealed_files = 0;
   OverallMarker marker;
   std::optional<VersionSummary> seam;  // Of the floor, if an archive ends there.
 };
@@ -91,6 +93,7 @@ Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marke
     return Error(Code::kCorrupt, "the state's values give root {}, and the overall marker has {}",
                  ToHex(root), ToHex(header.state_root));
   }
+  TF_ASSIGN(verified.damaged_sealed_files, VerifySealed(*survey.stores));
   if (marker.archive == ArchiveState::kAttached) {
     TF_ASSIGN(verified.seam, ledger.Summary(marker.floor));
   }
@@ -108,6 +111,7 @@ Result<Verification> Verify(const Visit& visit) {
                             .marker_copy_lost = visit.marker_copy_lost};
   TF_ASSIGN(VerifiedStores verified, VerifyStores(*visit.site, marker));
   verification.transactions = verified.transactions;
+  verification.damaged_sealed_files = verified.damaged_sealed_files;
 
   std::vector<std::unique_ptr<Site>> sites;  // Each reads through the one before it.
   for (std::unique_ptr<Site> site = visit.site->Archive(); verified.seam;) {
@@ -120,6 +124,7 @@ Result<Verification> Verify(const Visit& visit) {
     if (copies.copy_lost()) verification.marker_copy_lost = true;
     verified = *std::move(older);
     verification.transactions += verified.transactions - seam.transaction_count;
+    verification.damaged_sealed_files += verified.damaged_sealed_files;
     verification.floor = verified.marker.floor;
     sites.push_back(std::exchange(site, site->Archive()));
   }

@@ -5,6 +5,7 @@
 #include "disk/files.h"
 #include "engine/directory/reserve.h"
 #include "engine/history/opening_proof.h"
+#include "engine/sealing/catalog_files.h"
 #include "log/log_files.h"
 #include "stores/built_in_state.h"
 
@@ -15,8 +16,16 @@ bool IsStoreFileName(std::string_view name) {
   return IsSegmentName(name) || IsBuiltInStateFileName(name);
 }
 
+// These only copy what the logs hold, so they do not count as a store's data.
+bool IsSealedFileName(std::string_view name) { return sealed::IdentityOf(name).has_value(); }
+
+bool IsStoreOrSealedFileName(std::string_view name) {
+  return IsStoreFileName(name) || IsSealedFileName(name);
+}
+
 bool IsTopFileName(std::string_view name) {
-  return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName;
+  return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
+         IsCatalogFileName(name);
 }
 
 // A link that leads nowhere is not a directory.
@@ -55,7 +64,7 @@ Status AppendPaths(const EngineOptions& options, Disk& disk, std::vector<std::st
   };
   TF_TRY(append(options.directory, IsTopFileName));
   for (const std::string& name : StoreNames()) {
-    TF_TRY(append(StoreFolderOf(options, name), IsStoreFileName));
+    TF_TRY(append(StoreFolderOf(options, name), IsStoreOrSealedFileName));
   }
   return {};
 }
@@ -151,7 +160,8 @@ Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, D
 
 Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
   for (const std::string& name : StoreNames()) {
-    TF_ASSIGN(const auto paths, ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreFileName));
+    TF_ASSIGN(const auto paths,
+              ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreOrSealedFileName));
     for (const std::string& path : paths) {
       const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kWrite);
       if (file.status().code() == Code::kNotFound) continue;
@@ -161,7 +171,21 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
   return {};
 }
 
+Status RemoveSealedFiles(const EngineOptions& options, Disk& disk) {
+  const auto remove = [&](const std::string& folder, const NameTest& is_own) -> Status {
+    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+    if (!exists) return {};
+    TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, is_own));
+    return files.empty() ? Status() : RemoveOwnFiles(disk, folder, is_own);
+  };
+  for (const std::string& name : StoreNames()) {
+    TF_TRY(remove(StoreFolderOf(options, name), IsSealedFileName));
+  }
+  return remove(options.directory, IsCatalogFileName);
+}
+
 Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
+  TF_TRY(RemoveSealedFiles(options, disk));
   for (const std::string& name : StoreNames()) {
     TF_TRY(RemoveStoreFilesIn(disk, StoreFolderOf(options, name)));
   }

@@ -96,6 +96,9 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
   storage.mutable_phase()->assign(PhaseName(statistics.phase));
   if (statistics.floor) storage.set_floor(Number(*statistics.floor));
   storage.set_disk_bytes(statistics.disk_bytes);
+  if (statistics.sealed.point) storage.set_sealed_version(Number(*statistics.sealed.point));
+  storage.set_sealed_bytes(statistics.sealed.disk_bytes);
+  storage.set_stray_files(statistics.sealed.stray_files);
   storage.set_key_count(statistics.key_count);
   if (!statistics.error.ok()) storage.set_error(statistics.error.ToString());
   for (const Damage& damage : statistics.damage) {
@@ -121,6 +124,7 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
                                 {"marker_writes", statistics.marker_writes},
                                 {"recoveries", statistics.recoveries},
                                 {"scrub_passes", statistics.scrub.passes},
+                                {"sealed_reads", statistics.sealed.reads},
                                 {"scrubbed_bytes", statistics.scrub.checked_bytes}});
 }
 

@@ -43,6 +43,11 @@ void PutDescription(std::string& out, const Description& description) {
   PutFixed64(out, Number(description.first));
   PutFixed64(out, Number(description.last));
   PutHash(out, description.last_header);
+  PutHash(out, description.parent_header);
+  PutFixed64(out, description.first_leaf);
+  PutFixed64(out, description.end_leaf);
+  PutFixed64(out, description.largest_transaction_bytes);
+  PutFixed64(out, description.largest_version_bytes);
 }
 
 Description ReadDescription(Reader& reader) {
@@ -51,7 +56,12 @@ Description ReadDescription(Reader& reader) {
                                 .ledger = reader.ReadHash(),
                                 .first = Version{reader.ReadFixed64()},
                                 .last = Version{reader.ReadFixed64()},
-                                .last_header = reader.ReadHash()};
+                                .last_header = reader.ReadHash(),
+                                .parent_header = reader.ReadHash(),
+                                .first_leaf = reader.ReadFixed64(),
+                                .end_leaf = reader.ReadFixed64(),
+                                .largest_transaction_bytes = reader.ReadFixed64(),
+                                .largest_version_bytes = reader.ReadFixed64()};
   if (!description.IsValid()) reader.Fail();
   return description;
 }

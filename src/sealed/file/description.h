@@ -4,7 +4,8 @@
 //
 //   name        = the identity as 32 hex digits, ".sealed", and ".new" until a catalog lists it
 //   description = kind (byte), shard (byte), ledger (hash), first and last version (fixed64 each),
-//                 the last version's header hash
+//                 the header hashes of the last version and of the one before the first, and as
+//                 fixed64 the first leaf, the end leaf and the two largest sizes
 
 #include <compare>
 #include <cstddef>
@@ -44,12 +45,20 @@ struct Description {
   Version first{1};  // Never the genesis, which has neither records nor writes.
   Version last{1};
   Hash last_header;  // Going back reuses version numbers, so this names the history.
+  Hash parent_header;
+  // The accumulator's size before the first version, and after the last.
+  std::uint64_t first_leaf = 0;
+  std::uint64_t end_leaf = 0;
+  // Of the range's plain records. They tell what a read or a merge may need before it begins, and
+  // a piece that would need more is refused.
+  std::uint64_t largest_transaction_bytes = 0;
+  std::uint64_t largest_version_bytes = 0;
 
   bool Holds(Version version) const { return first <= version && version <= last; }
   bool IsValid() const;
   friend bool operator==(const Description&, const Description&) = default;
 };
-inline constexpr std::size_t kDescriptionBytes = 82;
+inline constexpr std::size_t kDescriptionBytes = 146;
 void PutDescription(std::string& out, const Description& description);
 // Fails the reader unless the result is valid.
 Description ReadDescription(Reader& reader);

@@ -78,9 +78,44 @@ Status PieceFile::Blame(const Status& error) const {
   return error.During(sectors_->path()).At({.file = sectors_->path()});
 }
 
+bool PieceCursor::IsAhead(Extent extent) const {
+  return extent.length <= ahead_.size() && extent.offset >= ahead_offset_ &&
+         extent.offset - ahead_offset_ <= ahead_.size() - extent.length;
+}
+
+Result<std::string> PieceCursor::Fetch(Extent extent) const {
+  if (IsAhead(extent)) return ahead_.substr(extent.offset - ahead_offset_, extent.length);
+  return file_->sectors_->Read(extent);
+}
+
+void PieceCursor::Preload(std::span<PieceCursor* const> cursors, std::string_view bound) {
+  const auto round = [&](const auto& extent_for) {
+    std::vector<SectorReader::Wanted> wanted;
+    for (PieceCursor* cursor : cursors) {
+      const Extent extent = extent_for(*cursor);
+      wanted.push_back({&cursor->file_->sectors(), cursor->IsAhead(extent) ? Extent{} : extent});
+    }
+    SectorReader::ReadTogether(wanted);
+    for (std::size_t i = 0; i < wanted.size(); ++i) {
+      if (wanted[i].bytes.empty()) continue;
+      cursors[i]->ahead_ = std::move(wanted[i].bytes);
+      cursors[i]->ahead_offset_ = wanted[i].extent.offset;
+    }
+  };
+  round([&](const PieceCursor& cursor) {
+    const IndexList& root = cursor.file_->root_;
+    const std::size_t lists = CountAtOrBefore(root.labels, bound, 0);
+    return lists == 0 || cursor.list_number_ == lists - 1 ? Extent{} : root.extents[lists - 1];
+  });
+  round([&](PieceCursor& cursor) {
+    const Result<bool> found = cursor.SeekAtOrBefore(bound);
+    return found.ok() && *found ? cursor.list_.extents[cursor.piece_] : Extent{};
+  });
+}
+
 Status PieceCursor::Load(std::size_t list) {
   if (list_number_ == list) return {};
-  TF_ASSIGN(const std::string bytes, file_->sectors_->Read(file_->root_.extents[list]));
+  TF_ASSIGN(const std::string bytes, Fetch(file_->root_.extents[list]));
   Result<IndexList> loaded = IndexList::Decode(bytes, file_->label_bytes_);
   TF_TRY(file_->Blame(loaded.status()));
   const ByteList& labels = loaded->labels;
@@ -99,11 +134,7 @@ Result<std::string> PieceCursor::Read() {
   const Extent piece = list_.extents[piece_];
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
-  const auto is_ahead = [&] {
-    return piece.length <= ahead_.size() && piece.offset >= ahead_offset_ &&
-           piece.offset - ahead_offset_ <= ahead_.size() - piece.length;
-  };
-  if (run_length_ > 2 && piece.length < kGroupBytes && !is_ahead()) {
+  if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {
     const std::uint64_t left =
         list_.extents.back().offset + list_.extents.back().length - piece.offset;
     // Damage further on must not fail this piece.
@@ -115,8 +146,7 @@ Result<std::string> PieceCursor::Read() {
       run_length_ = 0;
     }
   }
-  if (is_ahead()) return ahead_.substr(piece.offset - ahead_offset_, piece.length);
-  return sectors.Read(piece);
+  return Fetch(piece);
 }
 
 Result<bool> PieceCursor::SeekAtOrBefore(std::string_view bound, std::size_t skip_bytes) {

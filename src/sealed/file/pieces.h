@@ -87,8 +87,14 @@ class PieceCursor {
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
   Result<std::string> Read();
 
+  // Reads what a seek to `bound` and its piece need, for all the cursors in two rounds of parallel
+  // reads. It may move them. What it cannot read is left for each cursor to read, or to report.
+  static void Preload(std::span<PieceCursor* const> cursors, std::string_view bound);
+
  private:
   Status Load(std::size_t list);
+  bool IsAhead(Extent extent) const;
+  Result<std::string> Fetch(Extent extent) const;
 
   const PieceFile* file_;
   std::optional<std::size_t> list_number_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -21,7 +23,7 @@ std::span<char> SectorOf(std::span<char> sectors, std::size_t index) {
 }
 
 std::uint64_t OffsetOf(std::uint64_t data_sector) {
-  return (data_sector + data_sector / kGroupDataSectors) * kSectorBytes;
+  return (data_sector + data_sector / kGroupDataSectors * kParitySectors) * kSectorBytes;
 }
 
 std::string ChecksumOf(const Identity& identity, std::uint64_t sector, bool is_last,
@@ -35,13 +37,35 @@ std::string ChecksumOf(const Identity& identity, std::uint64_t sector, bool is_l
   return checksum;
 }
 
-// Sets `out` to the XOR of all the sectors.
-void XorSectors(std::span<const char> sectors, std::span<char> out) {
+// Sets `out` to what parity says of one sector of a group: the XOR of every second one beside it.
+void XorOthers(std::span<char> group, std::size_t index, std::span<char> out) {
   std::array<char, kSectorBytes> sum{};
-  for (; !sectors.empty(); sectors = sectors.subspan(kSectorBytes)) {
-    for (std::size_t i = 0; i < kSectorBytes; ++i) sum[i] ^= sectors[i];
+  const std::size_t count = group.size() / kSectorBytes;
+  for (std::size_t other = index % kParitySectors; other < count; other += kParitySectors) {
+    if (other == index) continue;
+    const std::span<const char> bytes = SectorOf(group, other);
+    for (std::size_t i = 0; i < kSectorBytes; ++i) sum[i] ^= bytes[i];
   }
   std::ranges::copy(sum, out.begin());
+}
+
+void SetParity(std::span<char> group) {
+  const std::size_t count = group.size() / kSectorBytes;
+  for (std::size_t i = count - kParitySectors; i < count; ++i)
+    XorOthers(group, i, SectorOf(group, i));
+}
+
+std::size_t SectorsUnder(Extent extent) {
+  return (extent.offset % kSectorPayloadBytes + extent.length - 1) / kSectorPayloadBytes + 1;
+}
+
+// Appends an extent's bytes from the sectors under it.
+void AppendPayload(std::string_view sectors, Extent extent, std::string& out) {
+  const std::size_t end = out.size() + extent.length;
+  for (std::size_t skip = extent.offset % kSectorPayloadBytes; out.size() < end; skip = 0) {
+    out += sectors.substr(0, kSectorPayloadBytes).substr(skip, end - out.size());
+    sectors.remove_prefix(kSectorBytes);
+  }
 }
 
 // Other errors, such as a lack of memory, say nothing of what is stored.
@@ -97,8 +121,9 @@ Status SectorWriter::WriteGroup(bool is_last) {
     std::ranges::copy(ChecksumOf(identity_, first + i, is_last && i + 1 == count, sector),
                       sector.begin() + kSectorPayloadBytes);
   }
-  XorSectors(group_.span().first(count * kSectorBytes), SectorOf(group_.span(), count));
-  status_ = file_->Write(OffsetOf(first), group_.span().first((count + 1) * kSectorBytes));
+  const std::span<char> group = group_.span().first((count + kParitySectors) * kSectorBytes);
+  SetParity(group);
+  status_ = file_->Write(OffsetOf(first), group);
   ++groups_written_;
   return status_;
 }
@@ -119,9 +144,9 @@ Status SectorWriter::Finish(std::string_view root, const Description& descriptio
   return disk_->SyncDirectory(ParentOf(file->path()));
 }
 
-SectorReader::SectorReader(std::unique_ptr<File> file, const Identity& identity,
+SectorReader::SectorReader(Disk& disk, std::unique_ptr<File> file, const Identity& identity,
                            std::uint64_t data_sectors)
-    : file_(std::move(file)), identity_(identity), data_sectors_(data_sectors) {}
+    : disk_(disk), file_(std::move(file)), identity_(identity), data_sectors_(data_sectors) {}
 
 Result<std::unique_ptr<SectorReader>> SectorReader::Open(Disk& disk, const Address& address) {
   // In the order of the rename, so that it cannot slip between the two.
@@ -132,13 +157,15 @@ Result<std::unique_ptr<SectorReader>> SectorReader::Open(Disk& disk, const Addre
   TF_ASSIGN(std::unique_ptr<File> file, std::move(opened));
   TF_ASSIGN(const std::uint64_t size, file->Size());
   const Location whole{.file = file->path()};
-  if (size == 0 || size % kSectorBytes != 0 || size % kGroupBytes == kSectorBytes) {
+  if (size == 0 || size % kSectorBytes != 0 ||
+      (size - 1) % kGroupBytes < kParitySectors * kSectorBytes) {
     return Error(Code::kCorrupt, "{} has {} bytes, which no sealed file has", whole.file, size)
         .At(whole);
   }
-  const std::uint64_t data_sectors = size / kSectorBytes - RoundUp(size, kGroupBytes) / kGroupBytes;
+  const std::uint64_t data_sectors =
+      size / kSectorBytes - RoundUp(size, kGroupBytes) / kGroupBytes * kParitySectors;
   std::unique_ptr<SectorReader> reader(
-      new SectorReader(std::move(file), address.identity, data_sectors));
+      new SectorReader(disk, std::move(file), address.identity, data_sectors));
   TF_TRY(reader->ReadFooter().During(whole.file).At(whole));
   return reader;
 }
@@ -163,9 +190,13 @@ Status SectorReader::ReadFooter() {
   return reader.Finish("the footer");
 }
 
-Result<std::string> SectorReader::Read(Extent extent) const {
+bool SectorReader::Holds(Extent extent) const {
   const std::uint64_t content_bytes = root_.offset + root_.length;
-  if (extent.offset > content_bytes || extent.length > content_bytes - extent.offset) {
+  return extent.offset <= content_bytes && extent.length <= content_bytes - extent.offset;
+}
+
+Result<std::string> SectorReader::Read(Extent extent) const {
+  if (!Holds(extent)) {
     return Error(Code::kCorrupt, "{} points beyond its content", path()).At({.file = path()});
   }
   std::string bytes;
@@ -173,18 +204,37 @@ Result<std::string> SectorReader::Read(Extent extent) const {
   const std::uint64_t end = extent.offset + extent.length;
   while (bytes.size() < extent.length) {
     const std::uint64_t from = extent.offset + bytes.size();
-    const std::uint64_t to = std::min(end, RoundUp(from + 1, kGroupPayloadBytes));
-    const std::uint64_t first = from / kSectorPayloadBytes;
-    const std::size_t count = (to - 1) / kSectorPayloadBytes + 1 - first;
-    const AlignedBuffer sectors(count * kSectorBytes);
-    TF_TRY(ReadSectors(first, sectors.span()));
-    for (std::size_t i = 0; i < count; ++i) {
-      const std::string_view payload = sectors.view().substr(i * kSectorBytes, kSectorPayloadBytes);
-      bytes +=
-          payload.substr(i == 0 ? from % kSectorPayloadBytes : 0, extent.length - bytes.size());
-    }
+    const Extent part{from, std::min(end, RoundUp(from + 1, kGroupPayloadBytes)) - from};
+    const AlignedBuffer sectors(SectorsUnder(part) * kSectorBytes);
+    TF_TRY(ReadSectors(from / kSectorPayloadBytes, sectors.span()));
+    AppendPayload(sectors.view(), part, bytes);
   }
   return bytes;
+}
+
+void SectorReader::ReadTogether(std::span<Wanted> wanted) {
+  std::vector<Wanted*> asked;
+  std::deque<AlignedBuffer> buffers;
+  std::vector<ReadRequest> requests;
+  for (Wanted& one : wanted) {
+    if (one.extent.length == 0 || !one.file->Holds(one.extent)) continue;
+    const std::uint64_t first = one.extent.offset / kSectorPayloadBytes;
+    const std::size_t count = SectorsUnder(one.extent);
+    if (first % kGroupDataSectors + count > kGroupDataSectors) continue;
+    asked.push_back(&one);
+    requests.push_back({one.file->file_.get(), OffsetOf(first),
+                        buffers.emplace_back(count * kSectorBytes).span()});
+  }
+  if (asked.empty() || !asked.front()->file->disk_.ReadMany(requests).ok()) return;
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    auto& [file, extent, bytes] = *asked[i];
+    bool is_sound = true;
+    for (std::size_t sector = 0; is_sound && sector < SectorsUnder(extent); ++sector) {
+      is_sound = file->IsSound(extent.offset / kSectorPayloadBytes + sector,
+                               SectorOf(buffers[i].span(), sector));
+    }
+    if (is_sound) AppendPayload(buffers[i].view(), extent, bytes);
+  }
 }
 
 bool SectorReader::IsSound(std::uint64_t sector, std::span<const char> bytes) const {
@@ -212,15 +262,17 @@ std::size_t SectorReader::DataSectorsIn(std::uint64_t group) const {
 
 Status SectorReader::Mend(std::uint64_t sector, std::span<char> out) const {
   const std::uint64_t group = sector / kGroupDataSectors;
-  const AlignedBuffer others(DataSectorsIn(group) * kSectorBytes);
-  const std::span<char> before = others.span().first(sector % kGroupDataSectors * kSectorBytes);
-  Status read = before.empty() ? Status() : ReadExactly(*file_, group * kGroupBytes, before);
-  if (read.ok()) {
-    read =
-        ReadExactly(*file_, OffsetOf(sector) + kSectorBytes, others.span().subspan(before.size()));
+  const std::size_t count = DataSectorsIn(group) + kParitySectors;
+  const std::size_t index = sector % kGroupDataSectors;
+  const AlignedBuffer others(count * kSectorBytes);
+  // One at a time, since a sector between them may be unreadable too.
+  Status read;
+  for (std::size_t i = index % kParitySectors; i < count && read.ok(); i += kParitySectors) {
+    if (i == index) continue;
+    read = ReadExactly(*file_, group * kGroupBytes + i * kSectorBytes, SectorOf(others.span(), i));
   }
   if (!IsDamage(read)) TF_TRY(read);
-  if (read.ok()) XorSectors(others.span(), out);
+  if (read.ok()) XorOthers(others.span(), index, out);
   if (!read.ok() || !IsSound(sector, out)) {
     return Error(Code::kCorrupt, "the sector at byte {} of {} is bad, and parity cannot mend it{}",
                  OffsetOf(sector), path(), read.ok() ? "" : ": " + read.message())
@@ -237,16 +289,18 @@ Result<bool> SectorReader::Scrub(std::uint64_t group, File* writable) const {
   }
   const std::size_t count = DataSectorsIn(group);
   const std::uint64_t offset = group * kGroupBytes;
-  const AlignedBuffer sectors((count + 1) * kSectorBytes);
+  const AlignedBuffer sectors((count + kParitySectors) * kSectorBytes);
   const std::span<char> data = sectors.span().first(count * kSectorBytes);
-  const std::span<char> parity = SectorOf(sectors.span(), count);
   const AlignedBuffer scratch(kSectorBytes);
 
   const Status all = ReadExactly(*file_, offset, sectors.span());
   if (!IsDamage(all)) TF_TRY(all);
   if (all.ok()) {
-    XorSectors(data, scratch.span());
-    bool is_whole = std::ranges::equal(scratch.span(), parity);
+    bool is_whole = true;
+    for (std::size_t i = count; i < count + kParitySectors; ++i) {
+      XorOthers(sectors.span(), i, scratch.span());
+      is_whole = is_whole && std::ranges::equal(scratch.span(), SectorOf(sectors.span(), i));
+    }
     for (std::size_t i = 0; i < count; ++i) {
       is_whole = is_whole && IsSound(group * kGroupDataSectors + i, SectorOf(data, i));
     }
@@ -255,9 +309,9 @@ Result<bool> SectorReader::Scrub(std::uint64_t group, File* writable) const {
 
   TF_TRY(ReadSectors(group * kGroupDataSectors, data));
   if (writable == nullptr) return true;
-  XorSectors(data, parity);
+  SetParity(sectors.span());
   // Only what is wrong is written, so that a torn write cannot spoil a second sector.
-  for (std::size_t i = 0; i <= count; ++i) {
+  for (std::size_t i = 0; i < count + kParitySectors; ++i) {
     const std::span<char> right = SectorOf(sectors.span(), i);
     const Status read = ReadExactly(*file_, offset + i * kSectorBytes, scratch.span());
     if (!IsDamage(read)) TF_TRY(read);

@@ -1,9 +1,11 @@
 #pragma once
 
-// The bytes of a sealed file: a stream that is written once, and survives one bad sector in 65.
+// The bytes of a sealed file: a stream that is written once, and survives any bad sector, or any
+// two neighbours, in each group.
 //
 //   file   = groups, of which only the last may be short
-//   group  = up to 64 data sectors, then their XOR as a parity sector
+//   group  = up to 64 data sectors, then two parity sectors, which make the XOR of the group's even
+//            sectors zero, and that of its odd ones
 //   sector = 4,088 bytes of the stream, then a checksum (fixed64)
 //   stream = the content, zeros, and a footer that ends with the last data sector
 //   footer = description, the root's offset and length, format (fixed32, now 1), "TFSEALED"
@@ -33,7 +35,8 @@ namespace tallyfold::sealed {
 inline constexpr std::size_t kSectorBytes = kPageBytes;
 inline constexpr std::size_t kSectorPayloadBytes = kSectorBytes - sizeof(std::uint64_t);
 inline constexpr std::size_t kGroupDataSectors = 64;
-inline constexpr std::size_t kGroupBytes = (kGroupDataSectors + 1) * kSectorBytes;
+inline constexpr std::size_t kParitySectors = 2;
+inline constexpr std::size_t kGroupBytes = (kGroupDataSectors + kParitySectors) * kSectorBytes;
 
 // A run of a file's content.
 struct Extent {
@@ -86,7 +89,9 @@ class SectorReader {
   const Description& description() const { return description_; }
   Extent root() const { return root_; }
   const std::string& path() const { return file_->path(); }
-  std::uint64_t file_bytes() const { return (data_sectors_ + group_count()) * kSectorBytes; }
+  std::uint64_t file_bytes() const {
+    return (data_sectors_ + kParitySectors * group_count()) * kSectorBytes;
+  }
   std::uint64_t group_count() const {
     return RoundUp(data_sectors_, kGroupDataSectors) / kGroupDataSectors;
   }
@@ -94,6 +99,16 @@ class SectorReader {
   // Mends bad sectors in memory, and leaves the file alone. An extent beyond the content is
   // kCorrupt.
   Result<std::string> Read(Extent extent) const;
+
+  struct Wanted {
+    const SectorReader* file = nullptr;
+    Extent extent;
+    std::string bytes;
+  };
+  // Reads from files of one disk in parallel. It leaves empty what is long, spans two groups or
+  // meets any trouble, for Read to deal with.
+  static void ReadTogether(std::span<Wanted> wanted);
+
   // How often a read has needed parity. If it rises, the file is worth scrubbing.
   std::uint64_t mended_count() const { return mended_count_; }
 
@@ -102,15 +117,18 @@ class SectorReader {
   Result<bool> Scrub(std::uint64_t group, File* writable = nullptr) const;
 
  private:
-  SectorReader(std::unique_ptr<File> file, const Identity& identity, std::uint64_t data_sectors);
+  SectorReader(Disk& disk, std::unique_ptr<File> file, const Identity& identity,
+               std::uint64_t data_sectors);
 
   Status ReadFooter();
+  bool Holds(Extent extent) const;
   bool IsSound(std::uint64_t sector, std::span<const char> bytes) const;
   // Fills `out` with sound data sectors of one group, from `first` on.
   Status ReadSectors(std::uint64_t first, std::span<char> out) const;
   Status Mend(std::uint64_t sector, std::span<char> out) const;
   std::size_t DataSectorsIn(std::uint64_t group) const;
 
+  Disk& disk_;
   const std::unique_ptr<File> file_;
   const Identity identity_;
   const std::uint64_t data_sectors_;

@@ -34,9 +34,9 @@ class SectorsTest : public testing::Test, public Rig {
 
 TEST_F(SectorsTest, GivesBackAnyExtentAtEverySizeNearAnEdge) {
   for (const std::size_t edge : {kSectorPayloadBytes, kGroupPayloadBytes}) {
-    // The footer has 110 bytes.
+    // The footer has 174 bytes.
     for (const std::size_t size :
-         {std::size_t{0}, edge - 111, edge - 110, edge - 109, edge, edge + 1}) {
+         {std::size_t{0}, edge - 175, edge - 174, edge - 173, edge, edge + 1}) {
       const Address address = NewAddress();
       const std::string content = content_.substr(0, size);
       ASSERT_OK(WriteFile(*disk, address, content));
@@ -73,7 +73,7 @@ TEST_F(SectorsTest, MendsAnyOneSectorThatIsWrongOrUnreadable) {
       }
       const auto reader = *SectorReader::Open(*disk, address_);
       ASSERT_TRUE(*reader->Read({0, content_.size()}) == content_);
-      EXPECT_EQ(reader->mended_count() == 0, sector == 64 || sector == 68);
+      EXPECT_EQ(reader->mended_count() == 0, sector == 64 || sector == 65 || sector >= 69);
       const std::uint64_t group = byte / kGroupBytes;
       EXPECT_TRUE(*reader->Scrub(group));
       EXPECT_TRUE(*reader->Scrub(group, writable.get()));
@@ -81,6 +81,19 @@ TEST_F(SectorsTest, MendsAnyOneSectorThatIsWrongOrUnreadable) {
     }
   }
   EXPECT_TRUE(Stored() == whole);
+}
+
+TEST_F(SectorsTest, MendsAnyTwoNeighboursEvenAtTheFooter) {
+  const std::string whole = Stored();
+  const auto writable = *disk->Open(path_, OpenMode::kWrite);
+  for (std::size_t byte = 0; byte + kSectorBytes < whole.size(); byte += kSectorBytes) {
+    Store(std::string(whole).replace(byte, kSectorBytes, kSectorBytes, 'x'));
+    disk->Inject(BadSector(path_, byte + kSectorBytes));
+    ASSERT_TRUE(*ReadAll() == content_) << byte;
+    const auto reader = *SectorReader::Open(*disk, address_);
+    for (const std::uint64_t group : {0, 1}) ASSERT_OK(reader->Scrub(group, writable.get()));
+    ASSERT_TRUE(*ReadRawFile(*disk, path_) == whole) << byte;
+  }
 }
 
 TEST_F(SectorsTest, TwoBadSectorsInAGroupCostOnlyThemselves) {
@@ -114,7 +127,7 @@ TEST_F(SectorsTest, RefusesSectorsOfAnotherPlaceOrFile) {
   const Address other = NewAddress();
   ASSERT_OK(WriteRawFile(*base_disk, other.path(), bytes));
   EXPECT_TRUE(HasCode(SectorReader::Open(*disk, other), Code::kCorrupt));
-  std::swap_ranges(bytes.begin(), bytes.begin() + kSectorBytes, bytes.begin() + kSectorBytes);
+  std::swap_ranges(bytes.begin(), bytes.begin() + kSectorBytes, bytes.begin() + 2 * kSectorBytes);
   Store(bytes);
   EXPECT_TRUE(HasCode(ReadAll(), Code::kCorrupt));
 }
@@ -130,7 +143,7 @@ TEST_F(SectorsTest, RefusesAFileThatWasCutShort) {
 
 TEST_F(SectorsTest, RefusesALaterFormatAsSuch) {
   std::string bytes = Stored();
-  char* const last = bytes.data() + bytes.size() - 2 * kSectorBytes;
+  char* const last = bytes.data() + bytes.size() - (1 + kParitySectors) * kSectorBytes;
   last[kSectorPayloadBytes - 9] = 2;
   std::string place;
   PutIdentity(place, address_.identity);

@@ -49,7 +49,11 @@ RecordsWriter::RecordsWriter(SectorWriter file, const Boundary& start, Compresso
     : pieces_(std::move(file)),
       compressor_(&compressor),
       piece_bytes_(piece_bytes),
-      first_(start.version()),
+      description_{.kind = Kind::kRecords,
+                   .ledger = start.header.ledger,
+                   .first = start.version(),
+                   .parent_header = HeaderHash(start.header),
+                   .first_leaf = start.frontier.size()},
       boundary_(start),
       encoder_(start),
       label_(LabelOf(start)) {}
@@ -83,15 +87,23 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
   if (IsFull()) TF_TRY(NextPiece());
   const std::vector<Hash> leaves = VersionLeafHashes(boundary_.header, records);
   std::size_t appended = 0;
+  std::uint64_t version_bytes = 0;
   for (std::size_t i = 0; i < records.transactions.size(); ++i) {
     if (IsFull()) {
       boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended));
       appended = 1 + i;
       TF_TRY(NextPiece());
     }
-    encoder_.Add(
-        {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]});
+    const TransactionRecords one{records.transactions[i], records.outcomes[i], records.events[i],
+                                 records.write_sets[i]};
+    encoder_.Add(one);
+    const std::uint64_t bytes =
+        one.transaction.size() + one.outcome.size() + one.events.size() + one.write_set.size();
+    description_.largest_transaction_bytes =
+        std::max(description_.largest_transaction_bytes, bytes);
+    version_bytes += bytes;
   }
+  description_.largest_version_bytes = std::max(description_.largest_version_bytes, version_bytes);
   boundary_.frontier.Append(std::span(leaves).subspan(appended));
   const VersionEnd end{header.block, shard_roots};
   Boundary after = boundary_;
@@ -104,14 +116,12 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
 
 Result<Description> RecordsWriter::Finish() {
   TF_CHECK(boundary_.is_between_versions());
-  const Description description{.kind = Kind::kRecords,
-                                .ledger = boundary_.header.ledger,
-                                .first = first_,
-                                .last = boundary_.header.version,
-                                .last_header = HeaderHash(boundary_.header)};
+  description_.last = boundary_.header.version;
+  description_.last_header = HeaderHash(boundary_.header);
+  description_.end_leaf = boundary_.frontier.size();
   TF_TRY(NextPiece());
-  TF_TRY(pieces_.Finish(description));
-  return description;
+  TF_TRY(pieces_.Finish(description_));
+  return description_;
 }
 
 Result<Records> Records::Open(Disk& disk, const Address& address, Compressor& compressor) {
@@ -119,9 +129,14 @@ Result<Records> Records::Open(Disk& disk, const Address& address, Compressor& co
   return Records(std::move(file), compressor);
 }
 
+std::size_t Records::PieceLimitBytes() const {
+  return 2 * kRecordsPieceBytes +
+         std::min<std::uint64_t>(description().largest_transaction_bytes, 4 * kMaxRecordBytes);
+}
+
 Result<RecordsPiece> Records::ReadPiece(PieceCursor& cursor) const {
   TF_ASSIGN(const std::string bytes, cursor.Read());
-  Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_);
+  Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_, PieceLimitBytes());
   TF_TRY(file_.Blame(piece.status()));
   if (LabelOf(piece->start) == cursor.label()) return piece;
   return file_.Blame(Error(Code::kCorrupt, "a piece is not the one that the index names"));
@@ -141,6 +156,10 @@ Status Records::Prove(const Hash& last_header,
     TF_ASSIGN(const RecordsPiece piece, ReadPiece(cursor));
     const Boundary& start = piece.start;
     if (at ? start != *at : start.version() != claim.first || !start.MatchesHeader()) return wrong;
+    if (!at && (HeaderHash(start.header) != claim.parent_header ||
+                start.frontier.size() != claim.first_leaf)) {
+      return wrong;
+    }
     at = start;
     for (const Slice& slice : piece.slices) {
       at->Pass(slice);
@@ -150,7 +169,8 @@ Status Records::Prove(const Hash& last_header,
   }
   // Each header holds its parent's hash, so the last proves them all.
   if (!at || !at->is_between_versions() || HeaderHash(at->header) != last_header ||
-      at->header.version != claim.last || at->header.ledger != claim.ledger) {
+      at->header.version != claim.last || at->header.ledger != claim.ledger ||
+      at->frontier.size() != claim.end_leaf) {
     return wrong;
   }
   return {};
@@ -203,7 +223,8 @@ Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint3
     if (found && pieces_.label() != label_ && pieces_.label() != skimmed_label_) {
       skimmed_label_ = pieces_.label();
       TF_ASSIGN(const std::string piece, pieces_.Read());
-      const auto one = RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_);
+      const auto one = RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_,
+                                               records_->PieceLimitBytes());
       // Otherwise the whole piece tells what is wrong.
       if (one.ok()) return TransactionOf(*one, 0);
     }

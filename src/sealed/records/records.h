@@ -48,7 +48,7 @@ class RecordsWriter {
   PieceWriter pieces_;
   Compressor* compressor_;
   std::size_t piece_bytes_;
-  Version first_;
+  Description description_;
   Boundary boundary_;
   RecordsPieceEncoder encoder_;
   std::string label_;  // Of the encoder's piece.
@@ -72,6 +72,7 @@ class Records {
   friend class RecordsCursor;
   Records(PieceFile file, Compressor& compressor)
       : file_(std::move(file)), compressor_(&compressor) {}
+  std::size_t PieceLimitBytes() const;
   Result<RecordsPiece> ReadPiece(PieceCursor& cursor) const;
 
   PieceFile file_;

@@ -77,6 +77,12 @@ Result<bool> TableCursor::Load(const Result<bool>& moved) {
   return true;
 }
 
+void TableCursor::Preload(std::span<TableCursor> cursors, const Position& position) {
+  std::vector<PieceCursor*> pieces;
+  for (TableCursor& cursor : cursors) pieces.push_back(&cursor.pieces_);
+  PieceCursor::Preload(pieces, LabelOf(position));
+}
+
 Result<bool> TableCursor::SeekAtOrBefore(const Position& position) {
   TF_ASSIGN(const bool found, Load(pieces_.SeekAtOrBefore(LabelOf(position))));
   if (found) row_ = piece_->CountAtOrBefore(position) - 1;
@@ -121,12 +127,17 @@ Result<Description> DescribeMerged(std::span<const Table* const> tables) {
   for (const Table* table : tables.subspan(1)) {
     const Description& next = table->description();
     if (next.ledger != merged.ledger || next.shard != merged.shard ||
-        next.first != Next(merged.last)) {
+        next.first != Next(merged.last) || next.parent_header != merged.last_header) {
       return Error(Code::kInvalid, "{} does not follow version {} of shard {}",
                    table->sectors().path(), Number(merged.last), merged.shard);
     }
     merged.last = next.last;
     merged.last_header = next.last_header;
+    merged.end_leaf = next.end_leaf;
+    for (const auto largest :
+         {&Description::largest_transaction_bytes, &Description::largest_version_bytes}) {
+      merged.*largest = std::max(merged.*largest, next.*largest);
+    }
   }
   return merged;
 }

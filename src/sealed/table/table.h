@@ -78,6 +78,9 @@ class TableCursor {
   Result<bool> Next();
   Result<bool> Previous();
 
+  // Reads in parallel what each cursor needs to seek to the position, which must be its next move.
+  static void Preload(std::span<TableCursor> cursors, const Position& position);
+
   // It lasts until the next move.
   Entry entry() const { return (*piece_)[row_]; }
 
@@ -93,7 +96,7 @@ class TableCursor {
 };
 
 // The description of one table in place of these, which are oldest first. kInvalid unless they are
-// of one ledger and shard, and each starts at the version after the last one's end.
+// of one ledger and shard, and each starts after the header that the last one ends with.
 Result<Description> DescribeMerged(std::span<const Table* const> tables);
 // Adds all their entries to `out` in order, in about half a MiB of memory for each table.
 Status MergeTables(std::span<const Table* const> tables, TableWriter& out);

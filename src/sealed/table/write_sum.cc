@@ -38,7 +38,7 @@ void WriteSum::HashPending() {
   pending_ = {};
 }
 
-Status WriteSum::Add(const Table& table) {
+Status WriteSum::Add(const Table& table, Version after) {
   const Description& description = table.description();
   TableCursor cursor(table);
   Position earlier;
@@ -50,15 +50,15 @@ Status WriteSum::Add(const Table& table) {
       return Wrong(table, "has an entry that is out of place");
     }
     earlier = entry.position;
-    Add(entry);
+    if (entry.position.version > after) Add(entry);
     TF_ASSIGN(found, cursor.Next());
   }
   return {};
 }
 
-Status WriteSum::Prove(const Table& table) {
+Status WriteSum::Prove(const Table& table, Version after) {
   WriteSum stored(key_);
-  TF_TRY(stored.Add(table));
+  TF_TRY(stored.Add(table, after));
   stored.HashPending();
   HashPending();
   return stored.sum_ == sum_ ? Status() : Wrong(table, "does not hold the writes that it should");

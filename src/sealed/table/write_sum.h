@@ -22,11 +22,12 @@ class WriteSum {
 
   void Add(const Entry& entry);
   // Reads the whole table through its index. kCorrupt unless its entries ascend, and are of its
-  // shard and versions. Every seek in a table that passes gives the right entry.
-  Status Add(const Table& table);
+  // shard and versions. Every seek in a table that passes gives the right entry. Here and below,
+  // only the entries of versions above `after` are summed.
+  Status Add(const Table& table, Version after = {});
 
   // kCorrupt unless the table passes that check, and holds exactly the entries added so far.
-  Status Prove(const Table& table);
+  Status Prove(const Table& table, Version after = {});
 
  private:
   explicit WriteSum(const Identity& key) : key_(key) {}

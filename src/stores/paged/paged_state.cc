@@ -16,6 +16,7 @@
 #include "stores/paged/checkpoint/checkpointer.h"
 #include "stores/paged/format/crown.h"
 #include "stores/paged/history/read_helpers.h"
+#include "stores/paged/history/shard_history.h"
 #include "stores/paged/history/state_view.h"
 #include "stores/paged/repair/checks.h"
 #include "stores/paged/repair/repair.h"
@@ -304,6 +305,10 @@ class PagedState final : public State {
     }
     return Read(
         version, [&](StateView& view) { return view.Export(prefix, limit_bytes); }, memo.get());
+  }
+
+  std::unique_ptr<ShardHistory> HistoryOf(std::size_t shard) override {
+    return NewShardHistory(*shards_[shard]);
   }
 
   std::uint64_t key_count() const override {

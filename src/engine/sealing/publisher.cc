@@ -1,0 +1,174 @@
+#include "engine/sealing/publisher.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/sealing/catalog_files.h"
+
+namespace tallyfold {
+namespace {
+
+std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> files) {
+  std::set<sealed::Identity> identities;
+  for (const sealed::ListedFile& file : files) identities.insert(file.identity);
+  return identities;
+}
+
+}  // namespace
+
+Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
+    : site_(stores.site()),
+      files_(stores.sealed()),
+      committer_(committer),
+      workshop_(workshop),
+      published_(stores.opened_at().catalog) {}
+
+Status Publisher::Settle() {
+  // After a failed write of the marker, only a recovery knows which catalog counts.
+  TF_TRY(committer_.error());
+  if (!has_resumed_) TF_TRY(Resume());
+  has_resumed_ = true;
+  return is_tidy_ ? Status() : Tidy();
+}
+
+Result<std::vector<Publisher::Found>> Publisher::ListFolders() const {
+  std::vector<std::string> folders(workshop_.table_folders.begin(), workshop_.table_folders.end());
+  folders.push_back(workshop_.records_folder);
+  std::vector<Found> found;
+  for (const std::string& folder : folders) {
+    TF_ASSIGN(const std::vector<std::string> names, site_.disk.List(folder));
+    for (const std::string& name : names) {
+      const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
+      if (identity) found.push_back({{folder, *identity}, JoinPath(folder, name)});
+    }
+  }
+  return found;
+}
+
+Status Publisher::Resume() {
+  const Status loaded = files_.Load(published_);
+  if (loaded.code() != Code::kCorrupt) TF_TRY(loaded);
+  if (!loaded.ok()) {
+    site_.runtime.Log(Severity::kWarning,
+                      "history is sealed again from the logs: " + loaded.message());
+  }
+  // A copy, since a pin would keep retired files from being deleted.
+  const sealed::Catalog catalog = *files_.catalog().Pin();
+  if (catalog.sequence() == 0) return {};
+  TF_ASSIGN(const std::vector<Found> found, ListFolders());
+  std::set<sealed::Identity> present;
+  for (const Found& file : found) present.insert(file.address.identity);
+
+  sealed::CatalogChange lost;
+  for (const sealed::ListedFile& file : catalog.listed()) {
+    if (!present.contains(file.identity)) lost.given_up.push_back(file.identity);
+  }
+  if (!lost.given_up.empty()) {
+    site_.runtime.Log(Severity::kWarning,
+                      fmt::format("{} sealed files are missing, and are made again from the logs",
+                                  lost.given_up.size()));
+    TF_TRY(Publish(lost));
+  }
+  for (const auto& [identity, range, file_bytes] : catalog.retired()) {
+    const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+    if (cover != nullptr && present.contains(identity) && present.erase(cover->identity) > 0) {
+      TF_TRY(Scrub(*cover).status());
+    }
+  }
+  const Status mended = ScrubCatalog();
+  // What follows may free the space.
+  return mended.code() == Code::kDiskFull ? Status() : mended;
+}
+
+Status Publisher::Publish(sealed::CatalogChange change) {
+  is_tidy_ = false;
+  change.deleted = deleted_;
+  TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
+  TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
+  TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.catalog = hash; }));
+  published_ = hash;
+  deleted_.clear();
+  files_.catalog().Publish(std::move(next));
+  return has_resumed_ ? Tidy() : Status();
+}
+
+Status Publisher::Tidy() {
+  Disk& disk = site_.disk;
+  const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
+  const std::set<sealed::Identity> listed = IdentitiesOf(catalog->listed());
+  const std::set<sealed::Identity> retired = IdentitiesOf(catalog->retired());
+  TF_ASSIGN(const std::vector<Found> found, ListFolders());
+
+  std::set<std::string> changed;
+  const auto sync_changed = [&]() -> Status {
+    for (const std::string& folder : std::exchange(changed, {})) TF_TRY(disk.SyncDirectory(folder));
+    return {};
+  };
+  for (const auto& [address, path] : found) {
+    if (path == address.path() || !listed.contains(address.identity)) continue;
+    TF_TRY(sealed::GiveFinalName(disk, address));
+    changed.insert(address.folder);
+  }
+  TF_TRY(sync_changed());
+
+  const std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
+  const std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
+  std::vector<std::string> strays;
+  for (const auto& [address, path] : found) {
+    const bool is_known = listed.contains(address.identity) || retired.contains(address.identity);
+    if (!is_known && path == address.path()) {
+      strays.push_back(path);
+    } else if (!is_known || deletable.contains(address.identity)) {
+      TF_TRY(disk.Remove(path));
+      changed.insert(address.folder);
+    }
+  }
+  for (const sealed::ListedFile& file : unpinned) {
+    files_.Close(file.identity);
+    // An earlier try may have removed it, and failed before the sync.
+    changed.insert(workshop_.AddressOf(file).folder);
+  }
+  TF_TRY(sync_changed());
+  deleted_.assign(deletable.begin(), deletable.end());
+  if (files_.SetStrays(strays.size()) < strays.size()) {
+    site_.runtime.Log(Severity::kWarning,
+                      fmt::format("{} sealed files are in no catalog and are not used, such as {}",
+                                  strays.size(), strays.front()));
+  }
+  TF_TRY(RemoveOtherCatalogs(disk, site_.options.directory, published_));
+  is_tidy_ = deletable.size() == retired.size();
+  return {};
+}
+
+Result<bool> Publisher::Scrub(const sealed::ListedFile& file, std::uint64_t first,
+                              std::uint64_t count) {
+  Disk& disk = workshop_.disk;
+  Result<bool> more = [&]() -> Result<bool> {
+    TF_ASSIGN(const auto sectors, sealed::SectorReader::Open(disk, workshop_.AddressOf(file)));
+    std::uint64_t group = first;
+    for (; group < sectors->group_count() && group - first < count; ++group) {
+      TF_ASSIGN(const bool is_bad, sectors->Scrub(group));
+      if (!is_bad) continue;
+      TF_ASSIGN(const auto writable, disk.Open(sectors->path(), OpenMode::kWrite));
+      TF_TRY(sectors->Scrub(group, writable.get()).status());
+      TF_ASSIGN(const bool stays_bad, sectors->Scrub(group));
+      if (stays_bad) return Error(Code::kCorrupt, "a sector of {} stays bad", sectors->path());
+      site_.runtime.Log(Severity::kWarning, "parity has mended " + sectors->path());
+    }
+    return group < sectors->group_count();
+  }();
+  if (!IsSealedDamage(more.status())) return more;
+  site_.runtime.Log(Severity::kWarning,
+                    "a sealed file is made again from the logs: " + more.status().message());
+  TF_TRY(Publish({.given_up = {file.identity}}));
+  return false;
+}
+
+Status Publisher::ScrubCatalog() {
+  const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
+  if (catalog->sequence() == 0) return {};
+  return MendCatalog(site_.disk, site_.options.directory, *catalog);
+}
+
+}  // namespace tallyfold

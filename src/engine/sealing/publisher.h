@@ -1,0 +1,62 @@
+#pragma once
+
+// The last two steps of every change to the sealed files, after they have been written as ".new"
+// and proved (sealed/sealing.h):
+//
+//   3. A new catalog is written, and one write of the overall marker publishes it.
+//   4. The files get their final names, durably. Only then are retired files deleted.
+//
+//   crash during                 the next start
+//   writing a file or catalog    removes the ".new" files and catalogs that the marker does not
+//   name the marker's write           takes either marker, and makes it durable before it gets here
+//   renaming or deleting         finishes the renames, reads the replacements back, and deletes
+//   a discard or a restore       removes every sealed file, as it does every log (recovery.h)
+//
+// A file with its final name that the catalog does not know is a stray. It is counted, and neither
+// read nor deleted.
+
+#include <vector>
+
+#include "engine/commit.h"
+
+namespace tallyfold {
+
+// For the sealer's thread.
+class Publisher {
+ public:
+  Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop);
+
+  // Comes before any other call, and again after each one that fails. It costs nothing if the
+  // folders already agree with the catalog.
+  Status Settle();
+  // Says that ".new" files may be left that no catalog will list.
+  void ExpectDrafts() { is_tidy_ = false; }
+  Status Publish(sealed::CatalogChange change);
+
+  // Checks and mends up to `count` groups of sectors from `first` on, and returns whether more
+  // follow. A file that cannot be mended is given up, so that its versions are sealed again.
+  Result<bool> Scrub(const sealed::ListedFile& file, std::uint64_t first = 0,
+                     std::uint64_t count = UINT64_MAX);
+  Status ScrubCatalog();
+
+ private:
+  struct Found {
+    sealed::Address address;
+    std::string path;
+  };
+  Result<std::vector<Found>> ListFolders() const;
+  Status Resume();
+  // The only place where a live engine deletes sealed files.
+  Status Tidy();
+
+  const Site& site_;
+  SealedFiles& files_;
+  Committer& committer_;
+  const sealed::Workshop& workshop_;
+  Hash published_;
+  bool has_resumed_ = false;
+  bool is_tidy_ = false;
+  std::vector<sealed::Identity> deleted_;  // The catalog still has them as retired.
+};
+
+}  // namespace tallyfold

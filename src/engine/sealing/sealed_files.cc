@@ -1,0 +1,94 @@
+#include "engine/sealing/sealed_files.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "engine/sealing/catalog_files.h"
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+// Nine tables of each shard, and as many files of records as there are shards.
+constexpr std::size_t kMostOpenFiles = 10 * kShardCount;
+
+}  // namespace
+
+bool IsSealedDamage(const Status& status) {
+  const Code code = status.code();
+  return code == Code::kCorrupt || code == Code::kNotFound || code == Code::kMismatch;
+}
+
+SealedFiles::SealedFiles(const Site& site) : site_(site), workshop_(WorkshopOn(site.disk)) {}
+
+sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
+  sealed::Workshop workshop{disk, site_.runtime, compressor_,
+                            site_.DirectoryOf(StoreNames().front())};
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    workshop.table_folders[shard] =
+        site_.DirectoryOf(StoreNames()[kStoreCount - kShardCount + shard]);
+  }
+  return workshop;
+}
+
+Status SealedFiles::Load(const Hash& hash) {
+  if (hash == Hash{} || catalog_.Pin()->sequence() > 0) return {};
+  TF_ASSIGN(sealed::Catalog stored, ReadCatalog(site_.disk, site_.options.directory, hash));
+  catalog_.Publish(std::move(stored));
+  return {};
+}
+
+template <typename Opened>
+Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile& file) {
+  using Pointer = std::shared_ptr<const Opened>;
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = open_.find(file.identity); found != open_.end()) {
+      found->second.last_use = ++uses_;
+      return std::get<Pointer>(found->second.file);
+    }
+  }
+  TF_ASSIGN(Opened opened, Opened::Open(workshop_.disk, workshop_.AddressOf(file), compressor_));
+  Pointer shared = std::make_shared<const Opened>(std::move(opened));
+  decltype(open_)::node_type evicted;  // Closed outside the lock.
+  const std::lock_guard lock(mutex_);
+  open_.try_emplace(file.identity, Cached{shared, ++uses_});
+  if (open_.size() > kMostOpenFiles) {
+    const auto last_use = [](const auto& entry) { return entry.second.last_use; };
+    evicted = open_.extract(std::ranges::min_element(open_, {}, last_use));
+  }
+  return shared;
+}
+
+template Result<std::shared_ptr<const sealed::Table>> SealedFiles::Open(const sealed::ListedFile&);
+template Result<std::shared_ptr<const sealed::Records>> SealedFiles::Open(
+    const sealed::ListedFile&);
+
+void SealedFiles::Close(const sealed::Identity& identity) {
+  decltype(open_)::node_type closed;  // Outside the lock.
+  const std::lock_guard lock(mutex_);
+  closed = open_.extract(identity);
+}
+
+void SealedFiles::Suspect(const sealed::Identity& identity) {
+  const std::lock_guard lock(mutex_);
+  suspects_.insert(identity);
+}
+
+std::optional<sealed::Identity> SealedFiles::TakeSuspect() {
+  const std::lock_guard lock(mutex_);
+  if (suspects_.empty()) return std::nullopt;
+  return suspects_.extract(suspects_.begin()).value();
+}
+
+SealedStatistics SealedFiles::Statistics(Version floor) const {
+  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
+  SealedStatistics statistics{
+      .files = catalog->listed().size(), .stray_files = strays_, .reads = reads_};
+  const Version point = Previous(sealed::FirstGap(*catalog, floor).first);
+  if (point > floor) statistics.point = point;
+  for (const sealed::ListedFile& file : catalog->listed()) statistics.disk_bytes += file.file_bytes;
+  return statistics;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,73 @@
+#pragma once
+
+// The sealed files of one set of stores: the catalog that reads pin, a bounded cache of open files,
+// and the files in which reads have met trouble. Records lie in the folder of the transactions, and
+// each table in its shard's.
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <variant>
+
+#include "engine/site.h"
+#include "sealed/current_catalog.h"
+#include "sealed/sealing.h"
+
+namespace tallyfold {
+
+// The sealer's share of the engine's memory.
+inline std::uint64_t SealingBytes(const EngineOptions& options) {
+  return std::min<std::uint64_t>(options.memory_bytes / 64, 256 << 20);
+}
+
+// Whether an error from a sealed file speaks of the file, and not of a passing shortage.
+bool IsSealedDamage(const Status& status);
+
+// Any thread may call it.
+class SealedFiles {
+ public:
+  // Does no I/O, and starts with an empty catalog.
+  explicit SealedFiles(const Site& site);
+
+  // Reads the catalog that a durable marker names, unless that has been done. For one thread.
+  Status Load(const Hash& hash);
+  sealed::CurrentCatalog& catalog() { return catalog_; }
+  // For work that reaches the site's files through another layer of disk.
+  sealed::Workshop WorkshopOn(Disk& disk);
+
+  // `Opened` is Table or Records. The caller has pinned a catalog that lists the file.
+  template <typename Opened>
+  Result<std::shared_ptr<const Opened>> Open(const sealed::ListedFile& file);
+  void Close(const sealed::Identity& identity);
+
+  // Asks the sealer to check a file, and to mend or replace it.
+  void Suspect(const sealed::Identity& identity);
+  std::optional<sealed::Identity> TakeSuspect();
+
+  void CountReads(std::uint64_t count) { reads_ += count; }
+  // Returns the count before.
+  std::uint64_t SetStrays(std::uint64_t count) { return strays_.exchange(count); }
+  SealedStatistics Statistics(Version floor) const;
+
+ private:
+  struct Cached {
+    std::variant<std::shared_ptr<const sealed::Table>, std::shared_ptr<const sealed::Records>> file;
+    std::uint64_t last_use = 0;
+  };
+
+  const Site& site_;
+  sealed::Compressor compressor_;
+  const sealed::Workshop workshop_;
+  sealed::CurrentCatalog catalog_{sealed::Catalog()};
+  std::atomic<std::uint64_t> reads_ = 0;
+  std::atomic<std::uint64_t> strays_ = 0;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::map<sealed::Identity, Cached> open_;
+  std::uint64_t uses_ = 0;
+  std::set<sealed::Identity> suspects_;
+};
+
+}  // namespace tallyfold

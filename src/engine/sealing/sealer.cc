@@ -1,0 +1,271 @@
+#include "engine/sealing/sealer.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/check.h"
+#include "engine/sealing/seal_range.h"
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+using sealed::ListedFile;
+
+constexpr Duration kLookInterval = std::chrono::seconds(1);
+constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
+constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
+constexpr std::uint64_t kLeastMemoryBytes = 1 << 20;
+constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
+// Sealed files are about this much smaller than the logs, so both passes take about as long.
+constexpr std::uint64_t kScrubShare = 8;
+// With a backlog tables wait for company, so that each byte is merged less often.
+constexpr std::size_t kBacklogTables = 12;
+
+std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog) {
+  std::vector<std::span<const ListedFile>> all = {catalog.Series(Kind::kRecords)};
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    all.push_back(catalog.Series(Kind::kTable, shard));
+  }
+  std::erase_if(all, [](const auto& series) { return series.empty(); });
+  return all;
+}
+
+template <typename Opened>
+Result<ListedFile> MergeFiles(const sealed::Workshop& workshop, std::span<const ListedFile> files) {
+  std::deque<Opened> opened;
+  std::vector<const Opened*> inputs;
+  for (const ListedFile& file : files) {
+    TF_ASSIGN(Opened input,
+              Opened::Open(workshop.disk, workshop.AddressOf(file), workshop.compressor));
+    inputs.push_back(&opened.emplace_back(std::move(input)));
+  }
+  return sealed::Merge(workshop, inputs);
+}
+
+}  // namespace
+
+std::unique_ptr<Sealer> Sealer::Start(StoreSet& stores, Gate& gate, Committer& committer) {
+  if (stores.state().HistoryOf(0) == nullptr) return nullptr;
+  return std::unique_ptr<Sealer>(new Sealer(stores, gate, committer));
+}
+
+Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
+    : site_(stores.site()),
+      stores_(stores),
+      gate_(gate),
+      committer_(committer),
+      memory_bytes_(std::max(SealingBytes(site_.options), kLeastMemoryBytes)),
+      interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
+      pace_(site_, gate),
+      paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
+      workshop_(stores.sealed().WorkshopOn(paced_disk_)),
+      publisher_(stores, committer, workshop_),
+      seal_at_(site_.runtime.Now() + interval_),
+      logged_when_sealed_(LoggedBytes()),
+      scrub_at_(site_.runtime.Now() + kPauseBetweenScrubs),
+      thread_(site_.runtime.Spawn("sealer", [this] { Run(); })) {}
+
+Sealer::~Sealer() {
+  pace_.Stop();
+  thread_.reset();
+}
+
+// A step that keeps failing is tried ever less often, and holds no other back.
+void Sealer::Run() {
+  struct Step {
+    Status (Sealer::*run)();
+    Time retry_at{};
+    Duration pause = kLookInterval;
+  };
+  std::array<Step, 5> steps{{{&Sealer::CheckSuspects},
+                             {&Sealer::Drop},
+                             {&Sealer::Seal},
+                             {&Sealer::Merge},
+                             {&Sealer::Scrub}}};
+  while (std::exchange(has_more_, false) || pace_.Rest(std::min(interval_, kLookInterval))) {
+    for (Step& step : steps) {
+      if (site_.runtime.Now() < step.retry_at) continue;
+      Status status = publisher_.Settle();
+      if (status.ok()) status = (this->*step.run)();
+      if (!pace_.Yield().ok() || !committer_.error().ok()) return;
+      step.pause = status.ok() ? kLookInterval : std::min(2 * step.pause, kLongestRetryPause);
+      if (status.ok()) continue;
+      step.retry_at = site_.runtime.Now() + step.pause;
+      site_.runtime.Log(Severity::kWarning, status.During("sealing history").ToString());
+    }
+  }
+}
+
+Status Sealer::CheckSuspects() {
+  SealedFiles& files = stores_.sealed();
+  const std::optional<sealed::Identity> suspect = files.TakeSuspect();
+  if (!suspect) return {};
+  const sealed::Catalog catalog = Current();
+  const auto file = std::ranges::find(catalog.listed(), *suspect, &ListedFile::identity);
+  if (file != catalog.listed().end()) TF_TRY(publisher_.Scrub(*file).status());
+  // The open file remembers that it needed parity.
+  files.Close(*suspect);
+  has_more_ = true;
+  return {};
+}
+
+std::uint64_t Sealer::LoggedBytes() const {
+  return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
+}
+
+// Commits are left a tenth of what the ledger can use, and room for two more segments.
+Result<bool> Sealer::HasRoom(std::uint64_t more_bytes, double share) const {
+  struct Volume {
+    std::string folder;  // One of sealed files, if it has any.
+    std::uint64_t used_bytes = 0;
+  };
+  std::map<std::uint64_t, Volume> volumes;
+  for (const Store* store : stores_.stores()) {
+    const std::string folder = site_.DirectoryOf(store->name());
+    TF_ASSIGN(const PathFacts facts, site_.disk.Stat(folder));
+    Volume& volume = volumes[facts.id.device];
+    volume.used_bytes += store->disk_bytes();
+    if (folder == workshop_.records_folder ||
+        std::ranges::count(workshop_.table_folders, folder) > 0) {
+      volume.folder = folder;
+    }
+  }
+  for (const auto& [device, volume] : volumes) {
+    if (volume.folder.empty()) continue;
+    TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(volume.folder));
+    const std::uint64_t margin_bytes =
+        volume.used_bytes / 9 + 2 * site_.options.tuning.segment_bytes;
+    if (free_bytes <
+        more_bytes + static_cast<std::uint64_t>(share * static_cast<double>(margin_bytes)))
+      return false;
+  }
+  return true;
+}
+
+Status Sealer::Drop() {
+  const sealed::Catalog catalog = Current();
+  if (catalog.listed().empty()) return {};
+  TF_ASSIGN(const bool has_room, HasRoom(0, 0.5));
+  const Version floor = gate_.marker()->floor;
+  sealed::CatalogChange change;
+  for (const std::span<const ListedFile> series : AllSeries(catalog)) {
+    const sealed::Description& first = series.front().description;
+    std::optional<Version> base;
+    if (first.kind == Kind::kTable) base = stores_.state().HistoryOf(first.shard)->base_version();
+    for (const ListedFile& file : has_room ? sealed::Expired(series, floor, base) : series) {
+      change.given_up.push_back(file.identity);
+    }
+  }
+  if (change.given_up.empty()) return {};
+  TF_TRY(publisher_.Publish(change));
+  if (!has_room) {
+    site_.runtime.Log(Severity::kWarning,
+                      "the disk is nearly full, so the sealed copies of history were deleted: "
+                      "every version is still in the logs");
+  }
+  return {};
+}
+
+Status Sealer::Seal() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const bool is_much =
+      LoggedBytes() - logged_when_sealed_ >= site_.options.memory_bytes / kMemoryPerUnsealedByte;
+  if (is_much || site_.runtime.Now() >= seal_at_) {
+    goal_ = marker->version();
+    seal_at_ = site_.runtime.Now() + interval_;
+    logged_when_sealed_ = LoggedBytes();
+  }
+  const std::optional<Version> goal = std::exchange(goal_, std::nullopt);
+  if (!goal) return {};
+  const sealed::Catalog catalog = Current();
+  const sealed::Gap gap = sealed::FirstGap(catalog, marker->floor);
+  if (gap.first > *goal || gap.first == unsealable_) return {};
+  TF_ASSIGN(const bool has_room, HasRoom(memory_bytes_, 1));
+  if (!has_room) return {};
+
+  publisher_.ExpectDrafts();
+  TF_ASSIGN(SealedRange range, SealRange(gate_, workshop_, pace_, gap.first,
+                                         gap.last.value_or(marker->version()), memory_bytes_));
+  const Version next = range.files.empty() ? gap.first : Next(range.files[0].description.last);
+  // A file that was lost leaves a gap in its own series alone.
+  std::erase_if(range.files, [&](const ListedFile& file) {
+    return catalog.Find(file.description.kind, file.description.shard, gap.first) != nullptr;
+  });
+  if (!range.files.empty()) TF_TRY(publisher_.Publish({.added = range.files}));
+  if (range.obstacle.code() == Code::kMismatch) unsealable_ = next;
+  if (range.obstacle.code() == Code::kPruned) return {};
+  TF_TRY(range.obstacle);
+  if (gap.last || next <= *goal) {
+    goal_ = goal;
+    has_more_ = true;
+  }
+  return {};
+}
+
+Status Sealer::Merge() {
+  const sealed::Catalog catalog = Current();
+  const sealed::MergeLimits limits{gate_.marker()->floor, site_.options.retained_versions,
+                                   memory_bytes_};
+  sealed::CatalogChange change;
+  Status failure;
+  std::uint64_t merged_bytes = 0;
+  for (const std::span<const ListedFile> series : AllSeries(catalog)) {
+    const std::span<const ListedFile> inputs = sealed::NextMerge(series, limits);
+    if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
+    std::uint64_t bytes = 0;
+    for (const ListedFile& input : inputs) bytes += input.file_bytes;
+    TF_ASSIGN(const bool has_room, HasRoom(bytes, 1));
+    if (!has_room) continue;
+    publisher_.ExpectDrafts();
+    const Result<ListedFile> merged = inputs[0].description.kind == Kind::kTable
+                                          ? MergeFiles<sealed::Table>(workshop_, inputs)
+                                          : MergeFiles<sealed::Records>(workshop_, inputs);
+    if (!merged.ok()) {
+      failure = merged.status();
+      if (!IsSealedDamage(failure)) return failure;
+      for (const ListedFile& input : inputs) stores_.sealed().Suspect(input.identity);
+      continue;
+    }
+    change.added.push_back(*merged);
+    for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
+    // Small merges share a write of the marker. A large one frees its inputs before the next.
+    merged_bytes += bytes;
+    if (merged_bytes > 4 * memory_bytes_) break;
+  }
+  if (change.added.empty()) return failure;
+  TF_TRY(publisher_.Publish(change));
+  has_more_ = true;
+  return failure;
+}
+
+Status Sealer::Scrub() {
+  const std::uint64_t rate = site_.options.scrub_bytes_per_second / kScrubShare;
+  if (rate == 0 || site_.runtime.Now() < scrub_at_) return {};
+  const sealed::Catalog catalog = Current();
+  if (catalog.listed().empty()) return {};
+  // A node that restarts often still gives every file its turn.
+  if (!scrub_file_) scrub_file_ = sealed::Identity::Random(site_.runtime);
+  const ListedFile* next = nullptr;
+  for (const ListedFile& file : catalog.listed()) {
+    const bool is_ahead =
+        scrub_group_ > 0 ? file.identity >= *scrub_file_ : file.identity > *scrub_file_;
+    if (is_ahead && (next == nullptr || file.identity < next->identity)) next = &file;
+  }
+  if (next == nullptr || next->identity != scrub_file_) scrub_group_ = 0;
+  scrub_file_ = next == nullptr ? sealed::Identity{} : next->identity;
+  if (next == nullptr) {
+    scrub_at_ = site_.runtime.Now() + kPauseBetweenScrubs;
+    return publisher_.ScrubCatalog();
+  }
+  const std::uint64_t groups = std::clamp<std::uint64_t>(rate / sealed::kGroupBytes, 1, 256);
+  scrub_at_ =
+      site_.runtime.Now() + std::chrono::milliseconds(1000 * groups * sealed::kGroupBytes / rate);
+  const std::uint64_t first = std::exchange(scrub_group_, 0);
+  TF_ASSIGN(const bool has_more, publisher_.Scrub(*next, first, groups));
+  if (has_more) scrub_group_ = first + groups;
+  return {};
+}
+
+}  // namespace tallyfold

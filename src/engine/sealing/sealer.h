@@ -1,0 +1,66 @@
+#pragma once
+
+// The thread that keeps a live engine's sealed files: it seals new versions and old logs, oldest
+// first, merges files, scrubs them, and drops those that retention has passed. A commit waits for
+// it only behind its one write of the overall marker for each change (publisher.h).
+//
+// The logs hold every version that the files do. So a file that is damaged is given up and sealed
+// again, and all of them are given up when commits are about to need their space (H4).
+
+#include <memory>
+#include <optional>
+
+#include "disk/stoppable_disk.h"
+#include "engine/sealing/pace.h"
+#include "engine/sealing/publisher.h"
+
+namespace tallyfold {
+
+class Sealer {
+ public:
+  // Null if the state's layout cannot be sealed.
+  static std::unique_ptr<Sealer> Start(StoreSet& stores, Gate& gate, Committer& committer);
+  // Cuts short the step that is under way, and waits for it.
+  ~Sealer();
+
+ private:
+  Sealer(StoreSet& stores, Gate& gate, Committer& committer);
+
+  void Run();
+  Status CheckSuspects();
+  Status Drop();
+  Status Seal();
+  Status Merge();
+  Status Scrub();
+
+  // A copy, since a pin would keep the files that a step retires from being deleted.
+  sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  std::uint64_t LoggedBytes() const;
+  // Whether every folder of sealed files would keep this share of the space left to commits.
+  Result<bool> HasRoom(std::uint64_t more_bytes, double share) const;
+
+  const Site& site_;
+  StoreSet& stores_;
+  Gate& gate_;
+  Committer& committer_;
+  const std::uint64_t memory_bytes_;
+  const Duration interval_;
+  BackgroundPace pace_;
+  StoppableDisk paced_disk_;
+  const sealed::Workshop workshop_;
+
+  // For the thread.
+  Publisher publisher_;
+  Time seal_at_;
+  std::uint64_t logged_when_sealed_;
+  std::optional<Version> goal_;        // Set while it works through what was committed by then.
+  std::optional<Version> unsealable_;  // Sealing waits for the floor to pass it.
+  bool has_more_ = false;              // The next round need not wait.
+  Time scrub_at_;
+  std::optional<sealed::Identity> scrub_file_;  // Files are scrubbed in order of identity.
+  std::uint64_t scrub_group_ = 0;
+
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace tallyfold

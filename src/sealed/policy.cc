@@ -1,0 +1,111 @@
+#include "sealed/policy.h"
+
+#include <algorithm>
+
+namespace tallyfold::sealed {
+namespace {
+
+using Files = std::span<const ListedFile>;
+
+constexpr std::size_t kMostInputs = 16;
+constexpr std::uint64_t kAbsorbedRatio = 3;
+constexpr std::uint64_t kLargestRecordsBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kCursorBytes = 512 << 10;
+// What is read is held as it was stored, as columns, and decoded.
+constexpr std::uint64_t kCopies = 3;
+
+Gap FirstGapIn(Files series, Version floor) {
+  Version next = Next(floor);
+  for (const ListedFile& file : series) {
+    if (file.description.first > next) return {next, Previous(file.description.first)};
+    next = std::max(next, Next(file.description.last));
+  }
+  return {next};
+}
+
+bool MayJoin(Files files, const MergeLimits& limits) {
+  if (LastRun(files).size() < files.size()) return false;
+  const Version first = std::max(files.front().description.first, limits.floor);
+  const Version last = files.back().description.last;
+  return !limits.retained_versions || last < first ||
+         Number(last) - Number(first) < *limits.retained_versions / 4;
+}
+
+// These two give a merge that ends with the last of the files.
+
+Files LastTables(Files files, const MergeLimits& limits) {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t memory_bytes = 0;
+  std::size_t count = 0;
+  for (; count < std::min(files.size(), kMostInputs); ++count) {
+    const Files more = files.last(count + 1);
+    const ListedFile& older = more.front();
+    memory_bytes += std::min(kCursorBytes, kCopies * older.file_bytes) +
+                    kCopies * older.description.largest_transaction_bytes;
+    if (count >= 2 && memory_bytes > limits.memory_bytes) break;
+    if (count >= 1 && (older.file_bytes > kAbsorbedRatio * total_bytes || !MayJoin(more, limits))) {
+      break;
+    }
+    total_bytes += older.file_bytes;
+  }
+  return files.last(count < 2 ? 0 : count);
+}
+
+Files LastRecords(Files files, const MergeLimits& limits) {
+  if (files.size() < kMostInputs) return {};
+  files = files.last(kMostInputs);
+  std::uint64_t total_bytes = 0;
+  std::uint64_t largest_bytes = 0;
+  for (const ListedFile& file : files) {
+    if (kCopies * file.description.largest_version_bytes > limits.memory_bytes) return {};
+    total_bytes += file.file_bytes;
+    largest_bytes = std::max(largest_bytes, file.file_bytes);
+  }
+  // A byte is written again only if its file grows fourfold.
+  const bool pays = total_bytes < kLargestRecordsBytes && 4 * largest_bytes <= total_bytes;
+  return pays && MayJoin(files, limits) ? files : Files();
+}
+
+}  // namespace
+
+Files LastRun(Files files) {
+  const auto apart = [](const ListedFile& newer, const ListedFile& older) {
+    return Next(older.description.last) != newer.description.first;
+  };
+  const auto start = std::adjacent_find(files.rbegin(), files.rend(), apart);
+  return start == files.rend() ? files : files.last(start - files.rbegin() + 1);
+}
+
+Gap FirstGap(const Catalog& catalog, Version floor) {
+  const auto order = [](const Gap& gap) {
+    return std::pair(gap.first, gap.last.value_or(Version{UINT64_MAX}));
+  };
+  Gap first = FirstGapIn(catalog.Series(Kind::kRecords), floor);
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    first =
+        std::ranges::min(first, FirstGapIn(catalog.Series(Kind::kTable, shard), floor), {}, order);
+  }
+  return first;
+}
+
+Files Expired(Files series, Version floor, std::optional<Version> base) {
+  const auto count_below = [&](Version version) -> std::size_t {
+    return std::ranges::count_if(
+        series, [&](const ListedFile& file) { return file.description.last < version; });
+  };
+  const std::size_t below = count_below(floor);
+  if (!base || below == series.size()) return series.first(below);
+  const std::size_t cut_off = below + 1 - LastRun(series.first(below + 1)).size();
+  return series.first(std::max(cut_off, count_below(Next(*base))));
+}
+
+Files NextMerge(Files series, const MergeLimits& limits) {
+  for (; !series.empty(); series = series.first(series.size() - 1)) {
+    const bool are_tables = series.front().description.kind == Kind::kTable;
+    const Files inputs = are_tables ? LastTables(series, limits) : LastRecords(series, limits);
+    if (!inputs.empty()) return inputs;
+  }
+  return {};
+}
+
+}  // namespace tallyfold::sealed
