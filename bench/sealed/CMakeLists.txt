@@ -1,2 +1,4 @@
 add_executable(sealed_benchmark sealed_benchmark.cc)
 target_link_libraries(sealed_benchmark PRIVATE tallyfold_sealed tallyfold_settlement)
+add_executable(old_values_benchmark old_values_benchmark.cc)
+target_link_libraries(old_values_benchmark PRIVATE tallyfold_engine)

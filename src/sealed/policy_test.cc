@@ -24,7 +24,8 @@ Growth Grow(Kind kind, std::uint64_t count, std::optional<std::uint64_t> retaine
   std::uint64_t written = count;
   for (std::uint64_t version = 1; version <= count; ++version) {
     series.push_back(FileOf(kind, version, version, kBytes));
-    for (auto inputs = NextMerge(series, limits); !inputs.empty(); inputs = NextMerge(series, limits)) {
+    for (auto inputs = NextMerge(series, limits); !inputs.empty();
+         inputs = NextMerge(series, limits)) {
       const std::uint64_t first = Number(inputs.front().description.first);
       const std::uint64_t span = Number(inputs.back().description.last) - first + 1;
       const auto begin = series.begin() + (inputs.data() - series.data());
@@ -56,7 +57,8 @@ TEST(PolicyTest, NoFileSpansOverAQuarterOfTheWindow) {
 }
 
 TEST(PolicyTest, TablesLastFromTheBaseUnlessAGapCutsThemOff) {
-  const std::vector series = {FileOf(Kind::kTable, 1, 4), FileOf(Kind::kTable, 5, 9), FileOf(Kind::kTable, 20, 29)};
+  const std::vector series = {FileOf(Kind::kTable, 1, 4), FileOf(Kind::kTable, 5, 9),
+                              FileOf(Kind::kTable, 20, 29)};
   const auto count = [&](std::uint64_t floor, std::optional<Version> base) {
     return Expired(series, Version{floor}, base).size();
   };

@@ -29,7 +29,7 @@ TEST(Simulation, ReachesTheRarePaths) {
   std::set<std::string> unreached = {"blocks replaced",
                                      "halts: root_mismatch",
                                      "reads from sealed files",
-"repairs",
+                                     "repairs",
                                      "restores that finished",
                                      "retries given their first receipt",
                                      "rollbacks",

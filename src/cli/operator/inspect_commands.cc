@@ -88,7 +88,10 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
                  kOpeningProofName);
   }
   if (verified.damaged_sealed_files > 0) {
-    return Error(Code::kCorrupt, "{} of the sealed files are missing or damaged. Every version is whole in the logs, from which a running node makes them again", verified.damaged_sealed_files);
+    return Error(Code::kCorrupt,
+                 "{} of the sealed files are missing or damaged. Every version is whole in the "
+                 "logs, from which a running node makes them again",
+                 verified.damaged_sealed_files);
   }
   if (!verified.committed) {
     TF_ASSIGN(const auto identity, ReadIdentity(options.directory, *NewRealDisk()));

@@ -9,15 +9,12 @@
 #include "disk/files.h"
 
 namespace tallyfold {
-namespace {
 
 // It grows with the node, and is never more than a segment, the unit in which pruning frees space.
 std::uint64_t ReserveBytes(const EngineOptions& options) {
   const std::uint64_t bytes = std::min(options.memory_bytes / 256, options.tuning.segment_bytes);
   return RoundUp(std::clamp<std::uint64_t>(bytes, 64 << 10, 64 << 20), kPageBytes);
 }
-
-}  // namespace
 
 Reserve::Reserve(const Site& site)
     : site_(site),

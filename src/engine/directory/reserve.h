@@ -11,6 +11,7 @@
 namespace tallyfold {
 
 inline constexpr std::string_view kReserveName = "reserve";
+std::uint64_t ReserveBytes(const EngineOptions& options);
 
 // A file of zeros that makes a full disk stop commits before it stops recovery (C6). It is given
 // up when the disk fills, so that recovery and pruning have room, and no block is prepared until

@@ -8,7 +8,7 @@
 namespace tallyfold {
 namespace {
 
-// A batch holds a pass and takes no rest. Even an empty version has a sector in every log.
+// Even an empty version has a sector in every log.
 constexpr std::uint64_t kBatchVersions = 64;
 constexpr std::uint64_t kMemoryPerBatchByte = 8;
 constexpr std::uint64_t kLargestBatchBytes = 4 << 20;
@@ -56,18 +56,6 @@ class WriteCheck {
   bool agrees_ = false;
 };
 
-Result<std::vector<sealed::ShardRoots>> ReadShards(StoreSet& stores, Version first,
-                                                   std::size_t count,
-                                                   const ShardHistory::ChangeVisitor& visit) {
-  std::vector<sealed::ShardRoots> roots(count);
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    TF_ASSIGN(const std::vector<Subtree> own,
-              stores.Watch(stores.state().HistoryOf(shard)->ReadChanges(first, count, visit)));
-    for (std::size_t i = 0; i < count; ++i) roots[i][shard] = own[i];
-  }
-  return roots;
-}
-
 class RangeCopy {
  public:
   RangeCopy(Gate& gate, const sealed::Workshop& workshop, BackgroundPace& pace, Version first,
@@ -78,7 +66,7 @@ class RangeCopy {
     SealedRange range;
     // The tables' buffers grow by doubling, and the batch needs room beside them.
     while (next_ <= last && range.obstacle.ok() && loan_ == nullptr &&
-           (!sealer_ || sealer_->memory_bytes() < memory_bytes_ / 2)) {
+           (!sealer_ || sealer_->memory_bytes() < memory_bytes_ / 4 * 3)) {
       TF_TRY(pace_.Yield());
       Batch batch;
       range.obstacle = Read(last, batch);
@@ -98,13 +86,31 @@ class RangeCopy {
     std::vector<sealed::ShardRoots> roots;  // Of those that have passed the check.
   };
 
+  // Pruning waits for a pass, so each lasts for one short read, and no rest is taken under it.
+  template <typename Query>
+  std::invoke_result_t<Query, StoreSet&> FromLogs(const Query& query) {
+    TF_TRY(pace_.Yield());
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(Previous(next_)));
+    return query(*pass->stores);
+  }
+
+  Result<std::vector<sealed::ShardRoots>> ReadShards(Version first, std::size_t count,
+                                                     const ShardHistory::ChangeVisitor& visit) {
+    std::vector<sealed::ShardRoots> roots(count);
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const auto read = [&](StoreSet& stores) {
+        return stores.Watch(stores.state().HistoryOf(shard)->ReadChanges(first, count, visit));
+      };
+      TF_ASSIGN(const std::vector<Subtree> own, FromLogs(read));
+      for (std::size_t i = 0; i < count; ++i) roots[i][shard] = own[i];
+    }
+    return roots;
+  }
+
   // A version that is too large for the sealer's own memory ends its range, on borrowed memory.
   Status BorrowIfLarge() {
-    Snapshot::ReadingBytes reading;
-    {
-      TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(next_));
-      TF_ASSIGN(reading, pass->stores->ledger().BytesToRead(next_));
-    }
+    const auto measure = [&](StoreSet& stores) { return stores.ledger().BytesToRead(next_); };
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, FromLogs(measure));
     if (reading.version <= memory_bytes_ / 2) return {};
     TF_ASSIGN(loan_, pace_.Borrow(2 * reading.version + reading.one_transaction));
     return {};
@@ -112,17 +118,16 @@ class RangeCopy {
 
   Status Read(Version last, Batch& batch) {
     TF_TRY(BorrowIfLarge());
-    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(Previous(next_)));
-    StoreSet& stores = *pass->stores;
     if (!sealer_) {
-      TF_ASSIGN(const auto before,
-                ReadShards(stores, Previous(next_), 1, [](Version, const Write&) {}));
+      TF_ASSIGN(const auto before, ReadShards(Previous(next_), 1, [](Version, const Write&) {}));
       batch.roots_before = before.front();
     }
     last = std::min(last, Version{Number(next_) + kBatchVersions - 1});
-    const std::size_t batch_bytes =
-        std::min(memory_bytes_ / kMemoryPerBatchByte, kLargestBatchBytes);
-    TF_ASSIGN(batch.versions, stores.ledger().RecordsOfRun(next_, last, batch_bytes));
+    const std::size_t bytes = std::min(memory_bytes_ / kMemoryPerBatchByte, kLargestBatchBytes);
+    const auto read = [&](StoreSet& stores) {
+      return stores.ledger().RecordsOfRun(next_, last, bytes);
+    };
+    TF_ASSIGN(batch.versions, FromLogs(read));
 
     std::vector<WriteCheck> checks;
     checks.reserve(batch.versions.size());
@@ -131,10 +136,13 @@ class RangeCopy {
     const auto compare = [&](Version version, const Write& change) {
       checks.at(Number(version) - Number(next_)).AddLogged(change);
     };
-    TF_ASSIGN(const auto roots, ReadShards(stores, next_, checks.size(), compare));
+    TF_ASSIGN(const auto roots, ReadShards(next_, checks.size(), compare));
     for (std::size_t i = 0; i < checks.size(); ++i) {
       const Version version{Number(next_) + i};
-      TF_ASSIGN(const bool agrees, stores.Watch(checks[i].Agrees(stores.state(), version)));
+      const auto check = [&](StoreSet& stores) {
+        return stores.Watch(checks[i].Agrees(stores.state(), version));
+      };
+      TF_ASSIGN(const bool agrees, FromLogs(check));
       if (!agrees) {
         return Error(Code::kMismatch, "the write sets of version {} are not what the state logged",
                      Number(version));

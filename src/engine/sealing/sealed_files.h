@@ -19,7 +19,7 @@ namespace tallyfold {
 
 // The sealer's share of the engine's memory.
 inline std::uint64_t SealingBytes(const EngineOptions& options) {
-  return std::min<std::uint64_t>(options.memory_bytes / 64, 256 << 20);
+  return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
 }
 
 // Whether an error from a sealed file speaks of the file, and not of a passing shortage.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
 #include "sealed/policy.h"
 
@@ -64,6 +65,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       publisher_(stores, committer, workshop_),
       seal_at_(site_.runtime.Now() + interval_),
       logged_when_sealed_(LoggedBytes()),
+      has_more_(stores.opened_at().catalog != Hash{}),
       scrub_at_(site_.runtime.Now() + kPauseBetweenScrubs),
       thread_(site_.runtime.Spawn("sealer", [this] { Run(); })) {}
 
@@ -93,6 +95,8 @@ void Sealer::Run() {
       step.pause = status.ok() ? kLookInterval : std::min(2 * step.pause, kLongestRetryPause);
       if (status.ok()) continue;
       step.retry_at = site_.runtime.Now() + step.pause;
+      // Commits report a full disk.
+      if (status.code() == Code::kDiskFull) continue;
       site_.runtime.Log(Severity::kWarning, status.During("sealing history").ToString());
     }
   }
@@ -115,7 +119,8 @@ std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
 }
 
-// Commits are left a tenth of what the ledger can use, and room for two more segments.
+// Commits are left a tenth of what the ledger can use, and room for two more segments. Half of that
+// must exceed what a full disk needs before commits resume.
 Result<bool> Sealer::HasRoom(std::uint64_t more_bytes, double share) const {
   struct Volume {
     std::string folder;  // One of sealed files, if it has any.
@@ -135,8 +140,9 @@ Result<bool> Sealer::HasRoom(std::uint64_t more_bytes, double share) const {
   for (const auto& [device, volume] : volumes) {
     if (volume.folder.empty()) continue;
     TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(volume.folder));
-    const std::uint64_t margin_bytes =
-        volume.used_bytes / 9 + 2 * site_.options.tuning.segment_bytes;
+    const std::uint64_t margin_bytes = volume.used_bytes / 9 +
+                                       2 * site_.options.tuning.segment_bytes +
+                                       6 * ReserveBytes(site_.options);
     if (free_bytes <
         more_bytes + static_cast<std::uint64_t>(share * static_cast<double>(margin_bytes)))
       return false;

@@ -128,7 +128,8 @@ void AddLink(const v1::PeerStatus& peer, Metrics& metrics) {
 void AddStorage(const v1::Storage& storage, Metrics& metrics) {
   if (storage.has_floor())
     metrics.Gauge("floor_version", "The oldest readable version.", storage.floor());
-  metrics.Gauge("sealed_version", "The newest version in sealed files, or 0.", storage.sealed_version());
+  metrics.Gauge("sealed_version", "The newest version in sealed files, or 0.",
+                storage.sealed_version());
   metrics.Gauge("sealed_bytes", "The size of the sealed files.", storage.sealed_bytes());
   metrics.Gauge("disk_free_bytes", "Free space under the data directory.", storage.free_bytes());
   metrics.Gauge("state_keys", "An estimate of the keys in the state.", storage.key_count());

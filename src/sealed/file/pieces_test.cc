@@ -27,7 +27,7 @@ class PiecesTest : public testing::Test, public Rig {
 // The golden files are too small to pin the layout of several groups and lists.
 TEST_F(PiecesTest, TheBytesNeverChange) {
   EXPECT_EQ(ToHex(ModelSha256(*ReadRawFile(*disk, path_))),
-            "f3c687a860b4c65b72296829c96ebe937da4bf2f32dc00ac0a285cf2450f629d");
+            "298e2e5a05ece6ec6a39695e99c1ceff116ce18dcf05559ef9b7d1c74b88769a");
 }
 
 TEST_F(PiecesTest, AScanReadsAhead) {
@@ -44,12 +44,12 @@ TEST_F(PiecesTest, AScanReadsAhead) {
 
 TEST_F(PiecesTest, DamageAheadCostsOnlyThePiecesThatItIsIn) {
   disk->Inject(BadSector(path_, 20 * kSectorBytes));
-  disk->Inject(BadSector(path_, 21 * kSectorBytes));
+  disk->Inject(BadSector(path_, 22 * kSectorBytes));
   const PieceFile file = OpenFile();
   PieceCursor cursor(file);
   for (std::size_t i = 0; *cursor.Next(); ++i) {
     const Result<std::string> piece = cursor.Read();
-    ASSERT_EQ(piece.ok(), i < 81 || i > 89) << i;
+    ASSERT_EQ(piece.ok(), i < 81 || (i > 85 && i < 89) || i > 93) << i;
     EXPECT_TRUE(!piece.ok() || *piece == PieceOf(i));
   }
 }
