@@ -63,6 +63,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [What a lease may cost](decisions/leases.md)
 - [Only retention and one command delete an archive](decisions/only-one-command-deletes-an-archive.md)
 - [Sealed files](decisions/sealed-files.md)
+- [Sealing in the engine](decisions/sealing.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 

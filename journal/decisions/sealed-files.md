@@ -7,8 +7,8 @@ statement gives 23 lines a second, since every line walks a chain through the lo
 Repacking finished logs in place would cut those sizes to 1,909 B and 567 B (throwaway prototype), and
 would make nothing faster. Copying committed versions into immutable files was estimated at 225 B.
 
-`src/sealed` is the format of those files, with its readers, writers and proofs. The engine does not
-use it yet. Each header gives its part of the format.
+`src/sealed` is the format of those files, with its readers, writers and proofs. [Sealing in the engine](sealing.md)
+came later, and changed the parity and the description. Each header gives its part of the format.
 
 ## What it costs
 

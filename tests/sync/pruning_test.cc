@@ -19,8 +19,8 @@ void StartAt(TestNode& node, ServingLedger& ledger, Version version) {
   ASSERT_OK(ledger.Feed(node.engine(), version));
 }
 
-// Gives the background work time to do all that it will.
-void Settle(TestNode& node) { node.runtime().Sleep(minutes(1)); }
+// Gives the background work time to do all that it will. Sealing begins after a minute.
+void Settle(TestNode& node) { node.runtime().Sleep(minutes(1) + std::chrono::seconds(30)); }
 
 void ExpectWholeOrRefused(TestNode& node, const Model& model, std::uint64_t window) {
   const Version tip = node.engine().committed()->header.version;
@@ -39,6 +39,8 @@ std::map<std::string, int> CountFiles(TestNode& node) {
        const std::string& path : paths) {
     std::string name = path.substr(path.rfind('/') + 1);
     if (name.ends_with(".log")) name = ".log";
+    if (name.ends_with(".sealed")) name = ".sealed";
+    if (name.starts_with("catalog-")) name = "catalog-";
     std::erase_if(name, [](char c) { return std::isdigit(c) != 0; });
     ++counts[JoinPath(ParentOf(path), name)];
   }

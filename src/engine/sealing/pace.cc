@@ -25,7 +25,7 @@ Status BackgroundPace::Yield() {
   if (worked >= kTurn && loan_.expired()) {
     rested_at_ += worked;
     const Version committed = gate_.marker()->version();
-    const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 2);
+    const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
     if (std::exchange(seen_, committed) != committed) {
       Rest(std::min(worked * (kShare - threads) / threads, kLongestRest));
     }

@@ -9,7 +9,7 @@
 namespace tallyfold {
 
 // Makes background work yield to commits (H4), and stops it. While versions are being committed,
-// the work gets a sixteenth of the time of the engine's threads, and at most half of one thread's.
+// the work gets a sixteenth of the time of the engine's threads, up to three quarters of one's.
 // Its waits for the disk count as work, so it backs off from a busy device too.
 //
 // Any thread may call Stop and stopping. The rest are for the one that works.

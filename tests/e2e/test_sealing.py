@@ -1,0 +1,40 @@
+"""A node seals its history by itself, and the API's old reads then come from the sealed files."""
+
+import random
+
+from harness import transfer, wait_for
+from test_monitoring import fetch
+from test_readers import Connection
+
+PAYER, PAYEE = "n0000000000", "n0000000001"
+VERSIONS = 100
+
+
+def test_old_values_and_receipts_come_from_sealed_files(make_cluster):
+    cluster = make_cluster("--accounts", 100, "--memory", "256MiB", validators=1)
+    node = Connection(cluster)
+    for sequence in range(1, VERSIONS + 1):
+        payment = transfer(PAYER, PAYEE, 1) | {"client": "busy", "sequence": sequence}
+        node.call("Submit", transactions=[payment])
+    reads = [
+        lambda: node.call("GetBatch", keys=[{"account": PAYER}], version=5).entries[0],
+        lambda: node.call("GetReceipt", client="busy", sequence=5).receipt,
+    ]
+    unsealed = [read() for read in reads]
+
+    # More than a sixteenth of the memory, so that it does not wait for the minute.
+    for number in range(40):
+        puts = [{"key": f"doc{n}", "value": random.randbytes(50_000).hex()} for n in range(10)]
+        cluster.submit([[{"write": {"puts": puts}, "client": "filer", "sequence": number + 1}]])
+    wait_for(lambda: node.call("GetStatus").storage.sealed_version >= VERSIONS, "sealing")
+    cluster.stop("v0")
+    cluster.start("v0")
+    cluster.converge()
+    node = Connection(cluster)
+
+    for read, answer in zip(reads, unsealed, strict=True):
+        before = node.call("GetStatus").counters["sealed_reads"]
+        assert read() == answer
+        assert node.call("GetStatus").counters["sealed_reads"] > before
+    assert "through version" in cluster.run("status", "--node", "v0").stdout
+    assert "\ntallyfold_sealed_version 1" in fetch(cluster.nodes()["v0"], "/metrics")[1]
