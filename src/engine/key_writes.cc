@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
+#include "engine/sealing/sealed_reads.h"
 #include "merkle/sha256.h"
 #include "stores/ledger/version_reader.h"
 
@@ -80,9 +81,7 @@ class Walk {
     if (from == floor) return ReadVersion(floor, nullptr);
     const std::size_t lot =
         std::min(NextLot() + kSpareChanges, std::max<std::size_t>(query_.limit - count_, 1));
-    TF_ASSIGN(std::vector<Change> changes,
-              stores.Watch(stores.state().Changes(from, key_hash_, lot)));
-    if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
+    TF_ASSIGN(std::vector<Change> changes, ChangesFrom(stores, from, lot));
     const Version lowest = std::max(Next(floor), oldest);
     std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
     for (std::span<const Change> rest = changes; !rest.empty() && !full_;) {
@@ -92,6 +91,15 @@ class Walk {
     }
     if (!full_ && changes.size() < lot) unread_end_ = lowest;
     return {};
+  }
+
+  // Sealed tables hold a key's writes side by side, and were proved when they were written.
+  Result<std::vector<Change>> ChangesFrom(StoreSet& stores, Version from, std::size_t lot) {
+    if (auto sealed = SealedReads(view_, from).Changes(key_hash_, lot)) return *std::move(sealed);
+    TF_ASSIGN(std::vector<Change> changes,
+              stores.Watch(stores.state().Changes(from, key_hash_, lot)));
+    if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
+    return changes;
   }
 
   // About as many versions as the page has room for, if they are like those in it.

@@ -22,7 +22,8 @@ SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().seal
 
 Paths PathsWith(CrashRig& rig, std::string_view part, const std::string& under = "/") {
   Paths paths = *ListFiles(rig.files(), under);
-  std::erase_if(paths, [&](const std::string& path) { return path.find(part) == std::string::npos; });
+  std::erase_if(paths,
+                [&](const std::string& path) { return path.find(part) == std::string::npos; });
   return paths;
 }
 
@@ -44,6 +45,7 @@ struct Answers {
   std::vector<std::vector<Value>> values;
   std::vector<std::vector<Snapshot::Change>> changes;
   std::vector<StoredTransaction> transactions;
+  std::vector<std::vector<Hash>> proofs_of_writes;
   friend bool operator==(const Answers&, const Answers&) = default;
 };
 
@@ -61,6 +63,8 @@ Answers AskEverything(CrashRig& rig) {
       EXPECT_TRUE(values[i] == rig.model().Get(at, keys[i])) << keys[i] << " at " << Number(at);
       answers.changes.push_back(*snapshot->Changes(keys[i], (i + Number(at)) % 3));
       answers.changes.push_back(*snapshot->Changes(keys[i], 1000));
+      if (i % 8 == Number(at) % 8)
+        answers.proofs_of_writes.push_back(snapshot->Writes(keys[i], {})->between);
     }
     for (std::size_t index = 0; index < snapshot->transaction_count(); ++index) {
       answers.transactions.push_back(*snapshot->RecordsOf(index));
@@ -93,7 +97,8 @@ void Spoil(CrashRig& rig, const std::string& path, std::size_t sectors) {
 void Forge(CrashRig& rig, const std::string& path) {
   const sealed::Identity identity = *sealed::IdentityOf(*PathBelow(ParentOf(path), path));
   sealed::Compressor compressor;
-  const sealed::Table table = *sealed::Table::Open(rig.files(), {ParentOf(path), identity}, compressor);
+  const sealed::Table table =
+      *sealed::Table::Open(rig.files(), {ParentOf(path), identity}, compressor);
   const sealed::Address scratch{CrashRig::kDirectory, identity};
   auto writer = *sealed::TableWriter::Create(rig.files(), scratch, table.description(), compressor);
   sealed::TableCursor cursor(table);
@@ -107,7 +112,8 @@ void Forge(CrashRig& rig, const std::string& path) {
 
 TEST(Sealing, EveryLookupIsTheSameBeforeAndAfterSealingAndMerging) {
   for (const std::optional<std::uint64_t> retained : {std::optional<std::uint64_t>(), {16}}) {
-    const HistoryOptions history{.key_count = 40, .genesis_keys = 20, .max_transactions = 6, .large_value_bytes = 6000};
+    const HistoryOptions history{
+        .key_count = 40, .genesis_keys = 20, .max_transactions = 6, .large_value_bytes = 6000};
     CrashRig::Run({.history = history, .retained_versions = retained}, [&](CrashRig& rig) {
       CrashRig unsealed(rig.runtime(), rig.options());
       unsealed.engine_options().tuning.seal_interval_ms = kNever;
@@ -152,9 +158,11 @@ TEST(Sealing, ABacklogIsSealedInBoundedStepsWhileCommitsGoOn) {
   CrashRig::Run({}, [](CrashRig& rig) {
     rig.engine_options().tuning.seal_interval_ms = kNever;
     ASSERT_OK(rig.Boot());
-    for (char fill = 'a'; fill < 'm'; ++fill) ASSERT_OK(rig.Commit(WideBlock(std::string(1000, fill))));
+    for (char fill = 'a'; fill < 'm'; ++fill)
+      ASSERT_OK(rig.Commit(WideBlock(std::string(1000, fill))));
     Restart(rig);
-    rig.disk().Inject({.kind = Kind::kHold, .operations = Operations::kSync, .path = ".sealed", .after = 20});
+    rig.disk().Inject(
+        {.kind = Kind::kHold, .operations = Operations::kSync, .path = ".sealed", .after = 20});
     rig.Settle();
     ASSERT_EQ(rig.disk().tally().held, 1);
     EXPECT_GT(SealedOf(rig).point, Version{0});
@@ -172,7 +180,9 @@ TEST(Sealing, WriteSetsThatAreNotTheUpdatesAreNeverBelieved) {
     return write_set;
   };
   const std::string truth = write("a", "2");
-  for (const std::string& write_set : {std::string(), std::string("\x09no write set"), write("a", "9"), truth + write("b", std::nullopt), truth + write("c", "9")}) {
+  for (const std::string& write_set :
+       {std::string(), std::string("\x09no write set"), write("a", "9"),
+        truth + write("b", std::nullopt), truth + write("c", "9")}) {
     CrashRig::Run({}, [&](CrashRig& rig) {
       rig.SetGenesis({{"a", "0"}, {"b", "0"}});
       ASSERT_OK(SealedAfter(0)(rig));
@@ -190,7 +200,8 @@ TEST(Sealing, WriteSetsThatAreNotTheUpdatesAreNeverBelieved) {
       EXPECT_EQ(SealedOf(rig).point, Version{1});
       for (const std::uint64_t number : {1, 2, 3}) {
         const std::vector<std::string_view> keys = {"a", "b", "c"};
-        EXPECT_EQ(*(*rig.engine().ReadAt(Version{number}))->Get(keys), (std::vector<Value>{std::to_string(number), "0", std::nullopt}));
+        EXPECT_EQ(*(*rig.engine().ReadAt(Version{number}))->Get(keys),
+                  (std::vector<Value>{std::to_string(number), "0", std::nullopt}));
       }
     });
   }
@@ -206,9 +217,13 @@ TEST(Sealing, ADamagedOrLostFileCostsNoReadAndIsMadeAgain) {
       const Paths before = PathsWith(rig, ".sealed");
       for (std::size_t i = 0; i < before.size(); i += 2) {
         Spoil(rig, before[i], bad_sectors);
-        if (bad_sectors == 0) { ASSERT_OK(RemoveFile(rig.files(), before[i])); }
+        if (bad_sectors == 0) {
+          ASSERT_OK(RemoveFile(rig.files(), before[i]));
+        }
       }
-      EXPECT_EQ(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime())->damaged_sealed_files, (before.size() + 1) / 2);
+      EXPECT_EQ(
+          VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime())->damaged_sealed_files,
+          (before.size() + 1) / 2);
       Restart(rig);
       EXPECT_TRUE(AskEverything(rig) == answers);
       ExpectWhollySealed(rig);
@@ -302,7 +317,8 @@ TEST(Sealing, AMergeThatMemorySpoiltIsNeverPublished) {
 
     rig.Stop();
     Forge(rig, PathsWith(rig, ".sealed", PathOf("state_03")).front());
-    EXPECT_TRUE(HasCode(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()), Code::kCorrupt));
+    EXPECT_TRUE(
+        HasCode(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()), Code::kCorrupt));
   });
 }
 
@@ -323,7 +339,8 @@ TEST(Sealing, GivesItsSpaceToCommits) {
 struct SealingSweep : SweepTest {
   // It seals a range and merges its tables, or under retention drops what has expired.
   static void Run(Fault fault, std::optional<std::uint64_t> retained = std::nullopt) {
-    const HistoryOptions history{.key_count = 12, .genesis_keys = 6, .max_transactions = 4, .large_value_bytes = 600};
+    const HistoryOptions history{
+        .key_count = 12, .genesis_keys = 6, .max_transactions = 4, .large_value_bytes = 600};
     RunSweep({.rig = {.history = history, .retained_versions = retained},
               .fault = std::move(fault),
               .before = [](CrashRig& rig) -> Status {
@@ -331,10 +348,11 @@ struct SealingSweep : SweepTest {
                 return rig.CommitBlocks(3);
               },
               .during = Commits(0),
-              .after = [](CrashRig& rig) {
-                rig.RecoverAndCheck();
-                ExpectWhollySealed(rig);
-              }});
+              .after =
+                  [](CrashRig& rig) {
+                    rig.RecoverAndCheck();
+                    ExpectWhollySealed(rig);
+                  }});
   }
 };
 INSTANTIATE_TEST_SUITE_P(Sweep, SealingSweep, AllSlices());
@@ -342,8 +360,12 @@ TEST_P(SealingSweep, PowerCut) { Run({.kind = Kind::kPowerCut}); }
 TEST_P(SealingSweep, PowerCutUnderRetention) { Run({.kind = Kind::kPowerCut}, 3); }
 TEST_P(SealingSweep, Kill) { Run({.kind = Kind::kKill}); }
 TEST_P(SealingSweep, Failure) { Run({.kind = Kind::kFail}); }
-TEST_P(SealingSweep, ReadError) { Run({.operations = Operations::kRead, .path = ".sealed", .times = 3}); }
-TEST_P(SealingSweep, FlippedBit) { Run({.kind = Kind::kFlipBit, .operations = Operations::kWrite, .path = ".sealed"}); }
+TEST_P(SealingSweep, ReadError) {
+  Run({.operations = Operations::kRead, .path = ".sealed", .times = 3});
+}
+TEST_P(SealingSweep, FlippedBit) {
+  Run({.kind = Kind::kFlipBit, .operations = Operations::kWrite, .path = ".sealed"});
+}
 
 }  // namespace
 }  // namespace tallyfold
