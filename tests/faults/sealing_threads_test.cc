@@ -1,0 +1,83 @@
+// Sealing on real threads, for the thread sanitizer.
+
+#include <atomic>
+
+#include "disk/memory_disk.h"
+#include "faults/scenarios.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool MayBeRefused(const Status& status) {
+  return status.code() == Code::kPruned || status.code() == Code::kNotReady;
+}
+
+Status CheckValues(const Engine& engine, const Model& model, Version version,
+                   std::span<const std::string_view> keys) {
+  TF_ASSIGN(const auto snapshot, engine.ReadAt(version));
+  TF_ASSIGN(const std::vector<Value> values, snapshot->Get(keys));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    EXPECT_TRUE(values[i] == model.Get(version, keys[i])) << keys[i] << " at " << Number(version);
+  }
+  const std::size_t chosen = Number(version) % keys.size();
+  TF_ASSIGN(const auto changes, snapshot->Changes(keys[chosen], 1000));
+  EXPECT_TRUE(values[chosen] == (changes.empty() ? Value() : changes.front().value));
+  for (const auto& [at, value] : changes) EXPECT_TRUE(value == model.Get(at, keys[chosen]));
+  return {};
+}
+
+struct SealingOnThreads : testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Pruning, SealingOnThreads, testing::Bool());
+
+TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
+  constexpr std::uint64_t kVersions = 200;
+  RandomHistory history({.key_count = 60, .max_transactions = 4, .large_value_bytes = 600});
+  Model model(history.genesis());
+  while (Number(model.tip()) < kVersions) model.Apply(history.NextBlock());
+  std::vector<std::string> names = model.Keys();
+  names.emplace_back("never written");
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+
+  EngineOptions options;
+  options.directory = CrashRig::kDirectory;
+  options.memory_bytes = 32 << 20;
+  options.threads = 3;
+  options.tuning = Tuning::Tiny();
+  options.tuning.seal_interval_ms = 2;
+  if (GetParam()) options.retained_versions = 90;
+  const auto runtime = NewRealRuntime();
+  const auto disk = NewMemoryDisk();
+  const auto engine = *Engine::Open(options, *disk, *runtime);
+  ASSERT_OK(engine->Initialize(
+      {.read = [&](const Prefix& prefix) { return ModelEntries(history.genesis(), prefix); }}));
+
+  std::atomic<std::uint64_t> tip = 0;
+  std::atomic<bool> done = false;
+  std::vector<std::unique_ptr<Thread>> readers;
+  for (const std::uint64_t seed : {1, 2}) {
+    readers.push_back(runtime->Spawn("reader", [&, seed] {
+      for (std::mt19937_64 random(seed); !done; runtime->Sleep(1ms)) {
+        const Status read = CheckValues(*engine, model, Version{random() % (tip + 1)}, keys);
+        EXPECT_TRUE(read.ok() || MayBeRefused(read)) << read.ToString();
+      }
+    }));
+  }
+  const auto commit_all = [&]() -> Status {
+    while (tip < kVersions) {
+      const Version version{tip + 1};
+      TF_ASSIGN(const Header header, engine->Prepare(model.block(version).Executed()));
+      TF_TRY(engine->Commit(header, ""));
+      if (++tip % 27 == 0) TF_TRY(engine->Abort());
+      while (tip % 5 == 0 && engine->statistics().sealed.point != version) runtime->Sleep(1ms);
+    }
+    while (engine->statistics().sealed.reads == 0) runtime->Sleep(1ms);
+    return {};
+  };
+  EXPECT_OK(commit_all());
+  done = true;
+}
+
+}  // namespace
+}  // namespace tallyfold
