@@ -56,9 +56,12 @@ be right too, but a program that always disagrees would have its whole history r
 
 - The margin for commits was two segments. A full disk gives up its reserve, which was more than that, so the sealer saw room and kept the space that commits were waiting for. The margin now counts the reserve.
 - One pass of the gate covered a whole batch of reads in 22 logs. On a slow disk that held pruning back, which an existing simulation noticed. Each read now has its own.
+- Reading a small value unpacked a piece of every table, with whatever large values its neighbours had: up to 4 MiB each, held three times, and counted by nobody.
+  A model-labelled review found it. A read now takes no piece over 64 KiB, and leaves such keys to the logs. A limit on whole files would let one large value slow every old read.
 
 ## What is left
 
+- Once logs are deleted, reads of pieces over 64 KiB must borrow their memory, or large values must have pieces to themselves.
 - A long merge holds sealing back, and a rollback or restart begins it again.
 - The scrub checks sectors and parity, but only `verify` proves a file again.
 - A version of more than about a hundredth of the memory is sealed on borrowed memory, for which a very large block may wait.

@@ -28,13 +28,15 @@ Result<bool> SettleOnKey(TableCursor& cursor, Result<bool> moved, const Prefix& 
 
 }  // namespace
 
-Result<Stack> Stack::Of(std::vector<std::shared_ptr<const Table>> tables) {
+Result<Stack> Stack::Of(std::vector<std::shared_ptr<const Table>> tables,
+                        std::size_t largest_piece_bytes) {
   std::vector<const Table*> pointers;
   pointers.reserve(tables.size());
   for (const auto& table : tables) pointers.push_back(table.get());
   Stack stack;
   TF_ASSIGN(stack.description_, DescribeMerged(pointers));
   stack.tables_ = std::move(tables);
+  stack.largest_piece_bytes_ = largest_piece_bytes;
   return stack;
 }
 
@@ -56,7 +58,8 @@ Result<std::vector<std::optional<FoundWrite>>> Stack::FindEach(std::span<const H
                                                                Version version) const {
   std::vector<TableCursor> cursors;
   for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
-    if ((*table)->description().first <= version) cursors.emplace_back(**table);
+    if ((*table)->description().first <= version)
+      cursors.emplace_back(**table, largest_piece_bytes_);
   }
   std::vector<std::optional<FoundWrite>> writes;
   for (const Hash& key_hash : key_hashes) {
@@ -78,7 +81,7 @@ Status Stack::Writes(const Position& from, const Visitor& visit) const {
   TF_TRY(CheckHolds(from.key_hash, from.version));
   for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
     if ((*table)->description().first > from.version) continue;
-    TableCursor cursor(**table);
+    TableCursor cursor(**table, largest_piece_bytes_);
     TF_ASSIGN(bool found, cursor.SeekAtOrBefore(from));
     while (found && cursor.entry().position.key_hash == from.key_hash) {
       if (!visit(cursor.entry())) return {};
@@ -101,7 +104,7 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
   };
   for (const auto& table : tables_) {
     if (table->description().first > version) break;
-    cursors.emplace_back(*table);
+    cursors.emplace_back(*table, largest_piece_bytes_);
     TF_TRY(settle(cursors.size() - 1, {prefix.bits}));
   }
   while (!cursors.empty()) {

@@ -31,8 +31,11 @@ class Stack {
   // The entry lasts for the call. Returning false ends the walk.
   using Visitor = std::function<bool(const Entry&)>;
 
-  // The tables are oldest first, and must join as DescribeMerged says.
-  static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables);
+  // The tables are oldest first, and must join as DescribeMerged says. A read holds a piece of
+  // each, with whatever values the key's neighbours have, and is kOverloaded if one is over the
+  // limit.
+  static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables,
+                          std::size_t largest_piece_bytes = SIZE_MAX);
   const Description& description() const { return description_; }
 
   // The key's last write at or before the version. It reads from all the tables in parallel, and
@@ -53,6 +56,7 @@ class Stack {
 
   std::vector<std::shared_ptr<const Table>> tables_;
   Description description_;
+  std::size_t largest_piece_bytes_ = 0;
 };
 
 }  // namespace tallyfold::sealed

@@ -154,6 +154,34 @@ TEST(Sealing, OldValuesNeedNeitherPagesNorTheShardsLogs) {
   });
 }
 
+TEST(Sealing, AReadNeverHoldsItsNeighboursLargeValue) {
+  constexpr std::size_t kLargeBytes = 100'000;
+  std::string noise(kLargeBytes, 0);
+  std::ranges::generate(noise, std::mt19937(1));
+  const std::string key = "small";
+  std::string neighbour = "large";
+  while (ShardOf(ModelSha256(neighbour)) != ShardOf(ModelSha256(key)) ||
+         ModelSha256(neighbour) < ModelSha256(key)) {
+    neighbour += '.';
+  }
+  for (const std::string& value : {std::string("short"), std::string(kLargeBytes, 'z'), noise}) {
+    CrashRig::Run({}, [&](CrashRig& rig) {
+      ASSERT_OK(SealedAfter(0)(rig));
+      TestBlock block;
+      block.AddTransaction({{key, "1"}, {neighbour, value}});
+      ASSERT_OK(rig.Commit(block));
+      rig.Settle();
+      ASSERT_OK(Commits(2)(rig));
+      Restart(rig);
+      ExpectWhollySealed(rig);
+      const auto snapshot = *rig.engine().ReadAt(Version{2});
+      EXPECT_EQ(snapshot->Get(std::vector<std::string_view>{key})->front(), "1");
+      EXPECT_EQ(snapshot->Changes(key, 5)->size(), 1);
+      EXPECT_EQ(SealedOf(rig).reads, value.size() == kLargeBytes ? 0 : 2);
+    });
+  }
+}
+
 TEST(Sealing, ABacklogIsSealedInBoundedStepsWhileCommitsGoOn) {
   CrashRig::Run({}, [](CrashRig& rig) {
     rig.engine_options().tuning.seal_interval_ms = kNever;

@@ -11,6 +11,8 @@ namespace {
 
 // The state keeps up to this many of the versions that it has applied in memory.
 constexpr std::uint64_t kRecentVersions = 64;
+// A caller finds memory for the values that it asks for, and not for their neighbours in a piece.
+constexpr std::size_t kLargestPieceBytes = 4 * sealed::kTablePieceBytes;
 
 }  // namespace
 
@@ -40,7 +42,7 @@ bool SealedReads::ReadStack(std::size_t shard, Version version,
     if (!table.ok()) return false;
     tables.push_back(*std::move(table));
   }
-  const Result<sealed::Stack> stack = sealed::Stack::Of(tables);
+  const Result<sealed::Stack> stack = sealed::Stack::Of(tables, kLargestPieceBytes);
   const Status status = stack.ok() ? read(*stack) : stack.status();
   for (std::size_t i = 0; i < run.size(); ++i) {
     const sealed::SectorReader& sectors = tables[i]->sectors();

@@ -80,6 +80,12 @@ std::string ColumnWriter::Finish(Compressor& compressor) {
   return piece;
 }
 
+std::uint64_t PlainBytesOf(std::string_view piece) {
+  std::uint64_t bytes = 0;
+  for (Reader reader(piece); !reader.done(); reader.ReadBytes()) bytes += reader.ReadVarint();
+  return bytes;
+}
+
 Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t count,
                                         std::size_t limit_bytes, Compressor& compressor) {
   ColumnReader result;

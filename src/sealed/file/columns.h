@@ -74,6 +74,9 @@ struct PackedKey {
   void AppendTo(std::string& out) const;
 };
 
+// The bytes that a piece says its columns have, found without unpacking any.
+std::uint64_t PlainBytesOf(std::string_view piece);
+
 // Like Reader, it latches failures, and is checked once at the end.
 class ColumnReader {
  public:

@@ -78,6 +78,11 @@ Status PieceFile::Blame(const Status& error) const {
   return error.During(sectors_->path()).At({.file = sectors_->path()});
 }
 
+Status PieceCursor::CheckFits(std::uint64_t piece_bytes) const {
+  if (piece_bytes <= largest_piece_bytes_) return {};
+  return Error(Code::kOverloaded, "the read has no memory for a piece of {} bytes", piece_bytes);
+}
+
 bool PieceCursor::IsAhead(Extent extent) const {
   return extent.length <= ahead_.size() && extent.offset >= ahead_offset_ &&
          extent.offset - ahead_offset_ <= ahead_.size() - extent.length;
@@ -109,7 +114,8 @@ void PieceCursor::Preload(std::span<PieceCursor* const> cursors, std::string_vie
   });
   round([&](PieceCursor& cursor) {
     const Result<bool> found = cursor.SeekAtOrBefore(bound);
-    return found.ok() && *found ? cursor.list_.extents[cursor.piece_] : Extent{};
+    const Extent piece = found.ok() && *found ? cursor.list_.extents[cursor.piece_] : Extent{};
+    return cursor.CheckFits(piece.length).ok() ? piece : Extent{};
   });
 }
 
@@ -132,6 +138,7 @@ Status PieceCursor::Load(std::size_t list) {
 Result<std::string> PieceCursor::Read() {
   const SectorReader& sectors = *file_->sectors_;
   const Extent piece = list_.extents[piece_];
+  TF_TRY(CheckFits(piece.length));
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
   if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {

@@ -74,7 +74,11 @@ class PieceFile {
 // leaves it where it was, which at first is nowhere. One thread at a time may call it.
 class PieceCursor {
  public:
-  explicit PieceCursor(const PieceFile& file) : file_(&file) {}
+  explicit PieceCursor(const PieceFile& file, std::size_t largest_piece_bytes = SIZE_MAX)
+      : file_(&file), largest_piece_bytes_(largest_piece_bytes) {}
+
+  // kOverloaded if a piece of this size is over the cursor's limit. It reads no such piece.
+  Status CheckFits(std::uint64_t piece_bytes) const;
 
   // Goes to the last piece whose label is at most `bound`. Only as many bytes as `bound` has are
   // compared, from `skip_bytes` on, and that part of the labels must ascend too.
@@ -97,6 +101,7 @@ class PieceCursor {
   Result<std::string> Fetch(Extent extent) const;
 
   const PieceFile* file_;
+  std::size_t largest_piece_bytes_;
   std::optional<std::size_t> list_number_;
   IndexList list_;
   std::size_t piece_ = 0;

@@ -66,6 +66,7 @@ Result<Table> Table::Open(Disk& disk, const Address& address, Compressor& compre
 Result<bool> TableCursor::Load(const Result<bool>& moved) {
   if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
   TF_ASSIGN(const std::string bytes, pieces_.Read());
+  TF_TRY(pieces_.CheckFits(PlainBytesOf(bytes)));
   Result<TablePiece> piece = TablePiece::Decode(bytes, *table_->compressor_);
   TF_TRY(table_->file_.Blame(piece.status()));
   if (LabelOf((*piece)[0].position) != pieces_.label()) {

@@ -66,7 +66,9 @@ class Table {
 // false or an error, only a seek may follow. One thread at a time may call it.
 class TableCursor {
  public:
-  explicit TableCursor(const Table& table) : table_(&table), pieces_(table.file_) {}
+  // A move to a piece that is over the limit, as it is stored or unpacked, is kOverloaded.
+  explicit TableCursor(const Table& table, std::size_t largest_piece_bytes = SIZE_MAX)
+      : table_(&table), pieces_(table.file_, largest_piece_bytes) {}
 
   Result<bool> SeekFirst();
   // To the last entry at or before the position, or to the first entry after it. No entry is of
