@@ -165,6 +165,10 @@ class Cluster:
     def fault(self, name, command, **options):
         return self.run("fault", "--node", name, *command.split(), **options)
 
+    def forbid_sealing(self, name):
+        """Until a restart, so that a full disk has no sealed files to give up."""
+        self.fault(name, "fail error=full path=.sealed times=forever")
+
     def log(self, name):
         return (self.directory / name / "node.log").read_text(errors="replace")
 

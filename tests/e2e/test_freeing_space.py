@@ -35,6 +35,7 @@ def rewrite_records(cluster, times, keys, value_bytes):
 @known_issue("A smaller segment size does not apply to existing logs")
 def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cluster):
     cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
+    cluster.forbid_sealing("f0")
     rewrite_records(cluster, 100, 64, 4000)
     cluster.converge()
     cluster.fault("f0", "full")

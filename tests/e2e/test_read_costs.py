@@ -9,6 +9,7 @@ from harness import transfer, wait_for
 from tallyfold import Client
 from tallyfold.v1 import ledger_pb2 as pb
 from test_readers import SERVICE, Connection
+from test_volumes import add_below
 
 ACCOUNTS = 20_000
 VERSIONS = 600
@@ -23,6 +24,12 @@ def account(number):
 def node(make_cluster):
     """Small blocks of one busy client, on a node that has restarted and so caches none of them."""
     cluster = make_cluster("--accounts", ACCOUNTS, "--allow-faults", validators=1)
+    # These are the costs of the logs, however long the test takes.
+    config = cluster.directory / "v0/node.toml"
+    cluster.stop("v0")
+    add_below(config, "data_dir =", 'seal_interval = "1h"')
+    cluster.start("v0")
+    cluster.converge()
     writer, dice = Connection(cluster), random.Random(1)
     for first in range(1, VERSIONS * BLOCK, BLOCK):
         block = [
@@ -32,7 +39,6 @@ def node(make_cluster):
         ]
         writer.call("Submit", transactions=block)
     cluster.stop("v0")
-    config = cluster.directory / "v0/node.toml"
     config.write_text(re.sub("scrub_per_second = .*", "scrub_per_second = 0", config.read_text()))
     cluster.start("v0")
     cluster.converge()

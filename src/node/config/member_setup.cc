@@ -127,6 +127,7 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
   options.retained_versions = config.retained_versions;
   options.tuning.segment_bytes = SegmentBytesOf(config);
+  options.tuning.seal_interval_ms = config.seal_interval / std::chrono::milliseconds(1);
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;
   return options;
 }

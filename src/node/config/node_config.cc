@@ -95,6 +95,7 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
   table.ReadSize("segment_size", config.segment_bytes);
   table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
   table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
+  ReadTime(table, "seal_interval", config.seal_interval);
   table.Read("replay_limit_versions", config.replay_limit_versions);
   TomlTable paths = table.Table("paths");
   for (const std::string& store : StoreNames()) {

@@ -48,6 +48,7 @@ struct NodeConfig {
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
   std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
+  Duration seal_interval = std::chrono::milliseconds(Tuning().seal_interval_ms);
   std::uint64_t replay_limit_versions = ReplicaOptions().replay_limit_versions;
 
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
