@@ -33,7 +33,7 @@ TEST(WideArea, WeakHostsDoNotCollapse) {
 // About one seed in 14 shows it. A change that only shifts the schedule needs another such seed.
 TEST(WideArea, WeakHostsRecoverFromASlowSecond) {
   WideAreaCase given = WeakHosts();
-  given.seed = 77;
+  given.seed = 78;
   const Result<WideAreaFigures> figures = RunWideArea(given);
   ASSERT_OK(figures);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(figures->transfers_per_second > 2'800 && figures->p99 < 2s)
