@@ -111,6 +111,14 @@ class Cluster:
             total.update({k: int(v) for k, v in self.status(node)["counters"].items()})
         return total
 
+    def processor_seconds(self, *nodes: str) -> float:
+        ticks = 0
+        for node in nodes:
+            pid = int((self.directory / node / "node.pid").read_text())
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            ticks += int(fields[11]) + int(fields[12])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
     def up(self) -> None:
         options = self.options
         shape = [
@@ -122,6 +130,7 @@ class Cluster:
             options.base_port,
         ]
         shape += ["--accounts", options.accounts, "--records", options.records]
+        shape += ["--name-digits", options.name_digits]
         shape += ["--memory", options.memory, "--threads", options.threads]
         # Any retention window keeps the follower from building a second copy for older history.
         shape += ["--retain", options.retain, "--replay-limit", NEVER]
@@ -207,6 +216,7 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
     payload = 0
     with cluster.load(cluster.options.rate) as load:
         before = cluster.counters(*cluster.sources)
+        source_seconds = -cluster.processor_seconds(*cluster.sources)
         started = time.monotonic()
         cluster.manage("start", SYNCER)
         for _ in cluster.polls("the follower to serve"):
@@ -221,6 +231,8 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
             if status.get("state") == "serving":
                 break
         seconds = time.monotonic() - started
+        source_seconds += cluster.processor_seconds(*cluster.sources)
+        own_seconds = cluster.processor_seconds(SYNCER)
         theirs, ours = cluster.counters(*cluster.sources) - before, cluster.counters(SYNCER)
     cluster.check_roots()
     both = theirs + ours
@@ -235,6 +247,8 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
         live_at=began.get("live"),
         payload_mb_per_second=payload / seconds / MEGA,
         caught_up_per_second=ours["transactions_committed"] / max(seconds - began["live"], 0.02),
+        source_processor_seconds=source_seconds,
+        processor_seconds=own_seconds,
         source_reads=theirs["disk_reads"],
         source_read_mb=theirs["disk_read_bytes"] / MEGA,
         written_mb=ours["disk_written_bytes"] / MEGA,
@@ -394,6 +408,7 @@ def parse_options() -> argparse.Namespace:
     add("--patience", type=float, default=1800, help="seconds to wait for any one thing")
     add("--accounts", type=int, default=1_000_000)
     add("--records", type=int, default=2_000_000, help="of 512 bytes each")
+    add("--name-digits", type=int, default=0, help="of random names, in place of counted ones")
     add("--memory", default="1GiB", help="for each process")
     add("--threads", type=int, default=8)
     add("--rate", type=int, default=15_000, help="transfers a second meanwhile")
@@ -411,7 +426,10 @@ def parse_options() -> argparse.Namespace:
         default=steps,
         help="catch-up needs sync, or to be alone",
     )
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.name_digits and options.age_records:
+        parser.error("--age-records rewrites only counted names")
+    return options
 
 
 def main() -> None:

@@ -21,11 +21,10 @@
 #include "disk/guarded_disk.h"
 #include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/copy.h"
 #include "sync/backup/lineage.h"
+#include "sync/backup/origin.h"
 #include "sync/backup/reader.h"
-#include "sync/chunk_fetch.h"
-#include "sync/chunk_plan.h"
-#include "sync/wire.h"
 
 namespace tallyfold {
 namespace backup {
@@ -34,14 +33,6 @@ namespace {
 // A run that needs more has a disk that loses writes, or a source that prunes as fast as it
 // commits.
 constexpr int kMostAttempts = 5;
-constexpr Duration kAskAgainAfter = std::chrono::milliseconds(250);
-
-// The version that the next backup follows.
-struct Base {
-  Version version{};
-  std::optional<Header> header;  // Empty if it was lost with a manifest.
-  bool restores = false;
-};
 
 class Writer {
  public:
@@ -50,10 +41,10 @@ class Writer {
         disk_(*context.disk),
         options_(options),
         directory_(context.directory),
-        session_(context, std::move(sources), context.sync) {}
+        origin_(context, std::move(sources), directory_) {}
 
   Result<BackupSummary> Run() {
-    TF_ASSIGN(newest_, ChooseNewest());
+    TF_TRY(origin_.ChooseNewest(options_.minimum_version));
     if (options_.since > version()) {
       return Error(Code::kNotYetCommitted, "version {} is above the newest, which is {}",
                    Number(*options_.since), Number(version()));
@@ -69,7 +60,7 @@ class Writer {
     Result<BackupSummary> summary = Save();
     if (std::exchange(met_unproved_gap_, false)) return SaveApart(summary.status());
     // Only an unfinished backup has a use for the leases.
-    if (folders_.empty() || folders_.back().finished) session_->ReleaseLease();
+    if (folders_.empty() || folders_.back().finished) origin_.session().ReleaseLease();
     TF_TRY(disk_.Check());
     return summary;
   }
@@ -86,33 +77,6 @@ class Writer {
                  refusal.message(), Number(version()), apart);
   }
 
-  Result<Committed> ChooseNewest() {
-    if (!context_.read_current) return NewestOffer(options_.minimum_version);
-    TF_ASSIGN(Committed current, ReadCurrent());
-    TF_TRY(NewestOffer(current.header.version).status());
-    return current;
-  }
-
-  Result<Committed> NewestOffer(Version least) {
-    return FindNewest(*session_,
-                      {.check_certificate = context_.check_certificate, .minimum_version = least});
-  }
-
-  Result<Committed> ReadCurrent() const {
-    TF_ASSIGN(Committed current, context_.read_current());
-    TF_TRY(context_.check_certificate(current));
-    return current;
-  }
-
-  // Reading back, or waiting for a source, can outlast the retention window. The later version is
-  // leased at once. The first is not, since that could cost an interrupted backup its own lease.
-  Status ChooseLater() {
-    TF_ASSIGN(Committed current, ReadCurrent());
-    if (current.header.version <= version()) return {};
-    newest_ = std::move(current);
-    return Lease(version()).status();
-  }
-
   Result<BackupSummary> Save() {
     // After a kill, names that are only in cache must become durable before they are relied on.
     TF_TRY(disk_.SyncDirectory(directory_));
@@ -124,7 +88,7 @@ class Writer {
       if (!gap_) TF_TRY(FillGapsSince(*options_.since));
     }
     TF_ASSIGN(const Route route, BringUpToDate());
-    if (gap_ && holder_away_) return HolderAway(gap_->first);
+    if (gap_ && origin_.holder_away()) return HolderAway(gap_->first);
     if (gap_) {
       return Error(Code::kPruned,
                    "versions {} to {} are not backed up, because the source has pruned them. "
@@ -144,7 +108,7 @@ class Writer {
     return summary;
   }
 
-  Version version() const { return newest_.header.version; }
+  Version version() const { return origin_.newest().header.version; }
 
   // Checks that the source belongs to the directory, and finishes or gives up an interrupted
   // backup.
@@ -152,13 +116,13 @@ class Writer {
     for (const Folder& folder : folders_) {
       if (folder.damage.code() == Code::kNewerFormat) return folder.damage;
       if (!folder.manifest) continue;
-      TF_TRY(CheckSameLedger(folder.manifest->newest.header, newest_.header, folder.path));
+      TF_TRY(CheckSameLedger(folder.manifest->newest.header, origin_.newest().header, folder.path));
     }
     TF_TRY(SetAsideIfGivenUp());
     if (folders_.empty()) return {};
     const Folder& last = folders_.back();
     if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
-    if (last.version > version()) return SourceBehind(last);
+    if (last.version > version()) return origin_.SourceBehind(last);
     if (const std::optional<Manifest>& first = folders_.front().manifest;
         options_.since && first && *options_.since < first->after) {
       return Error(Code::kExists, "{} already starts at version {}: use another directory",
@@ -166,10 +130,10 @@ class Writer {
     }
     if (last.finished) return {};
 
-    Status resumed = last.manifest ? Continues(last.manifest->newest.header) : last.damage;
+    Status resumed = last.manifest ? origin_.Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
     if (last.manifest) {
-      resumed = AsTheRestSeeIt(resumed);
+      resumed = origin_.AsTheRestSeeIt(resumed);
       if (!IsWorthAnotherPlan(resumed)) return resumed;
     }
     TF_TRY(CheckOpenings());
@@ -178,8 +142,9 @@ class Writer {
 
   // What a source with another opening state has pruned is no reason to give up a backup.
   Status CheckOpenings() {
-    session_->pool().Reconsider();
-    const std::optional<OpeningProof> proof = FetchOpening(*session_, newest_.header);
+    origin_.session().pool().Reconsider();
+    const std::optional<OpeningProof> proof =
+        FetchOpening(origin_.session(), origin_.newest().header);
     for (const Folder& folder : folders_) {
       if (!folder.manifest) continue;
       TF_TRY(CheckGenesisOf(context_, *folder.manifest).During(folder.path));
@@ -192,17 +157,18 @@ class Writer {
   // That backup must never be finished, and its blocks may be the only trace of the lost payments.
   Status SetAsideIfGivenUp() {
     const Folder& last = folders_.back();
-    if (last.finished || !last.manifest || !MayHaveParted(last)) return {};
+    if (last.finished || !last.manifest || !origin_.MayHaveParted(last)) return {};
     const Committed& planned = last.manifest->newest;
     // It is the source that may hold what was given up.
-    if (context_.era_of(newest_) < context_.era_of(planned)) return CheckKept(last);
-    if (!context_.gave_up(newest_, planned)) {
-      if (Status kept = CheckKept(last); kept.code() != Code::kMismatch) return kept;
+    if (context_.era_of(origin_.newest()) < context_.era_of(planned))
+      return origin_.CheckKept(last);
+    if (!context_.gave_up(origin_.newest(), planned)) {
+      if (Status kept = origin_.CheckKept(last); kept.code() != Code::kMismatch) return kept;
     }
     // A run that is going to refuse the directory leaves it as it is.
     for (const Folder& folder : folders_ | std::views::reverse | std::views::drop(1)) {
       if (!folder.manifest) continue;
-      if (MayHaveParted(folder)) TF_TRY(CheckKept(folder));
+      if (origin_.MayHaveParted(folder)) TF_TRY(origin_.CheckKept(folder));
       break;
     }
     TF_ASSIGN(const std::string path, SetAside(disk_, last));
@@ -212,18 +178,6 @@ class Writer {
                                       path));
     folders_.pop_back();
     return {};
-  }
-
-  // A source that fails may hold what the rest have pruned. It has been waited for, and what they
-  // still hold must be saved before they prune that too.
-  Status AsTheRestSeeIt(const Status& error) {
-    if (error.ok() || !session_->pool().gave_up_on_pruned()) return error;
-    if (!IsWorthAnotherPlan(error)) holder_away_ = true;
-    return {Code::kPruned, error.message()};
-  }
-
-  static bool IsWorthAnotherPlan(const Status& error) {
-    return error.code() == Code::kPruned || error.code() == Code::kCorrupt;
   }
 
   // What the source has pruned since it was copied may be the only copy, and is kept.
@@ -250,8 +204,8 @@ class Writer {
       const std::optional<Route> best = BestRoute();
       TF_ASSIGN(const std::optional<Base> base, BaseOf(best));
       if (best && Suffices(*best)) {
-        if (base->header == newest_.header) return *best;
-        return OtherHistory(version());
+        if (base->header == origin_.newest().header) return *best;
+        return origin_.OtherHistory(version());
       }
       TF_TRY(Attempt(base, attempts, failure));
     }
@@ -263,8 +217,8 @@ class Writer {
     for (int attempts = 0;; ++attempts) {
       const std::optional<Version> missing = LowestMissing(since);
       if (!missing) return {};
-      TF_ASSIGN(const Version floor, LowestFloor(*missing, *missing));
-      if (floor > *missing && holder_away_) return HolderAway(*missing);
+      TF_ASSIGN(const Version floor, origin_.LowestFloor(*missing, *missing));
+      if (floor > *missing && origin_.holder_away()) return HolderAway(*missing);
       if (floor > *missing) {
         return Error(Code::kPruned,
                      "no backup in {} restores version {}, and the source holds only versions from "
@@ -308,13 +262,13 @@ class Writer {
                           : failure;
     }
     const bool outrun = attempts + 1 == kMostAttempts && failure.code() == Code::kPruned;
-    const Result<Version> floor = FloorFor(base, outrun);
+    const Result<Version> floor = origin_.FloorFor(base, outrun);
     failure = floor.ok() ? AddBackup(base, *floor) : floor.status();
     // Each wait for a source that fails takes the whole patience, so only one leads to a new plan.
     const Status cause =
-        attempts == 0 || IsWorthAnotherPlan(failure) ? AsTheRestSeeIt(failure) : failure;
+        attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
-    a_plan_failed_ = true;
+    origin_.NotePlanFailed();
     return !folders_.empty() && !folders_.back().finished ? GiveUpLast(cause) : Status();
   }
 
@@ -372,152 +326,34 @@ class Writer {
         directory_, Number(missing), Number(missing));
   }
 
-  Status SourceBehind(const Folder& folder) const {
-    return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}",
-                 Number(version()), folder.path);
-  }
-
-  static Status UnknownHistory(const Folder& folder) {
-    return Error(
-        Code::kMismatch,
-        "nothing was backed up, since {} may hold a history that was given up, or the "
-        "source may: permits lie between them, and the versions that would show it are pruned. Use "
-        "another directory",
-        folder.path);
-  }
-
-  Status OtherHistory(Version at) const {
-    return Error(Code::kMismatch, "{} has another history than the source, at version {}",
-                 directory_, Number(at));
-  }
-
-  // Succeeds if the source has the header in its history.
-  Status Continues(const Header& header) {
-    TF_ASSIGN(const Version floor, LowestFloor(header.version, header.version));
-    if (floor > header.version) {
-      return Error(Code::kPruned, "the source has pruned version {}", Number(header.version));
-    }
-    TF_ASSIGN(const SnapshotHead head, Lease(header.version));
-    return head.header == header ? Status() : OtherHistory(header.version);
-  }
-
-  // The source knows only of its latest going back, so its silence shows nothing.
-  bool MayHaveParted(const Folder& folder) const {
-    return context_.era_of && folder.version > Version{0} &&
-           context_.era_of(folder.manifest->newest) != context_.era_of(newest_);
-  }
-
-  // Succeeds only if a header of the source's shows that it has the folder's history. The one after
-  // the folder's last does, and is pruned later.
-  Status CheckKept(const Folder& folder) {
-    const Header& header = folder.manifest->newest.header;
-    if (header.version > version()) return SourceBehind(folder);
-    if (header.version == version()) {
-      return header == newest_.header ? Status() : OtherHistory(header.version);
-    }
-    const Version next = Next(header.version);
-    TF_ASSIGN(const Version floor, LowestFloor(next, next));
-    if (floor > next) return UnknownHistory(folder);
-    TF_ASSIGN(const SnapshotHead head, Lease(next));
-    return head.header.parent == HeaderHash(header) ? Status() : OtherHistory(header.version);
-  }
-
-  Result<SnapshotHead> Lease(Version leased) {
-    session_->pool().Reconsider();
-    return LeaseSnapshot(*session_, leased, newest_.header);
-  }
-
-  // Whether the source can prove what it holds against the version that is being saved. Asking what
-  // was given up takes a while, so that waits until some plan has failed.
-  bool CanServe(const Offer& offer) const {
-    if (offer.newest.header.version <= version()) return offer.newest.header == newest_.header;
-    return !(a_plan_failed_ && context_.gave_up && context_.gave_up(newest_, offer.newest));
-  }
-
-  // The oldest version that any source can give. It asks no further once one has `wanted`. Before
-  // it answers above `needed` it waits, once in a run, for sources that may hold that, and are away
-  // or behind.
-  Result<Version> LowestFloor(Version wanted, Version needed) {
-    const auto lowest = [this](const std::vector<Offer>& offers) {
-      std::optional<Version> floor;
-      for (const Offer& offer : offers) {
-        if (CanServe(offer)) floor = std::min(floor.value_or(offer.floor), offer.floor);
-      }
-      return floor;
-    };
-    const auto enough = [&](const std::vector<Offer>& offers) {
-      const std::optional<Version> floor = lowest(offers);
-      return floor && *floor <= wanted;
-    };
-    const auto may_hold = [&](const Offer& offer) {
-      return offer.archive_unopened || offer.floor <= needed;
-    };
-    const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
-    while (true) {
-      const SourcePool::Survey survey =
-          session_->pool().AskForOffers([](const Offer&) { return Status(); }, enough);
-      if (survey.offers.empty()) return survey.error;
-      const std::optional<Version> floor = lowest(survey.offers);
-      const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, may_hold);
-      if (floor && (*floor <= needed || !away)) return *floor;
-      const bool waited = context_.runtime->Now() >= deadline;
-      if (floor && (holder_away_ || waited)) {
-        holder_away_ = true;
-        return *floor;
-      }
-      if (waited) {
-        return Error(Code::kUnavailable, "no source offers version {} any more", Number(version()));
-      }
-      context_.runtime->Sleep(kAskAgainAfter);
-    }
-  }
-
-  // The floor to plan from. It raises the version that is being saved, if that has been pruned. A
-  // run that pruning has `outrun` at each floor gives up the rest of the window to save anything.
-  Result<Version> FloorFor(const std::optional<Base>& base, bool outrun) {
-    // A snapshot of the version after the base leaves no gap.
-    const Version needed = base ? Next(base->version) : Version{UINT64_MAX};
-    TF_ASSIGN(const Version floor, LowestFloor(Version{0}, needed));
-    const bool newest_only = outrun && floor > needed;
-    if (!context_.read_current || (floor <= version() && !newest_only)) return floor;
-    TF_TRY(ChooseLater());
-    if (newest_only) return version();
-    return LowestFloor(Version{0}, needed);
-  }
-
   Result<Manifest> Plan(const std::optional<Base>& base, Version floor) {
-    Manifest plan{.newest = newest_,
-                  .piece_bytes = session_->piece_bytes(),
+    Manifest plan{.newest = origin_.newest(),
+                  .piece_bytes = origin_.session().piece_bytes(),
                   .with_records = !context_.execute,
                   .source_had_eras = source_has_eras_};
-    std::optional<Version> snapshot;
-    if (!base) {
-      const bool follows_gap = directory_ != context_.directory;
-      snapshot = plan.after =
-          follows_gap ? std::min(floor, version()) : options_.since.value_or(version());
-    } else if (floor > base->version) {
-      snapshot = plan.after = std::min(floor, version());
-    } else {
-      if (base->header) TF_TRY(Continues(*base->header));
-      plan.after = base->version;
-      if (!base->restores) snapshot = plan.after;
-      if (options_.full) snapshot = version();
-    }
+    CreateOptions options = options_;
+    const bool follows_gap = directory_ != context_.directory;
+    if (follows_gap) options.since = std::min(floor, version());
+    const auto [after, snapshot] = PlanContents(base, floor, version(), options);
+    plan.after = after;
+    if (base && base->header && floor <= base->version) TF_TRY(origin_.Continues(*base->header));
 
     if (snapshot) {
-      TF_ASSIGN(plan.snapshot, Lease(*snapshot));
+      TF_ASSIGN(plan.snapshot, origin_.Lease(*snapshot));
     }
     // The source has pruned the base, but its oldest header may still name it.
     if (base && base->header && snapshot == Next(base->version) &&
         plan.snapshot->header.parent != HeaderHash(*base->header)) {
-      return OtherHistory(base->version);
+      return origin_.OtherHistory(base->version);
     }
     if (snapshot && floor == Version{0}) {
-      session_->pool().Reconsider();
-      TF_ASSIGN(AnchoredRecords genesis, FetchRecords(*session_, Version{0}, newest_.header));
+      origin_.session().pool().Reconsider();
+      TF_ASSIGN(AnchoredRecords genesis,
+                FetchRecords(origin_.session(), Version{0}, origin_.newest().header));
       plan.genesis = {.header = genesis.version.header, .path = std::move(genesis.path)};
     } else if (snapshot) {
-      if (std::optional<OpeningProof> opening = FetchOpening(*session_, newest_.header)) {
+      if (std::optional<OpeningProof> opening =
+              FetchOpening(origin_.session(), origin_.newest().header)) {
         plan.genesis = {.header = opening->header, .path = std::move(opening->path)};
       }
     }
@@ -536,8 +372,9 @@ class Writer {
       last = &folder;
     }
     // The backups before the last were compared with it when it was made.
-    if (last == nullptr || ErasShowKept(context_, *last->manifest, newest_)) return {};
-    if (MayHaveParted(*last) || plan.after <= Next(last->version)) return CheckKept(*last);
+    if (last == nullptr || ErasShowKept(context_, *last->manifest, origin_.newest())) return {};
+    if (origin_.MayHaveParted(*last) || plan.after <= Next(last->version))
+      return origin_.CheckKept(*last);
     met_unproved_gap_ = true;
     return Error(Code::kMismatch,
                  "nothing shows that the source has the history of {}, since it has pruned the "
@@ -553,23 +390,15 @@ class Writer {
     folder.path = JoinPath(directory_, folder.name());
     TF_ASSIGN(folder.manifest, Plan(base, floor));
     TF_TRY(CreateDirectories(disk_, folder.path));
-    TF_TRY(Write(folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
+    TF_TRY(WriteFile(disk_, folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
     folders_.push_back(std::move(folder));
     return Finish(/*is_resumed=*/false);
   }
 
-  // Copies what the last folder lacks, the oldest part first. That is what a source with a
-  // retention window loses first, and blocks restore nothing without the snapshot that they follow.
   Status Finish(bool is_resumed) {
     Folder& folder = folders_.back();
     const Version after = folder.manifest->after;
-    const std::optional<SnapshotHead>& snapshot = folder.manifest->snapshot;
-    const bool snapshot_leads = snapshot && snapshot->header.version == after;
-    if (snapshot_leads && !folder.snapshot_usable) TF_TRY(CopySnapshot(folder));
-    TF_TRY(CopyHistory(folder));
-    if (snapshot && !snapshot_leads) TF_TRY(CopySnapshot(folder));
-    // A run that resumes may cut its files differently from the one that was interrupted.
-    TF_TRY(RemoveHalfWritten(disk_, folder));
+    TF_TRY(CopyMissing(disk_, origin_, folder));
 
     Folder written = folder;
     if (!ReadFolder(disk_, written)) return Missing(folder.PathOf(kPlanFile));
@@ -592,56 +421,17 @@ class Writer {
     if (saved > Next(reached)) gap_ = {gap_ ? gap_->first : Next(reached), Previous(saved)};
   }
 
-  // Each file is read back. One bad write is no reason to end a run that may have taken hours.
-  Status Write(const std::string& path, std::string_view contents) {
-    const Status written = WriteCheckedFile(disk_, path, contents);
-    return written.code() == Code::kIo ? WriteCheckedFile(disk_, path, contents) : written;
-  }
-
-  Status CopyHistory(const Folder& folder) {
-    const HistoryRange range{
-        .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
-        .anchor = folder.manifest->newest.header,
-        .prove_each = true,
-        .with_records = folder.manifest->with_records,
-        .large_in_turn = true};
-    if (range.after == range.anchor.version) return {};
-    TF_TRY(Lease(range.after).status());
-    return FetchHistory(*session_, range, [&](const HistoryBatch& batch) {
-      const HistoryFile file{.after = batch.parent.version, .last = batch.last().header.version};
-      return Write(folder.PathOf(file.name()), wire::Encode(batch));
-    });
-  }
-
-  // They may be as large as two blocks, so nothing else is fetched while they are held.
-  Status CopyRecords(const Folder& folder, const Header& header) {
-    TF_ASSIGN(const AnchoredRecords records, FetchRecords(*session_, header.version, header));
-    return Write(folder.PathOf(kRecordsFile), wire::Encode(records));
-  }
-
-  Status CopySnapshot(const Folder& folder) {
-    const Header& header = folder.manifest->snapshot->header;
-    session_->HoldLease(header.version);
-    TF_TRY(CopyRecords(folder, header));
-    return FetchChunks(*session_, header, folder.chunks, [&](const Chunk& chunk) {
-      return Write(folder.PathOf(NameOf(chunk.prefix)), wire::Encode(chunk));
-    });
-  }
-
   const BackupContext& context_;
   GuardedDisk disk_;
   CreateOptions options_;
   std::string directory_;  // The context's, or one inside it.
-  BackupSession session_;
-  Committed newest_;
+  Origin origin_;
   std::vector<Folder> folders_;
   // What this run has read back, by folder. Blocks count from one version to another.
   std::set<std::string> snapshots_read_;
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
   std::optional<VersionRange> gap_;
   bool source_has_eras_ = false;
-  bool holder_away_ = false;
-  bool a_plan_failed_ = false;
   bool met_unproved_gap_ = false;
 };
 

@@ -1,0 +1,160 @@
+#include "sync/backup/origin.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "merkle/ledger_leaves.h"
+
+namespace tallyfold::backup {
+namespace {
+
+constexpr Duration kAskAgainAfter = std::chrono::milliseconds(250);
+
+Status UnknownHistory(const Folder& folder) {
+  return Error(
+      Code::kMismatch,
+      "nothing was backed up, since {} may hold a history that was given up, or the "
+      "source may: permits lie between them, and the versions that would show it are pruned. Use "
+      "another directory",
+      folder.path);
+}
+
+}  // namespace
+
+bool IsWorthAnotherPlan(const Status& error) {
+  return error.code() == Code::kPruned || error.code() == Code::kCorrupt;
+}
+
+Origin::Origin(const BackupContext& context, Sources sources, const std::string& directory)
+    : context_(context),
+      directory_(directory),
+      session_(context, std::move(sources), context.sync) {}
+
+Status Origin::ChooseNewest(Version least) {
+  if (!context_.read_current) {
+    TF_ASSIGN(newest_, NewestOffer(least));
+    return {};
+  }
+  TF_ASSIGN(newest_, ReadCurrent());
+  return NewestOffer(version()).status();
+}
+
+Result<SnapshotHead> Origin::Lease(Version leased) {
+  session_->pool().Reconsider();
+  return LeaseSnapshot(*session_, leased, newest_.header);
+}
+
+Result<Version> Origin::LowestFloor(Version wanted, Version needed) {
+  const auto lowest = [this](const std::vector<Offer>& offers) {
+    std::optional<Version> floor;
+    for (const Offer& offer : offers) {
+      if (CanServe(offer)) floor = std::min(floor.value_or(offer.floor), offer.floor);
+    }
+    return floor;
+  };
+  const auto enough = [&](const std::vector<Offer>& offers) {
+    const std::optional<Version> floor = lowest(offers);
+    return floor && *floor <= wanted;
+  };
+  const auto may_hold = [&](const Offer& offer) {
+    return offer.archive_unopened || offer.floor <= needed;
+  };
+  const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
+  while (true) {
+    const SourcePool::Survey survey =
+        session_->pool().AskForOffers([](const Offer&) { return Status(); }, enough);
+    if (survey.offers.empty()) return survey.error;
+    const std::optional<Version> floor = lowest(survey.offers);
+    const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, may_hold);
+    if (floor && (*floor <= needed || !away)) return *floor;
+    const bool waited = context_.runtime->Now() >= deadline;
+    if (floor && (holder_away_ || waited)) {
+      holder_away_ = true;
+      return *floor;
+    }
+    if (waited) {
+      return Error(Code::kUnavailable, "no source offers version {} any more", Number(version()));
+    }
+    context_.runtime->Sleep(kAskAgainAfter);
+  }
+}
+
+Result<Version> Origin::FloorFor(const std::optional<Base>& base, bool outrun) {
+  // A snapshot of the version after the base leaves no gap.
+  const Version needed = base ? Next(base->version) : Version{UINT64_MAX};
+  TF_ASSIGN(const Version floor, LowestFloor(Version{0}, needed));
+  const bool newest_only = outrun && floor > needed;
+  if (!context_.read_current || (floor <= version() && !newest_only)) return floor;
+  TF_TRY(ChooseLater());
+  if (newest_only) return version();
+  return LowestFloor(Version{0}, needed);
+}
+
+Status Origin::AsTheRestSeeIt(const Status& error) {
+  if (error.ok() || !session_->pool().gave_up_on_pruned()) return error;
+  if (!IsWorthAnotherPlan(error)) holder_away_ = true;
+  return {Code::kPruned, error.message()};
+}
+
+Status Origin::Continues(const Header& header) {
+  TF_ASSIGN(const Version floor, LowestFloor(header.version, header.version));
+  if (floor > header.version) {
+    return Error(Code::kPruned, "the source has pruned version {}", Number(header.version));
+  }
+  TF_ASSIGN(const SnapshotHead head, Lease(header.version));
+  return head.header == header ? Status() : OtherHistory(header.version);
+}
+
+bool Origin::MayHaveParted(const Folder& folder) const {
+  return context_.era_of && folder.version > Version{0} &&
+         context_.era_of(folder.manifest->newest) != context_.era_of(newest_);
+}
+
+Status Origin::CheckKept(const Folder& folder) {
+  const Header& header = folder.manifest->newest.header;
+  if (header.version > version()) return SourceBehind(folder);
+  if (header.version == version()) {
+    return header == newest_.header ? Status() : OtherHistory(header.version);
+  }
+  const Version next = Next(header.version);
+  TF_ASSIGN(const Version floor, LowestFloor(next, next));
+  if (floor > next) return UnknownHistory(folder);
+  TF_ASSIGN(const SnapshotHead head, Lease(next));
+  return head.header.parent == HeaderHash(header) ? Status() : OtherHistory(header.version);
+}
+
+Status Origin::SourceBehind(const Folder& folder) const {
+  return Error(Code::kNotYetCommitted, "the source is at version {}, behind {}", Number(version()),
+               folder.path);
+}
+
+Status Origin::OtherHistory(Version at) const {
+  return Error(Code::kMismatch, "{} has another history than the source, at version {}", directory_,
+               Number(at));
+}
+
+Result<Committed> Origin::NewestOffer(Version least) {
+  return FindNewest(*session_,
+                    {.check_certificate = context_.check_certificate, .minimum_version = least});
+}
+
+Result<Committed> Origin::ReadCurrent() const {
+  TF_ASSIGN(Committed current, context_.read_current());
+  TF_TRY(context_.check_certificate(current));
+  return current;
+}
+
+Status Origin::ChooseLater() {
+  TF_ASSIGN(Committed current, ReadCurrent());
+  if (current.header.version <= version()) return {};
+  newest_ = std::move(current);
+  return Lease(version()).status();
+}
+
+bool Origin::CanServe(const Offer& offer) const {
+  if (offer.newest.header.version <= version()) return offer.newest.header == newest_.header;
+  return !(a_plan_failed_ && context_.gave_up && context_.gave_up(newest_, offer.newest));
+}
+
+}  // namespace tallyfold::backup
