@@ -340,7 +340,10 @@ class Engine {
   // Reads everything back, checks it against the target's root, and turns the engine live. If
   // the root differs it fails with kCorrupt and leaves the engine empty. Without the target's
   // own `records`, reads of them are refused as pruned.
-  virtual Status FinishRestore(const VersionRecords* records) = 0;
+  virtual Status FinishRestore(std::optional<VersionRecords> records) = 0;
+  Status FinishRestore(const VersionRecords* records) {
+    return FinishRestore(records != nullptr ? std::optional(*records) : std::nullopt);
+  }
   Status FinishRestore() { return FinishRestore(nullptr); }
 };
 

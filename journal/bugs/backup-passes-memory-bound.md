@@ -23,7 +23,7 @@ Nodes of 0.3.0 and earlier know neither rule.
 `test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it` and
 `test_a_restore_stops_at_a_block_that_its_memory_cannot_hold` in `tests/e2e/test_backup_bounds.py`.
 
-**What remains.** `restore`, `backup verify` and `backup create --data` can still pass a bound that is lower than the nodes'. Refusing by the size of
+**What remained** until [a later fix](a-restore-passed-a-small-memory-bound.md). `restore`, `backup verify` and `backup create --data` could still pass a bound that is lower than the nodes'. Refusing by the size of
 the largest file was tried, with the rule that `create` uses. It held for `verify`. But for a version with 24 MB of values it asked for 182 MiB, and `restore`
 then took 190, since it keeps the records beside the engine's own memory. `create --data` took 88 MiB of 64 before its refusal. It was dropped, since it stops
 restores that finish today and still does not keep the bound. A fix has to read a version's records in pieces.

@@ -151,9 +151,9 @@ class LocalEngine final : public Engine {
     return session->loader->WriteChunk(prefix, entries);
   }
 
-  Status FinishRestore(const VersionRecords* records) override {
+  Status FinishRestore(std::optional<VersionRecords> records) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kRestoring));
-    Status status = session->loader->FinishRestore(*restore_target(), records);
+    Status status = session->loader->FinishRestore(*restore_target(), std::move(records));
     if (status.ok()) lifecycle_.StartUpkeep();
     if (status.code() == Code::kCorrupt) TF_TRY(Discard());
     return status;

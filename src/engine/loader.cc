@@ -128,7 +128,8 @@ std::vector<Prefix> Loader::chunks() const {
   return {done_.begin(), done_.end()};
 }
 
-Status Loader::FinishRestore(const Engine::RestoreTarget& target, const VersionRecords* records) {
+Status Loader::FinishRestore(const Engine::RestoreTarget& target,
+                             std::optional<VersionRecords> records) {
   TF_TRY(committer_.error());
   if (const std::lock_guard lock(mutex_); !Covers(done_, Prefix{})) {
     return Error(Code::kInvalid, "the restore still lacks chunks");
@@ -136,8 +137,8 @@ Status Loader::FinishRestore(const Engine::RestoreTarget& target, const VersionR
   const Header& header = target.committed.header;
   TF_ASSIGN(Frontier frontier, Frontier::FromPeaks(header.accumulator_size, target.frontier));
   Result<LedgerVersion> version =
-      records == nullptr ? LedgerVersion::Of({.header = header, .start = frontier}, {}, {})
-                         : LedgerVersion::Checked(*records, site_.workers.get());
+      !records ? LedgerVersion::Of({.header = header, .start = frontier}, {}, {})
+               : LedgerVersion::Checked(*std::move(records), site_.workers.get());
   if (!version.ok() || version->summary.header != header) {
     return Error(Code::kInvalid, "the records are not those of the restore's target");
   }

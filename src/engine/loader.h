@@ -26,7 +26,7 @@ class Loader {
   Status WriteChunk(const Prefix& prefix, const EntryList& entries);
   std::vector<Prefix> chunks() const;
   // kCorrupt means that what is on disk does not give the target's root.
-  Status FinishRestore(const Engine::RestoreTarget& target, const VersionRecords* records);
+  Status FinishRestore(const Engine::RestoreTarget& target, std::optional<VersionRecords> records);
 
  private:
   const Site& site_;

@@ -24,11 +24,15 @@ Format::Format(const Hash& ledger, std::string store)
       store_(std::move(store)),
       identity_(Checksum(store_, Checksum(ledger.view()))) {}
 
-std::uint64_t Format::Chain(std::uint64_t previous, Version version,
-                            std::string_view payload) const {
+std::uint64_t Format::ChainSeed(std::uint64_t previous, Version version) const {
   std::string link;
   PutFixed64(link, Number(version));
-  return Checksum(payload, Checksum(link, identity_ ^ previous));
+  return Checksum(link, identity_ ^ previous);
+}
+
+std::uint64_t Format::Chain(std::uint64_t previous, Version version,
+                            std::string_view payload) const {
+  return Checksum(payload, ChainSeed(previous, version));
 }
 
 FrameInfo Format::Place(const std::optional<Progress>& before, Version version,

@@ -47,6 +47,8 @@ class Format {
   // Places a frame after `before`, padded to end on a multiple of `unit_sectors`.
   FrameInfo Place(const std::optional<Progress>& before, Version version, std::string_view payload,
                   std::uint64_t unit_sectors) const;
+  // The seed of the Checksum that Chain takes of the payload.
+  std::uint64_t ChainSeed(std::uint64_t previous, Version version) const;
   std::uint64_t Chain(std::uint64_t previous, Version version, std::string_view payload) const;
 
   // Writes one of the frame's sectors, by its number in the log, to `out`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "disk/checked_pieces.h"
 
 namespace tallyfold::logs {
 namespace {
@@ -55,19 +56,36 @@ Result<FrameInfo> FrameReader::HeaderAround(std::uint64_t number) {
   return *info;
 }
 
-Result<Frame> FrameReader::WithPayload(const FrameInfo& info) {
-  Frame frame{.info = info};
-  frame.payload.reserve(std::min(info.payload_bytes, kTrustedPayloadBytes));
+template <typename Visit>
+Status FrameReader::VisitPayload(const FrameInfo& info, const Visit& visit) {
+  std::uint64_t left_bytes = info.payload_bytes;
   const std::uint64_t start = FirstSector(info);
   for (std::uint64_t number = start; number < EndSector(info); ++number) {
     TF_ASSIGN(const std::optional<Sector> sector, Checked(number, EndSector(info) - number));
     if (!sector || sector->frame_start != start) return segments_.Unreadable(number);
-    frame.payload.append(sector->body.substr(number == start ? kFrameHeaderBytes : 0,
-                                             info.payload_bytes - frame.payload.size()));
+    const std::string_view piece =
+        sector->body.substr(number == start ? kFrameHeaderBytes : 0, left_bytes);
+    left_bytes -= piece.size();
+    visit(piece);
   }
+  return {};
+}
+
+Result<FrameInfo> FrameReader::WholeAround(std::uint64_t number) {
+  TF_ASSIGN(const FrameInfo info, HeaderAround(number));
+  RunningChecksum sum(segments_.format().ChainSeed(info.previous_checksum, info.version()));
+  TF_TRY(VisitPayload(info, [&](std::string_view piece) { sum.Add(piece); }));
+  if (sum.value() != info.progress.checksum) return segments_.Unreadable(FirstSector(info));
+  return info;
+}
+
+Result<Frame> FrameReader::WithPayload(const FrameInfo& info) {
+  Frame frame{.info = info};
+  frame.payload.reserve(std::min(info.payload_bytes, kTrustedPayloadBytes));
+  TF_TRY(VisitPayload(info, [&](std::string_view piece) { frame.payload += piece; }));
   if (segments_.format().Chain(info.previous_checksum, info.version(), frame.payload) !=
       info.progress.checksum) {
-    return segments_.Unreadable(start);
+    return segments_.Unreadable(FirstSector(info));
   }
   return frame;
 }

@@ -28,6 +28,8 @@ class FrameReader {
   Result<FrameInfo> HeaderAround(std::uint64_t number);
   Result<Frame> WithPayload(const FrameInfo& info);
   Result<Frame> FrameAround(std::uint64_t number);
+  // Checks the frame as FrameAround does, but holds none of its payload.
+  Result<FrameInfo> WholeAround(std::uint64_t number);
 
   // The first readable header in [first, end).
   Result<std::optional<FrameInfo>> NextHeader(std::uint64_t first, std::uint64_t end);
@@ -37,6 +39,8 @@ class FrameReader {
 
  private:
   bool Holds(std::uint64_t number) const { return number >= first_ && number < end_; }
+  template <typename Visit>
+  Status VisitPayload(const FrameInfo& info, const Visit& visit);
   Status Fill(std::uint64_t first, std::uint64_t end);
 
   Segments& segments_;

@@ -93,8 +93,8 @@ Result<Log::Found> Log::Examine(const std::optional<Progress>& marked,
     const bool has_gap = extent.unbroken_end < extent.stored_end;
     found.standing = has_gap ? Standing::kDamaged : Standing::kBehind;
     TF_ASSIGN(found.whole, reader.LastWholeBefore(extent.unbroken_end));
-  } else if (const Result<Frame> last = reader.FrameAround(end - 1);
-             !last.ok() || last->info.progress != *marked) {
+  } else if (const Result<FrameInfo> last = reader.WholeAround(end - 1);
+             !last.ok() || last->progress != *marked) {
     if (!IsDamage(last.status())) TF_TRY(last.status());
     found.standing = Standing::kDamaged;
     TF_ASSIGN(found.whole, reader.LastWholeBefore(end - 1));

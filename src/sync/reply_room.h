@@ -9,6 +9,9 @@ namespace tallyfold {
 // The largest part of a ledger that a command can copy within its bound on memory.
 class ReplyRoom {
  public:
+  // As it came, parsed, and decoded or encoded again.
+  static constexpr std::uint64_t kCopies = 3;
+
   explicit ReplyRoom(std::uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
 
   std::uint64_t most_bytes() const {
@@ -25,8 +28,6 @@ class ReplyRoom {
 
  private:
   static constexpr std::uint64_t kOwnBytes = 44 << 20;
-  // As it came, parsed, and decoded or encoded again.
-  static constexpr std::uint64_t kCopies = 3;
 
   std::uint64_t memory_bytes_;
 };

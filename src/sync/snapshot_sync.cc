@@ -64,7 +64,7 @@ Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::Resto
   session.pool().Reconsider();
   session.meter().Begin(SyncPhase::kSnapshot, header.version);
   session.HoldLease(header.version);
-  TF_ASSIGN(const AnchoredRecords records, FetchRecords(session, header.version, header));
+  TF_ASSIGN(AnchoredRecords records, FetchRecords(session, header.version, header));
 
   TF_TRY(engine.BeginRestore(target));
   if (once_begun) TF_TRY(once_begun());
@@ -75,7 +75,7 @@ Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::Resto
   }));
 
   session.meter().Begin(SyncPhase::kVerifying, header.version);
-  return engine.FinishRestore(&records.version);
+  return engine.FinishRestore(std::move(records.version));
 }
 
 Result<Committed> FindNewest(SyncSession& session, const SnapshotSyncOptions& options) {

@@ -334,4 +334,12 @@ Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes) {
   return records;
 }
 
+std::uint64_t TransactionsInRecords(std::string_view start) {
+  Reader reader(start);
+  ReadHashes(reader);
+  reader.ReadRaw(2 * kHeaderBytes);
+  ReadHashes(reader);
+  return reader.ReadVarint();
+}
+
 }  // namespace tallyfold::wire

@@ -43,6 +43,8 @@ Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
 // For a batch whose versions have records in place of blocks.
 Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes);
 Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
+// How many transactions the records that begin with these bytes claim to have.
+std::uint64_t TransactionsInRecords(std::string_view start);
 Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes);
 
 void PutCommitted(std::string& out, const Committed& committed);

@@ -2,17 +2,21 @@
 
 import base64
 import contextlib
+import itertools
 import os
 import re
 import shutil
 import subprocess
 import sys
+from hashlib import sha256
 
 import harness
 import pytest
 from harness import INVALID, MISMATCH, open_account, tallyfold, wait_for
 from known_issues import known_issue, promised
 from machine import SANITIZED, mount_until
+
+CORRUPT = 10
 
 
 @pytest.fixture
@@ -52,14 +56,17 @@ def test_a_backup_with_no_proof_is_refused_for_other_opening_balances(pruned, tm
     assert not (tmp_path / "new").exists()
 
 
+def large_writes(keys):
+    puts = ({"key": key, "value": base64.b64encode(os.urandom(4_000_000)).decode()} for key in keys)
+    return [{"write": {"puts": [put]}} for put in puts]
+
+
 @pytest.fixture
 def dear(make_cluster, tmp_path):
     """A network of 256 MiB, backed up at version 0, whose version 1 has 24 MB of values."""
     cluster = make_cluster("--memory", "256MiB", validators=1)
     cluster.run("backup", "create", "--to", tmp_path / "backups")
-    values = (base64.b64encode(os.urandom(4_000_000)).decode() for _ in range(6))
-    block = [{"write": {"puts": [{"key": str(n), "value": v}]}} for n, v in enumerate(values)]
-    cluster.submit([block], "--as-blocks")
+    cluster.submit([large_writes("012345")], "--as-blocks")
     return cluster
 
 
@@ -90,17 +97,54 @@ def test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it(dear, tmp_p
     source = ("--data", dear.directory / "v0/data") if stopped else ("--cluster", dear.directory)
     create = ("backup", "create", *source, "--to", tmp_path / "snapshot", "--memory")
     refusal = tallyfold(*create, "64MiB", code=INVALID).stderr
-    assert stopped or peak_mib_of(*create, "64MiB", code=INVALID) <= 64
+    assert peak_mib_of(*create, "64MiB", code=INVALID) <= 64
     needed_mib = int(re.search(r"--memory (\d+)MiB", refusal)[1])
     assert needed_mib <= 256
     assert peak_mib_of(*create, f"{needed_mib}MiB") <= needed_mib
 
 
-@known_issue("A backup command with less memory than the nodes have can pass its bound")
-def test_a_restore_of_a_snapshot_at_a_dear_version_fits_any_memory(dear, tmp_path):
-    dear.run("backup", "create", "--to", tmp_path / "snapshot")
-    restore = ("restore", "--from", tmp_path / "snapshot", "--data", tmp_path / "new")
-    peak_mib = peak_mib_of(*restore, "--memory", "64MiB", code=None)
+@pytest.mark.parametrize("command", ["verify", "restore"])
+def test_a_command_that_cannot_prove_a_version_names_the_memory_for_it(dear, tmp_path, command):
+    def arguments(backups):
+        if command == "verify":
+            return ("backup", "verify", tmp_path / backups, "--memory")
+        return ("restore", "--from", tmp_path / backups, "--data", tmp_path / "new", "--memory")
+
+    for backups in ("backups", "snapshot"):
+        dear.run("backup", "create", "--to", tmp_path / backups)
+        assert peak_mib_of(*arguments(backups), "64MiB", code=INVALID) <= 64
+    assert not (tmp_path / "new").exists()
+    refusal = tallyfold(*arguments("snapshot"), "64MiB", code=INVALID).stderr
+    needed_mib = int(re.search(r"--memory (\d+)MiB", refusal)[1])
+    assert needed_mib <= 256
+    assert peak_mib_of(*arguments("snapshot"), f"{needed_mib}MiB") <= needed_mib
+
+
+def test_a_large_file_is_checked_for_damage_in_any_memory(dear, tmp_path):
+    snapshot = tmp_path / "snapshot"
+    create = ("backup", "create", "--cluster", dear.directory, "--to", snapshot)
+    tallyfold(*create)
+    dear.submit([[open_account("alice", 1)]])
+    assert peak_mib_of(*create, "--memory", "64MiB") <= 64
+
+    (records,) = snapshot.glob("*/records")
+    with open(records, "r+b") as file:
+        file.seek(40_000_000)
+        file.write(bytes(16))
+    assert peak_mib_of("backup", "verify", snapshot, "--memory", "64MiB", code=CORRUPT) <= 64
+
+
+@known_issue("Opening a stopped node's data with less memory than it had can pass the bound")
+def test_a_backup_of_a_version_that_crowds_one_shard_fits_any_memory(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    names = (str(n) for n in itertools.count() if sha256(b"r/%d" % n).digest()[0] < 16)
+    cluster.submit([large_writes(itertools.islice(names, 12))], "--as-blocks")
+    cluster.down()
+    # This is as if the node had been killed before the shard's first checkpoint.
+    for checkpoint in cluster.directory.glob("v0/data/merkle/tree_00_*"):
+        checkpoint.unlink()
+    create = ("backup", "create", "--data", cluster.directory / "v0/data", "--to", tmp_path / "to")
+    peak_mib = peak_mib_of(*create, "--memory", "64MiB", code=INVALID)
     with promised():
         assert peak_mib <= 64
 

@@ -194,6 +194,7 @@ class BackupCommand {
 
   Status Verify() {
     TF_TRY(Prepare());
+    const EagerPurging purging;
     TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
     Print(backups);
     if (arguments_.json) return {};
@@ -268,6 +269,7 @@ class BackupCommand {
         .sync = {.memory_bytes = usable_bytes_ / 4,
                  .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                  .pool = {.patience = arguments_.target.timeout}},
+        .room = ReplyRoom(arguments_.memory_bytes),
         .execute = std::bind_front(ExecuteWithin, BlockLimit(arguments_.memory_bytes)),
         .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
         .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "sync/history_replay.h"
+#include "sync/reply_room.h"
 #include "sync/session.h"
 #include "sync/snapshot_sync.h"
 #include "tallyfold/backup.h"
@@ -26,6 +27,8 @@ struct BackupContext {
   Runtime* runtime = nullptr;
   std::string directory;
   SyncOptions sync;
+  // If set, a version that is too large for it is refused and not read.
+  std::optional<ReplyRoom> room;
   // Without it, new backups hold each version's records, and ones that hold blocks do not restore.
   RunExecutor execute;
   CertificateCheck check_certificate;

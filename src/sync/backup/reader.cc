@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/worker_pool.h"
-#include "disk/files.h"
+#include "sync/backup/large_files.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
 #include "sync/chunk_plan.h"
@@ -18,10 +18,8 @@ constexpr Duration kShowEvery = std::chrono::milliseconds(250);
 
 template <typename T>
 Result<T> ReadFile(Disk& disk, const std::string& path, Result<T> (*decode)(std::string_view)) {
-  const Result<std::string> bytes = ReadCheckedFile(disk, path);
-  if (bytes.status().code() == Code::kNotFound) return Missing(path);
-  TF_TRY(bytes.status());
-  Result<T> decoded = decode(*bytes);
+  TF_ASSIGN(const std::string bytes, ReadContents(disk, path));
+  Result<T> decoded = decode(bytes);
   TF_TRY(decoded.status().During(path));
   return decoded;
 }
@@ -61,11 +59,6 @@ class FolderSource final : public Source {
 SyncOptions WithErrorsPassed(SyncOptions options) {
   options.pool.pass_errors = true;
   return options;
-}
-
-Status CheckChecksum(Disk& disk, const std::string& path) {
-  const Status read = ReadCheckedFile(disk, path).status();
-  return read.code() == Code::kNotFound ? Missing(path) : read;
 }
 
 Status CheckSnapshotChecksums(const BackupContext& context, const Folder& folder) {
@@ -201,6 +194,7 @@ Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder
     return candidate.after <= version && version <= candidate.last;
   });
   TF_CHECK(file != folder.history.end());
+  TF_TRY(RoomToProve(context, folder, *file).status());
   TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(*context.disk, folder, *file));
   if (version == file->after) return batch.parent;
   return batch.versions[Number(version) - Number(Next(file->after))].header;

@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/guarded_disk.h"
@@ -14,6 +15,7 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/at_stake.h"
+#include "sync/backup/large_files.h"
 #include "sync/backup/reader.h"
 #include "sync/backup/unsaved.h"
 #include "sync/history_replay.h"
@@ -68,6 +70,7 @@ class Restorer {
 
   Result<Restored> Run(Restored restored) {
     TF_TRY(SettleIdentity());
+    TF_TRY(MakeRoomForRoute());
     TF_TRY(HoldFolders());
     const Status status = Restore(restored);
     TF_TRY(disk_.Check());
@@ -76,6 +79,16 @@ class Restorer {
   }
 
  private:
+  // A large version is copied several times in a moment. The engine's cache gives way to it, and
+  // each copy that is freed must go at once.
+  Status MakeRoomForRoute() {
+    TF_ASSIGN(const std::uint64_t room_bytes, RoomToProve(context_, route_));
+    const std::uint64_t all_bytes = options_.engine.memory_bytes;
+    engine_options_.memory_bytes = all_bytes - std::min(room_bytes, all_bytes / 4 * 3);
+    if (room_bytes > 0) purging_.emplace();
+    return {};
+  }
+
   // The engine is opened and closed several times, and must find the same folders each time (H7).
   Status HoldFolders() {
     if (engine_options_.create_directory) TF_TRY(CreateDirectories(disk_, directory_));
@@ -180,6 +193,7 @@ class Restorer {
       if (!other.ok()) return proved;
       runtime_.Log(Severity::kWarning, "restore: doing without: " + proved.message());
       route_ = *std::move(other);
+      TF_TRY(MakeRoomForRoute());
     }
     return {};
   }
@@ -358,6 +372,7 @@ class Restorer {
   FolderLocks placed_locks_;
   std::map<std::string, std::unique_ptr<DirectoryLock>> store_watches_;
   std::optional<OthersData> others_;
+  std::optional<EagerPurging> purging_;
 };
 
 }  // namespace

@@ -3,16 +3,18 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "sync/backup/large_files.h"
 #include "sync/backup/reader.h"
 
 namespace tallyfold::backup {
 namespace {
 
 // Adds the parts of a range that no whole route covers, from the newest down. `first` is above 0.
-void AddUnsaved(const BackupContext& context, std::span<Folder> folders, Version first,
-                Version last, std::vector<Unsaved>& unsaved) {
+Status AddUnsaved(const BackupContext& context, std::span<Folder> folders, Version first,
+                  Version last, std::vector<Unsaved>& unsaved) {
   while (first <= last) {
     if (const Result<Route> route = FindRoute(folders, last); route.ok()) {
+      TF_TRY(RoomToProve(context, *route).status());
       // A route that fails is noted as damaged, and is not found again.
       if (!CheckRoute(context, *route, Scrutiny::kProofs).ok()) continue;
       last = Previous(std::max(first, route->snapshot().header.version));
@@ -25,6 +27,7 @@ void AddUnsaved(const BackupContext& context, std::span<Folder> folders, Version
     unsaved.push_back({Unsaved::Kind::kVersions, Next(saved), last});
     last = saved;
   }
+  return {};
 }
 
 }  // namespace
@@ -38,9 +41,10 @@ Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span
   std::vector<Unsaved> unsaved;
   if (first > last) return unsaved;
 
-  AddUnsaved(context, folders, std::max(first, Next(replacement.version)), last, unsaved);
+  TF_TRY(AddUnsaved(context, folders, std::max(first, Next(replacement.version)), last, unsaved));
   if (replacement.snapshot > first) {
-    AddUnsaved(context, folders, first, std::min(last, Previous(replacement.snapshot)), unsaved);
+    TF_TRY(AddUnsaved(context, folders, first, std::min(last, Previous(replacement.snapshot)),
+                      unsaved));
   }
   const auto own_header = [&](Version version) {
     const Result<Header> header = replacement.header_at(version);

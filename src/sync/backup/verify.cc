@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/large_files.h"
 #include "sync/backup/lineage.h"
 #include "sync/backup/reader.h"
 
@@ -63,6 +64,7 @@ Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   for (backup::Folder& folder : folders) {
     if (!folder.finished) continue;
     TF_TRY(backup::CheckManifest(context, folder));
+    TF_TRY(backup::RoomToProve(context, folder).status());
     if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok()) {
       for (const backup::Folder* previous : earlier) {
         TF_TRY(backup::CheckFollows(context, folder, *previous));

@@ -1,0 +1,25 @@
+#pragma once
+
+// A backup's files are a few megabytes each, but for those that hold one large version. A checksum
+// needs no memory however large the file is. A proof needs the whole version, so work that proves
+// files weighs them first, and is refused before it begins. Too little memory is never damage.
+
+#include <cstdint>
+#include <string>
+
+#include "sync/backup/catalog.h"
+
+namespace tallyfold::backup {
+
+// A file that is missing is kCorrupt. Neither of these holds a large file that fails its checksum.
+Status CheckChecksum(Disk& disk, const std::string& path);
+Result<std::string> ReadContents(Disk& disk, const std::string& path);
+
+// Each gives the memory that proving the heaviest of the files takes. If the context has no room
+// for that, it fails with kInvalid and names the memory that would do.
+Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder,
+                                  const HistoryFile& file);
+Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder);
+Result<std::uint64_t> RoomToProve(const BackupContext& context, const Route& route);
+
+}  // namespace tallyfold::backup
