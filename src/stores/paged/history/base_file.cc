@@ -13,8 +13,29 @@ namespace {
 constexpr std::size_t kFindBytes = 1 << 20;
 // Reading across a gap this small costs less than a second request.
 constexpr std::size_t kBridgedBytes = 8 << 10;
+constexpr std::size_t kUsualBlockEntries = 64;
+
+template <typename Visit>
+Status VisitEntries(std::string_view block, const Visit& visit) {
+  Reader reader(block);
+  while (!reader.done()) {
+    const std::string_view key = reader.ReadBytes();
+    visit(key, reader.ReadBytes());
+  }
+  return reader.Finish("a block of the base");
+}
 
 }  // namespace
+
+// The entries of some blocks, where they were read to.
+struct Base::Run {
+  AlignedBuffer buffer;
+  std::vector<Hash> key_hashes;
+  std::vector<std::string_view> keys;
+  std::vector<std::string_view> values;
+  std::size_t key_bytes = 0;
+  std::size_t value_bytes = 0;
+};
 
 void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to) {
   for (std::size_t i = 0; i < from.size(); ++i) {
@@ -24,12 +45,10 @@ void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last,
 }
 
 Status DecodeBaseBlock(std::string_view bytes, EntryList& entries) {
-  Reader reader(bytes);
-  while (!reader.done()) {
-    entries.keys.Add(reader.ReadBytes());
-    entries.values.Add(reader.ReadBytes());
-  }
-  return reader.Finish("a block of the base");
+  return VisitEntries(bytes, [&](std::string_view key, std::string_view value) {
+    entries.keys.Add(key);
+    entries.values.Add(value);
+  });
 }
 
 Result<Base::Opened> Base::Open(const BaseFiles& files) {
@@ -85,25 +104,30 @@ Status Base::Publish(std::string_view outline) const {
   return files_.index.WriteWhole(Number(version_), std::move(index));
 }
 
-Result<EntryList> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
+Result<Base::Run> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
   std::vector<Extent> extents;
-  std::size_t total_bytes = 0;
+  extents.reserve(indexes.size());
   for (const std::size_t index : indexes) {
     extents.push_back({file_.get(), blocks_[index].offset, blocks_[index].length});
-    total_bytes += blocks_[index].length;
   }
-  TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
-  EntryList entries;
-  entries.values.Reserve(0, total_bytes);
+  Run run;
+  TF_ASSIGN(run.buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
+  run.keys.reserve(indexes.size() * kUsualBlockEntries);
+  run.values.reserve(indexes.size() * kUsualBlockEntries);
   for (const Extent& extent : extents) {
     TF_ASSIGN(const std::string_view block,
               files_.data.Unseal(extent.bytes, BaseLabel(version_, extent.offset), file_->path(),
                                  extent.offset));
-    TF_TRY(DecodeBaseBlock(block, entries));
+    TF_TRY(VisitEntries(block, [&](std::string_view key, std::string_view value) {
+      run.keys.push_back(key);
+      run.values.push_back(value);
+      run.key_bytes += key.size();
+      run.value_bytes += value.size();
+    }));
   }
-  entries.key_hashes.resize(entries.keys.size());
-  Sha256Many(entries.keys, entries.key_hashes);
-  return entries;
+  run.key_hashes.resize(run.keys.size());
+  Sha256Many(run.keys, run.key_hashes);
+  return run;
 }
 
 Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) const {
@@ -112,7 +136,13 @@ Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) c
     indexes.push_back(next_block);
     bytes += blocks_[next_block].length;
   }
-  return ReadBlocks(indexes);
+  TF_ASSIGN(Run run, ReadBlocks(indexes));
+  EntryList entries{.key_hashes = std::move(run.key_hashes)};
+  entries.keys.Reserve(entries.size(), run.key_bytes);
+  entries.values.Reserve(entries.size(), run.value_bytes);
+  for (const std::string_view key : run.keys) entries.keys.Add(key);
+  for (const std::string_view value : run.values) entries.values.Add(value);
+  return entries;
 }
 
 Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const {
@@ -171,12 +201,11 @@ Status Base::FindAny(std::span<const Hash> key_hashes, const Found& found) const
         bytes += blocks_[index].length;
       }
     }
-    TF_ASSIGN(const EntryList entries, ReadBlocks(indexes));
-    for (std::size_t i = begin; i < end; ++i) {
-      const std::size_t at =
-          std::ranges::lower_bound(entries.key_hashes, key_hashes[i]) - entries.key_hashes.begin();
-      if (at == entries.size() || entries.key_hashes[at] != key_hashes[i]) continue;
-      TF_TRY(found(i, entries.keys[at], entries.values[at]));
+    TF_ASSIGN(const Run run, ReadBlocks(indexes));
+    for (std::size_t i = begin, at = 0; i < end; ++i) {
+      while (at < run.keys.size() && run.key_hashes[at] < key_hashes[i]) ++at;
+      if (at == run.keys.size() || run.key_hashes[at] != key_hashes[i]) continue;
+      TF_TRY(found(i, run.keys[at], run.values[at]));
     }
   }
   return {};

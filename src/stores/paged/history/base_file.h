@@ -77,7 +77,8 @@ class Base {
   Status RewriteBlock(std::size_t index, const EntryList& entries) const;
 
  private:
-  Result<EntryList> ReadBlocks(std::span<const std::size_t> indexes) const;
+  struct Run;
+  Result<Run> ReadBlocks(std::span<const std::size_t> indexes) const;
 
   const BaseFiles files_;
   const Version version_;

@@ -236,13 +236,24 @@ Status ShardView::Fetch(std::span<Entry* const> entries) {
 Status ShardView::TakeKeysFromBase(std::span<Entry> entries) {
   std::vector<Entry*> keyless;
   std::vector<Hash> hashes;
+  keyless.reserve(entries.size());
+  hashes.reserve(entries.size());
+  std::size_t most_bytes = 0;
   for (Entry& entry : entries) {
     if (entry.form != Entry::Form::kKeyless) continue;
     keyless.push_back(&entry);
     hashes.push_back(entry.key_hash);
+    most_bytes += entry.size_bytes;
   }
+  // It never grows past this, so the keys in it stay where they are.
+  std::string& keys = bytes_.emplace_back();
+  keys.reserve(most_bytes);
   return base_->FindAny(hashes, [&](std::size_t index, std::string_view key, std::string_view) {
-    Adopt(*keyless[index], key, keyless[index]->value);
+    Entry& entry = *keyless[index];
+    if (key.size() + entry.value.size() != entry.size_bytes) return WrongValue(shard_);
+    const std::size_t begin = keys.size();
+    entry.key = std::string_view(keys.append(key)).substr(begin);
+    entry.form = Entry::Form::kInline;
     return Status();
   });
 }
@@ -253,6 +264,7 @@ Status ShardView::FetchInParts(std::span<const Entry> entries,
     return entries.empty() ? Status() : visit(entries);
   const std::size_t kept = bytes_.size();
   std::vector<Entry> part;
+  part.reserve(entries.size());
   while (!entries.empty()) {
     part.clear();
     for (std::size_t bytes = 0; part.size() < entries.size() && bytes < kRoundBytes;) {
