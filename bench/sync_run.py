@@ -263,15 +263,23 @@ def timed_sync(cluster: Cluster, limits: DiskLimits) -> None:
 
 def timed_catch_up(cluster: Cluster) -> None:
     cluster.manage("stop", SYNCER)
-    with cluster.load(cluster.options.rate):
+    with cluster.load(cluster.options.absent_rate) as missed:
         time.sleep(cluster.options.absent_seconds)
     started = time.monotonic()
     cluster.manage("start", SYNCER)
     cluster.wait_until_serving(SYNCER)
     seconds = time.monotonic() - started
     count = cluster.counters(SYNCER)["transactions_committed"]
+    own_seconds = cluster.processor_seconds(SYNCER)
     cluster.check_roots()
-    report("catch_up", transactions=count, seconds=seconds, per_second=count / seconds)
+    report(
+        "catch_up",
+        transactions=count,
+        seconds=seconds,
+        per_second=count / seconds,
+        processor_seconds=own_seconds,
+        committed_per_second=missed["txns_per_second"],
+    )
 
 
 def watch_until(cluster: Cluster, share: float) -> Json:
@@ -415,6 +423,7 @@ def parse_options() -> argparse.Namespace:
     add("--age-seconds", type=float, default=5, help="of uniform transfers, flat out")
     add("--age-records", type=float, default=0, help="the share of the records to rewrite")
     add("--absent-seconds", type=float, default=20, help="that the follower must catch up on")
+    add("--absent-rate", type=int, default=15_000, help="transfers a second then, or 0: flat out")
     add("--interruptions", type=int, default=20)
     add("--retain", type=int, default=NEVER, help="versions, to bound the history")
     add("--base-port", type=int, default=7400)
