@@ -194,6 +194,9 @@ def rewrite_records(cluster: Cluster, count: int) -> None:
 def age(cluster: Cluster) -> None:
     options = cluster.options
     rewrite_records(cluster, int(options.records * options.age_records))
+    if options.new_accounts:
+        everyone = ("--accounts", options.accounts + options.new_accounts)
+        cluster.run("load", "--cluster", cluster.directory, *everyone, "--seconds", 1, "--quiet")
     aging = {"transactions": 0}
     if options.age_seconds > 0:
         with cluster.load(rate=0, skew="uniform") as aging:
@@ -415,6 +418,7 @@ def parse_options() -> argparse.Namespace:
     add("--sources", type=int, default=2, help="validators: pruning and backup need two")
     add("--patience", type=float, default=1800, help="seconds to wait for any one thing")
     add("--accounts", type=int, default=1_000_000)
+    add("--new-accounts", type=int, default=0, help="opened after genesis, so no base has them")
     add("--records", type=int, default=2_000_000, help="of 512 bytes each")
     add("--name-digits", type=int, default=0, help="of random names, in place of counted ones")
     add("--memory", default="1GiB", help="for each process")
