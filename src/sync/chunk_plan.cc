@@ -71,10 +71,8 @@ ChunkPlan::ChunkPlan(std::span<const Prefix> done) {
 }
 
 std::optional<Prefix> ChunkPlan::Take() {
-  // Each turn has some neighbouring shards, and goes through them in order.
-  const std::size_t first = next_turn_++ * (kShardCount / kShardsAtOnce);
   for (std::size_t tried = 0; tried < kShardCount; ++tried) {
-    std::vector<Prefix>& missing = missing_[(first + tried) % kShardCount];
+    std::vector<Prefix>& missing = missing_[next_shard_++ % kShardCount];
     if (missing.empty()) continue;
     const Prefix taken = missing.back();
     missing.pop_back();

@@ -27,13 +27,10 @@ std::optional<Prefix> PrefixNamed(std::string_view name);
 // Hands out each missing subtree once. One thread at a time may use it.
 class ChunkPlan {
  public:
-  static constexpr std::size_t kShardsAtOnce = 4;
-
   explicit ChunkPlan(std::span<const Prefix> done);
 
-  // A few shards take turns: enough that writes spread over several files, and few enough that some
-  // are read back while the rest arrive. Within a shard the smallest subtree goes first, which
-  // keeps the plan to a few prefixes for each level of the tree.
+  // The shards take turns, so that writes spread over their files. Within a shard the smallest
+  // subtree goes first, which keeps the plan to a few prefixes for each level of the tree.
   std::optional<Prefix> Take();
   // Of a prefix that was taken, only `part` came. The rest is missing again.
   void Reopen(const Prefix& taken, const Prefix& part);
@@ -46,7 +43,7 @@ class ChunkPlan {
   void Add(const std::vector<Prefix>& ascending);
 
   std::array<std::vector<Prefix>, kShardCount> missing_;  // The next to take is at the back.
-  std::size_t next_turn_ = 0;
+  std::size_t next_shard_ = 0;
 };
 
 }  // namespace tallyfold

@@ -31,20 +31,6 @@ TEST(ChunkPlan, HandsOutEveryKeyHashOnceAcrossRestarts) {
   EXPECT_TRUE(Uncovered(Prefix{}, done).empty());
 }
 
-TEST(ChunkPlan, HalfTheShardsAreWholeHalfwayThrough) {
-  ChunkPlan plan({});
-  std::vector<Prefix> done;
-  while (plan.share() > 0.5) {
-    const Prefix taken = *plan.Take();
-    plan.Reopen(taken, done.emplace_back(Prefix::Of(taken.bits, 8)));
-  }
-  std::size_t whole = 0;
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    if (Uncovered(Prefix::Nth(shard, kShardBits), done).empty()) ++whole;
-  }
-  EXPECT_EQ(whole, kShardCount / 2);
-}
-
 TEST(ChunkPlan, APrefixHasOneName) {
   EXPECT_EQ(NameOf(Prefix::Nth(0b101001, 6)), "chunk-a4-6");
   for (const std::size_t length : {0, 4, 8, 9, 255, 256}) {

@@ -15,7 +15,6 @@
 #include "stores/paged/cache/warmer.h"
 #include "stores/paged/checkpoint/checkpointer.h"
 #include "stores/paged/format/crown.h"
-#include "stores/paged/history/base_load.h"
 #include "stores/paged/history/read_helpers.h"
 #include "stores/paged/history/shard_history.h"
 #include "stores/paged/history/state_view.h"
@@ -86,7 +85,7 @@ class PagedState final : public State {
     TF_TRY(merkle_.Cut(std::nullopt));
     std::array<std::vector<Prefix>, kShardCount> chunks;
     TF_TRY(EachShard([&](std::size_t index) -> Status {
-      TF_ASSIGN(chunks[index], load_.Begin(*shards_[index], version));
+      TF_ASSIGN(chunks[index], shards_[index]->BeginLoad(version));
       return {};
     }));
     loading_ = version;
@@ -98,11 +97,11 @@ class PagedState final : public State {
   Status LoadChunk(const Prefix& prefix, const EntryList& entries) override {
     if (prefix.length < kShardBits) return Error(Code::kInvalid, "a chunk spans several shards");
     Shard& shard = *shards_[ShardOf(prefix.bits)];
-    return shard.Blame(load_.Add(shard, prefix, entries));
+    return shard.Blame(shard.LoadChunk(prefix, entries));
   }
 
   Result<Hash> FinishLoad() override {
-    TF_TRY(EachShard([&](std::size_t index) { return load_.Finish(*shards_[index]); }));
+    TF_TRY(EachShard([&](std::size_t index) { return shards_[index]->FinishLoad(); }));
     std::array<Subtree, kShardCount> roots;
     for (std::size_t i = 0; i < kShardCount; ++i) roots[i] = shards_[i]->tree().summary().root;
     const Crown crown(roots);
@@ -591,7 +590,6 @@ class PagedState final : public State {
   LogStore merkle_;
   ReadHelpers helpers_{options_};
   std::vector<std::unique_ptr<Shard>> shards_;
-  BaseLoad load_;
   Version opened_at_{};
   std::atomic<Version> floor_{};
   std::atomic<Version> committed_{};
