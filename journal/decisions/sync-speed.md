@@ -129,3 +129,46 @@ with a p99 of 71 ms, and the new code at 9.1 s with 81 ms, both from 24 ms.
 
 Not built: reading shards back while others arrive (the read-back is 7 s of the 30), and exporting a
 page without hashing it, which would let a source send wrong data and not learn of its own damage.
+
+## On 64-digit names, with pages that omit long keys
+
+    bench/sync_run.py --dir /dev/shm/sync --keep --threads 16 --accounts 20000000 --records 0 --name-digits 64 --age-seconds 15 --rate 5000 --steps sync
+
+That is 1.48 GB, lightly aged by about two million transfers, on a memory disk. Other work kept the 32 cores at a load of 25 to 50, so only the processor times
+can be trusted. Each column is three runs, taken in turn. The processor times include the commits.
+
+| | d26fc18 | The export joins in one pass | And shards are read back early |
+|---|---|---|---|
+| Both sources' processor time | 32.2, 27.1, 27.5 s | 25.7, 23.3, 22.4 s | 24.6, 21.7, 20.6 s |
+| The follower's | 26.9, 21.9, 21.8 s | 27.6, 22.9, 22.1 s | 26.1, 21.7, 21.6 s |
+| Live at | 3.8, 3.3, 4.7 s | 4.8, 4.3, 5.6 s | 4.4, 4.8, 3.9 s |
+| Serving at | 4.3, 3.7, 5.4 s | 5.4, 4.8, 6.9 s | 5.0, 5.3, 4.3 s |
+| Clients' p99 during, from 12 to 52 ms before | 50, 36, 59 ms | 58, 57, 51 ms | 42, 57, 44 ms |
+
+The second column looked slower, so three more pairs were run with it first. It served at 3.4, 4.4 and 3.7 s against 4.2, 4.2 and 3.6, and its sources took 18.3, 19.9 and 20.5 s against 25.7, 24.1 and 25.8.
+
+So the rate is 210 to 440 MB/s against a goal of 600, and the goal for the p99 is missed too.
+
+**The roofline.** For each byte of state the sources read 1.7, and the follower writes 1.6 and reads 1.1. On one shared disk of 1.8 GB/s that allows 410 MB/s, and on
+the follower's own 670. A key took about 650 ns to export, 300 to prove and write, and 250 on the links. The follower's one thread for links took 2.1 s, which caps the fetch
+alone at about 700 MB/s. The goal therefore needs that thread's work divided, whatever else is done.
+
+**The export.** I had expected scattered reads, but pages and bases are already read in runs of 40 KB. A third of the export went on a binary search, an allocation and two copies for each
+key that came from the base. It now walks both in order and keeps the keys in one buffer, at about 490 ns a key in a profile. It was kept for that processor time, and showed no gain in elapsed time.
+The third column also reserves one list, which was kept.
+
+**Reading back early** fetched four shards at a time, and the thread that brought a large shard's last chunk read it back. The verifying phase vanished, and the fetch grew by as much.
+A likely reason is that one thread builds each shard, so with 16 cores the last four take as long as all 16. It ended at the right root through ten kills and ten power cuts, but was reverted. It is the commit
+"Read large shards back while the others arrive". It may pay with few cores or on a slow link. Building each shard as its chunks come would shorten the tail too.
+
+**Keys that no base holds** are the worst case. An account that was opened after genesis has its name only in the change log until pruning writes a base, which by default is never.
+With `--accounts 1000 --new-accounts 1000000`, one run gave 52 MB/s with 147,000 reads, fifty times as many for each key. By reasoning, a larger log costs up to one read a key, or about 10 MB/s on a disk of
+130,000 reads a second. The cure is a file of each shard's keys in hash order, which was not built.
+
+**Catching up** on 991,000 transfers (`--steps sync catch-up --absent-rate 0 --absent-seconds 10`) ran at 100,000 a second from a cold start, while the validators had committed them flat out at 98,000.
+That is one run at a load near 100, which held both back. Nothing was changed. A source reads and checks all five ledger logs to send only the transactions, which the block's hash alone would prove.
+
+**Blocks of 60 MiB** came at one each 1.6 s on that busy machine. The next is asked for only once the last has committed, so that two never share the memory. So the source's
+reading and checking (0.3 s of processor time), the link (0.2 s) and the follower's commit go one after another. Having the source read ahead, and only the transactions, would shorten it.
+
+A long link and a quiet machine were not measured.
