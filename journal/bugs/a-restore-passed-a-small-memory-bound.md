@@ -20,6 +20,9 @@ A large file that fails its checksum is reported as damage in any memory.
 | `restore` with that | 120 | 256 | 41 |
 | `create --data` refuses, with 64 | 35 | 55 | 36 |
 
+**A wrong turn.** At first `verify` always gave freed pages back at once, and so did a whole restore if any file passed 5 MiB. A model-labelled review measured that against 0.3.2 on
+10 million accounts in 256 MiB: `verify` took 5.2 s of processor time for 2.3, with no large file at all, and a restore took 65 s for 28. Now it is done only when a file weighs over about a 36th of the memory.
+
 **Not built.** Restoring any version in any memory. Records would have to be proved and written in pieces, and a dear block would still need its memory to be executed.
 A restore that must execute one can be refused twice: first for its file, and then for its cost.
 

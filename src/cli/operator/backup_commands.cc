@@ -194,7 +194,6 @@ class BackupCommand {
 
   Status Verify() {
     TF_TRY(Prepare());
-    const EagerPurging purging;
     TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
     Print(backups);
     if (arguments_.json) return {};

@@ -92,4 +92,8 @@ Result<std::uint64_t> RoomToProve(const BackupContext& context, const Route& rou
   return RoomFor(context, paths);
 }
 
+bool NeedsEagerPurging(const BackupContext& context, std::uint64_t room_bytes) {
+  return context.room && room_bytes > context.room->most_bytes() / 4;
+}
+
 }  // namespace tallyfold::backup

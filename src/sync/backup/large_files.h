@@ -22,4 +22,8 @@ Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& fo
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder);
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Route& route);
 
+// Whether so much room is needed that each freed copy must go back to the system at once. That
+// doubles the processor time of all other work, so it is not done while memory is ample.
+bool NeedsEagerPurging(const BackupContext& context, std::uint64_t room_bytes);
+
 }  // namespace tallyfold::backup

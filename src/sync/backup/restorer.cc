@@ -79,13 +79,12 @@ class Restorer {
   }
 
  private:
-  // A large version is copied several times in a moment. The engine's cache gives way to it, and
-  // each copy that is freed must go at once.
+  // A large version is copied several times in a moment. The engine's cache gives way to it.
   Status MakeRoomForRoute() {
     TF_ASSIGN(const std::uint64_t room_bytes, RoomToProve(context_, route_));
     const std::uint64_t all_bytes = options_.engine.memory_bytes;
     engine_options_.memory_bytes = all_bytes - std::min(room_bytes, all_bytes / 4 * 3);
-    if (room_bytes > 0) purging_.emplace();
+    if (NeedsEagerPurging(context_, room_bytes)) purging_.emplace();
     return {};
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/large_files.h"
@@ -64,7 +65,9 @@ Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   for (backup::Folder& folder : folders) {
     if (!folder.finished) continue;
     TF_TRY(backup::CheckManifest(context, folder));
-    TF_TRY(backup::RoomToProve(context, folder).status());
+    TF_ASSIGN(const std::uint64_t room_bytes, backup::RoomToProve(context, folder));
+    std::optional<EagerPurging> purging;
+    if (backup::NeedsEagerPurging(context, room_bytes)) purging.emplace();
     if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok()) {
       for (const backup::Folder* previous : earlier) {
         TF_TRY(backup::CheckFollows(context, folder, *previous));
