@@ -86,4 +86,11 @@ void WorkerPool::Work() {
   }
 }
 
+Status TryEach(WorkerPool* workers, std::size_t count,
+               const std::function<Status(std::size_t)>& body) {
+  if (workers != nullptr) return workers->TryEach(count, body);
+  for (std::size_t index = 0; index < count; ++index) TF_TRY(body(index));
+  return {};
+}
+
 }  // namespace tallyfold

@@ -49,4 +49,8 @@ class WorkerPool {
   std::vector<std::unique_ptr<Thread>> threads_;
 };
 
+// As WorkerPool::TryEach. With no pool the caller works alone, and stops at the first error.
+Status TryEach(WorkerPool* workers, std::size_t count,
+               const std::function<Status(std::size_t)>& body);
+
 }  // namespace tallyfold

@@ -9,6 +9,7 @@
 namespace tallyfold {
 namespace {
 
+constexpr Duration kLongRound = std::chrono::milliseconds(50);
 // Hashing fewer leaves than this costs less than waking a thread.
 constexpr std::size_t kLeavesPerThread = 500;
 
@@ -87,6 +88,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
   TF_CHECK(prepared().has_value());
   std::vector<Header> headers;
   if (blocks.empty()) return headers;
+  const Time began = site_.runtime.Now();
   std::vector<std::span<const Update>> updates;
   std::size_t transactions = 0;
   for (const ExecutedBlock* block : blocks) {
@@ -124,6 +126,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
     headers.push_back(*tip_);
   }
   Stage(std::move(versions), std::move(packed));
+  busy_ns_ += (site_.runtime.Now() - began).count();
   return headers;
 }
 
@@ -191,10 +194,13 @@ void Committer::RunRounds() {
     const Version version = *staged_;
     lock.unlock();
     if (!stamped && !StampBeforeFirstRound().ok()) return;
+    const Time began = site_.runtime.Now();
     const Result<StoresSynced> round =
         stores_.Flush(version, [this](const Status& error) { static_cast<void>(Latch(error)); });
     if (!round.ok()) return;
     ++counters_.sync_rounds;
+    const Duration taken = site_.runtime.Now() - began;
+    if (taken > kLongRound) busy_ns_ += taken.count();
     lock.lock();
     last_round_ = *round;
     synced_ = version;

@@ -71,6 +71,8 @@ class Committer {
   Status Latch(Status status);
   Status error() const;
   CommitPoint prepared() const;
+  // The time so far that went into preparing, and into rounds so long that the disk must be busy.
+  Duration busy_time() const { return Duration(busy_ns_.load()); }
 
  private:
   // Waits for the run before this one.
@@ -91,6 +93,7 @@ class Committer {
   StoreSet& stores_;
   Gate& gate_;
   CommitCounters& counters_;
+  std::atomic<Duration::rep> busy_ns_ = 0;
 
   Version next_run_{};  // Its first version. For the thread that is starting to prepare.
   // The newest prepared version, for the thread whose run follows staged_.

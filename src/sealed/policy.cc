@@ -35,14 +35,11 @@ bool MayJoin(Files files, const MergeLimits& limits) {
 
 Files LastTables(Files files, const MergeLimits& limits) {
   std::uint64_t total_bytes = 0;
-  std::uint64_t memory_bytes = 0;
   std::size_t count = 0;
   for (; count < std::min(files.size(), kMostInputs); ++count) {
     const Files more = files.last(count + 1);
     const ListedFile& older = more.front();
-    memory_bytes += std::min(kCursorBytes, kCopies * older.file_bytes) +
-                    kCopies * older.description.largest_transaction_bytes;
-    if (count >= 2 && memory_bytes > limits.memory_bytes) break;
+    if (count >= 2 && MergingBytes(more) > limits.memory_bytes) break;
     if (count >= 1 && (older.file_bytes > kAbsorbedRatio * total_bytes || !MayJoin(more, limits))) {
       break;
     }
@@ -97,6 +94,15 @@ Files Expired(Files series, Version floor, std::optional<Version> base) {
   if (!base || below == series.size()) return series.first(below);
   const std::size_t cut_off = below + 1 - LastRun(series.first(below + 1)).size();
   return series.first(std::max(cut_off, count_below(Next(*base))));
+}
+
+std::uint64_t MergingBytes(Files files) {
+  std::uint64_t bytes = 0;
+  for (const ListedFile& file : files) {
+    bytes += std::min(kCursorBytes, kCopies * file.file_bytes) +
+             kCopies * file.description.largest_transaction_bytes;
+  }
+  return bytes;
 }
 
 Files NextMerge(Files series, const MergeLimits& limits) {

@@ -31,6 +31,8 @@ struct MergeLimits {
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t memory_bytes = 0;
 };
+// About the most memory that merging these files takes.
+std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // The files of a series that should become one, or none. A table absorbs each older neighbour that
 // is at most three times the total so far. Records merge sixteen at a time while under 1 GiB. No
 // result spans over a quarter of the retention window, so that pruning can free it in time.

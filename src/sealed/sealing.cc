@@ -1,6 +1,7 @@
 #include "sealed/sealing.h"
 
 #include <functional>
+#include <mutex>
 #include <utility>
 
 #include "base/check.h"
@@ -8,6 +9,9 @@
 
 namespace tallyfold::sealed {
 namespace {
+
+// A smaller version is not worth waking a worker for.
+constexpr std::size_t kLeastSharedTransactions = 100;
 
 // Opens a file that was just written, and notes its size.
 template <typename Opened>
@@ -42,19 +46,10 @@ Result<ListedFile> WriteTable(const Workshop& workshop, const Description& descr
   return file;
 }
 
-Result<RecordsWriter> BeginRecords(const Workshop& workshop, const Identity& identity,
-                                   const Boundary& start) {
-  return RecordsWriter::Create(workshop.disk, {workshop.records_folder, identity}, start,
-                               workshop.compressor, workshop.records_piece_bytes);
-}
-
-Result<ListedFile> FinishRecords(const Workshop& workshop, const Identity& identity,
-                                 RecordsWriter& writer,
-                                 const std::function<Status(const Slice&)>& take) {
-  ListedFile file{identity};
-  TF_ASSIGN(file.description, writer.Finish());
+Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
+                                const std::function<Status(const Slice&)>& take) {
   TF_ASSIGN(const Records records, ReadBack<Records>(workshop, file));
-  TF_TRY(records.Prove(file.description.last_header, take));
+  TF_TRY(records.Prove(file.description.last_header, take, workshop.WorkersFor(file.description)));
   return file;
 }
 
@@ -65,36 +60,56 @@ Address Workshop::AddressOf(const ListedFile& file) const {
   return {is_table ? table_folders.at(file.description.shard) : records_folder, file.identity};
 }
 
+WorkerPool* Workshop::WorkersFor(const Description& description) const {
+  return description.largest_transaction_bytes > kRecordsPieceBytes ? nullptr : workers;
+}
+
 Result<RangeSealer> RangeSealer::Begin(const Workshop& workshop, const Boundary& start) {
   const Identity identity = Identity::Random(workshop.runtime);
-  TF_ASSIGN(RecordsWriter records, BeginRecords(workshop, identity, start));
+  TF_ASSIGN(RecordsWriter records,
+            RecordsWriter::Create(workshop.disk, {workshop.records_folder, identity}, start,
+                                  workshop.compressor, workshop.records_piece_bytes));
   return RangeSealer(workshop, identity, std::move(records));
 }
 
 Status RangeSealer::Add(const Header& header, const ShardRoots& shard_roots,
                         const BlockRecords& records) {
-  TF_TRY(records_.Add(header, shard_roots, records));
-  return tables_.Add(header.version, records.write_sets);
+  WorkerPool* const workers =
+      records.write_sets.size() < kLeastSharedTransactions ? nullptr : workshop_->workers;
+  return TryEach(workers, 2, [&](std::size_t part) {
+    return part == 0 ? records_.Add(header, shard_roots, records)
+                     : tables_.Add(header.version, records.write_sets);
+  });
 }
 
 Result<std::vector<ListedFile>> RangeSealer::Finish() {
   const Workshop& workshop = *workshop_;
   // The sums come from the stored records as they are proved, and not from what built the tables.
-  std::vector<WriteSum> sums(kShardCount, WriteSum(workshop.runtime));
-  const auto add_up = [&](const Slice& slice) {
-    return ForEachEntry(
+  const std::vector<WriteSum> zeros(kShardCount, WriteSum(workshop.runtime));
+  std::vector<WriteSum> sums = zeros;
+  std::mutex sums_mutex;
+  const auto add_up = [&](const Slice& slice) -> Status {
+    std::vector<WriteSum> parts = zeros;
+    TF_TRY(ForEachEntry(
         slice.version, slice.first_index, slice.records.write_sets,
-        [&](const Entry& entry) { sums[ShardOf(entry.position.key_hash)].Add(entry); });
+        [&](const Entry& entry) { parts[ShardOf(entry.position.key_hash)].Add(entry); }));
+    for (WriteSum& part : parts) part.HashPending();
+    const std::lock_guard lock(sums_mutex);
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) sums[shard].Add(parts[shard]);
+    return {};
   };
   std::vector<ListedFile> files(1 + kShardCount);
-  TF_ASSIGN(files[0], FinishRecords(workshop, identity_, records_, add_up));
-  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
-    Description description = files[0].description;
+  TF_ASSIGN(const Description range, records_.Finish());
+  TF_ASSIGN(files[0], ProveRecords(workshop, {identity_, range}, add_up));
+  const auto write = [&](std::size_t shard) -> Status {
+    Description description = range;
     description.kind = Kind::kTable;
     description.shard = shard;
     const auto fill = [&](TableWriter& writer) { return tables_.Drain(shard, writer); };
     TF_ASSIGN(files[1 + shard], WriteTable(workshop, description, sums[shard], fill));
-  }
+    return {};
+  };
+  TF_TRY(TryEach(workshop.WorkersFor(range), kShardCount, write));
   return files;
 }
 
@@ -108,23 +123,17 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const>
 
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files) {
   if (files.empty()) return Error(Code::kInvalid, "there are no records to join");
-  const Identity identity = Identity::Random(workshop.runtime);
-  TF_ASSIGN(const Boundary start, RecordsCursor(*files.front()).Start());
-  TF_ASSIGN(RecordsWriter writer, BeginRecords(workshop, identity, start));
-  for (const Records* file : files) {
-    RecordsCursor cursor(*file);
-    const Description& input = file->description();
-    for (Version version = input.first; version <= input.last; version = Next(version)) {
-      TF_ASSIGN(const VersionRecords whole, cursor.Read(version));
-      TF_ASSIGN(const RecordsCursor::Summary summary, cursor.Summarise(version));
-      TF_TRY(writer.Add(whole.header, summary.end.shard_roots, whole.records));
-    }
-    if (HeaderHash(writer.end().header) != input.last_header) {
-      const std::string& path = file->sectors().path();
-      return Error(Code::kCorrupt, "{} no longer gives its header", path).At({.file = path});
-    }
+  ListedFile merged{Identity::Random(workshop.runtime), files.front()->description()};
+  for (const Records* file : files.subspan(1)) {
+    if (merged.description.Extend(file->description())) continue;
+    return Error(Code::kMismatch, "{} does not follow version {}", file->sectors().path(),
+                 Number(merged.description.last));
   }
-  return FinishRecords(workshop, identity, writer, [](const Slice&) { return Status(); });
+  TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(merged)));
+  PieceWriter writer(std::move(sectors));
+  for (const Records* file : files) TF_TRY(file->CopyPieces(writer));
+  TF_TRY(writer.Finish(merged.description));
+  return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
 }
 
 }  // namespace tallyfold::sealed

@@ -28,8 +28,11 @@ struct Workshop {
   std::array<std::string, kShardCount> table_folders;
   std::size_t records_piece_bytes = kRecordsPieceBytes;
   std::size_t table_piece_bytes = kTablePieceBytes;
+  WorkerPool* workers = nullptr;  // Each takes about a MiB.
 
   Address AddressOf(const ListedFile& file) const;
+  // None if the file's pieces may be large, since each worker would hold one.
+  WorkerPool* WorkersFor(const Description& description) const;
 };
 
 // Turns consecutive versions into one file of records and a table for every shard. After an error

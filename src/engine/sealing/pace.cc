@@ -10,34 +10,72 @@ namespace {
 
 constexpr Duration kTurn = std::chrono::milliseconds(10);
 constexpr Duration kLongestRest = std::chrono::seconds(2);
+constexpr Duration kWatch = std::chrono::milliseconds(500);
 constexpr std::int64_t kShare = 16;
 
 }  // namespace
 
-BackgroundPace::BackgroundPace(const Site& site, const Gate& gate)
+BackgroundPace::BackgroundPace(const Site& site, const Gate& gate, const Committer& committer)
     : site_(site),
       gate_(gate),
-      rested_at_(site.runtime.Now()),
-      stopped_(site.runtime.NewCondition()) {}
+      committer_(committer),
+      stopped_(site.runtime.NewCondition()),
+      turn_at_(site.runtime.Now()),
+      watched_at_(turn_at_) {}
+
+WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
+  std::unique_lock lock(mutex_);
+  WatchCommits(site_.runtime.Now());
+  const std::size_t width =
+      commits_are_busy_ ? 1 : std::min<std::size_t>(wanted_threads, site_.options.threads / 2);
+  lock.unlock();
+  if (width <= 1) {
+    workers_.reset();
+  } else if (workers_ == nullptr || workers_->width() != width) {
+    workers_ = std::make_unique<WorkerPool>(site_.runtime, "sealer", width);
+  }
+  return workers_.get();
+}
+
+void BackgroundPace::WatchCommits(Time now) {
+  if (now - watched_at_ < kWatch) return;
+  const Duration busy = committer_.busy_time();
+  commits_are_busy_ = 2 * (busy - busy_when_watched_) > now - watched_at_;
+  busy_when_watched_ = busy;
+  watched_at_ = now;
+}
 
 Status BackgroundPace::Yield() {
-  const Duration worked = site_.runtime.Now() - rested_at_;
+  std::unique_lock lock(mutex_);
+  const Time now = site_.runtime.Now();
+  const Duration worked = now - turn_at_;
   if (worked >= kTurn && loan_.expired()) {
-    rested_at_ += worked;
+    turn_at_ = now;
+    WatchCommits(now);
     const Version committed = gate_.marker()->version();
-    const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
-    if (std::exchange(seen_, committed) != committed) {
-      Rest(std::min(worked * (kShare - threads) / threads, kLongestRest));
+    if (std::exchange(seen_, committed) != committed &&
+        (commits_are_busy_ || workers_ == nullptr)) {
+      const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
+      const auto width = static_cast<std::int64_t>(workers_ == nullptr ? 1 : workers_->width());
+      turn_at_ += std::min(worked * (width * kShare - threads) / threads, kLongestRest);
     }
   }
+  if (turn_at_ > now) AwaitTurn(lock);
   return stopping_ ? Error(Code::kCancelled, "the engine is stopping") : Status();
 }
 
 bool BackgroundPace::Rest(Duration duration) {
   std::unique_lock lock(mutex_);
-  stopped_->WaitUntil(lock, site_.runtime.Now() + duration, [this] { return stopping(); });
-  rested_at_ = site_.runtime.Now();
+  turn_at_ = site_.runtime.Now() + duration;
+  AwaitTurn(lock);
   return !stopping_;
+}
+
+void BackgroundPace::AwaitTurn(std::unique_lock<std::mutex>& lock) {
+  const Time due = turn_at_;
+  stopped_->WaitUntil(lock, due, [this] { return stopping(); });
+  // Waking late is not work.
+  if (turn_at_ == due) turn_at_ = site_.runtime.Now();
 }
 
 Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(std::uint64_t bytes) {
@@ -46,6 +84,7 @@ Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(std::uint64_t bytes) {
     TF_ASSIGN(loan,
               site_.options.lend({.bytes = bytes, .given_up = [this] { return stopping(); }}));
   }
+  const std::lock_guard lock(mutex_);
   loan_ = loan;
   return loan;
 }

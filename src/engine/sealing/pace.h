@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "engine/gate.h"
+#include "engine/commit.h"
 
 namespace tallyfold {
 
@@ -12,11 +12,17 @@ namespace tallyfold {
 // the work gets a sixteenth of the time of the engine's threads, up to three quarters of one's.
 // Its waits for the disk count as work, so it backs off from a busy device too.
 //
-// Any thread may call Stop and stopping. The rest are for the one that works.
+// Work that has much to do may hurry: it gets up to half as many threads as the engine has, and no
+// rests, for as long as commits are busy less than half of the time. Whatever it takes from them
+// makes them busier, and so ends that.
+//
+// Any thread may call Yield, Stop and stopping. One at a time may call the rest.
 class BackgroundPace {
  public:
-  BackgroundPace(const Site& site, const Gate& gate);
+  BackgroundPace(const Site& site, const Gate& gate, const Committer& committer);
 
+  // Gives the workers to use until the next call, or null if the caller must work alone.
+  WorkerPool* Hurry(std::size_t wanted_threads);
   // Comes between short pieces of work, and may rest. kCancelled once it has been stopped.
   Status Yield();
   // Returns false once it has been stopped.
@@ -29,15 +35,25 @@ class BackgroundPace {
   bool stopping() const { return stopping_; }
 
  private:
+  // These need mutex_.
+  void WatchCommits(Time now);
+  void AwaitTurn(std::unique_lock<std::mutex>& lock);
+
   const Site& site_;
   const Gate& gate_;
-  Time rested_at_;
+  const Committer& committer_;
+
+  std::mutex mutex_;  // Guards the rest, but for the workers.
+  const std::unique_ptr<Condition> stopped_;
+  std::atomic<bool> stopping_ = false;
+  Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.
   std::weak_ptr<Pin> loan_;
+  Time watched_at_;
+  Duration busy_when_watched_{};
+  bool commits_are_busy_ = false;
 
-  std::mutex mutex_;
-  const std::unique_ptr<Condition> stopped_;
-  std::atomic<bool> stopping_ = false;  // Changes under mutex_.
+  std::unique_ptr<WorkerPool> workers_;  // Changes only while no other thread works.
 };
 
 }  // namespace tallyfold

@@ -10,7 +10,7 @@ namespace {
 
 // Even an empty version has a sector in every log.
 constexpr std::uint64_t kBatchVersions = 64;
-constexpr std::uint64_t kMemoryPerBatchByte = 8;
+constexpr std::uint64_t kMemoryPerBatchByte = 16;
 constexpr std::uint64_t kLargestBatchBytes = 4 << 20;
 
 // Compares what one version's write sets say with what the shards logged.
@@ -18,30 +18,32 @@ class WriteCheck {
  public:
   explicit WriteCheck(const ByteList& write_sets) {
     Result<std::vector<Update>> updates = UpdatesOf(write_sets);
-    agrees_ = updates.ok();
-    if (agrees_) updates_ = *std::move(updates);
+    is_well_formed_ = updates.ok();
+    if (is_well_formed_) updates_ = *std::move(updates);
     logged_.resize(updates_.size());
   }
 
-  void AddLogged(const Write& change) {
+  // Each shard may have its own thread.
+  void AddLogged(std::size_t shard, const Write& change) {
+    auto& [next, differs] = shards_[shard];
     // Changes mostly come in order, which spares hashing their keys.
-    if (next_ == updates_.size() || updates_[next_].key != change.key) {
-      next_ = std::ranges::lower_bound(updates_, Sha256(change.key), {}, &Update::key_hash) -
-              updates_.begin();
+    if (next == updates_.size() || updates_[next].key != change.key) {
+      next = std::ranges::lower_bound(updates_, Sha256(change.key), {}, &Update::key_hash) -
+             updates_.begin();
     }
-    if (next_ < updates_.size() && updates_[next_].key == change.key &&
-        updates_[next_].value == change.value) {
-      logged_[next_++] = true;
+    if (next < updates_.size() && ShardOf(updates_[next].key_hash) == shard &&
+        updates_[next].key == change.key && updates_[next].value == change.value) {
+      logged_[next++] = 1;
     } else {
-      agrees_ = false;
+      differs = true;
     }
   }
 
   // Only the deletion of a key that was absent goes unlogged.
   Result<bool> Agrees(State& state, Version version) const {
-    if (!agrees_) return false;
+    if (!is_well_formed_ || std::ranges::any_of(shards_, &Shard::differs)) return false;
     for (std::size_t i = 0; i < updates_.size(); ++i) {
-      if (logged_[i]) continue;
+      if (logged_[i] != 0) continue;
       if (updates_[i].value) return false;
       TF_ASSIGN(const std::vector<Value> held, state.Get(version, {&updates_[i].key_hash, 1}));
       if (held.front()) return false;
@@ -50,29 +52,50 @@ class WriteCheck {
   }
 
  private:
+  struct alignas(64) Shard {
+    std::size_t next = 0;
+    bool differs = false;
+  };
+
+  std::array<Shard, kShardCount> shards_;
   std::vector<Update> updates_;
-  std::vector<bool> logged_;
-  std::size_t next_ = 0;
-  bool agrees_ = false;
+  std::vector<std::uint8_t> logged_;
+  bool is_well_formed_ = false;
 };
 
 class RangeCopy {
  public:
   RangeCopy(Gate& gate, const sealed::Workshop& workshop, BackgroundPace& pace, Version first,
             std::uint64_t memory_bytes)
-      : gate_(gate), workshop_(workshop), pace_(pace), memory_bytes_(memory_bytes), next_(first) {}
+      : gate_(gate),
+        workshop_(workshop),
+        pace_(pace),
+        memory_bytes_(memory_bytes),
+        first_(first),
+        next_(first) {}
 
+  // Three batches are under way at once: one is read, one checked, and one added to the files.
   Result<SealedRange> Run(Version last) {
     SealedRange range;
-    // The tables' buffers grow by doubling, and the batch needs room beside them.
-    while (next_ <= last && range.obstacle.ok() && loan_ == nullptr &&
-           (!sealer_ || sealer_->memory_bytes() < memory_bytes_ / 4 * 3)) {
-      TF_TRY(pace_.Yield());
-      Batch batch;
-      range.obstacle = Read(last, batch);
-      TF_TRY(Add(batch));
+    Batch to_check;
+    Batch to_add;
+    for (bool reads = true; range.obstacle.ok();) {
+      // The tables' buffers grow by doubling, and the batches need room beside them.
+      const std::uint64_t batch_bytes = to_check.bytes + to_add.bytes;
+      reads = reads && next_ <= last && loan_ == nullptr && to_check.obstacle.ok() &&
+              (sealer_ ? sealer_->memory_bytes() : 0) + batch_bytes < memory_bytes_ / 4 * 3;
+      if (!reads && to_check.empty() && to_add.empty()) break;
+      Batch read;
+      TF_TRY(TryEach(workshop_.workers, 3, [&](std::size_t stage) {
+        if (stage == 0) return Add(to_add);
+        if (stage == 1 && !to_check.versions.empty()) to_check.obstacle = Check(to_check);
+        if (stage == 2 && reads && batch_bytes < memory_bytes_ / 4)
+          read.obstacle = Read(last, read);
+        return pace_.Yield();
+      }));
+      range.obstacle = to_add.obstacle;
+      to_add = std::exchange(to_check, std::move(read));
     }
-    TF_TRY(pace_.Yield());
     if (sealer_) {
       TF_ASSIGN(range.files, sealer_->Finish());
     }
@@ -81,36 +104,47 @@ class RangeCopy {
 
  private:
   struct Batch {
-    sealed::ShardRoots roots_before;  // Set in the range's first batch.
     std::vector<VersionRecords> versions;
-    std::vector<sealed::ShardRoots> roots;  // Of those that have passed the check.
+    std::uint64_t bytes = 0;
+    sealed::ShardRoots roots_before;        // Set in the range's first batch.
+    std::vector<sealed::ShardRoots> roots;  // Of the versions that have passed the check.
+    Status obstacle;                        // Why the range ends after those.
+
+    bool empty() const { return versions.empty() && obstacle.ok(); }
   };
 
   // Pruning waits for a pass, so each lasts for one short read, and no rest is taken under it.
   template <typename Query>
-  std::invoke_result_t<Query, StoreSet&> FromLogs(const Query& query) {
+  std::invoke_result_t<Query, StoreSet&> FromLogs(Version first, const Query& query) {
     TF_TRY(pace_.Yield());
-    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(Previous(next_)));
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(Previous(first)));
     return query(*pass->stores);
   }
 
-  Result<std::vector<sealed::ShardRoots>> ReadShards(Version first, std::size_t count,
-                                                     const ShardHistory::ChangeVisitor& visit) {
+  // Reads from `from`, for the batch that starts at `first`.
+  Result<std::vector<sealed::ShardRoots>> ReadShards(Version first, Version from, std::size_t count,
+                                                     std::span<WriteCheck> checks,
+                                                     WorkerPool* workers) {
     std::vector<sealed::ShardRoots> roots(count);
-    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-      const auto read = [&](StoreSet& stores) {
-        return stores.Watch(stores.state().HistoryOf(shard)->ReadChanges(first, count, visit));
+    TF_TRY(TryEach(workers, kShardCount, [&](std::size_t shard) -> Status {
+      const auto compare = [&](Version version, const Write& change) {
+        const std::size_t index = Number(version) - Number(first);
+        if (index < checks.size()) checks[index].AddLogged(shard, change);
       };
-      TF_ASSIGN(const std::vector<Subtree> own, FromLogs(read));
+      const auto read = [&](StoreSet& stores) {
+        return stores.Watch(stores.state().HistoryOf(shard)->ReadChanges(from, count, compare));
+      };
+      TF_ASSIGN(const std::vector<Subtree> own, FromLogs(first, read));
       for (std::size_t i = 0; i < count; ++i) roots[i][shard] = own[i];
-    }
+      return {};
+    }));
     return roots;
   }
 
   // A version that is too large for the sealer's own memory ends its range, on borrowed memory.
   Status BorrowIfLarge() {
     const auto measure = [&](StoreSet& stores) { return stores.ledger().BytesToRead(next_); };
-    TF_ASSIGN(const Snapshot::ReadingBytes reading, FromLogs(measure));
+    TF_ASSIGN(const Snapshot::ReadingBytes reading, FromLogs(next_, measure));
     if (reading.version <= memory_bytes_ / 2) return {};
     TF_ASSIGN(loan_, pace_.Borrow(2 * reading.version + reading.one_transaction));
     return {};
@@ -118,31 +152,37 @@ class RangeCopy {
 
   Status Read(Version last, Batch& batch) {
     TF_TRY(BorrowIfLarge());
-    if (!sealer_) {
-      TF_ASSIGN(const auto before, ReadShards(Previous(next_), 1, [](Version, const Write&) {}));
-      batch.roots_before = before.front();
-    }
     last = std::min(last, Version{Number(next_) + kBatchVersions - 1});
     const std::size_t bytes = std::min(memory_bytes_ / kMemoryPerBatchByte, kLargestBatchBytes);
     const auto read = [&](StoreSet& stores) {
       return stores.ledger().RecordsOfRun(next_, last, bytes);
     };
-    TF_ASSIGN(batch.versions, FromLogs(read));
+    TF_ASSIGN(batch.versions, FromLogs(next_, read));
+    for (const VersionRecords& version : batch.versions)
+      batch.bytes += RecordsBytes(version.records);
+    next_ = Version{Number(next_) + batch.versions.size()};
+    return {};
+  }
 
+  Status Check(Batch& batch) {
+    const Version first = batch.versions.front().header.version;
+    if (first == first_) {
+      // That version may be of any size, so its frames are read one at a time.
+      TF_ASSIGN(const auto before, ReadShards(first, Previous(first), 1, {}, nullptr));
+      batch.roots_before = before.front();
+    }
     std::vector<WriteCheck> checks;
     checks.reserve(batch.versions.size());
-    for (const VersionRecords& version : batch.versions)
+    for (const VersionRecords& version : batch.versions) {
       checks.emplace_back(version.records.write_sets);
-    const auto compare = [&](Version version, const Write& change) {
-      checks.at(Number(version) - Number(next_)).AddLogged(change);
-    };
-    TF_ASSIGN(const auto roots, ReadShards(next_, checks.size(), compare));
+    }
+    TF_ASSIGN(const auto roots, ReadShards(first, first, checks.size(), checks, workshop_.workers));
     for (std::size_t i = 0; i < checks.size(); ++i) {
-      const Version version{Number(next_) + i};
+      const Version version{Number(first) + i};
       const auto check = [&](StoreSet& stores) {
         return stores.Watch(checks[i].Agrees(stores.state(), version));
       };
-      TF_ASSIGN(const bool agrees, FromLogs(check));
+      TF_ASSIGN(const bool agrees, FromLogs(first, check));
       if (!agrees) {
         return Error(Code::kMismatch, "the write sets of version {} are not what the state logged",
                      Number(version));
@@ -153,7 +193,7 @@ class RangeCopy {
   }
 
   Status Add(const Batch& batch) {
-    for (std::size_t i = 0; i < batch.roots.size(); ++i, next_ = Next(next_)) {
+    for (std::size_t i = 0; i < batch.roots.size(); ++i) {
       const auto& [header, parent, peaks, records] = batch.versions[i];
       if (!sealer_) {
         TF_ASSIGN(Frontier frontier, Frontier::FromPeaks(parent.accumulator_size, peaks));
@@ -170,7 +210,8 @@ class RangeCopy {
   const sealed::Workshop& workshop_;
   BackgroundPace& pace_;
   const std::uint64_t memory_bytes_;
-  Version next_;
+  const Version first_;
+  Version next_;  // To be read.
   std::shared_ptr<Pin> loan_;
   std::optional<sealed::RangeSealer> sealer_;
 };

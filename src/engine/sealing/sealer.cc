@@ -19,6 +19,8 @@ constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 constexpr std::uint64_t kLeastMemoryBytes = 1 << 20;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
+constexpr std::uint64_t kMostThreads = 8;
+constexpr std::uint64_t kMemoryPerThreadBytes = 2 << 20;
 // Sealed files are about this much smaller than the logs, so both passes take about as long.
 constexpr std::uint64_t kScrubShare = 8;
 // With a backlog tables wait for company, so that each byte is merged less often.
@@ -59,7 +61,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       committer_(committer),
       memory_bytes_(std::max(SealingBytes(site_.options), kLeastMemoryBytes)),
       interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
-      pace_(site_, gate),
+      pace_(site_, gate, committer),
       paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_)),
       publisher_(stores, committer, workshop_),
@@ -178,7 +180,13 @@ Status Sealer::Seal() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool is_much =
       LoggedBytes() - logged_when_sealed_ >= site_.options.memory_bytes / kMemoryPerUnsealedByte;
-  if (is_much || site_.runtime.Now() >= seal_at_) {
+  const bool is_due = site_.runtime.Now() >= seal_at_;
+  if (is_much || goal_) {
+    workshop_.workers = pace_.Hurry(std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes));
+  } else if (is_due) {
+    workshop_.workers = pace_.Hurry(1);
+  }
+  if (is_much || is_due) {
     goal_ = marker->version();
     seal_at_ = site_.runtime.Now() + interval_;
     logged_when_sealed_ = LoggedBytes();
@@ -214,31 +222,47 @@ Status Sealer::Merge() {
   const sealed::Catalog catalog = Current();
   const sealed::MergeLimits limits{gate_.marker()->floor, site_.options.retained_versions,
                                    memory_bytes_};
-  sealed::CatalogChange change;
-  Status failure;
+  std::vector<std::span<const ListedFile>> merges;
   std::uint64_t merged_bytes = 0;
+  std::uint64_t threads = workshop_.workers == nullptr ? 1 : workshop_.workers->width();
   for (const std::span<const ListedFile> series : AllSeries(catalog)) {
     const std::span<const ListedFile> inputs = sealed::NextMerge(series, limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
     std::uint64_t bytes = 0;
     for (const ListedFile& input : inputs) bytes += input.file_bytes;
-    TF_ASSIGN(const bool has_room, HasRoom(bytes, 1));
+    TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes, 1));
     if (!has_room) continue;
-    publisher_.ExpectDrafts();
+    merges.push_back(inputs);
+    threads = std::clamp<std::uint64_t>(memory_bytes_ / sealed::MergingBytes(inputs), 1, threads);
+    // Small merges share a write of the marker. Large ones free their inputs before the next.
+    merged_bytes += bytes;
+    if (merged_bytes > 4 * memory_bytes_ && merges.size() % threads == 0) break;
+  }
+  if (merges.empty()) return {};
+
+  publisher_.ExpectDrafts();
+  std::vector<std::optional<ListedFile>> outputs(merges.size());
+  const auto merge = [&](std::size_t index) {
+    const std::span<const ListedFile> inputs = merges[index];
     const Result<ListedFile> merged = inputs[0].description.kind == Kind::kTable
                                           ? MergeFiles<sealed::Table>(workshop_, inputs)
                                           : MergeFiles<sealed::Records>(workshop_, inputs);
-    if (!merged.ok()) {
-      failure = merged.status();
-      if (!IsSealedDamage(failure)) return failure;
+    if (merged.ok()) outputs[index] = *merged;
+    if (IsSealedDamage(merged.status())) {
       for (const ListedFile& input : inputs) stores_.sealed().Suspect(input.identity);
-      continue;
     }
-    change.added.push_back(*merged);
-    for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
-    // Small merges share a write of the marker. A large one frees its inputs before the next.
-    merged_bytes += bytes;
-    if (merged_bytes > 4 * memory_bytes_) break;
+    return merged.status();
+  };
+  WorkerPool alone(site_.runtime, "sealer", 1);
+  WorkerPool& workers = workshop_.workers == nullptr ? alone : *workshop_.workers;
+  Status failure = workers.TryEach(merges.size(), merge, threads);
+  if (!failure.ok() && !IsSealedDamage(failure)) return failure;
+
+  sealed::CatalogChange change;
+  for (std::size_t index = 0; index < merges.size(); ++index) {
+    if (!outputs[index]) continue;
+    change.added.push_back(*outputs[index]);
+    for (const ListedFile& input : merges[index]) change.retired.push_back(input.identity);
   }
   if (change.added.empty()) return failure;
   TF_TRY(publisher_.Publish(change));

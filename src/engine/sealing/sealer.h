@@ -47,9 +47,9 @@ class Sealer {
   const Duration interval_;
   BackgroundPace pace_;
   StoppableDisk paced_disk_;
-  const sealed::Workshop workshop_;
 
   // For the thread.
+  sealed::Workshop workshop_;
   Publisher publisher_;
   Time seal_at_;
   std::uint64_t logged_when_sealed_;

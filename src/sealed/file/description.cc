@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "base/text.h"
@@ -27,6 +28,19 @@ std::optional<Identity> IdentityOf(std::string_view name) {
   const Identity identity = ReadIdentity(reader);
   if (NameOf(identity) != WithoutDraftSuffix(name)) return std::nullopt;
   return identity;
+}
+
+bool Description::Extend(const Description& next) {
+  if (next.kind != kind || next.ledger != ledger || next.shard != shard ||
+      next.first != Next(last) || next.parent_header != last_header) {
+    return false;
+  }
+  last = next.last;
+  last_header = next.last_header;
+  end_leaf = next.end_leaf;
+  largest_transaction_bytes = std::max(largest_transaction_bytes, next.largest_transaction_bytes);
+  largest_version_bytes = std::max(largest_version_bytes, next.largest_version_bytes);
+  return true;
 }
 
 bool Description::IsValid() const {

@@ -56,6 +56,8 @@ struct Description {
 
   bool Holds(Version version) const { return first <= version && version <= last; }
   bool IsValid() const;
+  // Takes in the versions of the file that follows. False, with no change, if `next` does not.
+  bool Extend(const Description& next);
   friend bool operator==(const Description&, const Description&) = default;
 };
 inline constexpr std::size_t kDescriptionBytes = 146;

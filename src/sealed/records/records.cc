@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kPlaceBytes = sizeof(Version) + sizeof(std::uint32_t);
 constexpr std::size_t kLabelBytes = kPlaceBytes + sizeof(std::uint64_t);
+constexpr std::size_t kPiecesPerWorker = 4;
 
 std::string PlaceOf(Version version, std::uint32_t index) {
   std::string place;
@@ -134,16 +135,21 @@ std::size_t Records::PieceLimitBytes() const {
          std::min<std::uint64_t>(description().largest_transaction_bytes, 4 * kMaxRecordBytes);
 }
 
-Result<RecordsPiece> Records::ReadPiece(PieceCursor& cursor) const {
-  TF_ASSIGN(const std::string bytes, cursor.Read());
+Result<RecordsPiece> Records::DecodePiece(std::string_view label, std::string_view bytes) const {
   Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_, PieceLimitBytes());
   TF_TRY(file_.Blame(piece.status()));
-  if (LabelOf(piece->start) == cursor.label()) return piece;
+  if (LabelOf(piece->start) == label) return piece;
   return file_.Blame(Error(Code::kCorrupt, "a piece is not the one that the index names"));
 }
 
-Status Records::Prove(const Hash& last_header,
-                      const std::function<Status(const Slice&)>& take) const {
+Status Records::Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take,
+                      WorkerPool* workers) const {
+  struct Part {
+    std::string label;
+    std::string bytes;
+    Boundary start;
+    Boundary end;
+  };
   const Description& claim = description();
   if (claim.last_header != last_header) {
     return file_.Blame(Error(Code::kMismatch, "the file is of another history"));
@@ -153,19 +159,34 @@ Status Records::Prove(const Hash& last_header,
   std::optional<Boundary> at;
   TF_ASSIGN(bool found, cursor.Next());
   while (found) {
-    TF_ASSIGN(const RecordsPiece piece, ReadPiece(cursor));
-    const Boundary& start = piece.start;
-    if (at ? start != *at : start.version() != claim.first || !start.MatchesHeader()) return wrong;
-    if (!at && (HeaderHash(start.header) != claim.parent_header ||
-                start.frontier.size() != claim.first_leaf)) {
-      return wrong;
+    std::vector<Part> parts;
+    while (found && parts.size() < (workers == nullptr ? 1 : kPiecesPerWorker * workers->width())) {
+      Part& part = parts.emplace_back(Part{.label = std::string(cursor.label())});
+      TF_ASSIGN(part.bytes, cursor.Read());
+      TF_ASSIGN(found, cursor.Next());
     }
-    at = start;
-    for (const Slice& slice : piece.slices) {
-      at->Pass(slice);
-      TF_TRY(take(slice));
+    const auto pass = [&](std::size_t index) -> Status {
+      Part& part = parts[index];
+      TF_ASSIGN(const RecordsPiece piece, DecodePiece(part.label, std::exchange(part.bytes, {})));
+      part.start = part.end = piece.start;
+      for (const Slice& slice : piece.slices) {
+        part.end.Pass(slice);
+        TF_TRY(take(slice));
+      }
+      return {};
+    };
+    TF_TRY(TryEach(workers, parts.size(), pass));
+    for (const Part& part : parts) {
+      const Boundary& start = part.start;
+      if (at ? start != *at : start.version() != claim.first || !start.MatchesHeader()) {
+        return wrong;
+      }
+      if (!at && (HeaderHash(start.header) != claim.parent_header ||
+                  start.frontier.size() != claim.first_leaf)) {
+        return wrong;
+      }
+      at = part.end;
     }
-    TF_ASSIGN(found, cursor.Next());
   }
   // Each header holds its parent's hash, so the last proves them all.
   if (!at || !at->is_between_versions() || HeaderHash(at->header) != last_header ||
@@ -176,9 +197,21 @@ Status Records::Prove(const Hash& last_header,
   return {};
 }
 
+Status Records::CopyPieces(PieceWriter& out) const {
+  PieceCursor cursor(file_);
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found) {
+    TF_ASSIGN(const std::string piece, cursor.Read());
+    TF_TRY(out.Add(cursor.label(), piece));
+    TF_ASSIGN(found, cursor.Next());
+  }
+  return {};
+}
+
 Status RecordsCursor::Load() {
   if (pieces_.label() == label_) return {};
-  TF_ASSIGN(RecordsPiece piece, records_->ReadPiece(pieces_));
+  TF_ASSIGN(const std::string bytes, pieces_.Read());
+  TF_ASSIGN(RecordsPiece piece, records_->DecodePiece(pieces_.label(), bytes));
   slices_ = std::move(piece.slices);
   starts_.assign(1, piece.start);
   label_ = pieces_.label();

@@ -17,6 +17,7 @@
 #include <string>
 #include <vector>
 
+#include "base/worker_pool.h"
 #include "sealed/file/pieces.h"
 #include "sealed/records/records_piece.h"
 
@@ -65,15 +66,18 @@ class Records {
 
   // Hashes the whole file, through its index. It succeeds only if every version in it leads to the
   // header with this hash, which the caller trusts. `take` sees each slice in order, before the
-  // result is known, and its error ends the walk.
-  Status Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take) const;
+  // result is known, and its error ends the walk. Workers hold a piece each, and call it together.
+  Status Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take,
+               WorkerPool* workers = nullptr) const;
+  // A piece stands alone, so it can be part of a longer file as it is.
+  Status CopyPieces(PieceWriter& out) const;
 
  private:
   friend class RecordsCursor;
   Records(PieceFile file, Compressor& compressor)
       : file_(std::move(file)), compressor_(&compressor) {}
   std::size_t PieceLimitBytes() const;
-  Result<RecordsPiece> ReadPiece(PieceCursor& cursor) const;
+  Result<RecordsPiece> DecodePiece(std::string_view label, std::string_view bytes) const;
 
   PieceFile file_;
   Compressor* compressor_;

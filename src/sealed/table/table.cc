@@ -126,19 +126,9 @@ Result<Description> DescribeMerged(std::span<const Table* const> tables) {
   if (tables.empty()) return Error(Code::kInvalid, "there are no tables to join");
   Description merged = tables.front()->description();
   for (const Table* table : tables.subspan(1)) {
-    const Description& next = table->description();
-    if (next.ledger != merged.ledger || next.shard != merged.shard ||
-        next.first != Next(merged.last) || next.parent_header != merged.last_header) {
-      return Error(Code::kInvalid, "{} does not follow version {} of shard {}",
-                   table->sectors().path(), Number(merged.last), merged.shard);
-    }
-    merged.last = next.last;
-    merged.last_header = next.last_header;
-    merged.end_leaf = next.end_leaf;
-    for (const auto largest :
-         {&Description::largest_transaction_bytes, &Description::largest_version_bytes}) {
-      merged.*largest = std::max(merged.*largest, next.*largest);
-    }
+    if (merged.Extend(table->description())) continue;
+    return Error(Code::kInvalid, "{} does not follow version {} of shard {}",
+                 table->sectors().path(), Number(merged.last), merged.shard);
   }
   return merged;
 }

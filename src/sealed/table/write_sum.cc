@@ -28,7 +28,14 @@ void WriteSum::Add(const Entry& entry) {
   if (message.size() >= kBatchBytes) HashPending();
 }
 
+void WriteSum::Add(WriteSum& part) {
+  TF_CHECK(part.key_ == key_);
+  part.HashPending();
+  for (std::size_t i = 0; i < sum_.size(); ++i) sum_[i] += part.sum_[i];
+}
+
 void WriteSum::HashPending() {
+  if (pending_.empty()) return;
   std::vector<Hash> hashes(pending_.size());
   Sha256Many(pending_, hashes);
   for (const Hash& hash : hashes) {

@@ -21,6 +21,10 @@ class WriteSum {
   explicit WriteSum(Runtime& runtime) : key_(Identity::Random(runtime)) {}
 
   void Add(const Entry& entry);
+  // Adds what another thread has gathered under the same key.
+  void Add(WriteSum& part);
+  // Does now the hashing that would otherwise be left for a later call.
+  void HashPending();
   // Reads the whole table through its index. kCorrupt unless its entries ascend, and are of its
   // shard and versions. Every seek in a table that passes gives the right entry. Here and below,
   // only the entries of versions above `after` are summed.
@@ -31,7 +35,6 @@ class WriteSum {
 
  private:
   explicit WriteSum(const Identity& key) : key_(key) {}
-  void HashPending();
 
   Identity key_;
   ByteList pending_;
