@@ -15,11 +15,12 @@ constexpr std::int64_t kShare = 16;
 
 }  // namespace
 
-BackgroundPace::BackgroundPace(const Site& site, const Gate& gate, const Committer& committer)
+BackgroundPace::BackgroundPace(const Site& site, const Gate& gate,
+                               std::function<Duration()> busy_time)
     : site_(site),
       gate_(gate),
-      committer_(committer),
-      stopped_(site.runtime.NewCondition()),
+      busy_time_(std::move(busy_time)),
+      stopped_or_lent_(site.runtime.NewCondition()),
       turn_at_(site.runtime.Now()),
       watched_at_(turn_at_) {}
 
@@ -39,7 +40,7 @@ WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
 
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
-  const Duration busy = committer_.busy_time();
+  const Duration busy = busy_time_();
   commits_are_busy_ = 2 * (busy - busy_when_watched_) > now - watched_at_;
   busy_when_watched_ = busy;
   watched_at_ = now;
@@ -60,7 +61,7 @@ Status BackgroundPace::Yield() {
       turn_at_ += std::min(worked * (width * kShare - threads) / threads, kLongestRest);
     }
   }
-  if (turn_at_ > now) AwaitTurn(lock);
+  if (turn_at_ > now && loan_.expired()) AwaitTurn(lock);
   return stopping_ ? Error(Code::kCancelled, "the engine is stopping") : Status();
 }
 
@@ -73,7 +74,7 @@ bool BackgroundPace::Rest(Duration duration) {
 
 void BackgroundPace::AwaitTurn(std::unique_lock<std::mutex>& lock) {
   const Time due = turn_at_;
-  stopped_->WaitUntil(lock, due, [this] { return stopping(); });
+  stopped_or_lent_->WaitUntil(lock, due, [this] { return stopping() || !loan_.expired(); });
   // Waking late is not work.
   if (turn_at_ == due) turn_at_ = site_.runtime.Now();
 }
@@ -86,6 +87,7 @@ Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(std::uint64_t bytes) {
   }
   const std::lock_guard lock(mutex_);
   loan_ = loan;
+  stopped_or_lent_->NotifyAll();
   return loan;
 }
 
@@ -94,7 +96,7 @@ void BackgroundPace::Stop() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  stopped_->NotifyAll();
+  stopped_or_lent_->NotifyAll();
 }
 
 }  // namespace tallyfold

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
-#include "engine/commit.h"
+#include "engine/gate.h"
 
 namespace tallyfold {
 
@@ -19,7 +20,8 @@ namespace tallyfold {
 // Any thread may call Yield, Stop and stopping. One at a time may call the rest.
 class BackgroundPace {
  public:
-  BackgroundPace(const Site& site, const Gate& gate, const Committer& committer);
+  // `busy_time` is as Committer::busy_time.
+  BackgroundPace(const Site& site, const Gate& gate, std::function<Duration()> busy_time);
 
   // Gives the workers to use until the next call, or null if the caller must work alone.
   WorkerPool* Hurry(std::size_t wanted_threads);
@@ -41,10 +43,10 @@ class BackgroundPace {
 
   const Site& site_;
   const Gate& gate_;
-  const Committer& committer_;
+  const std::function<Duration()> busy_time_;
 
   std::mutex mutex_;  // Guards the rest, but for the workers.
-  const std::unique_ptr<Condition> stopped_;
+  const std::unique_ptr<Condition> stopped_or_lent_;
   std::atomic<bool> stopping_ = false;
   Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.

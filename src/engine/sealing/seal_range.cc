@@ -176,7 +176,9 @@ class RangeCopy {
     for (const VersionRecords& version : batch.versions) {
       checks.emplace_back(version.records.write_sets);
     }
-    TF_ASSIGN(const auto roots, ReadShards(first, first, checks.size(), checks, workshop_.workers));
+    // Each worker holds a shard's frame, and those of a large version would not fit together.
+    WorkerPool* const workers = batch.bytes < memory_bytes_ / 4 ? workshop_.workers : nullptr;
+    TF_ASSIGN(const auto roots, ReadShards(first, first, checks.size(), checks, workers));
     for (std::size_t i = 0; i < checks.size(); ++i) {
       const Version version{Number(first) + i};
       const auto check = [&](StoreSet& stores) {

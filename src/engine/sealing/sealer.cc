@@ -20,7 +20,8 @@ constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 constexpr std::uint64_t kLeastMemoryBytes = 1 << 20;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
-constexpr std::uint64_t kMemoryPerThreadBytes = 2 << 20;
+// Each takes about a MiB, from the quarter that a range's tables leave.
+constexpr std::uint64_t kMemoryPerThreadBytes = 4 << 20;
 // Sealed files are about this much smaller than the logs, so both passes take about as long.
 constexpr std::uint64_t kScrubShare = 8;
 // With a backlog tables wait for company, so that each byte is merged less often.
@@ -61,7 +62,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       committer_(committer),
       memory_bytes_(std::max(SealingBytes(site_.options), kLeastMemoryBytes)),
       interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
-      pace_(site_, gate, committer),
+      pace_(site_, gate, [&committer] { return committer.busy_time(); }),
       paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_)),
       publisher_(stores, committer, workshop_),
@@ -253,9 +254,9 @@ Status Sealer::Merge() {
     }
     return merged.status();
   };
-  WorkerPool alone(site_.runtime, "sealer", 1);
-  WorkerPool& workers = workshop_.workers == nullptr ? alone : *workshop_.workers;
-  Status failure = workers.TryEach(merges.size(), merge, threads);
+  // In a wider pool any worker that is awake would join in, beyond the memory.
+  WorkerPool mergers(site_.runtime, "sealer", std::min<std::size_t>(threads, merges.size()));
+  Status failure = mergers.TryEach(merges.size(), merge);
   if (!failure.ok() && !IsSealedDamage(failure)) return failure;
 
   sealed::CatalogChange change;
