@@ -201,6 +201,49 @@ TEST(Sealing, ABacklogIsSealedInBoundedStepsWhileCommitsGoOn) {
   });
 }
 
+TEST(Sealing, WorkersShareABacklogAsFarAsMemoryAllowsAndOutlastFaults) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    rig.engine_options().threads = 16;
+    rig.engine_options().memory_bytes = 384 << 20;
+    rig.engine_options().tuning.segment_bytes = 1 << 20;
+    rig.engine_options().tuning.seal_interval_ms = kNever;
+    ASSERT_OK(rig.Boot());
+    for (char fill = 'a'; fill <= 'v'; ++fill) {
+      TestBlock block;
+      for (int key = 0; key < 120; ++key) {
+        block.AddTransaction({{std::to_string(key), std::string(8000, fill)}});
+      }
+      ASSERT_OK(rig.Commit(block));
+    }
+    // The first range after a start finds the backlog, and the second has workers.
+    Restart(rig);
+    ASSERT_EQ(SealedOf(rig).point, std::nullopt);
+    while (!SealedOf(rig).point) rig.runtime().Sleep(1ms);
+    const CommitPoint first = SealedOf(rig).point;
+    rig.disk().Inject({.kind = Kind::kHold,
+                       .operations = Operations::kSync,
+                       .path = ".sealed",
+                       .after = 1,
+                       .times = kShardCount});
+    rig.Settle();
+    EXPECT_EQ(rig.disk().tally().held, 3);
+    ASSERT_OK(rig.CommitBlocks(3));
+    rig.disk().ClearFaults();
+    Inject(rig, "fail op=write path=.sealed times=forever");
+    rig.disk().Release();
+    rig.runtime().Sleep(1s);
+    EXPECT_EQ(SealedOf(rig).point, first);
+    rig.disk().ClearFaults();
+    Restart(rig);
+    ExpectWhollySealed(rig);
+    Restart(rig);
+    const std::string_view key = "77";
+    for (Version at{1}; at <= rig.model().tip(); at = Next(at)) {
+      EXPECT_TRUE((*rig.engine().ReadAt(at))->Get({&key, 1})->front() == rig.model().Get(at, key));
+    }
+  });
+}
+
 TEST(Sealing, WriteSetsThatAreNotTheUpdatesAreNeverBelieved) {
   const auto write = [](std::string_view key, std::optional<std::string_view> value) {
     std::string write_set;

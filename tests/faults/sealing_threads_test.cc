@@ -79,5 +79,60 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
   done = true;
 }
 
+TEST(SealingWorkerThreads, ABacklogRacesReadsCommitsAndRollbacks) {
+  constexpr std::uint64_t kBacklog = 80;
+  constexpr std::uint64_t kVersions = 90;
+  const KeyValues genesis = {{"0", "genesis"}};
+  Model model(genesis);
+  while (Number(model.tip()) < kVersions) {
+    TestBlock block;
+    const std::string value = fmt::format("{:4000}", Number(model.tip()));
+    for (std::uint64_t i = 0; i < 120; ++i) {
+      block.AddTransaction({{std::to_string((7 * Number(model.tip()) + i) % 200), value}});
+    }
+    model.Apply(block);
+  }
+  const std::vector<std::string_view> keys = {"0", "77", "199", "never written"};
+
+  EngineOptions options{.directory = CrashRig::kDirectory, .memory_bytes = 512 << 20, .threads = 8};
+  options.tuning.segment_bytes = 1 << 20;
+  options.tuning.seal_interval_ms = UINT32_MAX;
+  const auto runtime = NewRealRuntime();
+  const auto disk = NewMemoryDisk();
+  // With this much memory, the backlog is too small to start the sealer.
+  EngineOptions roomy = options;
+  roomy.memory_bytes *= 2;
+  auto engine = *Engine::Open(roomy, *disk, *runtime);
+  ASSERT_OK(engine->Initialize(
+      {.read = [&](const Prefix& prefix) { return ModelEntries(genesis, prefix); }}));
+  Version tip{};
+  const auto commit = [&]() -> Status {
+    tip = Next(tip);
+    TF_ASSIGN(const Header header, engine->Prepare(model.block(tip).Executed()));
+    return engine->Commit(header, "");
+  };
+  while (Number(tip) < kBacklog) ASSERT_OK(commit());
+  engine.reset();
+
+  options.tuning.seal_interval_ms = 2;
+  engine = *Engine::Open(options, *disk, *runtime);
+  std::mt19937_64 random(1);
+  std::size_t ranges = 0;
+  for (CommitPoint point; point != Version{kVersions}; runtime->Sleep(1ms)) {
+    ASSERT_OK(CheckValues(*engine, model, Version{random() % Number(tip)}, keys));
+    if (point && tip < model.tip()) {
+      ASSERT_OK(commit());
+    }
+    const CommitPoint before = std::exchange(point, engine->statistics().sealed.point);
+    if (point != before && ++ranges == 2) {
+      ASSERT_OK(engine->Abort());
+    }
+  }
+  for (Version at{}; at <= tip; at = Next(at)) ASSERT_OK(CheckValues(*engine, model, at, keys));
+  EXPECT_GT(engine->statistics().sealed.reads, 0);
+  engine.reset();
+  EXPECT_OK(VerifyDirectory(options, *disk, *runtime));
+}
+
 }  // namespace
 }  // namespace tallyfold
