@@ -20,7 +20,32 @@ work as cores and a shared disk, so only counts and processor times mean much. T
 | The sealer's share of the processor time at full load, one run | 5% |
 | Its rate beside 15,000 transfers a second | 7,000 to 8,000 a second |
 
-So neither a p99 of 2 ms nor keeping up with 15,000 a second has been shown, and the cost to the main number has not been timed.
+So a p99 of 2 ms has not been shown, and the cost to the main number has not been timed.
+
+## Keeping up
+
+One thread that rested after each turn sealed half of a steady 15,000 transfers a second. The sealer now takes up to eight workers when a range leaves more to do: at most half
+the engine's threads, and one for each 4 MiB of its memory. So a node with under four threads or 256 MiB for its engine starts none, which spares a machine of many small nodes.
+Reading, checking and encoding overlap, and proofs, tables and merges are shared out. A merge of records copies their pieces, and still proves the result.
+Workers do not rest while commits are busy less than half of the time, counting `Prepare` and sync rounds of over 50 ms. Otherwise they share the one thread's allowance.
+
+These runs of `tallyfold bench` had ten million accounts, 1 GiB, and 15,000 transfers a second in blocks of 150, for 90 s. They alternated with a build whose sealer never starts.
+The machine had four to five times as much work as cores.
+
+| Measure | With the sealer, three runs | Without it, two runs |
+|---|---|---|
+| Commit p50 in ms | 21, 21, 14 | 22, 18 |
+| Commit p99 in ms | 154, 1,333, 192 | 193, 85 |
+| Cores | 1.34, 1.14, 1.19 | 1.17, 1.11 |
+| Peak memory in MB | 623, 628, 628 | 585, 586 |
+| Versions sealed, of 9,000, by the one sealing that falls due | 5,880, 6,300, 6,300 | |
+
+It keeps up: in the third run, which was watched, 63 s of load were sealed and merged in 19 s. The effect on the p99 is not settled. The machine's noise is as large as the difference,
+and the second run's stall is unexplained. The peak grew by about 40 MB, which is more than the sealer's thirty-second, though far from the bound.
+In single runs with a million accounts, it stayed 230 to 400 versions behind at 100,000 a second, and flat out it fell back to one thread for 8 of 14 ranges.
+
+A model-labelled review found that workers could take half of the sealer's memory, that a loop's thread count does not limit workers that are already awake, so merges need a pool of their own size,
+and that one worker could rest while another held borrowed memory.
 
 ## The format, settled before any node stored it
 
@@ -65,5 +90,6 @@ be right too, but a program that always disagrees would have its whole history r
 - A long merge holds sealing back, and a rollback or restart begins it again.
 - The scrub checks sectors and parity, but only `verify` proves a file again.
 - A version of more than about a hundredth of the memory is sealed on borrowed memory, for which a very large block may wait.
-- A range's 17 files are synced one after another.
+- Without workers, a range's 17 files are synced one after another.
+- Workers do not notice a disk that they slow while its sync rounds stay under 50 ms. No run has been long enough for large merges.
 - A list of changes that starts above the sealed point follows the logs to its end. Only the next one uses tables.
