@@ -16,8 +16,6 @@ namespace {
 // offers are not ordered twice.
 constexpr std::ptrdiff_t kStreamsPerReplica = 4;
 constexpr std::size_t kUnconfirmedOffers = 65'536;
-// Keeps several blocks within the window. One offer may be larger.
-constexpr std::size_t kFullBlockBytes = kWindowBytes / 4;
 constexpr Duration kLongestWithoutTick = std::chrono::seconds(1);
 
 std::size_t SizeOf(const Original& original) {
@@ -72,8 +70,14 @@ void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
 }
 
 bool Intake::HasFullBlock() const {
-  return transactions_ >= context_.options.block_transactions || bytes_ >= kFullBlockBytes ||
-         (!empty() && front().whole_block_after);
+  return transactions_ >= context_.options.block_transactions ||
+         bytes_ >= context_.pacer.block_bytes() || (!empty() && front().whole_block_after);
+}
+
+// One large submission is no backlog.
+bool Intake::IsBacklogged() const {
+  return context_.pacer.links_are_full() && !empty() &&
+         bytes_ - SizeOf(*queue_.front()) > context_.pacer.allowance_bytes();
 }
 
 Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
@@ -92,7 +96,8 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
     return !whole && !empty() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
            transactions.size() - ticks + front().transactions.size() <=
                context_.options.block_transactions &&
-           ListBytes(transactions) + ListBytes(front().transactions) <= kFullBlockBytes &&
+           ListBytes(transactions) + ListBytes(front().transactions) <=
+               context_.pacer.block_bytes() &&
            cost_bytes + front_cost_bytes() <= context_.genesis.block_limit.shared_cost_bytes();
   };
   std::vector<std::shared_ptr<Original>> taken;

@@ -29,8 +29,11 @@ struct OrdererOptions {
   std::optional<Duration> block_interval;
   // A block is full at this many transactions. One submission is never split.
   std::size_t block_transactions = 10'000;
-  // How many members the stub, or a validator, sends each block to.
+  // How many validators the stub, or a relay, sends each bulletin to. With more validators than
+  // this, blocks go in shards.
   std::size_t fan_out = 11;
+  // A smaller block goes whole, since its shards' labels and proofs would outweigh the copies.
+  std::size_t least_coded_bytes = 4096;
   // Transactions that wait for a block. Beyond this, replicas keep theirs and push back.
   std::size_t queue_bytes = std::size_t{64} << 20;
   // For checking votes.

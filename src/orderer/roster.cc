@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <random>
+
+#include "protocol/shards.h"
 
 namespace tallyfold::orderer {
 namespace {
@@ -19,6 +22,8 @@ Roster::Roster(const StubContext& context, std::span<const NodeId> granters, Tim
     const NodeId validator = Genesis::Validator(i);
     if (std::ranges::find(granters, validator) == granters.end()) route_.push_back(validator);
   }
+  turns_ = route_;
+  std::ranges::shuffle(turns_, std::mt19937_64(now.time_since_epoch().count()));
 }
 
 void Roster::NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now) {
@@ -29,11 +34,12 @@ void Roster::NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, 
   if (committed && can_vote) member.ready_at = now;
 }
 
-void Roster::NoteVote(NodeId validator, Version version, Duration delay) {
+bool Roster::NoteVote(NodeId validator, Version version, Duration delay) {
   Member& member = members_[Number(validator)];
-  if (version <= member.voted) return;
+  if (version <= member.voted) return false;
   member.delay = member.voted == Version{0} ? delay : member.delay + (delay - member.delay) / 8;
   member.voted = version;
+  return true;
 }
 
 std::vector<NodeId> Roster::Review(const Due& due, Time now) {
@@ -71,6 +77,23 @@ std::vector<NodeId> Roster::Holders(Version version) const {
   return holders;
 }
 
+std::vector<NodeId> Roster::NextShardHolders() {
+  // When most are late, the few others could not carry the load.
+  const auto are_few = [this](bool Member::* flag) {
+    return members_.size() - std::ranges::count_if(members_, flag) >= context_.genesis.quorum();
+  };
+  const bool skips_late = are_few(&Member::late);
+  const bool skips_silent = are_few(&Member::silent);
+  std::vector<NodeId> holders;
+  for (std::size_t tried = 0; tried < turns_.size() && holders.size() < kMostShards; ++tried) {
+    const NodeId validator = turns_[next_turn_++ % turns_.size()];
+    const Member& member = members_[Number(validator)];
+    if ((skips_late && member.late) || (skips_silent && member.silent)) continue;
+    holders.push_back(validator);
+  }
+  return holders;
+}
+
 Version Roster::QuorumCommitted() const {
   std::vector<Version> markers;
   markers.reserve(members_.size());
@@ -96,6 +119,7 @@ std::size_t Roster::ReadySince(Time time) const {
 }
 
 void Roster::ReplaceSlowRelays(Duration patience) {
+  const Duration longest_silence = context_.timing.heartbeat + context_.timing.retry / 2;
   const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays());
   const auto slowness = [this](NodeId validator) {
     const Member& member = members_[Number(validator)];
@@ -109,10 +133,11 @@ void Roster::ReplaceSlowRelays(Duration patience) {
     const Member& candidate = members_[Number(*fastest)];
     const bool much_faster = candidate.voted != Version{0} &&
                              current.delay > 2 * candidate.delay + context_.timing.retry / 2;
-    // While many relays are dead everyone is late, and would stay so until they were replaced.
-    const bool outlives =
-        candidate.voted > current.voted && candidate.heard > current.heard + patience;
-    if (candidate.late ? current.late && outlives : current.late || much_faster) {
+    // A swap costs nothing, so it need not wait until the relay is late. And while many relays are
+    // dead everyone is late, and would stay so until they were replaced.
+    const bool outlives = candidate.voted > current.voted &&
+                          candidate.heard > current.heard + std::min(patience, longest_silence);
+    if (candidate.late ? current.late && outlives : current.late || outlives || much_faster) {
       std::iter_swap(relay, fastest);
     }
   }

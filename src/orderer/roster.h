@@ -25,8 +25,8 @@ class Roster {
   void NoteHeard(NodeId validator, Time now) { members_[Number(validator)].heard = now; }
   // `committed` is empty unless it was reported in this term (A6).
   void NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now);
-  // `delay` is from the block's cutting until its vote came.
-  void NoteVote(NodeId validator, Version version, Duration delay);
+  // `delay` is from the block's cutting until its vote came. Returns whether the vote is news.
+  bool NoteVote(NodeId validator, Version version, Duration delay);
 
   // What every validator should have done by now.
   struct Due {
@@ -42,6 +42,8 @@ class Roster {
   // Validators that are up and have this version. Relays are named only if no other has it,
   // since their answers would delay new blocks.
   std::vector<NodeId> Holders(Version version) const;
+  // Those that are to pass on the next block's shards. The validators that are on time take turns.
+  std::vector<NodeId> NextShardHolders();
   // The highest version whose marker a quorum holds (A6).
   Version QuorumCommitted() const;
   std::size_t HeardSince(Time time) const;
@@ -69,6 +71,8 @@ class Roster {
   const StubContext& context_;
   std::vector<Member> members_;
   std::vector<NodeId> route_;
+  std::vector<NodeId> turns_;  // Shuffled, since neighbours in the genesis tend to fail together.
+  std::size_t next_turn_ = 0;
 };
 
 }  // namespace tallyfold::orderer

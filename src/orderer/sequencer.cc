@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/era.h"
+#include "protocol/shards.h"
 #include "protocol/window.h"
 
 namespace tallyfold::orderer {
@@ -75,10 +76,14 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
                      now);
   has_ballots_ = true;
 
-  for (const auto& [header, signature] : ballot.votes) {
+  for (const auto& [header, signature, held_us] : ballot.votes) {
     Slot* const slot = SlotAt(header.version);
     if (ballot.term != term_ || slot == nullptr || header.block != slot->block->hash) continue;
-    roster_.NoteVote(from, header.version, now - slot->ordered_at);
+    if (const Duration delay = now - slot->ordered_at;
+        roster_.NoteVote(from, header.version, delay) &&
+        std::cmp_less_equal(held_us, delay / microseconds(1))) {
+      slot->crossings.push_back(delay - microseconds(held_us));
+    }
     if (header.version > certified()) slot->tally.Add(header, {from, signature});
   }
   // A validator that has committed a version no longer votes for it, and may be needed to.
@@ -199,7 +204,7 @@ Sequencer::Slot* Sequencer::SlotAt(Version version) {
 
 bool Sequencer::WindowHasRoom(Time now) {
   if (Number(head_.version) >= Number(acknowledged_) + kWindowVersions ||
-      window_bytes_ >= kWindowBytes) {
+      window_bytes_ >= std::min(kWindowBytes, context_.pacer.allowance_bytes())) {
     return false;
   }
   // A validator may have to hold all of the window at once, so a dear block has it to itself.
@@ -290,7 +295,16 @@ void Sequencer::Order(Intake::NewBlock next, Time now) {
   ++context_.status.blocks_ordered;
   context_.status.transactions_ordered += block->transactions.size();
   slots_.push_back({block, cost_bytes, now, {context_.genesis, term_, context_.workers}, origin});
-  Broadcast({.block = std::move(block), .origins = {{std::move(origin)}}}, now);
+  slots_.back().bytes_under_way = window_bytes_;
+
+  const std::size_t bytes = BlockBytes(*block);
+  wire::Bulletin bulletin{.block = std::move(block), .origins = {{std::move(origin)}}};
+  if (roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
+      bytes <= kMostCodedBlockBytes) {
+    return BroadcastInShards(std::move(bulletin));
+  }
+  relayed_head_ = head_;
+  Broadcast(std::move(bulletin), now);
 }
 
 Time Sequencer::NextCut() const {
@@ -323,6 +337,7 @@ void Sequencer::Publish(Certificate certificate, Time now) {
   if (certificate.term == term_ && EraOf(term_) > EraOf(fence_.term)) {
     fence_ = {term_, inherited_head_};
   }
+  relayed_head_ = std::max(relayed_head_, wire::IdOf(certificate.header));
   certificate_ = std::move(certificate);
   retriever_.ForgetThrough(certified());
   Broadcast({.certificate = certificate_}, now);
@@ -346,6 +361,9 @@ void Sequencer::Acknowledge(Time now) {
     }
   }
   if (slowest) Smooth(time_to_acknowledge_, *slowest, 3 * context_.timing.takeover);
+  for (Slot& slot : slots_) {
+    if (slot.block->version > acknowledged_ && slot.block->version <= reached) TellPacer(slot, now);
+  }
   acknowledged_ = reached;
   progressed_at_ = now;
 
@@ -354,6 +372,14 @@ void Sequencer::Acknowledge(Time now) {
     slot_bytes_ -= BlockBytes(*slots_.front().block);
     slots_.pop_front();
   }
+}
+
+// Validators had an inherited block before it was sent.
+void Sequencer::TellPacer(Slot& slot, Time now) {
+  const std::size_t quorum = context_.genesis.quorum();
+  if (slot.origin.inherited_from || slot.crossings.size() < quorum) return;
+  std::ranges::sort(slot.crossings);
+  context_.pacer.Note({slot.bytes_under_way, slot.crossings[quorum - 1], now - slot.ordered_at});
 }
 
 // A client's copy for a second node may arrive just after a quorum has committed. On a slow
@@ -443,11 +469,12 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.acknowledged = acknowledged_;
   bulletin.fence = fence_;
   bulletin.ready = ready_;
+  bulletin.backlogged = intake_.IsBacklogged();
   return wire::SignBulletin(bulletin, *context_.options.key);
 }
 
 void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
-  bulletin.head = head_;
+  bulletin.head = relayed_head_;
   bulletin.route = roster_.route();
   bulletin.fan_out = static_cast<std::uint32_t>(Fed().size());
   const bool has_block = bulletin.block != nullptr;
@@ -455,6 +482,18 @@ void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
   if (has_block) bytes = wire::Pack(std::move(bytes));
   for (const NodeId validator : Fed()) context_.messenger.Send(validator, bytes);
   heartbeat_at_ = now + context_.timing.heartbeat;
+}
+
+void Sequencer::BroadcastInShards(wire::Bulletin bulletin) {
+  bulletin.head = head_;
+  bulletin.fan_out = 0;
+  const wire::Bytes bytes = wire::Pack(Sign(std::move(bulletin)));
+  const std::vector<NodeId> holders = roster_.NextShardHolders();
+  const wire::ShardLabel label{term_, serial_, static_cast<std::uint8_t>(holders.size())};
+  for (wire::Shard& shard : CutIntoShards(*bytes, label, *context_.options.key)) {
+    const NodeId holder = holders[shard.index];
+    context_.messenger.Send(holder, std::move(shard));
+  }
 }
 
 // Headers that differ once differ for good, so the first version that shows it is enough.

@@ -5,6 +5,7 @@
 //
 // - It orders one block for each version, each on the one before.
 // - It stays within a window of the acknowledged version, which pushes overload back to clients.
+//   Where links are the limit, the pacer narrows that window, and the blocks with it.
 // - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
 //   that, while too few of those that it hears can vote, or while it gives way to a faster one, it
 //   appeals to the standbys.
@@ -63,6 +64,8 @@ class Sequencer {
     Origin origin;
     std::optional<Time> certified_at;
     std::map<NodeId, Time> supply_again_at;
+    std::size_t bytes_under_way = 0;  // These two are for the pacer.
+    std::vector<Duration> crossings;
 
     // The first that it was cut from, unless it is inherited.
     std::optional<RequestId> request() const {
@@ -90,6 +93,7 @@ class Sequencer {
   void CertifyHighest(Time now);
   void Publish(Certificate certificate, Time now);
   void Acknowledge(Time now);
+  void TellPacer(Slot& slot, Time now);
   // The newest version whose clients have probably all had their answers.
   Version Answered(Time now);
   void Review(Time now);
@@ -99,6 +103,7 @@ class Sequencer {
   std::span<const NodeId> Fed() const;
   wire::Bytes Sign(wire::Bulletin bulletin);
   void Broadcast(wire::Bulletin bulletin, Time now);
+  void BroadcastInShards(wire::Bulletin bulletin);
   std::vector<Certificate> Dissent();
 
   StubContext& context_;
@@ -121,6 +126,9 @@ class Sequencer {
   Time progressed_at_;  // When it began, or last acknowledged a version.
 
   wire::BlockId head_;
+  // The head that relayed bulletins name. They overtake shards, so it leaves out the blocks that
+  // went in shards until those are certified.
+  wire::BlockId relayed_head_ = head_;
   std::deque<Slot> slots_;  // The newest blocks, up to the head.
   std::size_t slot_bytes_ = 0;
   std::size_t window_bytes_ = 0;         // Of those above the acknowledged version.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/worker_pool.h"
 #include "orderer/orderer.h"
+#include "orderer/pacer.h"
 #include "orderer/quorum_clock.h"
 #include "protocol/messenger.h"
 #include "protocol/seats.h"
@@ -45,6 +46,7 @@ struct StubContext {
   Messenger messenger;
   WorkerPool workers;
   Seats seats;
+  Pacer pacer{timing};  // What it knows of the links outlasts a term.
   QuorumClock clock{genesis.quorum()};
   // Checked, and later than all that the last term inherited. The next begins from it.
   std::optional<Certificate> returned;

@@ -25,7 +25,7 @@ void Fields(auto& f, Is<Badge> auto& m) { f(m.key, m.identity); }
 void Fields(auto& /*f*/, Is<Unlisted> auto& /*m*/) {}
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
-void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature); }
+void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature, m.held_us); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
 void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge); }
@@ -46,6 +46,9 @@ void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
 void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
 void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
+void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.bytes, m.root, m.stub); }
+void Fields(auto& f, Is<Shard> auto& m) { f(m.label, m.signature, m.index, m.proof, m.bytes); }
+void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
@@ -64,7 +67,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // The stub signs these and its key. The signature follows, and then the block, which `head` binds.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route, m.certificate,
-    m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders);
+    m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.backlogged);
 }
 
 template <typename T>
@@ -234,6 +237,13 @@ Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
   return std::make_shared<const std::string>(std::move(out));
 }
 
+std::string LabelMessage(const ShardLabel& label) {
+  std::string out = "tallyfold-shards-1";
+  Writer write(out);
+  write(label);
+  return out;
+}
+
 Bytes Pack(Bytes bulletin) {
   const std::size_t size = bulletin->size();
   if (size < kLeastPackedBytes || size > kMostPackedBytes) return bulletin;
@@ -253,6 +263,10 @@ bool IsPacked(std::string_view bytes) {
   return bytes.size() >= kPackedHeadBytes && bytes.starts_with(Opening(kPackedKind));
 }
 
+bool IsDense(std::string_view bytes) {
+  return IsPacked(bytes) || bytes.starts_with(Opening(Message(Shard{}).index()));
+}
+
 std::size_t PlainSize(std::string_view bytes) {
   return IsPacked(bytes) ? Reader(bytes.substr(2)).ReadFixed32() : bytes.size();
 }
@@ -264,7 +278,7 @@ bool IsPrompt(std::string_view bytes) {
   return std::visit(
       []<typename Kind>(const Kind&) {
         return !(Is<Kind, Bulletin> || Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> ||
-                 Is<Kind, Subscribe> || Is<Kind, Probe>);
+                 Is<Kind, Subscribe> || Is<Kind, Probe> || Is<Kind, Shard> || Is<Kind, Knock>);
       },
       EmptyMessage(*kind));
 }

@@ -4,6 +4,8 @@
 // overtaken, so each is safe to act on twice, and whoever needs an answer asks again.
 //
 //   stub -> all, by relays   Bulletin    a block, a certificate, or only a sign of life
+//   stub -> all, by holders  Shard       a part of a bulletin with a block (shards.h)
+//   validator -> any of them Knock       nothing: it opens the lane that shards will take
 //   validator -> stub        Ballot      votes, and how far it has got
 //   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7, A8)
 //   stub -> validator        Claim       answered by Grant: a new term (A3)
@@ -96,7 +98,8 @@ struct Bulletin {
   Version acknowledged{};    // A quorum holds this version's marker durably (A6).
   // The stub sends to the first `fan_out` validators of the route, and the one at position P
   // passes it to the `fan_out` that start at (P + 1) * fan_out. With no route it is a reminder,
-  // sent straight to a validator that seems to have missed something.
+  // sent straight to a validator that seems to have missed something. With a `fan_out` of 0 it
+  // travels in shards.
   std::uint32_t fan_out = 1;
   std::vector<NodeId> route;
   std::optional<Certificate> certificate;
@@ -110,6 +113,11 @@ struct Bulletin {
   bool ready = false;
   // In a reminder, where there are relays: validators that are up and hold `head`.
   std::vector<NodeId> holders;
+  // The links are full, and as much again waits at the stub.
+  bool backlogged = false;
+
+  bool is_coded() const { return fan_out == 0; }
+  bool is_reminder() const { return route.empty() && !is_coded(); }
 };
 
 // How many validators at the front of a route pass bulletins on to others.
@@ -120,7 +128,8 @@ inline std::size_t RelayCount(std::size_t validators, std::size_t fan_out) {
 struct Ballot {
   struct Signed {
     Header header;
-    Signature signature;  // Over VoteMessage(header, term).
+    Signature signature;        // Over VoteMessage(header, term).
+    std::uint64_t held_us = 0;  // Since the block reached the validator.
   };
   Term term{};            // The validator refuses anything older.
   CommitPoint committed;  // Its durable marker, if it may report that in this term (A6).
@@ -309,9 +318,33 @@ struct Seated {
 
 struct Unlisted {};
 
+// What all the shards of one bulletin share. Older bulletins' labels sort first.
+struct ShardLabel {
+  Term term{};
+  std::uint64_t serial = 0;
+  std::uint8_t shards = 0;
+  std::uint32_t bytes = 0;  // Of the bulletin.
+  Hash root;                // Of an accumulator of the shards.
+  PublicKey stub;
+
+  friend auto operator<=>(const ShardLabel&, const ShardLabel&) = default;
+};
+// What the stub signs.
+std::string LabelMessage(const ShardLabel& label);
+
+struct Shard {
+  ShardLabel label;
+  Signature signature;
+  std::uint8_t index = 0;
+  std::vector<Hash> proof;
+  std::string bytes;
+};
+
+struct Knock {};
+
 using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
                              Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
-                             Echo, Pace, Seated, Unlisted>;
+                             Echo, Pace, Seated, Unlisted, Shard, Knock>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.
@@ -326,6 +359,8 @@ inline constexpr std::size_t kMostPackedBytes = std::size_t{4} << 20;
 // comes back unchanged.
 Bytes Pack(Bytes bulletin);
 bool IsPacked(std::string_view bytes);
+// Whether compressing it again would be in vain.
+bool IsDense(std::string_view bytes);
 // The size of a message before it was packed, if it was. Decode holds it to that.
 std::size_t PlainSize(std::string_view bytes);
 
@@ -335,7 +370,7 @@ bool IsPrompt(std::string_view bytes);
 // Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
 // A message of another protocol is kMismatch, which says what its sender runs. A bulletin of a stub
 // that the genesis does not list is kDenied.
-// Certificates and votes inside are not checked.
+// Shards, and the certificates and votes inside a message, are not checked.
 Result<Message> Decode(const Genesis& genesis, std::string_view bytes);
 
 }  // namespace tallyfold::wire

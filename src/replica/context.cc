@@ -4,6 +4,14 @@
 
 namespace tallyfold::replica {
 
+void Context::SendToOtherValidators(const wire::Bytes& bytes) {
+  // Each begins with its successor, so that nobody is last in every queue.
+  const std::size_t validators = genesis.validators.size();
+  for (std::size_t step = 1; step < validators; ++step) {
+    messenger.Send(Genesis::Validator((Number(options.self) + step) % validators), bytes);
+  }
+}
+
 std::vector<NodeId> Context::LikelySources() {
   const Time lately = runtime.Now() - 2 * timing.takeover;
   std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranked;

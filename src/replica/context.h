@@ -45,6 +45,7 @@ class Context {
   std::size_t MemoryShare(std::size_t divisor, std::size_t least, std::size_t most) const {
     return std::clamp<std::size_t>(options.engine.memory_bytes / divisor, least, most);
   }
+  void SendToOtherValidators(const wire::Bytes& bytes);
   template <typename... Arguments>
   void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/blocking_mutex.h"
+#include "protocol/shards.h"
 #include "protocol/window.h"
 #include "replica/protocol.h"
 
@@ -75,6 +76,11 @@ class ThreadedReplica final : public Replica {
     Result<wire::Message> message =
         context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
     if (message.ok() && !context_.genesis.IsListed(from) && !IsOpenToGuests(*message)) return;
+    if (auto* const shard = message.ok() ? std::get_if<wire::Shard>(&*message) : nullptr) {
+      bytes = TakeShard(from, std::move(*shard), bytes);
+      if (bytes == nullptr) return;
+      message = wire::Decode(context_.genesis, *bytes);
+    }
     // A copy of a dear block for each who asks would not fit beside its commit. They ask again.
     // A stub may have nobody else to ask.
     if (auto* const want = message.ok() ? std::get_if<wire::Want>(&*message) : nullptr;
@@ -239,6 +245,20 @@ class ThreadedReplica final : public Replica {
  private:
   static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
 
+  // Returns the bulletin that the shard completes, if any. Shards never wait for the loop.
+  wire::Bytes TakeShard(NodeId from, wire::Shard shard, const wire::Bytes& bytes) {
+    const Result<ShardCollector::Outcome> outcome =
+        context_.is_validator() && !context_.genesis.IsFollower(from)
+            ? shards_.Add(from, std::move(shard))
+            : Error(Code::kDenied, "followers have no part in shards");
+    if (!outcome.ok()) {
+      ++messages_dropped_;
+      return nullptr;
+    }
+    if (outcome->pass_on) context_.SendToOtherValidators(bytes);
+    return outcome->bulletin;
+  }
+
   Result<std::string> AnswerAboutSeat(NodeId from, std::string_view request) {
     const Result<wire::Message> message = wire::Decode(context_.genesis, request);
     const auto* const seated = message.ok() ? std::get_if<wire::Seated>(&*message) : nullptr;
@@ -299,6 +319,8 @@ class ThreadedReplica final : public Replica {
   replica::Context context_;
   replica::Storage storage_;
   replica::Protocol protocol_;
+  ShardCollector shards_{context_.genesis,
+                         context_.MemoryShare(128, wire::kMostPackedBytes, 2 * kWindowBytes)};
   BlockingMutex stopping_;
   std::atomic<std::uint64_t> messages_dropped_ = 0;
   std::atomic<bool> is_full_ = false;

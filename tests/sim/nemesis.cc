@@ -174,9 +174,11 @@ bool Nemesis::EndTermEarly() {
   cluster_.network().SetFilter([=](NodeId, NodeId to, const wire::Message* message) {
     if (to == hears_certificates) return true;
     if (message == nullptr || std::holds_alternative<wire::Supply>(*message)) return false;
+    const bool hears_blocks = (hear_blocks >> Number(to) & 1) != 0;
+    if (std::holds_alternative<wire::Shard>(*message)) return hears_blocks;
     const auto* const bulletin = std::get_if<wire::Bulletin>(message);
     return bulletin == nullptr || bulletin->head.version <= head ||
-           (!bulletin->certificate && (hear_blocks >> Number(to) & 1) != 0);
+           (!bulletin->certificate && hears_blocks);
   });
   UndoLater([this, absent = Below(2) == 0 ? hears_certificates : AnyOf(cluster_.replicas())] {
     for (const NodeId stub : cluster_.stubs()) Stop(stub, Ending::kKill);
@@ -195,6 +197,7 @@ bool Nemesis::ChangeWeather() {
        .jitter = milliseconds(Below(2) * Below(60)),
        .loss = static_cast<double>(Below(2) * Below(25)) / 100,
        .repeats = static_cast<double>(Below(2) * Below(20)) / 100,
+       .spoiled_shards = static_cast<double>(Below(90)) / 100,
        .sites = 1 + Below(3),
        .site_delay = milliseconds(Below(40)),
        .uplinks = {{late, {.delay = milliseconds(Below(2) * Below(500))}}}});

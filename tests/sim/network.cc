@@ -17,7 +17,7 @@ constexpr Duration kPacketTick = std::chrono::microseconds(200);
 // What a far link makes of these bytes, as in rpc/links/lane.cc.
 std::size_t CompressedSize(std::string_view bytes) {
   constexpr std::size_t kPieceBytes = 32 << 10;
-  if (bytes.size() < 512 || wire::IsPacked(bytes)) return bytes.size();
+  if (bytes.size() < 512 || wire::IsDense(bytes)) return bytes.size();
   std::string buffer(kPieceBytes, 0);
   std::size_t total = 0;
   for (std::size_t offset = 0; offset < bytes.size(); offset += kPieceBytes) {
@@ -127,6 +127,37 @@ std::uint64_t Network::mishaps() const {
   return mishaps_;
 }
 
+std::uint64_t Network::spoiled_shards() const {
+  const std::lock_guard lock(mutex_);
+  return spoiled_shards_;
+}
+
+void Network::Observe(NodeId from, NodeId to, const wire::Message& message) {
+  observer_(from, to, message);
+  const auto* const shard = std::get_if<wire::Shard>(&message);
+  if (shard == nullptr || !genesis_.IsStub(from)) return;
+  if (const wire::Bytes bulletin = observed_shards_.Add(from, *shard)->bulletin) {
+    observer_(from, to, *wire::Decode(genesis_, *bulletin));
+  }
+}
+
+// Null for one that is lost.
+wire::Bytes Network::Spoil(const wire::Shard& shard) {
+  ++spoiled_shards_;
+  const std::uint64_t way = random_() % 3;
+  if (way == 0) return nullptr;
+  if (way == 1) {
+    std::string damaged = *wire::Encode(shard);
+    damaged[1 + random_() % (damaged.size() - 1)] ^= 1;
+    return std::make_shared<std::string>(std::move(damaged));
+  }
+  // It is sound in all but the signature.
+  wire::Shard forged = CutIntoShards(std::string(shard.label.bytes, 'x'), shard.label,
+                                     SigningKey::Insecure("forger"))[shard.index];
+  forged.label.stub = shard.label.stub;
+  return wire::Encode(forged);
+}
+
 void Network::Send(NodeId from, NodeId to, wire::Bytes bytes) {
   TF_CHECK(from != to);
   std::unique_lock lock(mutex_);
@@ -135,15 +166,18 @@ void Network::Send(NodeId from, NodeId to, wire::Bytes bytes) {
   const bool is_new = known == decoded_.end();
   const std::shared_ptr<const wire::Message> message =
       is_new ? std::make_shared<wire::Message>(*wire::Decode(genesis_, *bytes)) : known->second;
-  if (is_new && std::holds_alternative<wire::Bulletin>(*message)) {
+  const auto* const shard = std::get_if<wire::Shard>(message.get());
+  if (is_new && (shard != nullptr || std::holds_alternative<wire::Bulletin>(*message))) {
     decoded_.emplace_front(bytes, message);
     if (decoded_.size() > kRememberedBulletins) decoded_.pop_back();
   }
   lock.unlock();
-  if (is_new) observer_(from, to, *message);
+  if (is_new) Observe(from, to, *message);
 
   lock.lock();
   if (!Passes(from, to, message.get())) return;
+  if (shard != nullptr && Happens(weather_.spoiled_shards)) bytes = Spoil(*shard);
+  if (bytes == nullptr) return;
   const Parcel parcel{from, to, std::move(bytes)};
   Enqueue(parcel);
   if (Happens(weather_.repeats)) {

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/transport.h"
+#include "protocol/shards.h"
 #include "protocol/wire.h"
 #include "sim/packet_model.h"
 
@@ -36,6 +37,8 @@ class Network {
     Duration jitter{};
     double loss = 0;
     double repeats = 0;
+    // The share of shards that are lost, damaged or forged, besides.
+    double spoiled_shards = 0;
     // Members are dealt to this many sites in turn, with `site_delay` more between sites.
     std::size_t sites = 1;
     Duration site_delay{};
@@ -44,7 +47,8 @@ class Network {
   // Decides, with the network's lock held, whether a message gets through. For a Call the message
   // is null.
   using Filter = std::function<bool(NodeId from, NodeId to, const wire::Message* message)>;
-  // Sees every message that a live member sends, on its thread, with no lock held.
+  // Sees every message that a live member sends, on its thread, with no lock held. It also sees
+  // each bulletin that a stub sends in shards.
   using Observer = std::function<void(NodeId from, NodeId to, const wire::Message& message)>;
 
   Network(Runtime& runtime, const Genesis& genesis, std::size_t members, std::uint64_t seed,
@@ -70,6 +74,7 @@ class Network {
 
   // Messages that the weather lost or repeated.
   std::uint64_t mishaps() const;
+  std::uint64_t spoiled_shards() const;
 
  private:
   class Port;
@@ -91,10 +96,12 @@ class Network {
   Result<std::string> Call(NodeId from, NodeId to, std::string_view request, Duration timeout);
   bool IsSending(NodeId from, NodeId to) const;
   void Deliver();
+  void Observe(NodeId from, NodeId to, const wire::Message& message);
 
   // These need mutex_.
   bool Happens(double chance) { return std::uniform_real_distribution()(random_) < chance; }
   bool Passes(NodeId from, NodeId to, const wire::Message* message);
+  wire::Bytes Spoil(const wire::Shard& shard);
   Duration DelayOf(NodeId from, NodeId to);
   void Enqueue(const Parcel& parcel);
   void Carry(NodeId from, NodeId to, Lane lane, const wire::Bytes& bytes,
@@ -106,6 +113,7 @@ class Network {
   Runtime& runtime_;
   const Genesis& genesis_;
   const Observer observer_;
+  ShardCollector observed_shards_{genesis_, 2 * wire::kMostPackedBytes};
 
   mutable std::mutex mutex_;  // Guards everything below.
   const std::unique_ptr<Condition> posted_;
@@ -120,6 +128,7 @@ class Network {
   std::multimap<Time, Parcel> in_flight_;
   std::deque<Decoded> decoded_;  // The same bulletin is sent many times, and checked here once.
   std::uint64_t mishaps_ = 0;
+  std::uint64_t spoiled_shards_ = 0;
   bool stopping_ = false;
   std::unique_ptr<Thread> courier_;
 };

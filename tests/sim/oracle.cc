@@ -279,7 +279,7 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
   highest_term_ = std::max(highest_term_, ballot.term);
   if (ballot.committed || !ballot.votes.empty()) ExpectHealed(from, "voted or reported");
   NoteReport(from, ballot.committed);
-  for (const auto& [header, signature] : ballot.votes) {
+  for (const auto& [header, signature, held_us] : ballot.votes) {
     const Header& first =
         known.votes.emplace(std::pair{header.version, ballot.term}, header).first->second;
     if (first.block != header.block || (first != header && !known.wrong)) {

@@ -27,8 +27,9 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
                          .disk_latency = microseconds(1 + random() % 1500),
                          .log = simulation.log};
   if (HasSettlementRules(simulation.seed)) options.more_state = BanksState();
-  options.adjust_stub = [fan_out = 2 + random() % 4,
-                         full = 2 + random() % 20](OrdererOptions& stub) {
+  options.adjust_stub = [fan_out = 2 + random() % 4, full = 2 + random() % 20,
+                         codes = simulation.seed % 3 != 0](OrdererOptions& stub) {
+    if (codes) stub.least_coded_bytes = 0;
     stub.fan_out = fan_out;
     stub.block_transactions = full;
   };
@@ -137,6 +138,7 @@ void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
   result.faults = nemesis.faults() + tallies["I/Os struck"];
   const ReplicaCounters counters = cluster.past_counters();
   tallies["messages lost or repeated"] = cluster.network().mishaps();
+  tallies["shards lost, damaged or forged"] = cluster.network().spoiled_shards();
   tallies["versions certified"] = Number(cluster.oracle().certified());
   tallies["terms"] = Number(cluster.oracle().highest_term());
   tallies["rollbacks"] = counters.rollbacks;

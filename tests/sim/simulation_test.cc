@@ -34,6 +34,7 @@ TEST(Simulation, ReachesTheRarePaths) {
                                      "retries given their first receipt",
                                      "rollbacks",
                                      "rounds of forgetting that finished",
+                                     "shards lost, damaged or forged",
                                      "snapshot syncs",
                                      "versions fetched"};
   for (std::uint64_t seed = 1; seed <= 100 && !unreached.empty(); ++seed) {

@@ -20,6 +20,8 @@ constexpr std::size_t kSites = 3;
 constexpr std::size_t kTransferBytes = 150;
 // The load goes on for this long after the measured time, so that its last waits are usual ones.
 constexpr Duration kCoolDown = 1s;
+constexpr Duration kAfterSurge = 2s;
+constexpr Duration kLongestReturn = 60s;
 
 // Submits at a fixed rate, whatever the answers, and tries each refused submission elsewhere.
 class Load {
@@ -34,7 +36,9 @@ class Load {
   void RunUntil(Cluster& cluster, Time end) {
     Runtime& runtime = cluster.runtime();
     for (Time now = runtime.Now(); now < end; runtime.Sleep(1ms), now = runtime.Now()) {
-      const double due = Seconds(now - begins_).count() * given_.transfers_per_second;
+      const double due =
+          Seconds(now - begins_).count() * given_.transfers_per_second +
+          Seconds(std::clamp(now, from_, until_) - from_).count() * given_.surge_per_second;
       while (static_cast<double>(made_ * kTransfersEach) < due) {
         open_.emplace(made_, now);
         to_send_.push_back(made_++);
@@ -43,16 +47,25 @@ class Load {
     }
   }
 
-  void Describe(Time now, WideAreaFigures& figures) const {
-    std::vector<Duration> waits = waits_;
+  // Of the waits of what was due between these times.
+  Duration Percentile(std::size_t percent, Time from, Time until, Time now) const {
+    std::vector<Duration> waits;
+    for (const auto& [due, wait] : waits_) {
+      if (from <= due && due < until) waits.push_back(wait);
+    }
     for (const auto& [id, due] : open_) {
-      if (IsMeasured(due)) waits.push_back(now - due);
+      if (from <= due && due < until) waits.push_back(now - due);
     }
     std::ranges::sort(waits);
-    figures.median = waits.at(waits.size() / 2);
-    figures.p99 = waits.at(waits.size() * 99 / 100);
-    figures.transfers_per_second =
-        static_cast<double>(acknowledged_ * kTransfersEach) / Seconds(given_.measured).count();
+    return waits.empty() ? Duration::max() : waits[waits.size() * percent / 100];
+  }
+
+  void Describe(Time now, WideAreaFigures& figures) const {
+    figures.median = Percentile(50, from_, until_, now);
+    figures.p99 = Percentile(99, from_, until_, now);
+    const double each = kTransfersEach / Seconds(given_.measured).count();
+    figures.transfers_per_second = each * static_cast<double>(acknowledged_);
+    figures.refused_per_second = each * static_cast<double>(refused_);
   }
 
  private:
@@ -67,7 +80,9 @@ class Load {
   }
 
   void Submit(Cluster& cluster, std::uint64_t id) {
-    const auto replica = cluster.replica(Genesis::Validator(random_() % given_.validators));
+    const std::size_t sick = given_.sick_validators;
+    const auto replica =
+        cluster.replica(Genesis::Validator(sick + random_() % (given_.validators - sick)));
     if (replica == nullptr) return to_send_.push_back(id);
     const std::string from = RandomName();
     const std::string to = RandomName();
@@ -75,10 +90,15 @@ class Load {
     submission.transactions.Add(EncodeTransaction({Transfer{from, to, 1}}));
     replica->Submit(std::move(submission), 30s,
                     [this, id, &runtime = cluster.runtime()](const auto& answer) {
+                      if (answer.status().code() == Code::kOverloaded &&
+                          given_.surge_per_second > 0 && open_.at(id) < until_ + kAfterSurge) {
+                        if (IsMeasured(open_.extract(id).mapped())) ++refused_;
+                        return;
+                      }
                       if (!answer.ok()) return to_send_.push_back(id);
                       const Time due = open_.extract(id).mapped();
                       if (IsMeasured(runtime.Now())) ++acknowledged_;
-                      if (IsMeasured(due)) waits_.push_back(runtime.Now() - due);
+                      waits_.emplace_back(due, runtime.Now() - due);
                     });
   }
 
@@ -91,13 +111,15 @@ class Load {
   std::map<std::uint64_t, Time> open_;  // When each was due.
   std::vector<std::uint64_t> to_send_;
   std::uint64_t acknowledged_ = 0;
-  std::vector<Duration> waits_;
+  std::uint64_t refused_ = 0;
+  std::vector<std::pair<Time, Duration>> waits_;  // Each with when it was due.
 };
 
 ClusterOptions OptionsOf(const WideAreaCase& given) {
   ClusterOptions options{.seed = given.seed,
                          .validators = given.validators,
                          .stubs = 2,
+                         .followers = given.followers,
                          .disk_latency = 4ms,
                          .log = given.log};
   options.adjust_stub = [&given](OrdererOptions& stub) {
@@ -116,8 +138,23 @@ Topology TopologyOf(const WideAreaCase& given) {
   Topology topology{.hosts = std::vector(given.validators, given.validator),
                     .far_loss = given.loss};
   topology.hosts.insert(topology.hosts.end(), 2, given.stub);
+  topology.hosts.insert(topology.hosts.end(), given.followers, given.validator);
+  std::fill_n(
+      topology.hosts.begin(), given.sick_validators,
+      Host{.megabits_per_second = given.validator.megabits_per_second / 10, .pause = 500ms});
   for (std::size_t i = 0; i < topology.hosts.size(); ++i) topology.hosts[i].site = i % kSites;
   return topology;
+}
+
+// Returns how long it took until all served.
+Duration Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead) {
+  Runtime& runtime = cluster.runtime();
+  const Time began = runtime.Now();
+  for (const NodeId validator : dead) cluster.Start(validator);
+  while (!cluster.Serve(cluster.replicas()) && runtime.Now() < began + kLongestReturn) {
+    load.RunUntil(cluster, runtime.Now() + 100ms);
+  }
+  return runtime.Now() - began;
 }
 
 Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
@@ -143,9 +180,14 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
     return Error(Code::kUnavailable, "the network did not start");
   }
 
+  for (std::size_t i = 0; i < given.sick_validators; ++i) {
+    cluster.disk(Genesis::Validator(i))
+        .Inject({.kind = Fault::Kind::kSlow, .times = Fault::kForever, .delay = 100ms});
+  }
   load.emplace(given, runtime.Now());
   load->RunUntil(cluster, runtime.Now() + given.warm_up);
   std::vector<NodeId> dying = cluster.replicas();
+  dying.resize(given.validators);
   std::ranges::shuffle(dying, std::mt19937_64(given.seed));
   dying.resize(given.dying_validators);
   for (const NodeId validator : dying) cluster.CutPower(validator);
@@ -163,7 +205,20 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   load->RunUntil(cluster, runtime.Now() + given.measured);
   is_measuring = false;
   add_sent(1);
-  load->RunUntil(cluster, runtime.Now() + kCoolDown);
+  for (std::size_t i = 0; i < given.followers; ++i) {
+    const Version reached = cluster.StatusOf(cluster.genesis().Follower(i)).committed->version;
+    figures.follower_lag_versions = std::max(
+        figures.follower_lag_versions, Number(cluster.oracle().certified()) - Number(reached));
+  }
+  load->RunUntil(cluster, runtime.Now() + (given.surge_per_second > 0 ? kAfterSurge : kCoolDown));
+
+  if (const Time from = runtime.Now(); given.dead_return || given.surge_per_second > 0) {
+    if (given.dead_return) figures.until_all_serve = Revive(cluster, *load, dying);
+    load->RunUntil(cluster, from + kAfterSurge);
+    const Time until = runtime.Now();
+    load->RunUntil(cluster, until + kCoolDown);
+    figures.later_p99 = load->Percentile(99, from, until, runtime.Now());
+  }
 
   load->Describe(runtime.Now(), figures);
   figures.stub_sends = sent[given.validators] + sent[given.validators + 1];

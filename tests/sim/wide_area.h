@@ -20,14 +20,21 @@ inline constexpr std::size_t kTransfersEach = 50;
 struct WideAreaCase {
   std::uint64_t seed = 1;
   std::size_t validators = 120;
+  std::size_t followers = 0;
   std::size_t fan_out = 11;
   // Members are dealt to the sites in turn.
   Host validator;
   Host stub;
+  // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
+  std::size_t sick_validators = 0;
   double loss = 0.001;
   double transfers_per_second = 15'000;
   // These lose power when the measured time begins.
   std::size_t dying_validators = 0;
+  // They start again when it ends, and the load goes on until all serve.
+  bool dead_return = false;
+  // More load during the measured time. What is refused is then not sent again.
+  double surge_per_second = 0;
   Duration warm_up = std::chrono::seconds(2);
   Duration measured = std::chrono::seconds(4);
   LogSink log;
@@ -38,6 +45,12 @@ struct WideAreaFigures {
   // From a submission's first try. One that is never answered counts with its age at the end.
   Duration median{};
   Duration p99{};
+  double refused_per_second = 0;
+  // Of the 2 s that begin 2 s after a surge, or of the time until the dead serve again.
+  Duration later_p99{};
+  Duration until_all_serve{};
+  // How far the last follower is behind the certified version when the measured time ends.
+  std::uint64_t follower_lag_versions = 0;
   // In Mbit/s on the wire.
   double stub_sends = 0;
   double busiest_validator_sends = 0;

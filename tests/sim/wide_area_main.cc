@@ -1,6 +1,6 @@
 // Prints the simulated figures of 120 validators at three sites. See wide_area.h.
 //
-//   wide_area CASE [SEED]
+//   wide_area CASE [SEED [TRANSFERS_PER_SECOND]]
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -57,16 +57,34 @@ int main(int argc, char** argv) {
         .stub = {.megabits_per_second = 400}}},
       {"lossy", {.loss = 0.01}},
       {"dying", {.dying_validators = 39}},
-      {"national", {.transfers_per_second = 100'000, .measured = 3s}},
+      {"national", {.followers = 3, .transfers_per_second = 100'000, .measured = 3s}},
+      {"returning",
+       {.transfers_per_second = 80'000,
+        .dying_validators = 39,
+        .dead_return = true,
+        .warm_up = 1500ms,
+        .measured = 3s}},
+      {"sick", {.validator = {.megabits_per_second = 200}, .sick_validators = 10}},
+      {"thin", {.validator = {.megabits_per_second = 30}, .transfers_per_second = 10'000}},
+      {"overload",
+       {.validator = {.megabits_per_second = 30},
+        .transfers_per_second = 5'000,
+        .surge_per_second = 19'000,
+        .measured = 30s}},
+      {"large", {.validators = 300, .measured = 3s}},
   };
   std::uint64_t seed = 1;
-  if (argc < 2 || argc > 3 || !cases.contains(argv[1]) ||
-      (argc == 3 && !absl::SimpleAtoi(argv[2], &seed))) {
-    fmt::print(stderr, "usage: wide_area {} [SEED]\n", fmt::join(std::views::keys(cases), "|"));
+  std::uint32_t rate = 0;
+  if (argc < 2 || argc > 4 || !cases.contains(argv[1]) ||
+      (argc >= 3 && !absl::SimpleAtoi(argv[2], &seed)) ||
+      (argc == 4 && !absl::SimpleAtoi(argv[3], &rate))) {
+    fmt::print(stderr, "usage: wide_area {} [SEED [TRANSFERS_PER_SECOND]]\n",
+               fmt::join(std::views::keys(cases), "|"));
     return 2;
   }
   WideAreaCase chosen = cases.at(argv[1]);
   chosen.seed = seed;
+  if (rate > 0) chosen.transfers_per_second = rate;
   const tallyfold::Result<WideAreaFigures> figures = RunWideArea(chosen);
   if (!figures.ok()) {
     fmt::print(stderr, "{}\n", figures.status().message());
@@ -79,5 +97,16 @@ int main(int argc, char** argv) {
       argv[1], seed, figures->transfers_per_second, figures->median / 1ms, figures->p99 / 1ms,
       figures->stub_sends, figures->busiest_validator_sends, figures->median_validator_sends,
       figures->stub_repairs, figures->validator_repairs);
+  if (chosen.followers > 0) {
+    fmt::print("  followers are within {} versions\n", figures->follower_lag_versions);
+  }
+  if (chosen.dead_return) {
+    fmt::print("  all serve after {} ms, with a p99 of {} ms meanwhile\n",
+               figures->until_all_serve / 1ms, figures->later_p99 / 1ms);
+  }
+  if (chosen.surge_per_second > 0) {
+    fmt::print("  {:.0f} tx/s refused; from 2 s later, p99 {} ms\n", figures->refused_per_second,
+               figures->later_p99 / 1ms);
+  }
   return 0;
 }

@@ -246,6 +246,8 @@ void Submitter::FailAll(const Status& error) {
 // retries keep it that long.
 bool Submitter::IsBacklogged(Time now) const {
   if (!relay_.LiveStub(now)) return false;
+  // A node that has nothing in the stub's queue is not crowded out by those that fill it.
+  if (relay_.news()->backlogged && !offered_.empty()) return true;
   const Time long_ago = now - kLongestQueue * context_.timing.takeover;
   if (!offered_.empty() && offered_.front().offered_at < long_ago) return true;
   // The first may be a whole block that waits only for as long as nothing is behind it.

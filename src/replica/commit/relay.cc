@@ -30,11 +30,13 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
   PassOn(bulletin, bytes);
 
   if (!news_ || id > std::pair{news_->term, news_->serial}) {
-    news_ = {bulletin.term, bulletin.serial, bulletin.stub, from, now, bulletin.certified};
+    news_ = {bulletin.term, bulletin.serial,    bulletin.stub,      from,
+             now,           bulletin.certified, bulletin.backlogged};
     parent_heard_ = now;
     if (bulletin.ready) ready_at_ = now;
   }
-  if (bulletin.term == news_->term) NoteHelpers(bulletin, now);
+  if (bulletin.term == news_->term && !bulletin.is_coded()) NoteHelpers(bulletin, now);
+  OpenLanes(bulletin);
   return true;
 }
 
@@ -79,7 +81,7 @@ std::span<const NodeId> Relay::Helpers(Time now) const {
 
 void Relay::NoteHelpers(const wire::Bulletin& bulletin, Time now) {
   const std::span route = bulletin.route;
-  if (route.empty()) {
+  if (bulletin.is_reminder()) {
     holders_ = bulletin.holders;
     reminded_at_ = now;
   } else {
@@ -88,6 +90,15 @@ void Relay::NoteHelpers(const wire::Bulletin& bulletin, Time now) {
     leaves_.assign(leaves.begin(), leaves.end());
   }
   for (std::vector<NodeId>* list : {&holders_, &leaves_}) std::erase(*list, context_.options.self);
+}
+
+// A dial takes three round trips. Every validator's start brings a new term, and so new knocks.
+void Relay::OpenLanes(const wire::Bulletin& bulletin) {
+  if (!context_.is_validator() || !is_relayed() || bulletin.term <= lanes_opened_in_) return;
+  lanes_opened_in_ = bulletin.term;
+  const wire::Bytes knock = wire::Encode(wire::Knock{});
+  context_.messenger.Send(bulletin.stub, knock);
+  context_.SendToOtherValidators(knock);
 }
 
 void Relay::PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes) {

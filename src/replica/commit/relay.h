@@ -3,8 +3,8 @@
 // Passes bulletins on, so that nobody sends one to more than a few others.
 //
 // Validators form a tree that the stub draws in each bulletin, and redraws around any relay that
-// is late. Followers hang below: each subscribes to one replica with a lower number, and moves to
-// another when bulletins stop coming.
+// is late. Most blocks bypass it, in shards. Followers hang below: each subscribes to one replica
+// with a lower number, gets every bulletin whole, and moves to another when they stop coming.
 
 #include <cstdint>
 #include <map>
@@ -38,6 +38,7 @@ class Relay {
     NodeId sender{};
     Time heard;
     Version certified{};
+    bool backlogged = false;
   };
   const std::optional<News>& news() const { return news_; }
   std::optional<NodeId> LiveStub(Time now) const;
@@ -52,6 +53,7 @@ class Relay {
  private:
   void PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes);
   void NoteHelpers(const wire::Bulletin& bulletin, Time now);
+  void OpenLanes(const wire::Bulletin& bulletin);
   NodeId FirstParent() const;
   NodeId AnyParent();
 
@@ -60,6 +62,7 @@ class Relay {
   std::optional<News> news_;
   std::vector<NodeId> leaves_;   // Of the newest route, if it has relays.
   std::vector<NodeId> holders_;  // From the newest reminder.
+  Term lanes_opened_in_{};
   Time reminded_at_ = Time::min();
   Time ready_at_ = Time::min();
   std::map<NodeId, Time> subscribers_;  // When each last renewed.

@@ -278,7 +278,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
                                    LeastRest(context_.timing), LongestRest(context_.timing));
   }
 
-  const bool reminded = bulletin.route.empty();
+  const bool reminded = bulletin.is_reminder();
   const bool refused = bulletin.term < record_.term;
   if (!reminded && !refused && context_.runtime.Now() < told_at_ + context_.timing.heartbeat / 2) {
     return;
@@ -476,6 +476,9 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
     if (!header) break;
     signed_ = header->version;
     fresh.push_back({*header, context_.options.key->Sign(VoteMessage(*header, voting_term_))});
+    if (const std::optional<Time>& arrived = committer_.chain().At(signed_)->arrived) {
+      fresh.back().held_us = (context_.runtime.Now() - *arrived) / std::chrono::microseconds(1);
+    }
     votes_.push_back(fresh.back());
     ++context_.counters.votes_cast;
   }

@@ -129,7 +129,7 @@ void Peer::Send(Lane lane, std::shared_ptr<const std::string> message) {
     ++traffic_.dropped_messages;
     return;
   }
-  const bool is_packed = wire::IsPacked(*message);
+  const bool is_packed = wire::IsDense(*message);
   Route(lane, {.body = std::move(message), .queued = loop_.Now(), .is_packed = is_packed});
 }
 
