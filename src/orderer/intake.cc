@@ -74,12 +74,6 @@ bool Intake::HasFullBlock() const {
          bytes_ >= context_.pacer.block_bytes() || (!empty() && front().whole_block_after);
 }
 
-// One large submission is no backlog.
-bool Intake::IsBacklogged() const {
-  return context_.pacer.links_are_full() && !empty() &&
-         bytes_ - SizeOf(*queue_.front()) > context_.pacer.allowance_bytes();
-}
-
 Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   const bool whole = front().whole_block_after.has_value();
   ByteList transactions;

@@ -32,7 +32,6 @@ class Intake {
   const wire::Offer& front() const { return queue_.front()->offer; }
   std::uint64_t front_cost_bytes() const { return queue_.front()->cost_bytes; }
   bool HasFullBlock() const;
-  bool IsBacklogged() const;
 
   struct NewBlock {
     BlockPointer block;

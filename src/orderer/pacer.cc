@@ -11,8 +11,8 @@ namespace {
 // Each hop passes on only what it has whole, and a block's holders are few of the validators. So it
 // takes this many blocks to keep all links busy at once.
 constexpr std::size_t kBlocksInAllowance = 12;
-// So little queues on no usable link.
-constexpr std::size_t kLeastAllowanceBytes = std::size_t{64} << 10;
+// Even twice this hardly queues on a usable link.
+constexpr std::size_t kLeastAllowanceBytes = std::size_t{32} << 10;
 constexpr std::size_t kFirstAllowanceBytes = std::size_t{2} << 20;
 // Keeps several blocks within the window, which then is the tighter bound.
 constexpr std::size_t kMostAllowanceBytes = kBlocksInAllowance * kWindowBytes / 4;
@@ -31,18 +31,20 @@ Pacer::Pacer(const Timing& timing)
 void Pacer::Note(const Sample& sample) {
   const auto& [bytes, crossing, until_acknowledged] = sample;
   // A path may also become longer, which shows once almost nothing is under way.
-  if (crossing < idle_crossing_ || bytes <= kLeastAllowanceBytes) idle_crossing_ = crossing;
-  links_are_full_ = crossing > idle_crossing_ + queueing_ / 2;
+  if (crossing < idle_crossing_ || bytes <= 2 * kLeastAllowanceBytes) idle_crossing_ = crossing;
+  has_queued_ = crossing > idle_crossing_ + queueing_ / 2;
 
   const Duration aim = idle_crossing_ + queueing_;
-  if (crossing <= aim) {
+  if (!has_queued_) {
     allowance_bytes_ = std::max(allowance_bytes_, Scale(bytes, aim, crossing));
     return;
   }
   const std::size_t fitting =
       Scale(bytes, until_acknowledged - (crossing - aim), until_acknowledged);
-  allowance_bytes_ = (allowance_bytes_ + fitting) / 2;
+  allowance_bytes_ = (std::min(allowance_bytes_, 2 * fitting) + fitting) / 2;
 }
+
+bool Pacer::links_are_full() const { return has_queued_ && allowance_bytes_ < kWindowBytes; }
 
 std::size_t Pacer::block_bytes() const { return allowance_bytes_ / kBlocksInAllowance; }
 

@@ -28,14 +28,14 @@ class Pacer {
   std::size_t allowance_bytes() const { return allowance_bytes_; }
   // Submissions are joined up to this size. One alone may be larger.
   std::size_t block_bytes() const;
-  // Whether the last block queued on its way.
-  bool links_are_full() const { return links_are_full_; }
+  // Whether the last block queued on its way, and the allowance is tighter than the window.
+  bool links_are_full() const;
 
  private:
   const Duration queueing_;  // What it aims to add to an idle crossing.
   Duration idle_crossing_ = Duration::max();
   std::size_t allowance_bytes_;
-  bool links_are_full_ = false;
+  bool has_queued_ = false;
 };
 
 }  // namespace tallyfold::orderer

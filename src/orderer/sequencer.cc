@@ -299,10 +299,9 @@ void Sequencer::Order(Intake::NewBlock next, Time now) {
 
   const std::size_t bytes = BlockBytes(*block);
   wire::Bulletin bulletin{.block = std::move(block), .origins = {{std::move(origin)}}};
-  if (roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
-      bytes <= kMostCodedBlockBytes) {
-    return BroadcastInShards(std::move(bulletin));
-  }
+  head_is_coded_ = roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
+                   bytes <= kMostCodedBlockBytes;
+  if (head_is_coded_) return BroadcastInShards(std::move(bulletin));
   relayed_head_ = head_;
   Broadcast(std::move(bulletin), now);
 }
@@ -410,7 +409,9 @@ void Sequencer::Review(Time now) {
   ready_ = inherited_.empty() &&
            roster_.ReadySince(now - 2 * timing.takeover - transfer) >= context_.genesis.quorum();
 
-  Roster::Due due{.patience = timing.retry + time_to_certify_ + transfer};
+  // On full links a block that is late is only queued, and repairs would queue with it.
+  const bool queues = roster_.relays() > 0 && context_.pacer.links_are_full();
+  Roster::Due due{.patience = timing.retry + (queues ? 2 : 1) * time_to_certify_ + transfer};
   const Time long_ago = now - due.patience;
   if (began_ <= long_ago) due.committed = inherited_version_;
   // A reminder overtakes the newest blocks, so naming those would make them be fetched twice.
@@ -469,7 +470,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.acknowledged = acknowledged_;
   bulletin.fence = fence_;
   bulletin.ready = ready_;
-  bulletin.backlogged = intake_.IsBacklogged();
+  bulletin.links_are_full = context_.pacer.links_are_full();
   return wire::SignBulletin(bulletin, *context_.options.key);
 }
 
@@ -478,6 +479,7 @@ void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
   bulletin.route = roster_.route();
   bulletin.fan_out = static_cast<std::uint32_t>(Fed().size());
   const bool has_block = bulletin.block != nullptr;
+  bulletin.prompt = head_is_coded_;
   wire::Bytes bytes = Sign(std::move(bulletin));
   if (has_block) bytes = wire::Pack(std::move(bytes));
   for (const NodeId validator : Fed()) context_.messenger.Send(validator, bytes);

@@ -129,6 +129,7 @@ class Sequencer {
   // The head that relayed bulletins name. They overtake shards, so it leaves out the blocks that
   // went in shards until those are certified.
   wire::BlockId relayed_head_ = head_;
+  bool head_is_coded_ = false;
   std::deque<Slot> slots_;  // The newest blocks, up to the head.
   std::size_t slot_bytes_ = 0;
   std::size_t window_bytes_ = 0;         // Of those above the acknowledged version.

@@ -65,9 +65,10 @@ void Fields(auto& f, Is<Placements> auto& m) {
   f(m.term, m.stream_id, m.acknowledged, m.resend_from, m.placements);
 }
 // The stub signs these and its key. The signature follows, and then the block, which `head` binds.
+// IsPrompt reads the first.
 void Fields(auto& f, Is<Bulletin> auto& m) {
-  f(m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route, m.certificate,
-    m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.backlogged);
+  f(m.prompt, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
+    m.certificate, m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.links_are_full);
 }
 
 template <typename T>
@@ -275,10 +276,11 @@ bool IsPrompt(std::string_view bytes) {
   Reader reader(bytes);
   const Result<std::uint8_t> kind = ReadKind(reader);
   if (!kind.ok() || !reader.ok()) return false;
+  if (*kind == kBulletinKind) return reader.ReadBool();
   return std::visit(
       []<typename Kind>(const Kind&) {
-        return !(Is<Kind, Bulletin> || Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> ||
-                 Is<Kind, Subscribe> || Is<Kind, Probe> || Is<Kind, Shard> || Is<Kind, Knock>);
+        return !(Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> || Is<Kind, Subscribe> ||
+                 Is<Kind, Probe> || Is<Kind, Shard> || Is<Kind, Knock>);
       },
       EmptyMessage(*kind));
 }

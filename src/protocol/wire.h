@@ -113,8 +113,10 @@ struct Bulletin {
   bool ready = false;
   // In a reminder, where there are relays: validators that are up and hold `head`.
   std::vector<NodeId> holders;
-  // The links are full, and as much again waits at the stub.
-  bool backlogged = false;
+  // Blocks queue on their way, so replicas keep a shorter backlog.
+  bool links_are_full = false;
+  // It takes the votes' lane, so as not to wait behind the shards that a relay has yet to send.
+  bool prompt = false;
 
   bool is_coded() const { return fan_out == 0; }
   bool is_reminder() const { return route.empty() && !is_coded(); }

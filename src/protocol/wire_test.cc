@@ -67,6 +67,8 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Pace{80},
       Seated{{NodeId{1}, {4, BootId{7}}, BootId{6}}},
       Unlisted{},
+      Shard{{Term{2}, 9, 6, 10}, {}, 4, {Hash{}}, "shard"},
+      Knock{},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {

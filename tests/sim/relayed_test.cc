@@ -1,5 +1,7 @@
-// Packed blocks, and the repair of gaps in a network that has relays.
+// Packed blocks, shards, and the repair of gaps in a network that has relays.
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "settlement/transaction.h"
@@ -14,7 +16,10 @@ using namespace std::chrono_literals;
 class Relayed : public testing::Test {
  protected:
   void Run(const std::function<void(Scenario&)>& body) {
-    const auto adjust = [](OrdererOptions& options) { options.fan_out = 3; };
+    const auto adjust = [this](OrdererOptions& options) {
+      options.fan_out = 3;
+      if (!codes_) options.least_coded_bytes = SIZE_MAX;
+    };
     Scenario::Run({.validators = 10, .adjust_stub = adjust}, [&](Scenario& s) {
       s.on_message = [this](NodeId from, NodeId, const wire::Message& message) {
         if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
@@ -36,6 +41,7 @@ class Relayed : public testing::Test {
   }
 
   static constexpr NodeId kItsStub{10};
+  bool codes_ = false;
   std::vector<NodeId> route_;
   std::set<NodeId> suppliers_;
 };
@@ -126,6 +132,83 @@ TEST_F(Relayed, ADamagedBlockCostsARetry) {
     s.network().Inject(kItsStub, relay, std::make_shared<std::string>(damaged));
     s.AwaitServing(s.replicas(), next);
     EXPECT_EQ(s.StatusOf(relay).counters.messages_dropped, 1);
+  });
+}
+
+class Coded : public Relayed {
+ protected:
+  Coded() { codes_ = true; }
+
+  // Its bytes do not compress.
+  static void CommitNoise(Scenario& s, std::size_t records = 1) {
+    Submission write;
+    for (std::string value(kNoiseBytes, '\0'); write.transactions.size() < records;) {
+      std::ranges::generate(value, [&] { return static_cast<char>(s.runtime().Random()); });
+      write.transactions.Add(EncodeTransaction({WriteRecords{{{"key", value}}}}));
+    }
+    const Result<Acknowledgement> answer = s.replica(kA)->Submit(write, kPatience);
+    ASSERT_OK(answer);
+    s.AwaitServing(s.replicas(), answer->version);
+  }
+
+  static constexpr std::size_t kNoiseBytes = 200'000;
+};
+
+TEST_F(Coded, NobodySendsMoreThanThreeCopies) {
+  Run([this](Scenario& s) {
+    std::map<NodeId, std::size_t> sent;
+    s.network().SetFilter([&](NodeId from, NodeId, const wire::Message* message) {
+      if (Is<wire::Shard>(message)) sent[from] += std::get<wire::Shard>(*message).bytes.size();
+      return !HasBlock(message);
+    });
+    CommitNoise(s);
+    s.Heal();
+    EXPECT_TRUE(suppliers_.empty());
+    EXPECT_EQ(sent.size(), 11);
+    for (const auto& [member, bytes] : sent) EXPECT_LT(bytes, 3 * kNoiseBytes);
+  });
+}
+
+TEST_F(Coded, HalfOfTheHoldersMayPassNothingOn) {
+  Run([this](Scenario& s) {
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      return Number(from) % 2 == 0 || !Is<wire::Shard>(message);
+    });
+    CommitNoise(s);
+    EXPECT_TRUE(suppliers_.empty());
+  });
+}
+
+TEST_F(Coded, SpoilingEveryShardCostsARetry) {
+  Run([this](Scenario& s) {
+    s.network().SetWeather({.spoiled_shards = 1});
+    for (int block = 0; block < 3; ++block) CommitNoise(s);
+    EXPECT_TRUE(suppliers_.contains(kItsStub));
+    EXPECT_LE(s.network().spoiled_shards(), 3 * 10) << "a holder passed one on";
+  });
+}
+
+TEST_F(Coded, ABlockThatLinksMustFindRoomForGoesWhole) {
+  Run([](Scenario& s) {
+    s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+      EXPECT_FALSE(Is<wire::Shard>(message));
+      return true;
+    });
+    CommitNoise(s, wire::kMostPackedBytes / kNoiseBytes + 1);
+  });
+}
+
+TEST_F(Coded, ARestartedValidatorsLanesAreOpenedBeforeAnyBlock) {
+  Run([](Scenario& s) {
+    std::set<std::pair<NodeId, NodeId>> knocks;
+    s.Stop(kB, Cluster::Ending::kKill);
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+      if (Is<wire::Knock>(message) && (from == kB || to == kB)) knocks.emplace(from, to);
+      return true;
+    });
+    s.Start(kB);
+    s.Await([&] { return knocks.size() == 2 * 9 + 1; });
+    s.Heal();
   });
 }
 

@@ -29,7 +29,7 @@ class Load {
   Load(const WideAreaCase& given, Time begins)
       : given_(given),
         begins_(begins),
-        from_(begins + given.warm_up),
+        from_(begins + given.stall + given.warm_up),
         until_(from_ + given.measured),
         random_(given.seed) {}
 
@@ -146,6 +146,17 @@ Topology TopologyOf(const WideAreaCase& given) {
   return topology;
 }
 
+void Stall(Cluster& cluster, Load& load, Duration length) {
+  for (const NodeId id : cluster.replicas()) {
+    cluster.disk(id).Inject({.kind = Fault::Kind::kHold, .times = Fault::kForever});
+  }
+  load.RunUntil(cluster, cluster.runtime().Now() + length);
+  for (const NodeId id : cluster.replicas()) {
+    cluster.disk(id).ClearFaults();
+    cluster.disk(id).Release();
+  }
+}
+
 // Returns how long it took until all served.
 Duration Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead) {
   Runtime& runtime = cluster.runtime();
@@ -185,6 +196,7 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
         .Inject({.kind = Fault::Kind::kSlow, .times = Fault::kForever, .delay = 100ms});
   }
   load.emplace(given, runtime.Now());
+  if (given.stall > Duration{}) Stall(cluster, *load, given.stall);
   load->RunUntil(cluster, runtime.Now() + given.warm_up);
   std::vector<NodeId> dying = cluster.replicas();
   dying.resize(given.validators);
@@ -237,6 +249,28 @@ Result<WideAreaFigures> RunWideArea(const WideAreaCase& given) {
   Result<WideAreaFigures> figures = WideAreaFigures{};
   runtime->Run([&] { figures = Measure(*runtime, given); });
   return figures;
+}
+
+std::string Describe(const WideAreaCase& given, const WideAreaFigures& figures) {
+  std::string text = fmt::format(
+      "{:.0f} tx/s, p50 {} ms, p99 {} ms; Mbit/s from the stubs {:.0f}, the busiest "
+      "validator {:.0f}, the median one {:.0f}; copies repaired by stubs {:.1f}, by validators "
+      "{:.1f}",
+      figures.transfers_per_second, figures.median / 1ms, figures.p99 / 1ms, figures.stub_sends,
+      figures.busiest_validator_sends, figures.median_validator_sends, figures.stub_repairs,
+      figures.validator_repairs);
+  if (given.followers > 0) {
+    text += fmt::format("; followers are within {} versions", figures.follower_lag_versions);
+  }
+  if (given.dead_return) {
+    text += fmt::format("; all serve after {} ms, with a p99 of {} ms meanwhile",
+                        figures.until_all_serve / 1ms, figures.later_p99 / 1ms);
+  }
+  if (given.surge_per_second > 0) {
+    text += fmt::format("; {:.0f} tx/s refused; from 2 s later, p99 {} ms",
+                        figures.refused_per_second, figures.later_p99 / 1ms);
+  }
+  return text;
 }
 
 }  // namespace tallyfold::sim

@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "sim/packet_model.h"
 #include "tallyfold/status.h"
@@ -35,6 +36,8 @@ struct WideAreaCase {
   bool dead_return = false;
   // More load during the measured time. What is refused is then not sent again.
   double surge_per_second = 0;
+  // Every disk stands still for this long as the load begins. The warm-up follows.
+  Duration stall{};
   Duration warm_up = std::chrono::seconds(2);
   Duration measured = std::chrono::seconds(4);
   LogSink log;
@@ -62,5 +65,6 @@ struct WideAreaFigures {
 
 // Fails if the network does not start, or the oracle finds a violation.
 Result<WideAreaFigures> RunWideArea(const WideAreaCase& given);
+std::string Describe(const WideAreaCase& given, const WideAreaFigures& figures);
 
 }  // namespace tallyfold::sim

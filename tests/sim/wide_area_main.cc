@@ -90,23 +90,6 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "{}\n", figures.status().message());
     return 1;
   }
-  fmt::print(
-      "{} {}: {:.0f} tx/s, p50 {} ms, p99 {} ms; Mbit/s from the stubs {:.0f}, the busiest "
-      "validator {:.0f}, the median one {:.0f}; copies repaired by stubs {:.1f}, by validators "
-      "{:.1f}\n",
-      argv[1], seed, figures->transfers_per_second, figures->median / 1ms, figures->p99 / 1ms,
-      figures->stub_sends, figures->busiest_validator_sends, figures->median_validator_sends,
-      figures->stub_repairs, figures->validator_repairs);
-  if (chosen.followers > 0) {
-    fmt::print("  followers are within {} versions\n", figures->follower_lag_versions);
-  }
-  if (chosen.dead_return) {
-    fmt::print("  all serve after {} ms, with a p99 of {} ms meanwhile\n",
-               figures->until_all_serve / 1ms, figures->later_p99 / 1ms);
-  }
-  if (chosen.surge_per_second > 0) {
-    fmt::print("  {:.0f} tx/s refused; from 2 s later, p99 {} ms\n", figures->refused_per_second,
-               figures->later_p99 / 1ms);
-  }
+  fmt::print("{} {}: {}\n", argv[1], seed, Describe(chosen, *figures));
   return 0;
 }

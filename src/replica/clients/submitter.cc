@@ -246,9 +246,10 @@ void Submitter::FailAll(const Status& error) {
 // retries keep it that long.
 bool Submitter::IsBacklogged(Time now) const {
   if (!relay_.LiveStub(now)) return false;
-  // A node that has nothing in the stub's queue is not crowded out by those that fill it.
-  if (relay_.news()->backlogged && !offered_.empty()) return true;
-  const Time long_ago = now - kLongestQueue * context_.timing.takeover;
+  // Full links have nothing to spare for clearing a backlog.
+  const Duration takeover = context_.timing.takeover;
+  const Time long_ago =
+      now - (relay_.news()->links_are_full ? takeover / 3 : kLongestQueue * takeover);
   if (!offered_.empty() && offered_.front().offered_at < long_ago) return true;
   // The first may be a whole block that waits only for as long as nothing is behind it.
   return unsent_.size() > 1 && std::next(unsent_.begin())->second->queued_at < long_ago;

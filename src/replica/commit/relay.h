@@ -38,7 +38,7 @@ class Relay {
     NodeId sender{};
     Time heard;
     Version certified{};
-    bool backlogged = false;
+    bool links_are_full = false;
   };
   const std::optional<News>& news() const { return news_; }
   std::optional<NodeId> LiveStub(Time now) const;

@@ -367,7 +367,8 @@ void Link::Review() {
     } else if (!state.writer.empty() && IsFar(state) &&
                shared_.loop.Now() - state.writer.oldest() > state.path.round_trip / 2) {
       // Each step takes a handshake, and without BBR most of the steps will be needed.
-      Widen(lane, (has_bbr_ ? 2 : 4) * state.strands.size());
+      const std::size_t wider = (has_bbr_ ? 2 : 4) * state.strands.size();
+      Widen(lane, lane == Lane::kBlocks ? std::min(wider, shared_.most_block_strands) : wider);
     }
     if (!state.writer.empty()) ReviewSoon();
   }

@@ -85,6 +85,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     std::size_t max_record_bytes = 0;
     Turnstile* arriving = nullptr;  // Room for large messages. It outlives every link.
     LinkMemory* memory = nullptr;   // If set, it counts them, and outlives every link too.
+    // Validators all send to each other, and a full uplink backs up every one of those lanes.
+    std::size_t most_block_strands = SIZE_MAX;
     PieceCodec codec;
   };
 

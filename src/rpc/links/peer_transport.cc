@@ -8,6 +8,14 @@
 #include "protocol/wire.h"
 
 namespace tallyfold {
+namespace {
+
+// The validators' lanes share about a thousand connections.
+std::size_t MostBlockStrands(std::size_t validators) {
+  return std::max<std::size_t>(4, 1024 / (validators + 1));
+}
+
+}  // namespace
 
 PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
     : options_(std::move(options)),
@@ -17,7 +25,8 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                                  std::array{links::kProtocol}},
                          .max_record_bytes = wire::kMaxMessageBytes,
                          .arriving = &arriving_,
-                         .memory = options_.memory},
+                         .memory = options_.memory,
+                         .most_block_strands = MostBlockStrands(options_.validators)},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes,
                .max_reply_bytes = options_.max_reply_bytes,
