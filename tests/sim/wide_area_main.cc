@@ -69,9 +69,11 @@ int main(int argc, char** argv) {
       {"overload",
        {.validator = {.megabits_per_second = 30},
         .transfers_per_second = 5'000,
-        .surge_per_second = 19'000,
+        .surge_per_second = 15'000,
         .measured = 30s}},
       {"large", {.validators = 300, .measured = 3s}},
+      {"four", {.validators = 4}},
+      {"four-coded", {.validators = 4, .fan_out = 3}},
   };
   std::uint64_t seed = 1;
   std::uint32_t rate = 0;
