@@ -10,8 +10,6 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::uint64_t kFirstSpan = 16;
-
 // Each fetcher claims the next span of versions and asks for it until it has all come. The
 // consumer takes the batches in order. A fetcher waits while too many batches are ready, unless
 // its own is the one that the consumer needs.
@@ -27,7 +25,7 @@ class HistoryFetchers {
 
   Status Run(const HistoryConsumer& consume) {
     if (range_.after >= last_) return {};
-    const std::uint64_t spans = (Number(last_) - Number(range_.after) - 1) / kFirstSpan + 1;
+    const std::uint64_t spans = (Number(last_) - Number(range_.after) - 1) / span_ + 1;
     std::vector<std::unique_ptr<Thread>> fetchers;
     while (fetchers.size() < std::min<std::uint64_t>(spans, session_.requests())) {
       fetchers.push_back(session_.runtime().Spawn("history", [this] {
@@ -148,7 +146,7 @@ class HistoryFetchers {
   const std::unique_ptr<Condition> changed_;
   Version claimed_;
   Version consumed_;
-  std::uint64_t span_ = kFirstSpan;
+  std::uint64_t span_ = range_.first_span;
   bool reads_ahead_ = true;
   std::map<Version, HistoryBatch> ready_;  // By the parent's version.
   Status stop_;

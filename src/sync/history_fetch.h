@@ -19,6 +19,8 @@ struct HistoryRange {
   bool with_records = false;
   // A large block is then fetched only when it is next, so that several are never held at once.
   bool large_in_turn = false;
+  // The versions in each first request. If they prove too many, they come one batch a round trip.
+  std::uint64_t first_span = 16;
 };
 
 // Every header in the batch, the parent's too, is proved to be in the anchor's history, and every

@@ -66,5 +66,15 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.until_all_serve, 20s);
 }
 
+TEST(WideArea, AReturningValidatorOutrunsABusyLedger) {
+  const WideAreaFigures figures = Measure({.validators = 4,
+                                           .transfers_per_second = 60'000,
+                                           .dying_validators = 1,
+                                           .dead_return = true,
+                                           .warm_up = 500ms,
+                                           .measured = 2s});
+  EXPECT_LT(figures.until_all_serve, 20s);
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

@@ -20,7 +20,9 @@ constexpr int kStrandedRest = 5;
 SyncOptions HistoryOptions(const Context& context) {
   SyncOptions options;
   options.memory_bytes = context.MemoryShare(16, 1 << 20, 64 << 20);
-  options.requests = std::clamp<std::size_t>(context.options.engine.threads, 4, 8);
+  // Each brings one large block a round trip, and together they must outrun the ledger.
+  options.requests = std::max(std::min<std::size_t>(context.options.engine.threads, 8),
+                              context.MemoryShare(48 << 20, 4, 16));
   // A batch commits only whole, and until then holds hundreds of times its size.
   options.piece_bytes = context.MemoryShare(4096, 64 << 10, 2 << 20);
   options.pool.first_timeout = 2 * context.timing.takeover;
@@ -96,9 +98,10 @@ class Fetcher::HistoryFetch {
   }
 
   void Run(Version after) {
-    Status status =
-        FetchHistory(session_, {.after = after, .anchor = anchor_.header, .large_in_turn = true},
-                     [this](HistoryBatch batch) { return HandOver(std::move(batch)); });
+    Status status = FetchHistory(
+        session_,
+        {.after = after, .anchor = anchor_.header, .large_in_turn = true, .first_span = 1},
+        [this](HistoryBatch batch) { return HandOver(std::move(batch)); });
     const std::lock_guard lock(mutex_);
     outcome_ = std::move(status);
     WakeLoop();
