@@ -50,6 +50,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [Simulating 120 validators on ordinary links](decisions/simulated-links.md)
 - [Compressing a block once](decisions/compress-once.md)
 - [Repairing gaps from peers](decisions/repair-from-peers.md)
+- [Blocks in shards](decisions/coded-broadcast.md)
+- [Pacing blocks by the links](decisions/pacing-by-the-links.md)
 - [Who is on the other end of a connection](decisions/identities.md)
 
 ## History, syncing and backups

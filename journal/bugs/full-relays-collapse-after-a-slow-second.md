@@ -1,4 +1,4 @@
-# Relays with nearly full uplinks collapse after a slow second (open)
+# Relays with nearly full uplinks collapse after a slow second
 
 **How it showed.** An unrelated write shifted the schedule of `WideArea.WeakHostsDoNotCollapse`, which then gave 2,312 of 3,000 tx/s and a p99 of 3.1 s.
 Shifting it back mended nothing. Of seeds 1 to 96, seven fail in that way: 36, 43, 66, 71, 76, 78 and 92. Six were run for 20 s, and none recovered. All figures here are simulated.
@@ -12,7 +12,7 @@ Shifting it back mended nothing. Of seeds 1 to 96, seven fail in that way: 36, 4
 
 Steps 2 and 3 are enough, since seed 76 falls behind before step 4 begins. The stub's uplink is half empty then, and no term ends. The standby took over only much later, and blocks grew to the limit again.
 
-**What was tried.** Each cell is the range of tx/s over six seeds, for 20 s. The first column has the first six failing seeds, and the others have seeds 1 to 6.
+**What was tried first.** Each cell is the range of tx/s over six seeds, for 20 s. The first column has the first six failing seeds, and the others have seeds 1 to 6.
 
 | Change | 3,000 offered | 4,000 | 6,000 |
 |---|---|---|---|
@@ -22,7 +22,10 @@ Steps 2 and 3 are enough, since seed 76 falls behind before step 4 begins. The s
 | It never holds back by age | The same | 1,440 to 2,835 | 1,155 to 1,885 |
 
 **Why none was taken.** Holding back later only moves the edge: an overloaded network still commits less than the 3,000 that it can. And that rule is what keeps waits within the clients' patience where disks are slow, which these runs do not test.
-A fixed small block would cost fast networks their rate. A fix probably has to size blocks by the measured time to cross the tree, and keep relays from answering for a block that they are still sending.
-The case of 120 validators has more room, and held on three seeds, which is too few to rule this out.
+A fixed small block would cost fast networks their rate.
 
-**Test.** `WideArea.WeakHostsRecoverFromASlowSecond` is expected to fail, on seed 76.
+**Fix.** The stub [sizes its window and its blocks by their measured time to cross](../decisions/pacing-by-the-links.md), so a backlog leaves in small blocks that keep every link busy, and is more patient while they queue.
+Blocks also go [in shards](../decisions/coded-broadcast.md), which spreads the relays' load over all validators. Holding back by age stays, for slow disks.
+
+**Test.** `WideArea.WeakHostsRecoverFromASlowSecond` now makes the slow second itself, by stopping every disk for 1.5 s, and so needs no unlucky seed. Shards give those hosts more room,
+so `WideArea.WhatTheLinksCannotTakeIsRefused` fills the links in any case, with 10,000 tx/s. SWEEP

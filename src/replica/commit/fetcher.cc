@@ -36,10 +36,11 @@ SyncOptions HistoryOptions(const Context& context) {
 // One run of FetchHistory. Its thread hands batches to the loop one at a time.
 class Fetcher::HistoryFetch {
  public:
-  HistoryFetch(Context& context, Version after, Committer::Proof anchor)
+  HistoryFetch(Context& context, std::span<const NodeId> peers, Version after,
+               Committer::Proof anchor)
       : context_(context),
         anchor_(std::move(anchor)),
-        session_(context.runtime, PatientSources(), HistoryOptions(context)),
+        session_(context.runtime, PatientSources(peers), HistoryOptions(context)),
         taken_(context.runtime.NewCondition()),
         thread_(context.runtime.Spawn("catch-up", [this, after] { Run(after); })) {}
 
@@ -82,9 +83,9 @@ class Fetcher::HistoryFetch {
 
  private:
   // A full node turns a large reply away. Asking again at once would have it read for nothing.
-  Sources PatientSources() {
+  Sources PatientSources(std::span<const NodeId> peers) {
     Sources sources;
-    for (const NodeId peer : context_.LikelySources()) {
+    for (const NodeId peer : peers) {
       const auto call = [this, peer](std::string_view request, Duration timeout) {
         Result<std::string> reply = context_.messenger.transport().Call(peer, request, timeout);
         if (reply.status().code() != Code::kOverloaded) return reply;
@@ -291,6 +292,7 @@ void Fetcher::DriveHistory(Time now) {
     if (!outcome) return;
     history_.reset();
     attempts_ = 0;
+    if (outcome->ok()) keeps_sources_until_ = now + context_.timing.takeover;
     if (outcome->ok() || outcome->code() == Code::kCancelled) return;
     pruned_ = outcome->code() == Code::kPruned && committer_.missing();
     // A stranded node goes on asking, in case a peer with more history comes back.
@@ -308,7 +310,9 @@ void Fetcher::DriveHistory(Time now) {
   const bool far = Number(missing->version) > Number(chain.tip().version) + kWindowVersions;
   if (!far && attempts_ <= kAttemptsBeforeHistory) return;
   if (std::optional<Committer::Proof> anchor = committer_.CheckedAnchor()) {
-    history_ = std::make_unique<HistoryFetch>(context_, chain.settled(), *std::move(anchor));
+    if (now >= keeps_sources_until_) sources_ = context_.LikelySources();
+    history_ =
+        std::make_unique<HistoryFetch>(context_, sources_, chain.settled(), *std::move(anchor));
   }
 }
 

@@ -12,6 +12,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "replica/commit/committer.h"
 #include "replica/commit/relay.h"
@@ -76,6 +77,9 @@ class Fetcher {
   std::optional<Gap> gap_;
 
   std::unique_ptr<HistoryFetch> history_;
+  // A fetch that follows a good one asks the same peers, since their lanes are open and warm.
+  std::vector<NodeId> sources_;
+  Time keeps_sources_until_ = Time::min();
   Time history_at_ = Time::min();
   bool pruned_ = false;
   CommitPoint pruned_at_;  // Its commit point when that last happened.

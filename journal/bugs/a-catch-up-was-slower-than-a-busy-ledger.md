@@ -1,0 +1,11 @@
+# A catch-up was slower than a busy ledger
+
+**How it showed.** In the wide-area simulation at 80,000 tx/s, validators that returned after 4 s never served again. One fetched 12 versions a second while the ledger made 28.
+
+**Cause.** Each of four fetchers first claimed 16 versions. A reply holds only one block of that size, and the fetchers that were ahead soon had to wait, so the versions came at one a round trip.
+Every new run of the fetch began in the same way.
+
+**Fix.** A catch-up begins with spans of one version, which double while they fit. It also has one request under way for each 48 MiB of memory, from 4 to 16.
+With 512 MiB that gave 45 versions a second among 7 validators, and 37 among 31. The margin is thin, and with less memory a distant node may still not gain at that rate.
+
+**Test.** `WideArea.AReturningValidatorOutrunsABusyLedger`.
