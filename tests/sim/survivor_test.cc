@@ -23,8 +23,11 @@ Version StopPartway(Scenario& s, NodeId survivor, Version least) {
   s.StopAll(Ending::kClean);
   for (const NodeId member : s.replicas()) s.SaveImage(member);
   s.BringAll();
+  // Only a catch-up's first batches are small, so only there can it surely be stopped short.
+  const Version before = Previous(least);
+  if (before > kOld) s.AwaitServing({survivor}, s.Pay(kA, Number(before) - Number(kOld)));
   s.Stop(survivor, Ending::kClean);
-  const Version last = s.Pay(kA, 300 - Number(kOld));
+  const Version last = s.Pay(kA, 300 - Number(before));
   s.Start(survivor);
   while (s.CommittedAt(survivor) < least) s.Sleep(std::chrono::microseconds(100));
   s.Stop(survivor, Ending::kClean);

@@ -15,7 +15,8 @@ WideAreaCase WeakHosts() {
           .fan_out = 4,
           .validator = {.megabits_per_second = 11, .pause = 100ms},
           .stub = {.megabits_per_second = 20},
-          .transfers_per_second = 3'000};
+          .transfers_per_second = 3'000,
+          .measured = 8s};
 }
 
 WideAreaFigures Measure(WideAreaCase given) {
