@@ -6,6 +6,7 @@
 Every new run of the fetch began in the same way.
 
 **Fix.** A catch-up begins with spans of one version, which double while they fit. It also has one request under way for each 48 MiB of memory, from 4 to 16.
-With 512 MiB that gave 45 versions a second among 7 validators, and 37 among 31. The margin is thin, and with less memory a distant node may still not gain at that rate.
+With 512 MiB that gave 45 versions a second among 7 validators, and 37 among 31. That was not enough, since each run of the fetch dialled other peers and lost a second. A run that follows a good one now keeps its peers.
+Ten of 31 then all served 7.7 s after their start. The margin is thin, and with less memory a distant node may still not gain at that rate.
 
 **Test.** `WideArea.AReturningValidatorOutrunsABusyLedger`.

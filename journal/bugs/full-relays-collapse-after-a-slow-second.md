@@ -28,4 +28,5 @@ A fixed small block would cost fast networks their rate.
 Blocks also go [in shards](../decisions/coded-broadcast.md), which spreads the relays' load over all validators. Holding back by age stays, for slow disks.
 
 **Test.** `WideArea.WeakHostsRecoverFromASlowSecond` now makes the slow second itself, by stopping every disk for 1.5 s, and so needs no unlucky seed. Shards give those hosts more room,
-so `WideArea.WhatTheLinksCannotTakeIsRefused` fills the links in any case, with 10,000 tx/s. SWEEP
+so `WideArea.WhatTheLinksCannotTakeIsRefused` fills the links in any case, with 10,000 tx/s. Both passed on 20 seeds, with the seven that had failed, when they measured 4 s.
+The lowest rate was 2,875 tx/s against a bound of 2,800, since a pause at either end of so short a time moves it. So they now measure 8 s, with the same bounds.

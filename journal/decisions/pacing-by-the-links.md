@@ -9,7 +9,7 @@ the blocks of 2 MiB suit 1 Gbit/s, and are many seconds of a thin link. Refusing
 |---|---|
 | A fixed small block, or holding back later | Each only moved the edge. The bug's page has the figures |
 | Steer by the time to acknowledge | Not built. A slow disk looks like a full link, but needs larger blocks. Telling them apart by the least recent time fails under lasting overload, when that creeps up |
-| **Steer by the time to cross** | Chosen. Each vote says how long its validator held the block, and the stub takes the rest of the delay, for the last of a quorum. A third of the validators cannot raise it |
+| **Steer by the time to cross** | Chosen. Each vote says how long its validator held the block, and the stub takes the rest of the delay, for the last of a quorum. |
 
 The stub aims at 250 ms more than an idle crossing, and a block is a twelfth of the bytes that this allows. On fast links the old bounds are the tighter ones.
 
@@ -37,7 +37,7 @@ Validators on 30 Mbit/s, so that 30 s fit in memory. One seed each.
 |---|---|---|
 | 5,000 tx/s | All | 576 ms |
 | 10,000 | 9,538 tx/s | 1.3 s |
-ELEVEN
+| 11,000 | 10,450 tx/s | 1.7 s |
 | 20,000 for 30 s | 10,553 tx/s, and 8,947 refused | 2.1 s, and 619 ms from 2 s after, at 5,000 |
 
-Overload of 1 Gbit/s links was not run. Where processors or disks are the limit, the older rules still apply, and a backlog may take over 2 s to clear.
+The other rows are of 4 s, and the highest rate in them is taken as the limit. Overload of 1 Gbit/s links was not run. Where processors or disks are the limit, the older rules still apply, and a backlog may take over 2 s to clear.

@@ -51,6 +51,14 @@ TEST_F(Shards, AHolderPassesItsShardOnOnceThoughItCameLast) {
   EXPECT_FALSE(collector_.Add(kStub, shards[3])->pass_on);
 }
 
+TEST_F(Shards, ABulletinOvertakesThemButNotAFollowersBlocks) {
+  const wire::Bytes prompt = wire::SignBulletin({.prompt = true}, key_);
+  EXPECT_TRUE(wire::IsPrompt(*prompt, /*is_for_validator=*/true));
+  EXPECT_FALSE(wire::IsPrompt(*prompt, /*is_for_validator=*/false));
+  EXPECT_FALSE(wire::IsPrompt(*wire::SignBulletin({}, key_), /*is_for_validator=*/true));
+  EXPECT_FALSE(wire::IsPrompt(*wire::Encode(wire::Shard{}), /*is_for_validator=*/true));
+}
+
 TEST_F(Shards, NoDamagedByteIsTakenOrKeepsTheTrueShardOut) {
   const std::string bulletin = Noise(100);
   const std::vector<wire::Shard> shards = Cut(bulletin, 6);

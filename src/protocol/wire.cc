@@ -272,11 +272,11 @@ std::size_t PlainSize(std::string_view bytes) {
   return IsPacked(bytes) ? Reader(bytes.substr(2)).ReadFixed32() : bytes.size();
 }
 
-bool IsPrompt(std::string_view bytes) {
+bool IsPrompt(std::string_view bytes, bool is_for_validator) {
   Reader reader(bytes);
   const Result<std::uint8_t> kind = ReadKind(reader);
   if (!kind.ok() || !reader.ok()) return false;
-  if (*kind == kBulletinKind) return reader.ReadBool();
+  if (*kind == kBulletinKind) return is_for_validator && reader.ReadBool();
   return std::visit(
       []<typename Kind>(const Kind&) {
         return !(Is<Kind, Supply> || Is<Kind, Offer> || Is<Kind, Recall> || Is<Kind, Subscribe> ||

@@ -367,7 +367,8 @@ bool IsDense(std::string_view bytes);
 std::size_t PlainSize(std::string_view bytes);
 
 // Whether an encoded message is small, and may overtake those that carry blocks.
-bool IsPrompt(std::string_view bytes);
+// A follower gets its blocks in bulletins, and would ask for any that another bulletin overtook.
+bool IsPrompt(std::string_view bytes, bool is_for_validator = false);
 
 // Checks the encoding, and that a bulletin is signed by its stub and carries the block it names.
 // A message of another protocol is kMismatch, which says what its sender runs. A bulletin of a stub

@@ -262,15 +262,16 @@ bool Network::IsSending(NodeId from, NodeId to) const {
 }
 
 void Network::Enqueue(const Parcel& parcel) {
+  const bool is_prompt = wire::IsPrompt(*parcel.bytes, genesis_.IsValidator(parcel.to));
   if (packets_) {
-    const Lane lane = wire::IsPrompt(*parcel.bytes) ? Lane::kVotes : Lane::kBlocks;
+    const Lane lane = is_prompt ? Lane::kVotes : Lane::kBlocks;
     return Carry(parcel.from, parcel.to, lane, parcel.bytes, [this, parcel](Time time) {
       if (members_[Number(parcel.from)].plugged_in) in_flight_.emplace(time, parcel);
     });
   }
   Time leaves = runtime_.Now();
   if (const auto uplink = weather_.uplinks.find(parcel.from); uplink != weather_.uplinks.end()) {
-    if (!wire::IsPrompt(*parcel.bytes)) {
+    if (!is_prompt) {
       Time& until = members_.at(Number(parcel.from))
                         .sending_until.try_emplace(parcel.to, leaves)
                         .first->second;

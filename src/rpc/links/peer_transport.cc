@@ -94,7 +94,8 @@ void PeerTransport::Adopt(NodeId from, Socket socket) {
 void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) {
   if (Number(to) >= peer_count_) return;
   context_.NoteDeparture(message);
-  const links::Lane lane = wire::IsPrompt(*message) ? links::Lane::kVotes : links::Lane::kBlocks;
+  const bool is_prompt = wire::IsPrompt(*message, Number(to) < options_.validators);
+  const links::Lane lane = is_prompt ? links::Lane::kVotes : links::Lane::kBlocks;
   loop_.Post(
       [this, to, lane, message = std::move(message)] { peers_[Number(to)]->Send(lane, message); });
 }
