@@ -16,7 +16,7 @@ other validators. A shard is checked before it is kept or passed on, and the reb
 | Too few holders live | Validators ask, as for any lost block | The prototype's plan was a second draw, which is one more mechanism |
 | Bulletins overtake shards | A relayed bulletin names a coded block only once it is certified | Every validator would ask the stub for that block's origin |
 | Cold lanes | Each validator knocks on all others in each new term, since every start brings one | A knock on a timer would be steady traffic that grows with the network |
-| Certificates | On the votes' lane while blocks are coded | [On the blocks' lane they waited behind a relay's own shards](pacing-by-the-links.md) |
+| Certificates | On the votes' lane while blocks are coded, except to followers, whose blocks they would overtake | [On the blocks' lane they waited behind a relay's own shards](pacing-by-the-links.md) |
 | Dead relays | Replaced after 125 ms of silence | The stub's patience grew with the bytes under way, by 1.2 s each second at 80,000 tx/s, so it could not run out until the window was full. Reading found that |
 
 So none of the tree could be deleted: it carries any bulletin, and has no code of its own for blocks.
@@ -29,14 +29,16 @@ together, and were not measured apart. A star marks a run from before certificat
 
 | `wide_area` case | The tree's p99 | With shards | The stub sends, in Mbit/s | The median validator |
 |---|---|---|---|---|
-ROWS
+| `healthy` | 312 ms | 307, 308 and 307 ms | 56, from 135 | 34 |
+| `lossy`: 1% loss | 451 to 459 ms | 381 and 382 ms | 56 | 34 |
 | `national`: 100,000 tx/s | 1.1 s | 354* and 363 ms, with followers within 4 versions | 227, from 790 | 204 |
-| `dying`: 39 lose power | 1,402 ms | 477* ms | 50 | 48 |
+| `dying`: 39 lose power | 1,402 ms | 477* and 433 ms | 50 | 48 |
 | `weak`: all pause, on 150 Mbit/s | 569 to 740 ms | 539* ms | 53 | 33 |
-| `sick`: on 200 Mbit/s, and ten have 20, long pauses and slow disks | Not run | 355* ms | 54 | 36 |
+| `sick`: on 200 Mbit/s, and ten have 20, long pauses and slow disks | Not run | 355* and 358 ms | 54 | 36 |
 | `large`: 300 validators | Not run | 365* ms | 63 | 33 |
 
-RETURN
+In one run of `returning`, 39 lost power at 80,000 tx/s. The next 3 s gave 76,383 tx/s and a p99 of 793 ms. All served 7.9 s after their start, once [catching up was mended](../bugs/a-catch-up-was-slower-than-a-busy-ledger.md).
+The p99 during that return, which changes the term, was 1.19 s, and misses the goal of 1 s. In one `healthy` run validators repaired seven copies of the load among them, and why was not looked into.
 
 The prototype gave 390 ms at 100,000 tx/s, and 315 to 323 ms with votes collected in every site. That step changes the rules of agreement, and is not needed for the goal of 500 ms.
 It would matter if real processors added more than about 140 ms.
