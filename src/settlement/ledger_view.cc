@@ -35,6 +35,11 @@ Result<Rules> RulesAt(const Snapshot& snapshot) {
   return DecodeRules(values[0]);
 }
 
+Result<std::uint64_t> TimeAtVersion(const Engine& engine, Version version) {
+  TF_ASSIGN(const auto snapshot, engine.ReadAt(version));
+  return NumberBy(&Snapshot::Get, *snapshot, kTimeKey);
+}
+
 Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time) {
   // Every version that is held below `low` is early enough, and none from `high` on is.
   std::uint64_t high = Number(newest) + 1;
@@ -42,9 +47,7 @@ Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_
   const auto floor = [&] { return Number(engine.floor().value_or(newest)); };
   for (std::uint64_t low = floor(); low < high; low = std::max(low, floor())) {
     const std::uint64_t middle = low + (high - low) / 2;
-    const auto snapshot = engine.ReadAt(Version{middle});
-    const Result<std::uint64_t> then =
-        snapshot.ok() ? NumberBy(&Snapshot::Get, **snapshot, kTimeKey) : snapshot.status();
+    const Result<std::uint64_t> then = TimeAtVersion(engine, Version{middle});
     if (then.status().code() == Code::kPruned && floor() > middle) continue;
     TF_TRY(then.status());
     if (*then <= time) {

@@ -28,6 +28,9 @@ Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_vi
 
 Result<Rules> RulesAt(const Snapshot& snapshot);
 
+// Zero before the first tick.
+Result<std::uint64_t> TimeAtVersion(const Engine& engine, Version version);
+
 // The last version up to `newest` whose ledger time is at most `time`. It is kPruned if that lies
 // below the history floor.
 Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time);

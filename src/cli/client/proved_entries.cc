@@ -20,6 +20,12 @@ std::optional<std::uint64_t> BalanceOf(const v1::Entry& entry) {
   return entry.found() ? std::optional(entry.balance()) : std::nullopt;
 }
 
+v1::Key TimeKey() {
+  v1::Key key;
+  key.set_time(true);
+  return key;
+}
+
 }  // namespace
 
 EntriesAudit::EntriesAudit(const std::string& account, Version newest,
@@ -56,6 +62,7 @@ Result<std::vector<v1::AccountEntry>> EntriesAudit::Take(ProvedLedger& node,
                  Number(newest_));
   }
   TF_ASSIGN(std::vector<v1::AccountEntry> entries, next.TakeLeaves(page));
+  if (next.has_time_) TF_TRY(next.AddTimes(node, page, entries));
   if (!next.balance_) {
     next.ended_ = true;  // Accounts are never deleted, so there is nothing before an opening.
   } else if (page.has_first_version()) {
@@ -74,6 +81,31 @@ Status EntriesAudit::Start(ProvedLedger& node) {
   TF_ASSIGN(const ProvedLedger::ProvedEntry held, node.EntryAt(newest_, key_));
   header_ = held.header;
   balance_ = BalanceOf(held.entry);
+  TF_ASSIGN(const ProvedLedger::ProvedEntry time, node.EntryAt(newest_, TimeKey()));
+  has_time_ = time.entry.found();
+  return Require(time.header == header_, newest_);
+}
+
+// The page's headers must have been proved, since they tie each time to the statement's history.
+Status EntriesAudit::AddTimes(ProvedLedger& node, const v1::GetEntriesReply& page,
+                              std::span<v1::AccountEntry> entries) const {
+  std::vector<Header> headers;
+  std::vector<Version> versions;
+  for (const v1::GetEntriesReply::VersionLeaves& each : page.versions()) {
+    TF_ASSIGN(headers.emplace_back(), DecodeHeader(each.header()));
+    versions.push_back(headers.back().version);
+  }
+  auto times = node.TryEntriesAt(versions, TimeKey());
+  for (const Header& header : headers) {
+    if (!times.contains(header.version)) {
+      TF_ASSIGN(times[header.version], node.EntryAt(header.version, TimeKey()));
+    }
+    TF_TRY(Require(times[header.version].header == header, header.version));
+  }
+  for (v1::AccountEntry& entry : entries) {
+    const std::uint64_t time = times[Version{entry.version()}].entry.time();
+    if (time > 0) entry.set_time(time);
+  }
   return {};
 }
 

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ class EntriesAudit {
  private:
   Status Start(ProvedLedger& node);
   Result<std::vector<v1::AccountEntry>> TakeLeaves(const v1::GetEntriesReply& page);
+  Status AddTimes(ProvedLedger& node, const v1::GetEntriesReply& page,
+                  std::span<v1::AccountEntry> entries) const;
   Status TakeEnd(ProvedLedger& node, Version first);
 
   v1::Key key_;
@@ -43,6 +46,7 @@ class EntriesAudit {
   std::optional<Header> header_;          // Of `newest_`.
   Snapshot::Place place_;                 // Every entry from here on has been taken.
   std::optional<std::uint64_t> balance_;  // Just before that place, if the account was open.
+  bool has_time_ = false;                 // At `newest_`.
   bool ended_ = false;
 };
 

@@ -32,6 +32,8 @@ struct ReadArguments {
   std::string name;
   std::string from;  // These two are a hold's accounts.
   std::string to;
+  std::string from_time;  // These two bound a statement.
+  std::string to_time;
   std::uint64_t number = 0;  // A statement's limit, a transaction's index or a sequence.
   std::uint64_t since = 0;   // A statement's oldest version.
 
@@ -129,7 +131,44 @@ Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& c
   return {};
 }
 
-Status Statement(const ReadArguments& arguments) {
+Result<v1::FindVersionReply> ProveVersionAt(const TargetArguments& target, std::uint64_t time,
+                                            std::uint64_t newest) {
+  v1::FindVersionRequest request;
+  request.set_time(time);
+  request.set_version(newest);
+  request.set_prove(true);
+  return Ask(target, &Ledger::FindVersion, request);
+}
+
+// Turns a statement's times into its oldest and newest versions.
+Status NarrowToTimes(ReadArguments& arguments, v1::GetStatementRequest& request,
+                     std::optional<Hash>& newest_hash) {
+  std::uint64_t from = 0;
+  if (!arguments.from_time.empty()) {
+    TF_ASSIGN(from, ParseLedgerTime(arguments.from_time));
+  }
+  if (!arguments.to_time.empty()) {
+    TF_ASSIGN(const std::uint64_t to, ParseLedgerTime(arguments.to_time));
+    if (to < from) return Error(Code::kInvalid, "--to-time is before --from-time");
+    TF_ASSIGN(const auto last, ProveVersionAt(arguments.target, to, request.version()));
+    TF_ASSIGN(const Header header, FromMessage(last.found().confirmation().header()));
+    request.set_version(Number(header.version));
+    newest_hash = HeaderHash(header);
+  }
+  if (from == 0) return {};
+  const auto earlier = ProveVersionAt(arguments.target, from - 1, request.version());
+  if (earlier.status().code() == Code::kNotFound) {
+    TF_ASSIGN(const auto opening,
+              Ask(arguments.target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
+    if (opening.entries(0).time() >= from) return {};
+  }
+  TF_TRY(earlier.status());
+  arguments.since = std::max(arguments.since, earlier->found().version() + 1);
+  return {};
+}
+
+Status Statement(const ReadArguments& given) {
+  ReadArguments arguments = given;
   if (arguments.entries && arguments.kind != "account") {
     return Error(Code::kInvalid, "only an account has entries");
   }
@@ -146,6 +185,8 @@ Status Statement(const ReadArguments& arguments) {
     request.set_version(Number(newest.version));
     newest_hash = newest.header_hash;
   }
+  TF_TRY(NarrowToTimes(arguments, request, newest_hash));
+  if (!arguments.from_time.empty() && arguments.since > request.version()) return {};
 
   Client client(target.client);
   Provers provers(genesis, target.client);
@@ -193,16 +234,12 @@ Status ShowTransaction(const ReadArguments& arguments) {
 }
 
 Status FindVersion(const ReadArguments& arguments) {
-  v1::FindVersionRequest request;
   TF_ASSIGN(const std::uint64_t time, ParseLedgerTime(arguments.name));
-  request.set_time(time);
-  request.set_prove(true);
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
-  request.set_version(Number(newest.version));
-  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::FindVersion, request));
+  TF_ASSIGN(const auto reply, ProveVersionAt(arguments.target, time, Number(newest.version)));
   const std::uint64_t version = reply.found().version();
   const v1::Entry& entry = reply.found().entries(0);
   const bool is_final = version < reply.version();
@@ -285,6 +322,10 @@ void AddReadCommands(Command program) {
   statement.AddFlag("--entries", arguments->entries, "List each debit and credit of an account");
   statement.Add("--limit", arguments->number, "How many to list, or 0 for all");
   statement.Add("--since", arguments->since, "The oldest version to list");
+  statement.Add("--from-time", arguments->from_time, "The earliest ledger time to list")
+      .Named("TIME");
+  statement.Add("--to-time", arguments->to_time, "The latest, as in 2030-01-31T17:00:00Z")
+      .Named("TIME");
 
   Command transaction = program.Subcommand("transaction", "Show a transaction and what it did");
   arguments = Declare(transaction, ShowTransaction);

@@ -105,6 +105,7 @@ Json ToJson(const v1::AccountEntry& entry) {
   }
   json["counterparty"] = entry.has_counterparty() ? Json(entry.counterparty()) : Json();
   json["balance"] = entry.balance();
+  if (entry.has_time()) json["time"] = entry.time();
   if (!entry.reference().empty()) json["reference"] = entry.reference();
   return json;
 }
@@ -116,8 +117,9 @@ std::string ToText(const v1::AccountEntry& entry) {
                         Quoted(entry.counterparty()));
   }
   if (!entry.reference().empty()) party += " for " + Quoted(entry.reference());
-  return fmt::format("version {}, transaction {}: {} {}, balance {}", entry.version(),
-                     entry.index(), SignedAmount(entry), party, entry.balance());
+  return fmt::format("version {}, transaction {}: {} {}, balance {}{}", entry.version(),
+                     entry.index(), SignedAmount(entry), party, entry.balance(),
+                     entry.has_time() ? ", time " + DescribeTime(entry.time()) : "");
 }
 
 Result<Json> ToJson(const v1::GetTransactionReply& reply) {

@@ -10,6 +10,7 @@
 #include "rpc/services/answers.h"
 #include "rpc/services/caller.h"
 #include "rpc/services/statement.h"
+#include "settlement/ledger_view.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
@@ -22,7 +23,20 @@ TransactionRecords RecordsOf(const Snapshot::KeyWrite& write) {
   return {stored.transaction, stored.outcome, stored.events, stored.write_set};
 }
 
-Result<Snapshot::WritesPage> ReadPage(const Snapshot& snapshot,
+Status NarrowToTimes(const Engine& engine, Version newest, const v1::GetEntriesRequest& request,
+                     Snapshot::WritesQuery& query) {
+  if (request.has_to_time()) {
+    TF_ASSIGN(const Version last, VersionAtTime(engine, newest, request.to_time()));
+    if (!request.has_before() || last < Version{request.before().version()})
+      query.before = {last, UINT32_MAX};
+  }
+  if (request.from_time() == 0) return {};
+  const Result<Version> earlier = VersionAtTime(engine, newest, request.from_time() - 1);
+  if (earlier.ok()) query.since = std::max(query.since, Next(*earlier));
+  return earlier.status().code() == Code::kNotFound ? Status() : earlier.status();
+}
+
+Result<Snapshot::WritesPage> ReadPage(const Engine& engine, const Snapshot& snapshot,
                                       const v1::GetEntriesRequest& request,
                                       ReadRoom::Claim& claim) {
   const Budget::Clock::time_point began_at = Budget::Clock::now();
@@ -34,6 +48,7 @@ Result<Snapshot::WritesPage> ReadPage(const Snapshot& snapshot,
   if (request.has_before()) {
     query.before = {Version{request.before().version()}, request.before().index()};
   }
+  TF_TRY(NarrowToTimes(engine, snapshot.header().version, request, query));
   std::mutex mutex;  // Guards the claim.
   query.should_end = [&] {
     const std::lock_guard lock(mutex);
@@ -101,17 +116,34 @@ Status AddEntries(std::string_view account, const Snapshot::WritesPage& page,
   return {};
 }
 
+Status AddTimes(const Engine& engine, const Snapshot& newest, const ServerCall& call,
+                v1::GetEntriesReply& reply) {
+  Version version = newest.header().version;
+  TF_ASSIGN(std::uint64_t time, TimeAtVersion(engine, version));
+  for (v1::AccountEntry& entry : *reply.mutable_entries()) {
+    // Time never falls, so no earlier version has one if this has none.
+    if (time > 0 && Version{entry.version()} != version) {
+      TF_TRY(CheckCaller(call));
+      version = Version{entry.version()};
+      TF_ASSIGN(time, TimeAtVersion(engine, version));
+    }
+    if (time > 0) entry.set_time(time);
+  }
+  return {};
+}
+
 }  // namespace
 
-Status AnswerEntries(const Snapshot& snapshot, const v1::GetEntriesRequest& request,
-                     ReadRoom::Claim& claim, v1::GetEntriesReply& reply) {
+Status AnswerEntries(const Engine& engine, const Snapshot& snapshot,
+                     const v1::GetEntriesRequest& request, ReadRoom::Claim& claim,
+                     v1::GetEntriesReply& reply) {
   TF_TRY(CheckName("account", request.account()));
   if (request.limit() > kMaxStatementLimit) {
     return Error(Code::kInvalid, "a page holds at most {} transactions", kMaxStatementLimit);
   }
   Snapshot::WritesPage page;
   TF_TRY(claim.Look(1, [&]() -> Status {
-    TF_ASSIGN(page, ReadPage(snapshot, request, claim));
+    TF_ASSIGN(page, ReadPage(engine, snapshot, request, claim));
     return {};
   }));
   // It is held as it was read, as a message, and encoded.
@@ -122,7 +154,10 @@ Status AnswerEntries(const Snapshot& snapshot, const v1::GetEntriesRequest& requ
     reply.mutable_next()->set_version(Number(page.versions.back().header.version));
     reply.mutable_next()->set_index(page.versions.back().writes.back().index);
   }
-  if (!request.prove()) return AddEntries(request.account(), page, reply);
+  if (!request.prove()) {
+    TF_TRY(AddEntries(request.account(), page, reply));
+    return claim.Look(1, [&] { return AddTimes(engine, snapshot, claim.call(), reply); });
+  }
   PutHash(*reply.mutable_header_hash(), HeaderHash(snapshot.header()));
   AddLeaves(page, reply);
   return {};

@@ -7,7 +7,8 @@
 namespace tallyfold {
 
 // Answers GetEntries, as those in answers.h do their calls.
-Status AnswerEntries(const Snapshot& snapshot, const v1::GetEntriesRequest& request,
-                     ReadRoom::Claim& claim, v1::GetEntriesReply& reply);
+Status AnswerEntries(const Engine& engine, const Snapshot& snapshot,
+                     const v1::GetEntriesRequest& request, ReadRoom::Claim& claim,
+                     v1::GetEntriesReply& reply);
 
 }  // namespace tallyfold

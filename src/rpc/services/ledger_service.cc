@@ -247,7 +247,7 @@ class LedgerService final : public StatusService {
 
   Status GetEntries(const Read& read, const v1::GetEntriesRequest& request,
                     v1::GetEntriesReply& reply) {
-    return AnswerEntries(read.snapshot, request, read.claim, reply);
+    return AnswerEntries(*replica_.engine(), read.snapshot, request, read.claim, reply);
   }
 
   Status GetStatePage(const Read& read, const v1::GetStatePageRequest& request,
