@@ -18,7 +18,6 @@ from harness import (
     tallyfold,
     transfer,
 )
-from tallyfold import Client, VerificationError
 from tallyfold._coding import header_leaf
 from tallyfold._messages import from_header
 from tallyfold.v1 import ledger_pb2 as pb
@@ -348,16 +347,6 @@ def test_a_filtered_stream_proves_what_it_sends(banks):
         root = sha256(b"\x01" + peaks.pop()[1] + root)
     assert root == part.header.accumulator_root
     assert part.ByteSize() < 4000
-
-
-def test_the_python_client_misreads_nothing(banks):
-    for verify in (True, False):
-        with Client(banks.directory, verify=verify) as client:
-            assert client.balance("A/eur").value == 100
-            with pytest.raises(VerificationError):
-                client.transaction(2, 2)
-    with Client(banks.directory) as client, pytest.raises(VerificationError):
-        list(client.entries("A/eur"))
 
 
 def test_an_export_opens_a_ledger_with_the_same_rules_only(banks, keys, make_cluster):

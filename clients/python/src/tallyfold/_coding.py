@@ -1,15 +1,16 @@
 """The ledger's canonical bytes, which are what is hashed and signed."""
 
 import hashlib
+from typing import Any
 
-from tallyfold._messages import from_event_kind, from_outcome
+from tallyfold._layouts import HAS_SENDER, Form
+from tallyfold._messages import failed_step, from_event_kind, from_outcome, layout_of
 from tallyfold.errors import VerificationError
 from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 
 HASH_BYTES = 32
 ZERO_HASH = bytes(HASH_BYTES)
-_HAS_SENDER = 0x80
 
 
 def sha256(data: bytes) -> bytes:
@@ -27,6 +28,35 @@ def varint(number: int) -> bytes:
 
 def counted(data: bytes) -> bytes:
     return varint(len(data)) + data
+
+
+class Reader:
+    """Reads bytes that have been proved, and so are well formed."""
+
+    __slots__ = ("_at", "_data")
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._at = 0
+
+    def has_more(self) -> bool:
+        return self._at < len(self._data)
+
+    def byte(self) -> int:
+        self._at += 1
+        return self._data[self._at - 1]
+
+    def varint(self) -> int:
+        byte = self._data[self._at]
+        self._at += 1
+        return byte if byte < 0x80 else byte & 0x7F | self.varint() << 7
+
+    def raw(self, length: int) -> bytes:
+        self._at += length
+        return self._data[self._at - length : self._at]
+
+    def string(self) -> bytes:
+        return self.raw(self.varint())
 
 
 def encode_header(header: Header) -> bytes:
@@ -48,20 +78,26 @@ def _name(text: str) -> bytes:
     return counted(text.encode())
 
 
-def _encode_operation(transaction: pb.Transaction) -> tuple[int, bytes]:
-    match transaction.WhichOneof("operation"):
-        case "open":
-            return 1, _name(transaction.open.account) + varint(transaction.open.balance)
-        case "transfer":
-            transfer = transaction.transfer
-            names = _name(getattr(transfer, "from")) + _name(transfer.to)
-            return 2, names + varint(transfer.amount)
-        case "write":
-            write = transaction.write
-            puts = [_name(put.key) + counted(put.value) for put in write.puts]
-            deletes = [_name(key) for key in write.deletes]
-            return 3, b"".join([varint(len(puts)), *puts, varint(len(deletes)), *deletes])
-    raise VerificationError("a transaction has no operation that this client knows")
+def encode_field(form: Form, value: Any) -> bytes:
+    match form:
+        case "name" | "reference":
+            return _name(value)
+        case "number":
+            return varint(value)
+        case "puts":
+            value = [_name(put.key) + counted(put.value) for put in value]
+        case "names":
+            value = list(map(_name, value))
+        case "steps":
+            value = [bytes([kind]) + fields for kind, fields in map(_encode_operation, value)]
+    return varint(len(value)) + b"".join(value)
+
+
+def _encode_operation(message: pb.Transaction | pb.Group.Step) -> tuple[int, bytes]:
+    layout = layout_of(message)
+    operation = getattr(message, layout.name)
+    fields = [encode_field(form, getattr(operation, name)) for _, name, form in layout.fields]
+    return layout.kind, b"".join(fields)
 
 
 def encode_transaction(transaction: pb.Transaction) -> bytes:
@@ -69,7 +105,7 @@ def encode_transaction(transaction: pb.Transaction) -> bytes:
     if not transaction.client:
         return bytes([kind]) + operation
     sender = _name(transaction.client) + varint(transaction.sequence)
-    return bytes([kind | _HAS_SENDER]) + sender + operation
+    return bytes([kind | HAS_SENDER]) + sender + operation
 
 
 def _encode_event(event: pb.Event) -> bytes:
@@ -84,9 +120,10 @@ def _encode_write(write: pb.StateWrite) -> bytes:
 
 
 def transaction_leaf(executed: pb.ExecutedTransaction) -> bytes:
+    step = failed_step(executed)
     parts = (
         encode_transaction(executed.transaction),
-        bytes([from_outcome(executed.outcome).value]),
+        bytes([from_outcome(executed.outcome).value]) + (b"" if step is None else varint(step)),
         b"".join(map(_encode_event, executed.events)),
         b"".join(map(_encode_write, executed.write_set)),
     )

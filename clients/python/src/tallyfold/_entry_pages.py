@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from tallyfold._coding import header_hash, header_leaf, sha256
 from tallyfold._entries import entries_of
 from tallyfold._nodes import Node, Nodes
-from tallyfold._reads import Reads, as_number, state_key
+from tallyfold._reads import TIME, Reads, as_number, state_key
 from tallyfold._stream import Stream
 from tallyfold._verifier import tree_of
 from tallyfold.accumulator import verify_leaves
@@ -22,6 +22,8 @@ from tallyfold.v1 import ledger_pb2 as pb
 # Most readers want only the newest entries, so the first page is a short one.
 _FIRST_PAGE_TRANSACTIONS = 100
 _PAGE_TRANSACTIONS = 10_000
+# Each version's time needs a proof of its own.
+_TIMED_PAGE_TRANSACTIONS = 1000
 _PAST_EVERY_INDEX = 2**32 - 1
 
 
@@ -31,6 +33,7 @@ class Position:
     newest: Header | None = None  # Once it is proved.
     balance: int | None = None  # Just before that place, if the account was open.
     ended: bool = False
+    has_time: bool = True  # Until a version at or after that place is proved to have none.
 
     @property
     def covered(self) -> int:
@@ -46,11 +49,14 @@ def _require(condition: bool, version: int) -> None:
 def _from_message(entry: pb.AccountEntry) -> Entry:
     amount = -entry.amount if entry.kind == pb.Event.KIND_DEBITED else entry.amount
     counterparty = entry.counterparty if entry.HasField("counterparty") else None
-    return Entry(entry.version, entry.index, amount, counterparty, entry.balance)
+    time = entry.time or None
+    return Entry(
+        entry.version, entry.index, amount, counterparty, entry.balance, time, entry.reference
+    )
 
 
-def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[int, int, bytes]]:
-    """The version, index and leaf of each of the page's transactions."""
+def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[Header, int, bytes]]:
+    """The header, index and leaf of each of the page's transactions."""
     placed, found = [], []
     for each in reply.versions:
         try:
@@ -65,7 +71,7 @@ def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[int,
             leaf_index = parent.accumulator_size + 1 + index
             _require(leaf_index < header.accumulator_size, header.version)
             placed.append((leaf_index, leaf))
-            found.append((header.version, index, leaf))
+            found.append((header, index, leaf))
     if placed:
         verify_leaves(tree_of(newest), reversed(placed), reply.between)
     return found
@@ -93,12 +99,13 @@ class EntryPages:
 
     def read(self, start: Position, node: Node, seconds: float) -> tuple[list[Entry], Position]:
         """One page, with the proofs of the node that gave it."""
+        limit = _TIMED_PAGE_TRANSACTIONS if start.has_time else _PAGE_TRANSACTIONS
         request = pb.GetEntriesRequest(
             account=self._key.account,
             version=self.version,
             before=pb.Place(version=start.place[0], index=start.place[1]),
             since=self._since,
-            limit=_FIRST_PAGE_TRANSACTIONS if start is self.start else _PAGE_TRANSACTIONS,
+            limit=_FIRST_PAGE_TRANSACTIONS if start is self.start else limit,
             prove=self._reads.verifier is not None,
         )
         reply = node.call("GetEntries", request, pb.GetEntriesReply, seconds)
@@ -106,7 +113,9 @@ class EntryPages:
             entries, reached = self._check_entries(reply, start, node, seconds)
         else:
             entries = [_from_message(entry) for entry in reply.entries]
-            reached = Position((entries[-1].version, entries[-1].index)) if entries else start
+            reached = start
+            for last in entries[-1:]:
+                reached = Position((last.version, last.index), has_time=last.time is not None)
         if not reached.ended and reply.HasField("first_version"):
             first = max(reply.first_version, self._since, 1)
             if request.prove and (first, 0) < reached.place:
@@ -137,14 +146,24 @@ class EntryPages:
             raise DivergedError(f"its version {self.version} is not of the statement's history")
         account = self._key.account.encode()
         entries: list[Entry] = []
-        for version, index, leaf in _proved_leaves(reply, newest):
-            derived, before = entries_of(account, version, index, leaf)
+        has_time, timed, time = start.has_time, None, None
+        for header, index, leaf in _proved_leaves(reply, newest):
+            version = header.version
+            if has_time and header is not timed:
+                timed, time = header, self._time_at(header, node, seconds)
+                has_time = time is not None
+            derived, before = entries_of(account, version, index, leaf, time)
             is_next = (self._since, 0) <= (version, index) < place and derived[0].balance == balance
             _require(is_next, version)
             entries += derived
             place, balance = (version, index), before
         # Accounts are never deleted, so there is nothing before an opening.
-        return entries, Position(place, newest, balance, ended=balance is None)
+        return entries, Position(place, newest, balance, ended=balance is None, has_time=has_time)
+
+    def _time_at(self, header: Header, node: Node, seconds: float) -> int | None:
+        _, proved, (time,) = self._reads.values_with_header(node, seconds, [TIME], header.version)
+        _require(proved == header, header.version)
+        return as_number(time) or None
 
     def _check_end(self, first: int, reached: Position, node: Node, seconds: float) -> None:
         """Checks that no entry from version `first` on is left."""

@@ -1,26 +1,31 @@
 """Converts between the client's values and protobuf messages."""
 
-from collections.abc import Iterable, Mapping
-from typing import SupportsFloat
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from types import UnionType
+from typing import Any, SupportsFloat
 
+from tallyfold._layouts import BY_NAME, BY_TYPE, RAW_BYTES, Form, Layout
 from tallyfold.errors import InvalidError, VerificationError
 from tallyfold.ledger import (
     Event,
     EventKind,
     Header,
-    Open,
     Operation,
     Outcome,
     Receipt,
     Transaction,
-    Transfer,
-    Write,
 )
+from tallyfold.operations import Step
 from tallyfold.v1 import confirmation_pb2
 from tallyfold.v1 import ledger_pb2 as pb
 
 _MAX_NAME_BYTES = 4 << 10
 _MAX_VALUE_BYTES = 4 << 20
+_MAX_REFERENCE_BYTES = 128
+_MAX_STEPS = 256
+_MAX_KEYS = 16
+_OUTCOMES = {getattr(pb, f"OUTCOME_{outcome.name}"): outcome for outcome in Outcome}
 # Three years. gRPC takes a deadline that overflows its clock for one that has passed.
 _MAX_SECONDS = 1e8
 
@@ -68,24 +73,66 @@ def _check_value(value: bytes) -> bytes:
     return value
 
 
+def to_milliseconds(time: int | datetime, *, round_up: bool = False) -> int:
+    if isinstance(time, datetime):
+        if time.utcoffset() is None:
+            raise InvalidError(f"the time {time} has no zone")
+        time, rest = divmod(time - datetime.fromtimestamp(0, UTC), timedelta(milliseconds=1))
+        time += round_up and bool(rest)
+    check_unsigned(time)
+    return time
+
+
+def _check_list(items: Any, what: str, most: int) -> None:
+    if not isinstance(items, Sequence) or not 0 < len(items) <= most:
+        raise InvalidError(f"expected a list of 1 to {most} {what}")
+
+
+def _to_field(form: Form, value: Any) -> Any:
+    match form:
+        case "name":
+            return check_name(value)
+        case "number":
+            check_unsigned(value)
+        case "reference":
+            if value != "" and len(check_name(value).encode()) > _MAX_REFERENCE_BYTES:
+                raise InvalidError(f"a reference is longer than {_MAX_REFERENCE_BYTES} bytes")
+        case "puts":
+            if not isinstance(value, Mapping):
+                raise InvalidError(f"puts is a mapping, not a {type(value).__name__}")
+            return [{"key": check_name(key), "value": _check_value(value[key])} for key in value]
+        case "names":
+            return names_of(value)
+        case "steps":
+            _check_list(value, form, _MAX_STEPS)
+            return [_to_fields(step, Step, "a step of a group") for step in value]
+        case _:
+            check_keys(value)
+    return value
+
+
+def check_keys(keys: Sequence[bytes]) -> None:
+    _check_list(keys, "keys", _MAX_KEYS)
+    if not all(isinstance(key, bytes) and len(key) == RAW_BYTES["keys"] for key in keys):
+        raise InvalidError("a public key is 32 bytes")
+    if len(set(keys)) < len(keys):
+        raise InvalidError("a key is listed twice")
+
+
+def _to_fields(operation: object, allowed: UnionType, what: str) -> dict[str, Any]:
+    kind = type(operation)
+    if not isinstance(operation, allowed):
+        raise InvalidError(f"a {kind.__name__} is not {what}")
+    layout = BY_TYPE.get(kind) or next(filter(None, map(BY_TYPE.get, kind.__mro__)))
+    return {
+        layout.name: {
+            name: _to_field(form, getattr(operation, own)) for own, name, form in layout.fields
+        }
+    }
+
+
 def to_transaction(operation: Operation) -> pb.Transaction:
-    match operation:
-        case Open(account, balance):
-            check_unsigned(balance)
-            return pb.Transaction(open=pb.Open(account=check_name(account), balance=balance))
-        case Transfer(source, target, amount):
-            check_unsigned(amount)
-            names = {"from": check_name(source), "to": check_name(target)}
-            return pb.Transaction(transfer={**names, "amount": amount})
-        case Write(puts, deletes):
-            if not isinstance(puts, Mapping):
-                raise InvalidError(f"puts is a mapping, not a {type(puts).__name__}")
-            pairs = [
-                pb.Write.Put(key=check_name(key), value=_check_value(value))
-                for key, value in puts.items()
-            ]
-            return pb.Transaction(write=pb.Write(puts=pairs, deletes=names_of(deletes)))
-    raise InvalidError(f"a {type(operation).__name__} is not an Open, a Transfer or a Write")
+    return pb.Transaction(**_to_fields(operation, Operation, "an operation that can be submitted"))
 
 
 def names_of(names: Iterable[str]) -> list[str]:
@@ -109,9 +156,13 @@ def from_header(header: confirmation_pb2.Header) -> Header:
 
 
 def from_outcome(number: int) -> Outcome:
-    if not 1 <= number <= len(Outcome):
+    if number not in _OUTCOMES:
         raise VerificationError(f"{number} is not an outcome")
-    return Outcome(number - 1)
+    return _OUTCOMES[number]
+
+
+def failed_step(ended: pb.Receipt | pb.ExecutedTransaction) -> int | None:
+    return ended.step if ended.HasField("step") else None
 
 
 def from_event_kind(number: int) -> EventKind:
@@ -121,19 +172,34 @@ def from_event_kind(number: int) -> EventKind:
 
 
 def from_receipt(receipt: pb.Receipt) -> Receipt:
-    return Receipt(receipt.version, receipt.index, from_outcome(receipt.outcome))
+    return Receipt(
+        receipt.version, receipt.index, from_outcome(receipt.outcome), step=failed_step(receipt)
+    )
 
 
-def _from_operation(transaction: pb.Transaction) -> Operation:
-    if transaction.HasField("open"):
-        return Open(transaction.open.account, transaction.open.balance)
-    if transaction.HasField("transfer"):
-        transfer = transaction.transfer
-        return Transfer(getattr(transfer, "from"), transfer.to, transfer.amount)
-    if not transaction.HasField("write"):
+def layout_of(message: pb.Transaction | pb.Group.Step) -> Layout:
+    if (name := message.WhichOneof("operation")) not in BY_NAME:
         raise VerificationError("a transaction has an operation that this client does not know")
-    write = transaction.write
-    return Write({put.key: put.value for put in write.puts}, tuple(write.deletes))
+    return BY_NAME[name]
+
+
+def _from_field(form: Form, value: Any) -> Any:
+    match form:
+        case "name" | "number" | "reference":
+            return value
+        case "puts":
+            return {put.key: put.value for put in value}
+        case "steps":
+            return tuple(map(from_operation, value))
+    return tuple(value)
+
+
+def from_operation(message: pb.Transaction | pb.Group.Step) -> Any:
+    layout = layout_of(message)
+    operation = getattr(message, layout.name)
+    return layout.type(
+        **{own: _from_field(form, getattr(operation, name)) for own, name, form in layout.fields}
+    )
 
 
 def _from_event(event: pb.Event) -> Event:
@@ -146,10 +212,11 @@ def from_executed(version: int, index: int, executed: pb.ExecutedTransaction) ->
     return Transaction(
         version=version,
         index=index,
-        operation=_from_operation(transaction),
+        operation=from_operation(transaction),
         client=transaction.client or None,
         sequence=transaction.sequence if transaction.client else None,
         outcome=from_outcome(executed.outcome),
+        step=failed_step(executed),
         events=tuple(map(_from_event, executed.events)),
         write_set=tuple(
             (write.key, write.value if write.HasField("value") else None)

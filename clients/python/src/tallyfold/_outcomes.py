@@ -15,10 +15,14 @@ class Outcome(enum.Enum):
     OVERFLOW = 5
     DUPLICATE = 6
     OUT_OF_ORDER = 7
+    UNSIGNED = 8
+    UNAUTHORIZED = 9
+    WRONG_ASSET = 10
+    EXPIRED = 11
 
     @property
     def uses_sequence(self) -> bool:
-        return self not in (Outcome.DUPLICATE, Outcome.OUT_OF_ORDER)
+        return self not in (Outcome.DUPLICATE, Outcome.OUT_OF_ORDER, Outcome.UNSIGNED)
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +34,7 @@ class Receipt:
     outcome: Outcome
     # From a submission: its number had already run, with this content, or may have.
     replayed: bool = field(default=False, compare=False)
+    step: int | None = None  # The one that made a group fail, from 0.
 
     @property
     def ok(self) -> bool:

@@ -5,19 +5,21 @@ With no verifier they ask for no proof, and take the node's word.
 
 from collections.abc import Sequence
 
-from tallyfold._coding import header_hash
-from tallyfold._messages import from_header, from_outcome, from_receipt
+from tallyfold._coding import Reader, encode_field, header_hash, varint
+from tallyfold._messages import failed_step, from_header, from_outcome, from_receipt
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import verify_consistency
 from tallyfold.errors import NotFoundError, NotYetCommittedError, VerificationError
-from tallyfold.ledger import Header, Receipt
+from tallyfold.ledger import Account, Header, Held, Owner, Receipt, Rules, VersionAt
 from tallyfold.state_proof import verify_state_proof
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.confirmation_pb2 import Confirmation
 
-_STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/"}
+_STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/", "owner": b"o/"}
 _RECORD_TAG = b"\x01"
+TIME = pb.Key(time=True)
+RULES = pb.Key(rules=True)
 
 
 def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
@@ -28,7 +30,41 @@ def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
         return _RECORD_TAG + entry.value
     if key.HasField("account"):
         return entry.balance.to_bytes(8, "big") + entry.asset.encode()
-    return entry.sequence.to_bytes(8, "big")
+    if key.HasField("hold"):
+        return entry.hold.amount.to_bytes(8, "big") + entry.hold.expires.to_bytes(8, "big")
+    if key.HasField("owner"):
+        return _stored_owner(entry.owner)
+    if key.HasField("rules"):
+        return varint(entry.rules.number) + _stored_owner(entry.rules.registrar)
+    return (entry.time if key.HasField("time") else entry.sequence).to_bytes(8, "big")
+
+
+def _stored_owner(owner: pb.Entry.Owner) -> bytes:
+    return varint(owner.threshold) + encode_field("keys", owner.keys)
+
+
+def _read_owner(reader: Reader) -> Owner | None:
+    owner = Owner(reader.varint(), tuple(reader.raw(32) for _ in range(reader.varint())))
+    return owner if owner.keys else None
+
+
+def as_owner(stored: bytes | None) -> Owner | None:
+    return None if stored is None else _read_owner(Reader(stored))
+
+
+def as_rules(stored: bytes | None) -> Rules | None:
+    if stored is None:
+        return None
+    reader = Reader(stored)
+    return Rules(reader.varint(), _read_owner(reader))
+
+
+def as_account(stored: bytes | None) -> Account | None:
+    return None if stored is None else Account(int.from_bytes(stored[:8]), stored[8:].decode())
+
+
+def as_held(stored: bytes | None) -> Held | None:
+    return None if stored is None else Held(int.from_bytes(stored[:8]), int.from_bytes(stored[8:]))
 
 
 def as_number(stored: bytes | None) -> int | None:
@@ -42,6 +78,11 @@ def as_record(stored: bytes | None) -> bytes | None:
 
 def state_key(key: pb.Key) -> bytes:
     kind = key.WhichOneof("name") or ""
+    if kind in ("time", "rules"):
+        return b"m/" + kind.encode()
+    if kind == "hold":
+        accounts = (encode_field("name", getattr(key.hold, side)) for side in ("from", "to"))
+        return b"h/" + b"".join(accounts) + key.hold.id.encode()
     name: str = getattr(key, kind)
     return _STATE_PREFIXES[kind] + name.encode()
 
@@ -51,7 +92,8 @@ def check_receipt(
 ) -> None:
     """Checks a receipt against the proved transaction that it points at."""
     found = committed.transaction.client, committed.transaction.sequence
-    if found != (client, sequence) or from_outcome(committed.outcome) is not receipt.outcome:
+    ended = from_outcome(committed.outcome), failed_step(committed)
+    if found != (client, sequence) or ended != (receipt.outcome, receipt.step):
         raise VerificationError("a receipt does not match the transaction that it points at")
 
 
@@ -78,6 +120,11 @@ class Reads:
         """The header is the one that proves them, if anything does."""
         request = pb.GetBatchRequest(keys=keys, version=version, prove=self.verifier is not None)
         reply = node.call("GetBatch", request, pb.GetBatchReply, seconds)
+        return self._check_values(reply, keys, version)
+
+    def _check_values(
+        self, reply: pb.GetBatchReply, keys: Sequence[pb.Key], version: int | None
+    ) -> tuple[int, Header | None, list[bytes | None]]:
         if len(reply.entries) != len(keys):
             raise VerificationError(f"{len(keys)} keys got {len(reply.entries)} answers")
         version = reply.version if version is None else version
@@ -88,6 +135,32 @@ class Reads:
         root = header.state_root
         values = [verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs]
         return version, header, values
+
+    def version_at(self, node: Node, seconds: float, time: int, newest: int) -> VersionAt | None:
+        """None if the ledger opened later. Time never falls, so two reads prove the answer."""
+        request = pb.FindVersionRequest(time=time, version=newest, prove=self.verifier is not None)
+        try:
+            reply = node.call("FindVersion", request, pb.FindVersionReply, seconds)
+        except NotFoundError:
+            if (as_number(self.values(node, seconds, [TIME], 0)[1][0]) or 0) > time:
+                return None
+            raise VerificationError(f"the ledger did not open after the time {time}") from None
+
+        def time_in(read: pb.GetBatchReply, version: int) -> tuple[Header | None, int]:
+            _, header, (stored,) = self._check_values(read, [TIME], version)
+            return header, as_number(stored) or 0
+
+        version = reply.found.version
+        header, own = time_in(reply.found, version)
+        is_last = version == newest
+        if version < newest:
+            child, later = time_in(reply.next, version + 1)
+            is_last = later > time and not (
+                header and child and child.parent != header_hash(header)
+            )
+        if own > time or not is_last:
+            raise VerificationError(f"version {version} is not the last by the time {time}")
+        return VersionAt(version, own, final=version < newest)
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""

@@ -2,26 +2,36 @@
 
 import itertools
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from tallyfold import errors
-from tallyfold._coding import counted, encode_transaction, varint
-from tallyfold._messages import from_outcome
+from tallyfold._coding import Reader, counted, encode_transaction, varint
+from tallyfold._layouts import HAS_SENDER
+from tallyfold._messages import failed_step, from_outcome
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier
 from tallyfold.ledger import Outcome
 from tallyfold.v1 import ledger_pb2 as pb
 
 
-def _split(leaf: bytes) -> tuple[bytes, Outcome]:
-    """The transaction and the outcome that a proved leaf opens with."""
-    start = next(at for at in itertools.count(1) if leaf[at] < 0x80) + 1
-    end = start + sum((byte & 0x7F) << 7 * place for place, byte in enumerate(leaf[1:start]))
-    return leaf[start:end], Outcome(leaf[end + 1])
+class _Recorded(NamedTuple):
+    transaction: bytes
+    outcome: Outcome
+    step: int | None
+
+    def uses_number_of(self, sent: pb.Transaction) -> bool:
+        sender = counted(sent.client.encode()) + varint(sent.sequence)
+        has_number = self.transaction[0] >= HAS_SENDER and self.transaction.startswith(sender, 1)
+        return has_number and self.outcome.uses_sequence
 
 
-def _uses_number_of(sent: pb.Transaction, transaction: bytes, outcome: Outcome) -> bool:
-    sender = counted(sent.client.encode()) + varint(sent.sequence)
-    return transaction[0] >= 0x80 and transaction.startswith(sender, 1) and outcome.uses_sequence
+def _split(leaf: bytes) -> _Recorded:
+    """What a proved leaf opens with."""
+    parts = Reader(leaf[1:])
+    transaction, ended = parts.string(), parts.string()
+    return _Recorded(
+        transaction, Outcome(ended[0]), Reader(ended[1:]).varint() if ended[1:] else None
+    )
 
 
 class ReplyCheck:
@@ -34,14 +44,14 @@ class ReplyCheck:
 
     def check(self, request: pb.SubmitRequest, reply: pb.SubmitReply) -> None:
         conflicts = []
-        for sent, receipt, (transaction, outcome) in zip(
+        for sent, receipt, recorded in zip(
             request.transactions, reply.receipts, self._named_by(reply.receipts), strict=True
         ):
             is_conflict = receipt.outcome == pb.OUTCOME_CONFLICT
             claimed = Outcome.DUPLICATE if is_conflict else from_outcome(receipt.outcome)
             # The ledger's true record of a retry must not hide the attempt that ran.
             hides = claimed is Outcome.DUPLICATE and not is_conflict
-            if hides or (transaction, outcome) != (encode_transaction(sent), claimed):
+            if hides or recorded != (encode_transaction(sent), claimed, failed_step(receipt)):
                 raise errors.VerificationError(
                     "a receipt does not match the transaction that it points at"
                 )
@@ -50,20 +60,20 @@ class ReplyCheck:
         self._check_conflicts(conflicts)
 
     def _check_conflicts(self, conflicts: Sequence[pb.Transaction]) -> None:
-        following: Iterator[tuple[bytes, Outcome]] = iter(())
+        following: Iterator[_Recorded] = iter(())
         for done, sent in enumerate(conflicts):
             use = next(following, None)
-            if use is None or not _uses_number_of(sent, *use):
+            if use is None or not use.uses_number_of(sent):
                 request = pb.GetReceiptRequest(client=sent.client, sequence=sent.sequence)
                 at = self._node.call(
                     "GetReceipt", request, pb.GetReceiptReply, self._seconds
                 ).receipt
                 following = iter(self._page(at.version, at.index, len(conflicts) - done))
                 use = next(following)
-            if not _uses_number_of(sent, *use) or use[0] == encode_transaction(sent):
+            if not use.uses_number_of(sent) or use.transaction == encode_transaction(sent):
                 raise errors.VerificationError(f"sequence {sent.sequence} is in no conflict")
 
-    def _named_by(self, receipts: Sequence[pb.Receipt]) -> Iterator[tuple[bytes, Outcome]]:
+    def _named_by(self, receipts: Sequence[pb.Receipt]) -> Iterator[_Recorded]:
         # Receipts for consecutive places share a proof.
         runs = itertools.groupby(
             enumerate(receipts), lambda item: (item[1].version, item[1].index - item[0])
@@ -75,7 +85,7 @@ class ReplyCheck:
                 yield from page
                 del indexes[: len(page)]
 
-    def _page(self, version: int, first_index: int, count: int) -> list[tuple[bytes, Outcome]]:
+    def _page(self, version: int, first_index: int, count: int) -> list[_Recorded]:
         request = pb.GetLeavesRequest(version=version, first_index=first_index, count=count)
         reply = self._node.call("GetLeaves", request, pb.GetLeavesReply, self._seconds)
         if not 0 < len(reply.leaves) <= count:

@@ -6,32 +6,51 @@ changed, missing or out of place is refused whole. Each header must also name th
 the stream never passes from one history to another.
 """
 
+import itertools
 import random
 from collections.abc import Generator
 from contextlib import suppress
 from dataclasses import asdict
 
 from tallyfold._coding import header_hash, header_leaf, transaction_leaf
-from tallyfold._messages import from_header
+from tallyfold._messages import from_executed, from_header
 from tallyfold._nodes import Existence, Node, Nodes, SilenceError, TooSlowError
 from tallyfold._reads import Reads
 from tallyfold._verifier import tree_of
 from tallyfold.accumulator import Frontier
 from tallyfold.errors import DivergedError, TallyfoldError, VerificationError
-from tallyfold.ledger import Header
+from tallyfold.ledger import Block, Header
 from tallyfold.v1 import ledger_pb2 as pb
 
-_MAX_BLOCK_TRANSACTIONS = 100_000
+_MAX_BLOCK_TRANSACTIONS = 100_001  # With its tick.
 # No subscription is open meanwhile, so a paused node must not hold the stream up for long.
 _SECOND_OPINION_SECONDS = 1.0
 
 WholeVersion = tuple[Header, list[pb.ExecutedTransaction]]
 
 
+def _width(each: pb.ExecutedTransaction) -> int:
+    """How many transactions it stands for, which is a whole run if a filter left that out."""
+    return each.skipped.count or 1
+
+
+def block_of(header: Header, executed: list[pb.ExecutedTransaction]) -> Block:
+    indexes = itertools.accumulate(map(_width, executed), initial=0)
+    placed = (item for item in zip(indexes, executed, strict=False) if not item[1].skipped.count)
+    return Block(header, tuple(from_executed(header.version, *item) for item in placed))
+
+
 class Stream:
     """One thread at a time may use it."""
 
-    def __init__(self, nodes: Nodes, reads: Reads, start: int | Header, last: int | None) -> None:
+    def __init__(
+        self,
+        nodes: Nodes,
+        reads: Reads,
+        start: int | Header,
+        last: int | None,
+        account_prefix: str = "",
+    ) -> None:
         """`start` is the first version, or the header before it."""
         self._nodes = nodes
         self._reads = reads
@@ -39,9 +58,11 @@ class Stream:
         self._previous = start if isinstance(start, Header) else None
         self._version = start.version + 1 if isinstance(start, Header) else start
         self._last = last
+        self._account_prefix = account_prefix
         self._newest = -1  # By the word of the node that was last silent.
         self._shown = -1  # The version that another node then showed.
         self._received: list[pb.ExecutedTransaction] = []  # Of _version, so far.
+        self._index = 0  # Of the transaction after those.
         self._senders: set[Node] = set()  # Of _received.
         self._frontier: Frontier | None = None  # Of the version before it.
         self._parts: Generator[pb.VersionPart, None, None] | None = None
@@ -70,7 +91,8 @@ class Stream:
             request = pb.SubscribeRequest(
                 from_version=self._version if self._previous is None else None,
                 after=None if self._previous is None else asdict(self._previous),
-                from_index=len(self._received),
+                from_index=self._index,
+                account_prefix=self._account_prefix,
                 to_version=self._last,
                 prove=self._verifier is not None,
                 whole_transactions=True,
@@ -84,7 +106,7 @@ class Stream:
             if not isinstance(error, VerificationError | DivergedError):
                 raise
             others = self._senders - {node}
-            self._received, self._senders = [], set()
+            self._received, self._index, self._senders = [], 0, set()
             if not others:
                 raise
         # The false part may have been another node's.
@@ -125,12 +147,15 @@ class Stream:
 
     def _assemble(self, node: Node, parts: Generator[pb.VersionPart, None, None]) -> WholeVersion:
         for part in parts:
-            if (part.version, part.first_index) != (self._version, len(self._received)):
+            if (part.version, part.first_index) != (self._version, self._index):
                 raise VerificationError(f"the stream has a gap at version {self._version}")
+            if not self._account_prefix and any(each.skipped.count for each in part.transactions):
+                raise VerificationError(f"transactions are left out of version {self._version}")
             if not part.last:
                 self._received += part.transactions
+                self._index += sum(map(_width, part.transactions))
                 self._senders.add(node)
-                if not part.transactions or len(self._received) > _MAX_BLOCK_TRANSACTIONS:
+                if not part.transactions or self._index > _MAX_BLOCK_TRANSACTIONS:
                     raise VerificationError(f"version {self._version} does not end")
                 self._heard_anything = True
                 continue
@@ -138,7 +163,7 @@ class Stream:
             header = self._check(part, transactions)
             self._heard_anything = True
             self._previous = header
-            self._received, self._senders = [], set()
+            self._received, self._index, self._senders = [], 0, set()
             self._version += 1
             return header, transactions
         raise VerificationError(f"the stream ended before version {self._version}")
@@ -163,7 +188,10 @@ class Stream:
             frontier = (self._frontier or _frontier_before(header, parent, last_part)).copy()
             frontier.append(header_leaf(parent))
         for transaction in transactions:
-            frontier.append(transaction_leaf(transaction))
+            if (skipped := transaction.skipped).count:
+                frontier.fill_to(frontier.head().size + skipped.count, iter(skipped.subtrees))
+            else:
+                frontier.append(transaction_leaf(transaction))
         if frontier.head() != tree_of(header):
             raise VerificationError(f"version {header.version} does not match its header")
         self._frontier = frontier

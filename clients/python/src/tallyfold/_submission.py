@@ -14,6 +14,9 @@ two ways to give one up:
 
 A submission takes a new era only once it is known to be in order there. A replay counts an earlier
 process's attempt as in doubt.
+
+A signed submission keeps its cover until a version is proved in which that has expired with the
+numbers unused. Only then is it signed again, or said not to have run.
 """
 
 import os
@@ -25,6 +28,15 @@ from functools import partial
 
 from tallyfold import errors
 from tallyfold._coding import encode_transaction
+from tallyfold._covers import (
+    Covers,
+    NoCoverError,
+    Standing,
+    UnsignedError,
+    as_standing,
+    cannot_sign,
+    standing_keys,
+)
 from tallyfold._freshness import ERA_SHIFT, Freshness, Mark
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
@@ -32,6 +44,7 @@ from tallyfold._reads import Reads, as_number
 from tallyfold._receipts import ReplyCheck
 from tallyfold.endings import DidNotRun, Ran, Refused
 from tallyfold.ledger import Receipt
+from tallyfold.signing import Signer
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
 
@@ -40,6 +53,7 @@ MAX_BYTES = 64 << 20
 _FULL_SUBMISSION_SECONDS = 20
 # Within every network's limit on a block.
 _BLANKS_PER_REQUEST = 1000
+_MOST_FAILED_COVERS = 3
 _EMPTY = pb.Write()
 
 
@@ -54,6 +68,10 @@ class Submission:
     may_repeat: bool
     # The last in which anything that was sent for it can be ordered.
     era: int
+    cosigners: Sequence[Signer] = ()
+    cover: pb.Cover | None = None  # The one that may still run.
+    # It was given up by its cover's expiry, which uses no numbers.
+    has_lapsed: bool = False
     process: int = field(default_factory=os.getpid)
     doubt: Doubt = field(default_factory=Doubt)
     # What used each number that has been compared, as far as the era `compared_in` knows.
@@ -97,7 +115,9 @@ def not_next(name: str, sequence: int | None, following: int, count: int) -> err
 class Courier:
     """One thread at a time may call it."""
 
-    def __init__(self, nodes: Nodes, reads: Reads, freshness: Freshness) -> None:
+    def __init__(self, nodes: Nodes, reads: Reads, freshness: Freshness, covers: Covers) -> None:
+        self._covers = covers
+        self._standing = Standing()  # As it was last read.
         self._nodes = nodes
         self._reads = reads
         self._freshness = freshness
@@ -120,6 +140,59 @@ class Courier:
     def deliver(self, submission: Submission, deadline: float) -> Ran | DidNotRun | Refused:
         """Raises if the outcome is not known. It may then be called again. A call after `Refused`
         gives the submission up."""
+        for _ in range(_MOST_FAILED_COVERS):
+            try:
+                return self._deliver_in_any_era(submission, deadline)
+            except UnsignedError as error:
+                self._standing = error.standing
+            if (ending := self._after_unsigned(submission, deadline)) is not None:
+                return ending
+        raise errors.UnavailableError("each cover expired or was overtaken before it was ordered")
+
+    def _after_unsigned(self, submission: Submission, deadline: float) -> Ran | DidNotRun | None:
+        """Returns None if it is worth sending again."""
+        standing, transactions = self._standing, submission.request.transactions
+        used = standing.last_sequence + 1 - submission.numbers.start
+        if used > 0 and not submission.may_repeat:
+            # A cover is good only while its first number is free.
+            receipts = self._compare(submission, transactions[:used], deadline)
+            if submission.refusal is None or any(receipts):
+                return Ran([*receipts, *[None] * len(transactions[used:])])
+            submission.cover = None
+        if submission.cover is not None and submission.cover.expires <= standing.time:
+            submission.cover = None
+        if standing.accepts(self._covers.keys):
+            return None
+        # Nothing tells when an earlier process's cover expires.
+        if submission.may_repeat or submission.cover is not None:
+            raise errors.DeniedError(
+                f"{cannot_sign(submission.name)}, but a signed copy may yet run"
+            )
+        submission.has_lapsed = True
+        return DidNotRun(submission.refusal or errors.DeniedError(cannot_sign(submission.name)))
+
+    def _sign(
+        self, transactions: Sequence[pb.Transaction], cosigners: Sequence[Signer], deadline: float
+    ) -> pb.Cover | None:
+        if not transactions or not self._covers.signers:
+            return None
+        name = transactions[0].client
+        if not self._standing.accepts(self._covers.keys):
+            read = partial(self._read_standing, name)
+            self._standing = self._nodes.ask(read, version=Existence.KNOWN, deadline=deadline)
+        # Under a name with no owner, the batch would run without its cover.
+        if not self._standing.accepts(self._covers.keys):
+            raise NoCoverError(cannot_sign(name))
+        return self._covers.make(transactions, cosigners, self._standing.time)
+
+    def _cover(self, submission: Submission, request: pb.SubmitRequest, deadline: float) -> None:
+        """The request is all of the submission, or its end."""
+        if submission.cover is None or submission.cover.count != len(request.transactions):
+            submission.cover = self._sign(request.transactions, submission.cosigners, deadline)
+
+    def _deliver_in_any_era(
+        self, submission: Submission, deadline: float
+    ) -> Ran | DidNotRun | Refused:
         while True:
             try:
                 if submission.refusal is not None:
@@ -167,7 +240,15 @@ class Courier:
         self, submission: Submission, request: pb.SubmitRequest, deadline: float
     ) -> Ran | DidNotRun | Refused:
         try:
-            return Ran(self._send(request, submission.era, submission.doubt, deadline))
+            self._cover(submission, request, deadline)
+        except errors.TallyfoldError as error:
+            return DidNotRun(error)
+        try:
+            return Ran(
+                self._send(request, submission.era, submission.doubt, deadline, submission.cover)
+            )
+        except UnsignedError:
+            raise
         except errors.TallyfoldError as error:
             if submission.doubt.attempts == 0:
                 return Refused(error)
@@ -199,8 +280,13 @@ class Courier:
         else:
             request = pb.SubmitRequest(transactions=rest)
             try:
-                sent = self._send(request, submission.era, doubt, deadline)
+                self._cover(submission, request, deadline)
+                sent = self._send(request, submission.era, doubt, deadline, submission.cover)
                 return Ran([*receipts, *sent])
+            except NoCoverError as error:
+                if not receipts:
+                    return self._give_up(submission, error, deadline)
+                why = f"the first {len(receipts)} had run, and the rest were not signed: {error}"
             except errors.InvalidError as error:
                 if not receipts and doubt.attempts == 0:
                     return Refused(error)
@@ -247,14 +333,29 @@ class Courier:
     def _use_up(self, submission: Submission, numbers: range, deadline: float) -> bool:
         """Leaves none of the numbers free. Returns whether writes of nothing took them all."""
         took_all = True
-        for start in range(0, len(numbers), _BLANKS_PER_REQUEST):
+        while numbers:
             blanks = [
                 pb.Transaction(write=_EMPTY, client=submission.name, sequence=sequence)
-                for sequence in numbers[start : start + _BLANKS_PER_REQUEST]
+                for sequence in numbers[:_BLANKS_PER_REQUEST]
             ]
             request = pb.SubmitRequest(transactions=blanks)
-            took_all &= None not in self._send(request, submission.era, Doubt(), deadline)
+            cover, used = self._sign(blanks, (), deadline), len(blanks)
+            try:
+                took_all &= None not in self._send(
+                    request, submission.era, Doubt(), deadline, cover
+                )
+            except UnsignedError as error:
+                took_all, used = False, error.standing.last_sequence + 1 - numbers.start
+                if used <= 0:
+                    raise
+            numbers = numbers[used:]
         return took_all
+
+    def _read_standing(self, name: str, node: Node, seconds: float) -> Standing:
+        check = self._freshness.expect(Mark.NUMBERED, seconds)
+        version, stored = self._reads.values(node, seconds, standing_keys(name), None)
+        check(version)
+        return as_standing(name, stored)
 
     def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
         check = self._freshness.expect(Mark.NUMBERED, seconds)
@@ -263,7 +364,12 @@ class Courier:
         return version, as_number(stored) or 0
 
     def _send(
-        self, request: pb.SubmitRequest, era: int, doubt: Doubt, deadline: float
+        self,
+        request: pb.SubmitRequest,
+        era: int,
+        doubt: Doubt,
+        deadline: float,
+        cover: pb.Cover | None = None,
     ) -> list[Receipt | None]:
         if not request.transactions:
             return []
@@ -271,13 +377,19 @@ class Courier:
         # Giving up on a large submission too soon would send all of it to every node in turn.
         fullness = request.ByteSize() / MAX_BYTES + len(request.transactions) / MAX_TRANSACTIONS
         claimed = self._nodes.ask(
-            partial(self._attempt, request),
+            partial(self._attempt, request, cover),
             version=Existence.KNOWN,
             work_seconds=fullness * _FULL_SUBMISSION_SECONDS,
             pace=self._submit_pace,
             doubt=doubt,
             deadline=deadline,
         )
+        if isinstance(claimed, Standing):
+            if claimed.last_sequence + 1 < request.transactions[0].sequence:
+                raise _gap_before(request)
+            unsigned = UnsignedError("the request has no good cover")
+            unsigned.standing = claimed
+            raise unsigned
         if claimed[0].outcome == pb.OUTCOME_OUT_OF_ORDER:
             self._freshness.note(Mark.ACKNOWLEDGED, claimed[0].version)
             raise _gap_before(request)
@@ -286,23 +398,50 @@ class Courier:
         self._freshness.note(Mark.ACKNOWLEDGED, max(versions, default=0))
         return receipts
 
-    def _attempt(self, request: pb.SubmitRequest, node: Node, seconds: float) -> list[pb.Receipt]:
-        reply = node.call("Submit", request, pb.SubmitReply, seconds)
-        if len(reply.receipts) != len(request.transactions):
+    def _attempt(
+        self, request: pb.SubmitRequest, cover: pb.Cover | None, node: Node, seconds: float
+    ) -> list[pb.Receipt] | Standing:
+        sent = request
+        if cover is not None:
+            covered = [pb.Transaction(cover=cover), *request.transactions]
+            sent = pb.SubmitRequest(
+                transactions=covered, request_id=request.request_id, era=request.era
+            )
+        reply = node.call("Submit", sent, pb.SubmitReply, seconds)
+        if len(reply.receipts) != len(sent.transactions):
             raise errors.VerificationError("a submission got the wrong number of receipts")
-        if self._reads.verifier is not None:
-            # From here on, no error may pass for a refusal of the submission.
-            try:
+        if cover is not None:
+            del reply.receipts[0]
+        outcomes = {receipt.outcome for receipt in reply.receipts}
+        # From here on, no error may pass for a refusal of the submission.
+        try:
+            if pb.OUTCOME_UNSIGNED in outcomes:
+                return self._explain_unsigned(request, cover, node, seconds)
+            if self._reads.verifier is not None:
                 ReplyCheck(self._reads.verifier, node, seconds).check(request, reply)
-                if any(receipt.outcome == pb.OUTCOME_OUT_OF_ORDER for receipt in reply.receipts):
+                if pb.OUTCOME_OUT_OF_ORDER in outcomes:
                     self._check_gap_before(request.transactions[0], node, seconds)
-            except (errors.NotFoundError, errors.InvalidError):
-                raise errors.VerificationError("a receipt points at no transaction") from None
-            except SilenceError:
-                raise
-            except (errors.DeniedError, errors.UnavailableError) as error:
-                raise errors.UnavailableError(f"checking the receipts: {error}") from None
+        except (errors.NotFoundError, errors.InvalidError):
+            raise errors.VerificationError("a receipt points at no transaction") from None
+        except SilenceError:
+            raise
+        except (errors.DeniedError, errors.UnavailableError) as error:
+            raise errors.UnavailableError(f"checking the receipts: {error}") from None
         return list(reply.receipts)
+
+    def _explain_unsigned(
+        self, request: pb.SubmitRequest, cover: pb.Cover | None, node: Node, seconds: float
+    ) -> Standing:
+        first, last = request.transactions[0], request.transactions[-1]
+        standing = self._read_standing(first.client, node, seconds)
+        if standing.last_sequence >= last.sequence:
+            raise errors.UnavailableError("the numbers of an unsigned request have since been used")
+        is_good = (
+            cover is not None and standing.accepts(cover.keys) and standing.time < cover.expires
+        )
+        if standing.owner is None or (is_good and first.sequence == standing.last_sequence + 1):
+            raise errors.VerificationError("a transaction that can run is called unsigned")
+        return standing
 
     def _check_gap_before(self, first: pb.Transaction, node: Node, seconds: float) -> None:
         """A request follows a number that was proved used, so it is out of order only if the

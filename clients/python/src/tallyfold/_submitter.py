@@ -19,6 +19,7 @@ from functools import partial
 from typing import TypeVar
 
 from tallyfold import errors
+from tallyfold._covers import Covers
 from tallyfold._forks import renew_after_fork
 from tallyfold._freshness import Freshness
 from tallyfold._messages import check_name, check_unsigned, to_transaction
@@ -35,6 +36,7 @@ from tallyfold._submission import (
 from tallyfold._turns import Turns
 from tallyfold.endings import DidNotRun, Ending, InDoubt, Ran, Refused, receipts_of
 from tallyfold.ledger import Operation, Receipt
+from tallyfold.signing import Signer
 from tallyfold.v1 import ledger_pb2 as pb
 
 T = TypeVar("T")
@@ -71,9 +73,12 @@ class _Caller(threading.local):
 class Submitter:
     """Any thread may call it. Submissions go one at a time, since each follows the last."""
 
-    def __init__(self, nodes: Nodes, reads: Reads, freshness: Freshness, name: str | None) -> None:
+    def __init__(
+        self, nodes: Nodes, reads: Reads, freshness: Freshness, name: str | None, covers: Covers
+    ) -> None:
+        self._covers = covers
         self._nodes = nodes
-        self._courier = Courier(nodes, reads, freshness)
+        self._courier = Courier(nodes, reads, freshness, covers)
         self._chosen_name = name
         renew_after_fork(self)
 
@@ -105,6 +110,7 @@ class Submitter:
         self,
         operations: Iterable[Operation],
         first_sequence: int | None,
+        cosigners: Sequence[Signer],
         present: Callable[[Ending], T],
     ) -> T:
         """Returns what `present` makes of the ending."""
@@ -119,27 +125,33 @@ class Submitter:
             self._caller.unsent = False  # The caller has been told, by its own error.
             raise
         deadline = self._nodes.new_deadline()
-        begin = partial(self._begin, batch, first_sequence, deadline)
+        begin = partial(self._begin, batch, first_sequence, cosigners, deadline)
         try:
             submission, ending = self._turns.take(deadline, begin)
         except errors.TallyfoldError as error:
             if (in_the_way := self._open) is not None:
                 in_the_way.has_rivals = True
-            submission, ending = None, self._refuse(batch, first_sequence, error)
+            submission, ending = None, self._refuse(batch, first_sequence, cosigners, error)
         except KeyboardInterrupt:
             if self._caller.unsent:
-                self._refuse(batch, first_sequence, errors.UnavailableError("it was interrupted"))
+                self._refuse(
+                    batch, first_sequence, cosigners, errors.UnavailableError("it was interrupted")
+                )
             raise
         return self._tell(submission, ending, present)
 
     def _refuse(
-        self, batch: Sequence[Operation], first_sequence: int | None, cause: errors.TallyfoldError
+        self,
+        batch: Sequence[Operation],
+        first_sequence: int | None,
+        cosigners: Sequence[Signer],
+        cause: errors.TallyfoldError,
     ) -> Ending:
         """That this call sent nothing does not show that a replay has not run."""
         if first_sequence is None or not batch:
             return DidNotRun(cause)
         try:
-            submission = self._prepare(batch, first_sequence, 0)
+            submission = self._prepare(batch, first_sequence, cosigners, 0)
         except errors.InvalidError as error:
             return DidNotRun(error)
         submission.has_rivals = True
@@ -217,7 +229,11 @@ class Submitter:
         return errors.BlockedError(message, partial(self._settle, by))
 
     def _begin(
-        self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
+        self,
+        operations: Sequence[Operation],
+        first_sequence: int | None,
+        cosigners: Sequence[Signer],
+        deadline: float,
     ) -> tuple[Submission | None, Ending]:
         """Raises only if nothing was sent."""
         if (earlier := self._caller.move_on() or self._first_doubt()) is not None:
@@ -226,7 +242,7 @@ class Submitter:
             return None, Ran([])
         if first_sequence is None:
             self._give_up_refused(len(operations), deadline)
-        submission = self._prepare(operations, first_sequence, deadline)
+        submission = self._prepare(operations, first_sequence, cosigners, deadline)
         if submission.may_repeat:
             # The caller may be sending a refused batch again, or what it has made of one.
             self._refused = [each for each in self._refused if not each.may_repeat]
@@ -249,9 +265,14 @@ class Submitter:
         self._refused = []
 
     def _prepare(
-        self, operations: Sequence[Operation], first_sequence: int | None, deadline: float
+        self,
+        operations: Sequence[Operation],
+        first_sequence: int | None,
+        cosigners: Sequence[Signer],
+        deadline: float,
     ) -> Submission:
         check_name(self.name)
+        self._covers.check(cosigners)
         request = pb.SubmitRequest(transactions=list(map(to_transaction, operations)))
         may_repeat = first_sequence is not None
         if first_sequence is None:
@@ -269,9 +290,10 @@ class Submitter:
         for sequence, transaction in enumerate(request.transactions, first_sequence):
             transaction.client = self.name
             transaction.sequence = sequence
-        if len(operations) > MAX_TRANSACTIONS or request.ByteSize() > MAX_BYTES:
+        count = len(operations) + bool(self._covers.signers)  # A cover is a transaction too.
+        if count > MAX_TRANSACTIONS or request.ByteSize() > MAX_BYTES:
             raise errors.InvalidError("a submission holds 100,000 operations or 64 MiB at most")
-        return Submission(request, may_repeat, self._courier.era)
+        return Submission(request, may_repeat, self._courier.era, tuple(cosigners))
 
     def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
@@ -333,7 +355,7 @@ class Submitter:
             self._used_through = max(self._used_through, last)
             # The caller's numbers may be old ones.
             self._next_sequence = None if submission.may_repeat else last + 1
-        elif submission.refusal is None or submission.may_repeat:
+        elif submission.refusal is None or submission.may_repeat or submission.has_lapsed:
             self._next_sequence = None
         elif isinstance(ending, DidNotRun) and self._next_sequence == submission.numbers.start:
             self._next_sequence = last + 1

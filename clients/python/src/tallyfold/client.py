@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from datetime import datetime
 from functools import partial
 from typing import Self, TypeVar
 
 from tallyfold._cards import Cards
-from tallyfold._coding import header_hash
+from tallyfold._coding import header_hash, sha256
+from tallyfold._covers import Covers
 from tallyfold._entry_pages import EntryPages
 from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import (
@@ -17,35 +19,53 @@ from tallyfold._messages import (
     check_version,
     from_executed,
     names_of,
+    to_milliseconds,
 )
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
-from tallyfold._reads import Reads, as_number, as_record
+from tallyfold._reads import (
+    RULES,
+    TIME,
+    Reads,
+    as_account,
+    as_held,
+    as_number,
+    as_owner,
+    as_record,
+    as_rules,
+)
 from tallyfold._statement import read_page
-from tallyfold._stream import Stream
+from tallyfold._stream import Stream, block_of
 from tallyfold._submitter import Submitter
 from tallyfold.config import Network, StrPath
 from tallyfold.endings import Ending, receipts_of
 from tallyfold.errors import (
     DeniedError,
     InvalidError,
+    NotFoundError,
     NotYetCommittedError,
     PrunedError,
     TallyfoldError,
 )
 from tallyfold.ledger import (
+    Account,
     Block,
     Entry,
     Header,
+    Held,
     NodeStatus,
     Open,
     Operation,
+    Owner,
     Receipt,
+    Rules,
     Snapshot,
     Transaction,
     Transfer,
+    VersionAt,
     Versioned,
     Write,
 )
+from tallyfold.signing import Signer
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
 
@@ -70,6 +90,8 @@ class Client:
         verify: bool = True,
         timeout_seconds: float = 30.0,
         attempt_seconds: float = 5.0,
+        signers: Sequence[Signer] = (),
+        cover_seconds: float = 60.0,
     ) -> None:
         """Takes a `Network`, or the directory of a cluster.
 
@@ -78,13 +100,20 @@ class Client:
         verify: whether to check every answer against the genesis.
         timeout_seconds: how long a call goes on trying nodes. It may be `math.inf`.
         attempt_seconds: how long it first waits for one node.
+        signers: keys of the owner of `name`, which sign every submission.
+        cover_seconds: how long a signature lasts.
         """
+        if signers and name is None:
+            raise InvalidError("a client that has signers needs a name under their prefix")
+        cover_seconds = check_seconds("cover_seconds", cover_seconds)
         timeout_seconds = check_seconds("timeout_seconds", timeout_seconds)
         attempt_seconds = check_seconds("attempt_seconds", attempt_seconds)
         if not isinstance(network, Network):
             network = Network.load(network)
         if not network.endpoints:
             raise InvalidError("the network has no nodes")
+        covers = Covers(sha256(network.genesis.ledger_id.encode()), signers, cover_seconds)
+        covers.check(())
         self._status_seconds = min(attempt_seconds, timeout_seconds)
         cards = Cards(network)
         self._freshness = Freshness(
@@ -93,7 +122,7 @@ class Client:
         self._reads = Reads(self._freshness.verifier if verify else None)
         nodes = [Node(endpoint, network.identity, cards) for endpoint in network.endpoints]
         self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
-        self._submitter = Submitter(self._nodes, self._reads, self._freshness, name)
+        self._submitter = Submitter(self._nodes, self._reads, self._freshness, name, covers)
 
     @property
     def name(self) -> str:
@@ -112,18 +141,29 @@ class Client:
     # Writing.
 
     def submit(
-        self, operations: Iterable[Operation], *, first_sequence: int | None = None
+        self,
+        operations: Iterable[Operation],
+        *,
+        first_sequence: int | None = None,
+        cosigners: Sequence[Signer] = (),
     ) -> list[Receipt]:
         """Runs each operation once, in order, and returns when a quorum holds them durably.
 
         A program that must survive its own crash chooses `first_sequence` itself, and after a
-        restart submits the same operations under the same numbers.
+        restart submits the same operations under the same numbers. Each cosigner is asked to
+        approve the whole batch, and asked again if its signature expires.
         """
-        return self._submitter.submit(operations, first_sequence, receipts_of)
+        return self._submitter.submit(operations, first_sequence, cosigners, receipts_of)
 
-    def send(self, operations: Iterable[Operation], *, first_sequence: int | None = None) -> Ending:
+    def send(
+        self,
+        operations: Iterable[Operation],
+        *,
+        first_sequence: int | None = None,
+        cosigners: Sequence[Signer] = (),
+    ) -> Ending:
         """As `submit`, but returns `Ran`, `DidNotRun`, `Refused` or `InDoubt`."""
-        return self._submitter.submit(operations, first_sequence, lambda ending: ending)
+        return self._submitter.submit(operations, first_sequence, cosigners, lambda ending: ending)
 
     def settle(self) -> list[Receipt]:
         """Finishes this thread's submission that is in doubt or was interrupted, and returns its
@@ -151,6 +191,31 @@ class Client:
     def record(self, key: str, *, version: int | None = None) -> Versioned[bytes]:
         snapshot = self.read(records=[key], version=version)
         return Versioned(snapshot.version, snapshot.records[key])
+
+    def account(self, name: str, *, version: int | None = None) -> Versioned[Account]:
+        return self._value(pb.Key(account=check_name(name)), version, as_account)
+
+    def held(
+        self, id: str, source: str, target: str, *, version: int | None = None
+    ) -> Versioned[Held]:
+        name = {"id": check_name(id), "from": check_name(source), "to": check_name(target)}
+        return self._value(pb.Key(hold=name), version, as_held)
+
+    def owner(self, prefix: str, *, version: int | None = None) -> Versioned[Owner]:
+        return self._value(pb.Key(owner=check_name(prefix)), version, as_owner)
+
+    def rules(self, *, version: int | None = None) -> Versioned[Rules]:
+        return self._value(RULES, version, as_rules)
+
+    def time(self, *, version: int | None = None) -> Versioned[int]:
+        return self._value(TIME, version, as_number)
+
+    def version_at(self, time: int | datetime) -> VersionAt:
+        """The last version whose ledger time is no later than this one."""
+        found = self._version_at(to_milliseconds(time), self.header().version)
+        if found is None or not (found.final or found.time):
+            raise NotFoundError(f"the ledger opened after {time}, or has no time")
+        return found
 
     def last_sequence(self, client: str | None = None) -> int:
         """The last number that a client has used, by default this one. Zero if it has used none."""
@@ -182,21 +247,36 @@ class Client:
         )
 
     def statement(
-        self, account: str, *, version: int | None = None, since: int = 0
+        self,
+        account: str,
+        *,
+        version: int | None = None,
+        since: int = 0,
+        from_time: int | datetime | None = None,
+        to_time: int | datetime | None = None,
     ) -> Iterator[Versioned[int]]:
         """The balance after each version that changed it, newest first, fetched as needed.
 
         It ends only at `since`. Where no node keeps the history before that, it raises PrunedError.
         """
-        for changed, stored in self._changes(pb.Key(account=check_name(account)), version, since):
+        key = pb.Key(account=check_name(account))
+        for changed, stored in self._changes(key, *self._span(version, since, from_time, to_time)):
             yield Versioned(changed, as_number(stored))
 
     def entries(
-        self, account: str, *, version: int | None = None, since: int = 0
+        self,
+        account: str,
+        *,
+        version: int | None = None,
+        since: int = 0,
+        from_time: int | datetime | None = None,
+        to_time: int | datetime | None = None,
     ) -> Iterator[Entry]:
         """As `statement`, but each debit and credit, with its amount and counterparty."""
         key = pb.Key(account=check_name(account))
-        pages = EntryPages(self._nodes, self._reads, key, *self._newest(version, since), since)
+        pages = EntryPages(
+            self._nodes, self._reads, key, *self._span(version, since, from_time, to_time)
+        )
         position = pages.start
         while not position.ended:
             try:
@@ -208,10 +288,17 @@ class Client:
             yield from entries
 
     def record_history(
-        self, key: str, *, version: int | None = None, since: int = 0
+        self,
+        key: str,
+        *,
+        version: int | None = None,
+        since: int = 0,
+        from_time: int | datetime | None = None,
+        to_time: int | datetime | None = None,
     ) -> Iterator[Versioned[bytes]]:
         """As `statement`, for a record."""
-        for changed, stored in self._changes(pb.Key(record=check_name(key)), version, since):
+        name = pb.Key(record=check_name(key))
+        for changed, stored in self._changes(name, *self._span(version, since, from_time, to_time)):
             yield Versioned(changed, as_record(stored))
 
     # Reading the history.
@@ -261,7 +348,12 @@ class Client:
         return block
 
     def blocks(
-        self, first: int | None = None, last: int | None = None, *, after: Header | None = None
+        self,
+        first: int | None = None,
+        last: int | None = None,
+        *,
+        after: Header | None = None,
+        account_prefix: str = "",
     ) -> Generator[Block, None, None]:
         """Every version from `first` to `last`, once and in order, waiting for each to commit.
 
@@ -269,14 +361,19 @@ class Client:
         A `first` beyond the next version to commit raises NotYetCommittedError.
         To resume, give the header of the last block handled as `after`. If the ledger does not
         continue that header, as after a restore, it raises DivergedError or NotYetCommittedError.
+        With `account_prefix`, blocks hold only ticks, and transactions that name such accounts.
         """
+        if account_prefix != "":
+            check_name(account_prefix)
         check_version(first)
         check_version(last)
         if after is not None:
             check_header(after)
             if first is not None:
                 raise InvalidError("give either the first version or the header before it")
-        return self._blocks((after or self.header()) if first is None else first, last)
+        return self._blocks(
+            (after or self.header()) if first is None else first, last, account_prefix
+        )
 
     def status(self) -> list[NodeStatus]:
         """Asks every node how it is."""
@@ -323,19 +420,45 @@ class Client:
             lambda answer: answer[0],
         )
 
-    def _newest(self, version: int | None, since: int) -> tuple[int, bytes | None]:
-        """A statement's newest version, with its header's hash if that version is a fresh one."""
+    def _value(
+        self, key: pb.Key, version: int | None, decode: Callable[[bytes | None], T | None]
+    ) -> Versioned[T]:
+        version, (stored,) = self._values([key], version)
+        return Versioned(version, decode(stored))
+
+    def _version_at(self, time: int, newest: int) -> VersionAt | None:
+        return self._ask_at(newest, partial(self._reads.version_at, time=time, newest=newest))
+
+    def _span(
+        self,
+        version: int | None,
+        since: int,
+        from_time: int | datetime | None,
+        to_time: int | datetime | None,
+    ) -> tuple[int, bytes | None, int]:
+        """A statement's newest version, its header's hash if it is fresh, and its oldest one."""
         check_version(version)
         check_unsigned(since)
-        if version is not None:
-            return version, None
-        fresh = self.header()
-        return fresh.version, header_hash(fresh)
+        earliest = 0 if from_time is None else to_milliseconds(from_time, round_up=True)
+        latest = None if to_time is None else to_milliseconds(to_time)
+        if latest is not None and latest < earliest:
+            raise InvalidError("to_time is before from_time")
+        fresh_hash = None
+        if version is None:
+            fresh = self.header()
+            version, fresh_hash = fresh.version, header_hash(fresh)
+        if earliest > 0 and (before := self._version_at(earliest - 1, version)):
+            since = max(since, before.version + 1)
+        if latest is not None:
+            if (last := self._version_at(latest, version)) is None:
+                raise NotFoundError(f"the ledger opened after {to_time}")
+            if last.final:
+                return last.version, None, since
+        return version, fresh_hash, since
 
     def _changes(
-        self, key: pb.Key, version: int | None, since: int
+        self, key: pb.Key, version: int, last_hash: bytes | None, since: int
     ) -> Iterator[tuple[int, bytes | None]]:
-        version, last_hash = self._newest(version, since)
         last = version
         read = partial(read_page, self._nodes, self._reads, key, since)
         while last >= since:
@@ -349,15 +472,14 @@ class Client:
             yield from page.changes
             last, last_hash = page.first - 1, page.parent
 
-    def _blocks(self, start: int | Header, last: int | None) -> Generator[Block, None, None]:
-        with closing(Stream(self._nodes, self._reads, start, last)) as stream:
+    def _blocks(
+        self, start: int | Header, last: int | None, prefix: str
+    ) -> Generator[Block, None, None]:
+        with closing(Stream(self._nodes, self._reads, start, last, prefix)) as stream:
             while not stream.ended:
                 header, executed = stream.read()
                 self._freshness.note(Mark.STREAMED, header.version)
-                transactions = (
-                    from_executed(header.version, *item) for item in enumerate(executed)
-                )
-                yield Block(header, tuple(transactions))
+                yield block_of(header, executed)
 
     def _status_of(self, node: Node) -> NodeStatus:
         request = pb.GetStatusRequest()

@@ -2,41 +2,22 @@
 
 import enum
 import struct
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Mapping
+from dataclasses import dataclass
 from typing import Generic, Self, TypeVar
 
 from tallyfold._outcomes import Outcome as Outcome
 from tallyfold._outcomes import Receipt as Receipt
 from tallyfold.errors import InvalidError
+from tallyfold.operations import Cover, Tick
+from tallyfold.operations import Open as Open
+from tallyfold.operations import Operation as Operation
+from tallyfold.operations import Transfer as Transfer
+from tallyfold.operations import Write as Write
 
 T = TypeVar("T")
 
 _HEADER = struct.Struct(">32s32sQ32s32s32s32sQ")
-
-
-@dataclass(frozen=True, slots=True)
-class Open:
-    account: str
-    balance: int = 0
-
-
-@dataclass(frozen=True, slots=True)
-class Transfer:
-    source: str
-    target: str
-    amount: int
-
-
-@dataclass(frozen=True, slots=True)
-class Write:
-    """Puts and deletes records, all or none. An empty value is a value."""
-
-    puts: Mapping[str, bytes] = field(default_factory=dict)
-    deletes: Sequence[str] = ()
-
-
-Operation = Open | Transfer | Write
 
 
 class EventKind(enum.Enum):
@@ -45,16 +26,19 @@ class EventKind(enum.Enum):
     CREDITED = 3
     PUT = 4
     DELETED = 5
+    HELD = 6
+    RELEASED = 7
+    OWNED = 8
 
     @property
     def has_amount(self) -> bool:
-        return self not in (EventKind.PUT, EventKind.DELETED)
+        return self not in (EventKind.PUT, EventKind.DELETED, EventKind.OWNED)
 
 
 @dataclass(frozen=True, slots=True)
 class Event:
     kind: EventKind
-    name: str  # An account, or a record's key.
+    name: str  # An account, a record's key, a hold's id or a prefix.
     amount: int | None
 
 
@@ -64,13 +48,14 @@ class Transaction:
 
     version: int
     index: int
-    operation: Operation
+    operation: Operation | Tick | Cover
     client: str | None
     sequence: int | None
     outcome: Outcome
     events: tuple[Event, ...]
     # State keys with their stored values, or None for a deletion.
     write_set: tuple[tuple[bytes, bytes | None], ...]
+    step: int | None = None  # The one that made a group fail, from 0.
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,6 +122,41 @@ class Entry:
     amount: int  # Negative for a debit.
     counterparty: str | None  # None for the opening.
     balance: int  # After this entry.
+    time: int | None = None  # The ledger time of its version, if there is any.
+    reference: str = ""  # Its group's.
+
+
+@dataclass(frozen=True, slots=True)
+class Account:
+    balance: int
+    asset: str  # Empty for the unnamed asset.
+
+
+@dataclass(frozen=True, slots=True)
+class Held:
+    amount: int
+    expires: int
+
+
+@dataclass(frozen=True, slots=True)
+class Owner:
+    threshold: int  # How many of the keys must sign.
+    keys: tuple[bytes, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Rules:
+    number: int
+    registrar: Owner | None
+
+
+@dataclass(frozen=True, slots=True)
+class VersionAt:
+    """The last version by some time."""
+
+    version: int
+    time: int  # Its own.
+    final: bool  # A later version is past the time that was asked for.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,103 @@
+"""What a transaction can do. Fields are in the order of the ledger's bytes.
+
+All but the first three need settlement rules 1. Times are milliseconds since 1970.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True, slots=True)
+class Open:
+    account: str
+    balance: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    source: str
+    target: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Write:
+    """Puts and deletes records, all or none. An empty value is a value."""
+
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[str] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class OpenAsset:
+    account: str
+    asset: str
+    balance: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    """Debits the source at once, and keeps the money for the target."""
+
+    id: str
+    source: str
+    target: str
+    amount: int
+    expires: int
+
+
+@dataclass(frozen=True, slots=True)
+class Post:
+    """Ends a hold. The target gets the amount, and the source the rest."""
+
+    id: str
+    source: str
+    target: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Void:
+    """Ends a hold, and returns all of it."""
+
+    id: str
+    source: str
+    target: str
+
+
+@dataclass(frozen=True, slots=True)
+class SetOwner:
+    prefix: str
+    threshold: int
+    keys: Sequence[bytes]
+
+
+Step = Open | Transfer | Write | OpenAsset | Hold | Post | Void | SetOwner
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    """All of its steps take effect, or none."""
+
+    reference: str = field(default="", kw_only=True)
+    steps: Sequence[Step]
+
+
+@dataclass(frozen=True, slots=True)
+class Tick:
+    """Raises the ledger's time. Only the network makes one."""
+
+    time: int
+
+
+@dataclass(frozen=True, slots=True)
+class Cover:
+    """Signs the next `count` transactions. A client that has signers makes its own."""
+
+    count: int
+    expires: int
+    keys: Sequence[bytes]
+    signatures: Sequence[bytes]
+
+
+Operation = Step | Group
