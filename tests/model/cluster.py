@@ -39,12 +39,15 @@ class Cluster:
         self.connections: dict[str, Connection] = {}
         self.monitors: dict[str, str] = {}
 
-    def create(self, base_port: int) -> None:
+    def create(
+        self, base_port: int, *options: object, replay_limit_versions: int = REPLAY_LIMIT_VERSIONS
+    ) -> None:
         self.manage(
             "up",
             *("--validators", len(VALIDATORS), "--followers", 1, "--base-port", base_port),
             *("--threads", 1, "--accounts", GENESIS_ACCOUNTS, "--allow-faults"),
-            *("--segment-size", SEGMENT_SIZE, "--replay-limit", REPLAY_LIMIT_VERSIONS),
+            *("--segment-size", SEGMENT_SIZE, "--replay-limit", replay_limit_versions),
+            *options,
             *("--timeout", f"{PATIENCE_SECONDS}s"),
         ).expect(Exit.OK)
         for node in self.manage("status", "--json").json()["nodes"]:

@@ -1,0 +1,100 @@
+"""Sends random groups, holds and signed batches to a new cluster while its members are killed, and
+then compares it with the model. Prints how often each operation had each outcome."""
+
+import argparse
+import json
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from random import Random
+
+import tallyfold as tf
+
+from ..cluster import MEMBERS, NODES, Cluster
+from ..program import Program
+from ..record import Record
+from ..verdicts import PATIENCE_SECONDS, require, wait_for
+from .audit import Audit
+from .deals import KEYS, set_up
+from .senders import Bank, Meddler
+
+SENDS_BETWEEN_KILLS = 10
+
+
+def send_through_kills(
+    cluster: Cluster, senders: Sequence[Bank | Meddler], kills: int, random: Random
+) -> None:
+    stop = threading.Event()
+    sent = Counter(dict.fromkeys(senders, 0))
+
+    def keep_sending(sender: Bank | Meddler) -> None:
+        try:
+            while not stop.is_set():
+                sender.send()
+                sent[sender] += 1
+        finally:
+            stop.set()
+
+    def let_all_send() -> None:
+        goal = Counter({each: sent[each] + SENDS_BETWEEN_KILLS for each in senders})
+        wait_for(lambda: stop.is_set() or sent >= goal, "payments")
+
+    with ThreadPoolExecutor(len(senders)) as pool:
+        results = pool.map(keep_sending, senders)
+        try:
+            let_all_send()
+            for kill in range(kills):
+                cluster.restart(*random.sample(MEMBERS, (1, 3, len(MEMBERS))[kill % 3]))
+                let_all_send()
+        finally:
+            stop.set()
+        list(results)
+
+
+def run(cluster: Cluster, seed: int, kills: int) -> Counter[str]:
+    with tf.Client(
+        cluster.directory, name="/r", signers=[KEYS["R"]], timeout_seconds=PATIENCE_SECONDS
+    ) as registrar:
+        (receipt,) = registrar.submit([set_up()], cosigners=[KEYS[label] for label in "ABCE"])
+        require(receipt.ok, "rules", str(receipt))
+        banks = [Bank(cluster, label, Random(f"{seed}/{label}")) for label in "AB"]
+        senders: list[Bank | Meddler] = [*banks, Meddler(cluster, Random(f"{seed}/meddler"))]
+        send_through_kills(cluster, senders, kills, Random(seed))
+        last = registrar.header()
+    for sender in senders:
+        sender.client.close()
+
+    def are_level() -> bool:
+        statuses = map(cluster.status, NODES)
+        return all(each.state == "serving" and each.version >= last.version for each in statuses)
+
+    wait_for(are_level, "every node to catch up")
+    for node in NODES:
+        audit = Audit(cluster.connections[node], last.version)
+        for bank in banks:
+            audit.check_told(bank, last.ledger)
+    cluster.check_logs()
+    return audit.seen
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m tests.model.settlement", description=__doc__)
+    parser.add_argument("--dir", type=Path, required=True, help="a new directory, which is kept")
+    parser.add_argument("--program", type=Path, default=Path("build/tallyfold"))
+    parser.add_argument("--base-port", type=int, default=17000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--kills", type=int, default=3)
+    options = parser.parse_args()
+    options.dir.mkdir(exist_ok=True)
+    program = Program(options.program, Record(options.dir / "record.jsonl"), lambda _: None)
+    with closing(Cluster(program, options.dir / "cluster")) as cluster:
+        rules = "--rules", 1, "--registrar", KEYS["R"].public_key.hex()
+        # No node may skip versions by taking a snapshot, since each one's history is audited.
+        cluster.create(options.base_port, *rules, replay_limit_versions=10**6)
+        print(json.dumps(run(cluster, options.seed, options.kills), sort_keys=True))
+
+
+main()

@@ -1,0 +1,73 @@
+"""Compares a node's whole history with the model, and what the banks were told with both."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+import tallyfold as tf
+from tallyfold.v1 import ledger_pb2 as pb
+
+from ..api import Connection, outcome_of
+from ..cluster import GENESIS_ACCOUNTS, GENESIS_BALANCE, LEDGER
+from ..rules import client_key, genesis_state, number_in, state_root
+from ..verdicts import PATIENCE_SECONDS, Violation, require
+from .deals import KEYS
+from .rules import Ended, Ledger, cover_message
+from .senders import Bank
+
+
+def _totals(state: Mapping[bytes, bytes]) -> Counter[bytes]:
+    """Each asset's money, in accounts and in holds."""
+    totals: Counter[bytes] = Counter()
+    for key, value in state.items():
+        if key.startswith((b"a/", b"h/")):
+            account = key if key.startswith(b"a/") else b"a/" + key[3 : 3 + key[2]]
+            totals[state[account][8:]] += int.from_bytes(value[:8])
+    return totals
+
+
+def _versions(node: Connection, last: int) -> Iterator[pb.VersionPart]:
+    request = pb.SubscribeRequest(from_version=1, to_version=last, whole_transactions=True)
+    whole = pb.VersionPart()
+    for part in node.stream("Subscribe", request, pb.VersionPart, PATIENCE_SECONDS):
+        whole.MergeFrom(part)
+        if part.last:
+            yield whole
+            whole = pb.VersionPart()
+
+
+class Audit:
+    def __init__(self, node: Connection, last: int) -> None:
+        opening = genesis_state(LEDGER, GENESIS_ACCOUNTS, GENESIS_BALANCE)
+        self._model = Ledger({**opening, b"m/rules": bytes([1, 1, 1]) + KEYS["R"].public_key})
+        # From the node's own write sets, so that the totals do not rest on the model.
+        self._written, self._issued = opening, _totals(opening)
+        self._places: dict[tuple[int, int], tuple[pb.Transaction, Ended]] = {}
+        self.seen: Counter[str] = Counter()
+        for version in _versions(node, last):
+            self._check_version(version)
+
+    def _check_version(self, version: pb.VersionPart) -> None:
+        endings = self._model.run_block([each.transaction for each in version.transactions])
+        for index, (each, ended) in enumerate(zip(version.transactions, endings, strict=True)):
+            if ended != (outcome_of(each.outcome), each.step if each.HasField("step") else None):
+                raise Violation("rules", f"{version.version}.{index} must end as {ended}: {each}")
+            self._places[version.version, index] = each.transaction, ended
+            self.seen[f"{each.transaction.WhichOneof('operation')} {ended[0]}"] += 1
+            self._written.update((write.key, write.value) for write in each.write_set)
+            if ended[0] == "ok":
+                for step in each.transaction.group.steps or [each.transaction]:
+                    minted = step.open.balance + step.open_asset.balance
+                    self._issued[step.open_asset.asset.encode()] += minted
+        where = f"version {version.version}"
+        require(state_root(self._model.state) == version.header.state_root, "one-ledger", where)
+        require(_totals(self._written) == self._issued, "totals", where)
+
+    def check_told(self, bank: Bank, ledger: bytes) -> None:
+        name = bank.client.name
+        require(number_in(self._model.state[client_key(name)]) == len(bank.told), "once", name)
+        for sequence, (operation, receipt) in enumerate(bank.told, 1):
+            transaction, ended = self._places[receipt.version, receipt.index]
+            meant = tf.Batch(ledger, name, sequence, [operation], 0, []).message()
+            is_same = cover_message(LEDGER.encode(), pb.Cover(count=1), [transaction]) == meant
+            told = receipt.outcome.name.lower(), receipt.step
+            require(is_same and told == ended, "receipt", f"{name} {sequence}: {receipt}")
