@@ -19,6 +19,8 @@ from harness import (
     tallyfold,
     wait_for,
 )
+from tallyfold import Client
+from test_settlement import RULES
 
 CHECKER = ROOT / "tools/checker"
 HOST = ROOT / "bench/network/host"
@@ -87,6 +89,25 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
     subprocess.run(
         ["go", "test", "-count=1", ".", "-args", "-record", record], cwd=CHECKER, check=True
     )
+
+
+def test_groups_holds_and_signed_batches_are_checked(make_cluster, record, cleanup):
+    cluster = make_cluster("--allow-faults", *SHAPE, *RULES)
+    run = start("observe", cluster, record)
+    cleanup.callback(run.kill)
+    unseen = {"Tick", "Cover", "Group", "OpenAsset", "Hold", "Post", "Void", "SetOwner"}
+    with Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS) as client:
+        blocks = client.blocks(1)
+
+        def all_have_succeeded():
+            ran = [each for each in next(blocks).transactions if each.outcome.name == "OK"]
+            unseen.difference_update(type(each.operation).__name__ for each in ran)
+            return not unseen
+
+        wait_for(all_have_succeeded, "every kind of operation")
+    finish(run)
+    cluster.run("chaos", "collect", "--record", record)
+    assert check(record)["checks"]["history"] > 0
 
 
 def test_a_network_is_observed_while_others_break_it(make_cluster, record, cleanup):

@@ -1,32 +1,60 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tallyfold/checker/api"
 )
 
 func numberValue(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
 
-// numberIn reads a balance or a sequence. An absent one is zero.
+// numberIn reads the number that a value starts with. An absent one is zero.
 func numberIn(value []byte) uint64 {
-	if len(value) != 8 {
+	if len(value) < 8 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(value)
 }
 
-// An execution is the contract applied to one transaction. A nil value is an absent key.
-type execution struct {
-	read   func(key string) []byte
-	result *api.ExecutedTransaction
+// afterNumber gives what follows the number, which for an account is its asset.
+func afterNumber(value []byte) string { return string(value[min(len(value), 8):]) }
+
+// An operation is a transaction or a group's step.
+type operation interface {
+	GetOpen() *api.Open
+	GetTransfer() *api.Transfer
+	GetWrite() *api.Write
+	GetOpenAsset() *api.OpenAsset
+	GetHold() *api.Hold
+	GetPost() *api.Post
+	GetVoid() *api.Void
+	GetOwner() *api.SetOwner
 }
 
-func execute(transaction *api.Transaction, read func(key string) []byte) *api.ExecutedTransaction {
-	running := execution{read, &api.ExecutedTransaction{Transaction: transaction}}
-	running.result.Outcome = running.run(transaction)
-	return running.result
+// An execution is the contract applied to one transaction. A nil value is an absent key.
+type execution struct {
+	before    func(key string) []byte
+	signers   [][]byte           // The keys of its cover, if that is good.
+	following []*api.Transaction // The rest of its block.
+	result    *api.ExecutedTransaction
+}
+
+func (e *execution) execute(transaction *api.Transaction) *api.ExecutedTransaction {
+	e.result = &api.ExecutedTransaction{Transaction: transaction}
+	e.result.Outcome = e.run(transaction)
+	return e.result
+}
+
+func (e *execution) read(key string) []byte {
+	for i := len(e.result.WriteSet) - 1; i >= 0; i-- {
+		if write := e.result.WriteSet[i]; string(write.Key) == key {
+			return write.Value
+		}
+	}
+	return e.before(key)
 }
 
 func (e *execution) run(transaction *api.Transaction) api.Outcome {
@@ -35,49 +63,119 @@ func (e *execution) run(transaction *api.Transaction) api.Outcome {
 		switch last, sequence := numberIn(e.read(key)), transaction.GetSequence(); {
 		case sequence <= last:
 			return api.Outcome_OUTCOME_DUPLICATE
+		case e.signers == nil && e.ownerOf(transaction.GetClient()) != nil:
+			return api.Outcome_OUTCOME_UNSIGNED
 		case sequence > last+1:
 			return api.Outcome_OUTCOME_OUT_OF_ORDER
 		default:
 			e.set(key, numberValue(sequence))
 		}
 	}
+	if transaction.GetOpen() != nil || transaction.GetTransfer() != nil || transaction.GetWrite() != nil {
+		return e.step(transaction)
+	}
+	defer e.sortWritesFrom(len(e.result.WriteSet))
 	switch {
-	case transaction.GetOpen() != nil:
-		return e.open(transaction.GetOpen())
-	case transaction.GetTransfer() != nil:
-		return e.transfer(transaction.GetTransfer())
+	case e.read(rulesKey) == nil:
+		return api.Outcome_OUTCOME_INVALID
+	case transaction.GetTick() != nil:
+		e.set(timeKey, numberValue(max(e.now(), transaction.GetTick().Time)))
+		return api.Outcome_OUTCOME_OK
+	case transaction.GetCover() != nil:
+		return e.cover(transaction.GetCover())
+	case transaction.GetGroup() != nil:
+		return e.group(transaction.GetGroup())
 	default:
-		return e.write(transaction.GetWrite())
+		return e.step(transaction)
 	}
 }
 
-func (e *execution) open(open *api.Open) api.Outcome {
+// sortWritesFrom leaves only the last write of each key, in ascending order.
+func (e *execution) sortWritesFrom(first int) {
+	writes := e.result.WriteSet[first:]
+	slices.Reverse(writes)
+	slices.SortStableFunc(writes, func(a, b *api.StateWrite) int { return bytes.Compare(a.Key, b.Key) })
+	writes = slices.CompactFunc(writes, func(a, b *api.StateWrite) bool { return bytes.Equal(a.Key, b.Key) })
+	e.result.WriteSet = e.result.WriteSet[:first+len(writes)]
+}
+
+func (e *execution) step(step operation) api.Outcome {
+	switch {
+	case step.GetOpen() != nil:
+		return e.open(&api.OpenAsset{Account: step.GetOpen().Account, Balance: step.GetOpen().Balance})
+	case step.GetTransfer() != nil:
+		return e.transfer(step.GetTransfer())
+	case step.GetOpenAsset() != nil:
+		return e.open(step.GetOpenAsset())
+	case step.GetHold() != nil:
+		return e.hold(step.GetHold())
+	case step.GetPost() != nil:
+		return e.release(step.GetPost(), step.GetPost())
+	case step.GetVoid() != nil:
+		return e.release(step.GetVoid(), nil)
+	case step.GetOwner() != nil:
+		return e.setOwner(step.GetOwner())
+	default:
+		return e.write(step.GetWrite())
+	}
+}
+
+func (e *execution) open(open *api.OpenAsset) api.Outcome {
+	if e.forbids(open.Account) || open.Balance > 0 && e.forbidsMinting(open.Asset) {
+		return api.Outcome_OUTCOME_UNAUTHORIZED
+	}
 	if e.read("a/"+open.Account) != nil {
 		return api.Outcome_OUTCOME_EXISTS
 	}
 	e.emit(api.Event_KIND_OPENED, open.Account, open.Balance)
-	e.set("a/"+open.Account, numberValue(open.Balance))
+	e.set("a/"+open.Account, append(numberValue(open.Balance), open.Asset...))
+	return api.Outcome_OUTCOME_OK
+}
+
+func (e *execution) testParties(payer, payee string, amount uint64) api.Outcome {
+	switch from, to := e.read("a/"+payer), e.read("a/"+payee); {
+	case e.forbids(payer):
+		return api.Outcome_OUTCOME_UNAUTHORIZED
+	case payer == payee || amount == 0:
+		return api.Outcome_OUTCOME_INVALID
+	case from == nil || to == nil:
+		return api.Outcome_OUTCOME_MISSING
+	case afterNumber(from) != afterNumber(to):
+		return api.Outcome_OUTCOME_WRONG_ASSET
+	}
 	return api.Outcome_OUTCOME_OK
 }
 
 func (e *execution) transfer(transfer *api.Transfer) api.Outcome {
-	payer, payee := "a/"+transfer.From, "a/"+transfer.To
-	from, to := e.read(payer), e.read(payee)
-	switch {
-	case payer == payee || transfer.Amount == 0:
-		return api.Outcome_OUTCOME_INVALID
-	case from == nil || to == nil:
-		return api.Outcome_OUTCOME_MISSING
-	case numberIn(from) < transfer.Amount:
+	switch outcome := e.testParties(transfer.From, transfer.To, transfer.Amount); {
+	case outcome != api.Outcome_OUTCOME_OK:
+		return outcome
+	case e.balance(transfer.From) < transfer.Amount:
 		return api.Outcome_OUTCOME_SHORT
-	case numberIn(to) > math.MaxUint64-transfer.Amount:
+	case e.balance(transfer.To) > math.MaxUint64-transfer.Amount:
 		return api.Outcome_OUTCOME_OVERFLOW
 	}
-	e.emit(api.Event_KIND_DEBITED, transfer.From, transfer.Amount)
-	e.emit(api.Event_KIND_CREDITED, transfer.To, transfer.Amount)
-	e.set(payer, numberValue(numberIn(from)-transfer.Amount))
-	e.set(payee, numberValue(numberIn(to)+transfer.Amount))
+	e.debit(transfer.From, transfer.Amount)
+	e.credit(transfer.To, transfer.Amount)
 	return api.Outcome_OUTCOME_OK
+}
+
+func (e *execution) balance(account string) uint64 { return numberIn(e.read("a/" + account)) }
+
+func (e *execution) setBalance(account string, balance uint64) {
+	e.set("a/"+account, append(numberValue(balance), afterNumber(e.read("a/"+account))...))
+}
+
+func (e *execution) debit(account string, amount uint64) {
+	e.emit(api.Event_KIND_DEBITED, account, amount)
+	e.setBalance(account, e.balance(account)-amount)
+}
+
+func (e *execution) credit(account string, amount uint64) {
+	if amount > 0 {
+		e.emit(api.Event_KIND_CREDITED, account, amount)
+		e.setBalance(account, e.balance(account)+amount)
+	}
 }
 
 func (e *execution) write(write *api.Write) api.Outcome {
@@ -87,6 +185,11 @@ func (e *execution) write(write *api.Write) api.Outcome {
 	}
 	for _, key := range write.GetDeletes() {
 		keys[key] = true
+	}
+	for key := range keys {
+		if e.forbids(key) {
+			return api.Outcome_OUTCOME_UNAUTHORIZED
+		}
 	}
 	if len(keys) != len(write.GetPuts())+len(write.GetDeletes()) {
 		return api.Outcome_OUTCOME_INVALID
@@ -112,5 +215,5 @@ func (e *execution) set(key string, value []byte) {
 
 // usesSequence says whether a numbered transaction with this outcome ran.
 func usesSequence(outcome api.Outcome) bool {
-	return outcome != api.Outcome_OUTCOME_DUPLICATE && outcome != api.Outcome_OUTCOME_OUT_OF_ORDER
+	return outcome != api.Outcome_OUTCOME_DUPLICATE && outcome != api.Outcome_OUTCOME_OUT_OF_ORDER && outcome != api.Outcome_OUTCOME_UNSIGNED
 }

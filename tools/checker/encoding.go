@@ -3,6 +3,7 @@ package main
 // The canonical bytes of docs/reference/proofs.md.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -42,16 +43,66 @@ func encodeTransaction(transaction *api.Transaction) []byte {
 		out[0] = 0x80
 		out = binary.AppendUvarint(appendString(out, transaction.GetClient()), transaction.GetSequence())
 	}
-	if open := transaction.GetOpen(); open != nil {
-		out[0] |= 1
-		return binary.AppendUvarint(appendString(out, open.Account), open.Balance)
+	if tick := transaction.GetTick(); tick != nil {
+		return appendNumbers(begin(out, 5), tick.Time)
 	}
-	if transfer := transaction.GetTransfer(); transfer != nil {
-		out[0] |= 2
-		return binary.AppendUvarint(appendString(appendString(out, transfer.From), transfer.To), transfer.Amount)
+	if cover := transaction.GetCover(); cover != nil {
+		return appendList(appendList(appendNumbers(begin(out, 6), cover.Count, cover.Expires), cover.Keys), cover.Signatures)
+	}
+	if group := transaction.GetGroup(); group != nil {
+		steps := make([][]byte, len(group.Steps))
+		for i, step := range group.Steps {
+			steps[i] = appendOperation([]byte{0}, step)
+		}
+		return appendList(begin(out, 7, group.Reference), steps)
+	}
+	return appendOperation(out, transaction)
+}
+
+// begin puts the kind into the first byte, and appends the names that the fields start with.
+func begin(out []byte, kind byte, names ...string) []byte {
+	out[0] |= kind
+	for _, name := range names {
+		out = appendString(out, name)
+	}
+	return out
+}
+
+func appendNumbers(out []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		out = binary.AppendUvarint(out, number)
+	}
+	return out
+}
+
+func appendList(out []byte, items [][]byte) []byte {
+	return append(appendNumbers(out, uint64(len(items))), bytes.Join(items, nil)...)
+}
+
+func appendOperation(out []byte, step operation) []byte {
+	if open := step.GetOpen(); open != nil {
+		return appendNumbers(begin(out, 1, open.Account), open.Balance)
+	}
+	if transfer := step.GetTransfer(); transfer != nil {
+		return appendNumbers(begin(out, 2, transfer.From, transfer.To), transfer.Amount)
+	}
+	if open := step.GetOpenAsset(); open != nil {
+		return appendNumbers(begin(out, 8, open.Account, open.Asset), open.Balance)
+	}
+	if hold := step.GetHold(); hold != nil {
+		return appendNumbers(begin(out, 9, hold.Id, hold.From, hold.To), hold.Amount, hold.Expires)
+	}
+	if post := step.GetPost(); post != nil {
+		return appendNumbers(begin(out, 10, post.Id, post.From, post.To), post.Amount)
+	}
+	if void := step.GetVoid(); void != nil {
+		return begin(out, 11, void.Id, void.From, void.To)
+	}
+	if owner := step.GetOwner(); owner != nil {
+		return append(begin(out, 12, owner.Prefix), ownerValue(owner.Threshold, owner.Keys)...)
 	}
 	out[0] |= 3
-	write := transaction.GetWrite()
+	write := step.GetWrite()
 	out = binary.AppendUvarint(out, uint64(len(write.GetPuts())))
 	for _, put := range write.GetPuts() {
 		out = appendString(appendString(out, put.Key), put.Value)
@@ -68,7 +119,7 @@ func encodeLeaf(executed *api.ExecutedTransaction) []byte {
 	events, writes := make([]byte, 0, 64), make([]byte, 0, 96)
 	for _, event := range executed.GetEvents() {
 		events = appendString(append(events, byte(event.Kind)), event.Name)
-		if event.Kind <= api.Event_KIND_CREDITED {
+		if event.Kind <= api.Event_KIND_CREDITED || event.Kind == api.Event_KIND_HELD || event.Kind == api.Event_KIND_RELEASED {
 			events = binary.AppendUvarint(events, event.Amount)
 		}
 	}
@@ -81,7 +132,14 @@ func encodeLeaf(executed *api.ExecutedTransaction) []byte {
 		}
 	}
 	leaf := appendString(append(make([]byte, 0, 192), 1), encodeTransaction(executed.GetTransaction()))
-	leaf = append(leaf, 1, byte(executed.GetOutcome()-1))
+	outcome := []byte{byte(executed.GetOutcome() - 1)}
+	if executed.GetOutcome() > api.Outcome_OUTCOME_CONFLICT {
+		outcome[0]--
+	}
+	if executed != nil && executed.Step != nil {
+		outcome = appendNumbers(outcome, uint64(*executed.Step))
+	}
+	leaf = appendString(leaf, outcome)
 	return appendString(appendString(leaf, events), writes)
 }
 

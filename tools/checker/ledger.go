@@ -67,7 +67,10 @@ func (a *audit) compareTransactions(who witness, version uint64, streamed []*api
 		if !a.holds(followsContract, fingerprintOf(encodeLeaf(executed)) == ran.leaf) {
 			a.fail(followsContract, "%v has {%v} at %v, where the model's outcome is %v", who, executed, where, ran.outcome)
 		}
-		if a.run.Injects || strings.HasPrefix(executed.Transaction.GetClient(), a.run.Prefix) {
+		if index == 0 && executed.Transaction.GetTick() != nil {
+			continue // The stub made it.
+		}
+		if a.run.Injects || strings.HasPrefix(strings.TrimPrefix(executed.Transaction.GetClient(), "/"), a.run.Prefix) {
 			a.unsent[ran.transaction] = where
 		}
 		if executed.Transaction.GetClient() == "" {
@@ -83,10 +86,13 @@ func (a *audit) testMoney(who witness, version uint64, streamed []*api.ExecutedT
 	balances := map[string]uint64{}
 	for _, executed := range streamed {
 		if executed.Outcome == api.Outcome_OUTCOME_OK {
-			opened += executed.Transaction.GetOpen().GetBalance()
+			opened += minted(executed.Transaction)
+			for _, step := range executed.Transaction.GetGroup().GetSteps() {
+				opened += minted(step)
+			}
 		}
 		for _, write := range executed.WriteSet {
-			if key := string(write.Key); strings.HasPrefix(key, "a/") {
+			if key := string(write.Key); strings.HasPrefix(key, "a/") || strings.HasPrefix(key, "h/") {
 				balances[key] = numberIn(write.Value)
 			}
 		}
@@ -95,6 +101,10 @@ func (a *audit) testMoney(who witness, version uint64, streamed []*api.ExecutedT
 		gained += balance - numberIn(a.model.valueAt(key, version-1))
 	}
 	a.expect(moneyConserved, gained == opened, "%v makes %d out of nothing in version %d", who, int64(gained-opened), version)
+}
+
+func minted(step operation) uint64 {
+	return step.GetOpen().GetBalance() + step.GetOpenAsset().GetBalance()
 }
 
 // testDigests compares a node's final history with the stream that the model has checked.

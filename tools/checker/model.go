@@ -17,6 +17,7 @@ type place struct {
 type ranTransaction struct {
 	transaction, leaf fingerprint
 	outcome           api.Outcome
+	step              *uint32
 }
 
 type modelVersion struct {
@@ -50,6 +51,10 @@ func newModel(described *run) *model {
 		opening:  map[string][]byte{},
 	}
 	edits := []edit{newEdit("m/ledger", []byte(described.Ledger))}
+	if len(described.Rules) > 0 {
+		m.opening[rulesKey] = described.Rules
+		edits = append(edits, newEdit(rulesKey, described.Rules))
+	}
 	for number := uint64(0); number < described.Accounts; number++ {
 		name, balance := described.generatedAccount(number)
 		key, value := "a/"+name, numberValue(balance)
@@ -128,8 +133,14 @@ func (m *model) append(block []*api.Transaction) {
 		return m.valueAt(key, number)
 	}
 	encoded := make([][]byte, len(block))
+	signers := make([][][]byte, len(block))
 	for index, transaction := range block {
-		executed := execute(transaction, read)
+		executed := (&execution{before: read, signers: signers[index], following: block[index+1:]}).execute(transaction)
+		if cover := transaction.GetCover(); cover != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
+			for offset := 1; offset <= int(cover.Count); offset++ {
+				signers[index+offset] = cover.Keys
+			}
+		}
 		for _, write := range executed.WriteSet {
 			written[string(write.Key)] = write.Value
 		}
@@ -142,7 +153,7 @@ func (m *model) append(block []*api.Transaction) {
 		leaf := encodeLeaf(executed)
 		m.accumulator.add(leaf)
 		encoded[index] = encodeTransaction(transaction)
-		next.transactions[index] = ranTransaction{fingerprintOf(encoded[index]), fingerprintOf(leaf), executed.Outcome}
+		next.transactions[index] = ranTransaction{fingerprintOf(encoded[index]), fingerprintOf(leaf), executed.Outcome, executed.Step}
 	}
 
 	edits := make([]edit, 0, len(written))

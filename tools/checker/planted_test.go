@@ -89,7 +89,7 @@ var ledgerPlants = []plant{
 		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{write}}, &api.SubmitReply{})
 		s.called[len(s.called)-1].code = "unavailable"
 		alter(s, "Subscribe", func(p *api.VersionPart) bool {
-			p.Transactions = append(p.Transactions, execute(write, nil), execute(write, nil))
+			p.Transactions = append(p.Transactions, new(execution).execute(write), new(execution).execute(write))
 			return true
 		})
 	}},

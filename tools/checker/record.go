@@ -43,6 +43,7 @@ type run struct {
 	Balance  uint64
 	Digits   int // Of each generated name, or 0 if they are numbered.
 	Members  []member
+	Rules    hexBytes // As the state holds them, if there are any.
 }
 
 func (r *run) withRole(roles ...string) (members []member) {

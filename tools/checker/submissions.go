@@ -1,6 +1,8 @@
 package main
 
 import (
+	"reflect"
+
 	"tallyfold/checker/api"
 )
 
@@ -21,7 +23,7 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 	prints := make([]fingerprint, len(request.Transactions))
 	for i, transaction := range request.Transactions {
 		prints[i] = fingerprintOf(encodeTransaction(transaction))
-		if runs := a.unnumbered[prints[i]]; transaction.Client == nil {
+		if runs := a.unnumbered[prints[i]]; transaction.Client == nil && transaction.GetCover() == nil {
 			a.expect(exactlyOnce, runs <= 1, "%v was sent {%v} once, and it ran %d times", who, transaction, runs)
 		}
 	}
@@ -85,7 +87,7 @@ func (a *audit) testPrunedRetry(who witness, request *api.SubmitRequest) {
 	for _, sent := range request.Transactions {
 		where, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
 		ran := used && (a.model.at(where).transaction == fingerprintOf(encodeTransaction(sent)) || a.isImpostor(sent))
-		a.expect(exactlyOnce, ran || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
+		a.expect(exactlyOnce, ran || sent.GetCover() != nil || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
 	}
 }
 
@@ -99,6 +101,8 @@ func (a *audit) flawOf(receipt *api.Receipt, sent *api.Transaction, print finger
 		return "the ledger does not have it there"
 	case ran.outcome != receipt.Outcome:
 		return "it ended as " + ran.outcome.String()
+	case !reflect.DeepEqual(ran.step, receipt.Step):
+		return "it failed at another step"
 	case receipt.Version > acknowledged:
 		return "that is above the acknowledged version"
 	case used && !usesSequence(ran.outcome):
@@ -116,7 +120,7 @@ func (a *audit) noteSubmission(call *exchange, request *api.SubmitRequest, print
 	}
 	sent := a.batches[id]
 	if sent == nil {
-		retried := len(prints) > 0 && request.Transactions[0].Client != nil && !a.isImpostor(request.Transactions[0])
+		retried := len(prints) > 0 && request.Transactions[len(prints)-1].Client != nil && !a.isImpostor(request.Transactions[0])
 		sent = &batch{size: len(prints), due: call.due, retried: retried}
 		a.batches[id] = sent
 	}

@@ -67,6 +67,7 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                        {"role", RoleName(member.role)},
                        {"key", member.key ? ToHex(member.key->view()) : ""}});
   }
+  const Rules& rules = network.opening.rules;
   const Json run = {{"format", 1},
                     {"seed", arguments.seed},
                     {"rate", arguments.rate},
@@ -76,6 +77,7 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                     {"accounts", network.opening.generated_accounts},
                     {"balance", network.opening.generated_balance},
                     {"digits", network.opening.generated_names.digits},
+                    {"rules", rules.number > 0 ? ToHex(EncodeRules(rules)) : ""},
                     {"members", members}};
   TF_TRY(MakeDirectories(arguments.record));
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
@@ -147,9 +149,15 @@ Status Run(const Arguments& arguments, bool injects) {
     TF_ASSIGN(machines, FindMachines(arguments.cluster, target.network, true));
     TF_TRY(CheckFaultsAllowed(arguments.cluster, target.network, machines));
   }
-  const Workload workload(fmt::format("{:06x}-", NewRealRuntime()->Random() >> 40),
-                          target.network.opening.generated_accounts,
-                          target.network.opening.generated_names, arguments.clients);
+  const std::string prefix = fmt::format("{:06x}-", NewRealRuntime()->Random() >> 40);
+  std::optional<Banks> banks;
+  if (const Rules& rules = target.network.opening.rules; rules.number > 0) {
+    TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+    banks.emplace(prefix, genesis.LedgerHash(), rules);
+  }
+  const Workload workload(prefix, target.network.opening.generated_accounts,
+                          target.network.opening.generated_names, arguments.clients,
+                          std::move(banks));
   TF_TRY(DescribeRun(arguments, target.network, workload, injects));
   const Path record = arguments.record;
   Session session(std::move(target), record / "calls.gz", record / "notes.jsonl");

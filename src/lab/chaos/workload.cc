@@ -22,20 +22,28 @@ v1::Key AccountNamed(const std::string& name) {
 }  // namespace
 
 Workload::Workload(std::string prefix, std::uint64_t accounts, GeneratedNames names,
-                   std::uint64_t clients)
+                   std::uint64_t clients, std::optional<Banks> banks)
     : prefix_(std::move(prefix)),
       accounts_(accounts),
       names_(names),
       clients_(clients),
-      picker_(accounts, Skew::kZipf) {}
+      picker_(accounts, Skew::kZipf),
+      banks_(std::move(banks)) {}
 
 std::string Workload::Name(std::string_view kind, std::uint64_t index) const {
   return fmt::format("{}{}{}", prefix_, kind, index);
 }
 
-std::string Workload::ClientName(std::uint64_t index) const { return Name("c", index); }
+std::string Workload::ClientName(std::uint64_t index) const {
+  return (SignerOf(index) != nullptr ? "/" : "") + Name("c", index);
+}
+
+const Banks* Workload::SignerOf(std::uint64_t index) const {
+  return banks_ && banks_->can_sign() && index % 2 == 0 ? &*banks_ : nullptr;
+}
 
 void Workload::Invent(Dice& dice, v1::Transaction& transaction) const {
+  if (banks_ && dice.OneIn(3)) return banks_->Invent(dice, transaction);
   const std::uint64_t percent = dice.Below(100);
   if (percent < 2) {
     InventOpen(dice, *transaction.mutable_open());
@@ -101,6 +109,8 @@ v1::Key Workload::PickKey(Dice& dice) const {
     key.set_record(Name("record", dice.Below(kRecords)));
   } else if (tenth < 3) {
     key.set_client(ClientName(dice.Below(clients_)));
+  } else if (tenth < 4 && banks_) {
+    key.set_account(banks_->PickAccount(dice));
   } else if (tenth < 5) {
     key.set_account(Name("late", dice.Below(kLateAccounts)));
   } else {

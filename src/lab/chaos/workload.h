@@ -3,10 +3,12 @@
 // What the recording clients send and ask. Any thread may call it, with dice of its own.
 
 #include <cstdint>
-#include <random>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "lab/chaos/banks.h"
+#include "lab/chaos/dice.h"
 #include "settlement/generated_names.h"
 #include "settlement/workload.h"
 #include "tallyfold/runtime.h"
@@ -14,35 +16,17 @@
 
 namespace tallyfold::chaos {
 
-class Dice {
- public:
-  explicit Dice(std::uint64_t seed) : random_(seed) {}
-
-  std::uint64_t Below(std::uint64_t bound) { return random_() % bound; }
-  bool OneIn(std::uint64_t times) { return Below(times) == 0; }
-  Duration Between(Duration least, Duration most) {
-    return least + Duration(Below((most - least).count() + 1));
-  }
-  template <typename Items>
-  auto Pick(const Items& items) {
-    return items[Below(std::size(items))];
-  }
-  // Other dice, whose throws do not depend on when these are thrown.
-  Dice Fork() { return Dice(random_()); }
-  std::mt19937_64& generator() { return random_; }
-
- private:
-  std::mt19937_64 random_;
-};
-
 class Workload {
  public:
   // Every name that it makes up starts with `prefix`. `accounts` counts the genesis's own.
-  Workload(std::string prefix, std::uint64_t accounts, GeneratedNames names, std::uint64_t clients);
+  Workload(std::string prefix, std::uint64_t accounts, GeneratedNames names, std::uint64_t clients,
+           std::optional<Banks> banks);
 
   const std::string& prefix() const { return prefix_; }
   std::uint64_t clients() const { return clients_; }
   std::string ClientName(std::uint64_t index) const;
+  // What signs that client's batches, or null.
+  const Banks* SignerOf(std::uint64_t index) const;
 
   // Mostly skewed transfers, with opens, writes and every kind of failure among them.
   void Invent(Dice& dice, v1::Transaction& transaction) const;
@@ -68,6 +52,7 @@ class Workload {
   const GeneratedNames names_;
   const std::uint64_t clients_;
   const KeyPicker picker_;
+  const std::optional<Banks> banks_;
 };
 
 }  // namespace tallyfold::chaos

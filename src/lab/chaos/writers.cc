@@ -49,6 +49,7 @@ Writers::Progress Writers::progress() const {
 
 void Writers::Write(std::uint64_t client, Dice dice) {
   const std::string name = workload_.ClientName(client);
+  const Banks* const signer = workload_.SignerOf(client);
   MemberIndex node = dice.Pick(session_.nodes());
   std::uint64_t sequence = 0;
   for (load::Batch batch = schedule_.Take(); batch.items > 0; batch = schedule_.Take()) {
@@ -57,8 +58,10 @@ void Writers::Write(std::uint64_t client, Dice dice) {
       v1::Transaction& transaction = *request.add_transactions();
       workload_.Invent(dice, transaction);
       transaction.set_client(name);
-      transaction.set_sequence(dice.OneIn(1'000) ? sequence + kFarAhead : ++sequence);
+      const bool skips = signer == nullptr && dice.OneIn(1'000);
+      transaction.set_sequence(skips ? sequence + kFarAhead : ++sequence);
     }
+    if (signer != nullptr) signer->Sign(dice, request);
     if (!Deliver(request, batch.due.front(), node, dice)) return;
 
     if (dice.OneIn(20)) node = dice.Pick(session_.nodes());
