@@ -17,7 +17,6 @@ from tallyfold import (
     Client,
     InDoubt,
     Network,
-    Ran,
     Refused,
     SequenceError,
     Transfer,
@@ -353,7 +352,9 @@ def test_a_client_is_not_told_ok_for_its_twins_identical_payment(bank, follower)
                 twins_payments.append(twin.transfer("alice", "bob", 10))
 
         follower.rewrite = pay_first
-        assert client.send([Transfer("alice", "bob", 10)]) == Ran([None])
+        with pytest.raises(SequenceError, match="another sender") as raised:
+            client.transfer("alice", "bob", 10)
+        assert raised.value.receipts == twins_payments and raised.value.receipts[0].contested
         assert client.transfer("alice", "bob", 10).ok
         with pytest.raises(SequenceError, match="nothing was sent"):
             twin.transfer("alice", "bob", 10)

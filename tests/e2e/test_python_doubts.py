@@ -298,6 +298,20 @@ def test_an_invalid_request_in_doubt_ends_when_its_number_was_taken(relay, first
     assert refused.value.receipts == [None] * 2
 
 
+def test_a_payment_that_is_passed_on_without_its_id_keeps_its_receipt(relay):
+    client, held = relay.client(name="payroll"), hold_back(relay)
+    assert isinstance(client.send([pay("bob")]), InDoubt)
+    relay.rewrite = honest
+    held[0].ClearField("request_id")
+    pass_on(relay, held[0])
+    try:
+        receipts = settled(client.settle)  # The nodes may have forgotten whose request it was.
+    except SequenceError as error:
+        receipts = error.receipts
+    assert receipts == [client.receipt(1)] and receipts[0].ok
+    assert relay.cluster.balance("bob") == 10
+
+
 def test_a_batch_that_may_have_run_is_in_doubt_while_it_cannot_be_looked_up(relay):
     (receipt,) = relay.client(name="payroll").submit([pay("bob")], first_sequence=1)
     for method in ("GetBatch", "Submit"):

@@ -210,7 +210,8 @@ def test_a_refused_batch_is_given_up_and_a_rival_is_noticed(connect, relay):
     assert client.last_sequence() == 2
 
     rival = Cosigner(lambda *_: connect("A/c", "A").submit([PAY]))
-    assert client.send([PAY, PAY], cosigners=[rival]) == tf.Ran([None, None])
+    rivals, unused = client.send([PAY, PAY], cosigners=[rival]).receipts
+    assert rivals.contested and unused is None
     assert client.submit([PAY])[0].ok and client.balance("B/eur").value == 2
 
 

@@ -35,6 +35,8 @@ class Receipt:
     # From a submission: its number had already run, with this content, or may have.
     replayed: bool = field(default=False, compare=False)
     step: int | None = None  # The one that made a group fail, from 0.
+    # A node says that another sender made this identical operation, which nothing can prove.
+    contested: bool = field(default=False, compare=False)
 
     @property
     def ok(self) -> bool:

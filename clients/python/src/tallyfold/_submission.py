@@ -3,6 +3,7 @@
 Sending again is safe because the ledger runs each of a client's sequence numbers once, and answers
 a retry with the original's receipt. Another sender under the same name could have made that receipt
 with an identical payment. So each request has a random id, and the node says whose receipt it is.
+Any node can change an id, so that word only marks a receipt as contested, and never withholds it.
 
 A request that was sent cannot be called back, and no refusal shows that it will not run. There are
 two ways to give one up:
@@ -465,9 +466,10 @@ def _gap_before(request: pb.SubmitRequest) -> GapError:
 
 
 def _receipt_if_ran(claimed: pb.Receipt) -> Receipt | None:
-    if claimed.outcome == pb.OUTCOME_CONFLICT or claimed.origin == pb.Receipt.ORIGIN_OTHER_REQUEST:
+    if claimed.outcome == pb.OUTCOME_CONFLICT:
         return None
     receipt = from_receipt(claimed)
     if claimed.replayed and claimed.origin != pb.Receipt.ORIGIN_THIS_REQUEST:
-        receipt = replace(receipt, replayed=True)
+        contested = claimed.origin == pb.Receipt.ORIGIN_OTHER_REQUEST
+        receipt = replace(receipt, replayed=True, contested=contested)
     return receipt if receipt.outcome.uses_sequence else None

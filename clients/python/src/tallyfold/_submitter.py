@@ -351,7 +351,7 @@ class Submitter:
         last = submission.numbers[-1]
         if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
             self._number_afresh()
-        elif isinstance(ending, Ran) and None not in ending.receipts:
+        elif isinstance(ending, Ran) and all(r and not r.contested for r in ending.receipts):
             self._used_through = max(self._used_through, last)
             # The caller's numbers may be old ones.
             self._next_sequence = None if submission.may_repeat else last + 1

@@ -13,7 +13,8 @@ class Ran:
     """A quorum holds the submission durably."""
 
     # One for each operation. None marks one that did not run, since another sender under the same
-    # name took its number at the same moment.
+    # name took its number at the same moment. If that was for an identical operation, the receipt
+    # is `contested`.
     receipts: Sequence[Receipt | None]
 
 
@@ -64,4 +65,6 @@ def receipts_of(ending: Ending) -> list[Receipt]:
     if len(receipts) < len(ending.receipts):
         first = ending.receipts.index(None) + 1
         raise SequenceError(f"another sender took the number of operation {first}", ending.receipts)
+    if any(receipt.contested for receipt in receipts):
+        raise SequenceError("every operation ran, but perhaps for another sender", receipts)
     return receipts
