@@ -215,6 +215,18 @@ def test_a_refused_batch_is_given_up_and_a_rival_is_noticed(connect, relay):
     assert client.submit([PAY])[0].ok and client.balance("B/eur").value == 2
 
 
+def test_a_refused_batch_whose_key_was_replaced_is_given_up_once_it_expires(connect, relay):
+    client, registrar, expiries = connect("A/c", "A", relay, cover_seconds=3), connect("/c", "R"), []
+    relay.rewrite = failing("Submit", Refusal("invalid"))
+    ending = client.send([PAY], cosigners=[Cosigner(lambda b, _: expiries.append(b.expires))])
+    relay.rewrite = honest
+    assert registrar.submit([SetOwner("A", 1, [KEY["E"].public_key])])[0].ok
+    pytest.raises((tf.UnsettledError, tf.InvalidError), ending.settle)
+    pass_time(registrar, expiries[0])
+    pytest.raises(tf.InvalidError, ending.settle)
+    assert client.last_sequence() == 0
+
+
 def test_false_steps_times_and_gaps_are_caught(connect, relay, ledger):
     client, node = connect("A/c", "A", relay), Connection(ledger)
     now = client.time().value

@@ -146,6 +146,9 @@ class Courier:
                 return self._deliver_in_any_era(submission, deadline)
             except UnsignedError as error:
                 self._standing = error.standing
+            except NoCoverError:
+                if self._standing.accepts(self._covers.keys):
+                    raise  # A signer declined. Otherwise the standing has just been read.
             if (ending := self._after_unsigned(submission, deadline)) is not None:
                 return ending
         raise errors.UnavailableError("each cover expired or was overtaken before it was ordered")
