@@ -12,12 +12,13 @@ import pytest
 import tallyfold as tf
 from covers import sha256
 from google.protobuf.json_format import ParseDict
-from harness import INVALID, PATIENCE_SECONDS, ROOT, json_lines, tallyfold, wait_for
-from relay import Refusal, Relay, failing, honest
+from harness import INVALID, MISMATCH, PATIENCE_SECONDS, ROOT, json_lines, tallyfold, wait_for
+from relay import Refusal, Relay, failing, honest, in_place_of_follower
 from tallyfold import Group, Hold, Post, SetOwner, Transfer, Void
 from tallyfold._coding import transaction_leaf
 from tallyfold._messages import from_executed
 from tallyfold.v1 import ledger_pb2 as pb
+from test_python_going_back import go_back  # noqa: F401
 from test_readers import Connection
 from test_settlement import NEVER, banks, keys  # noqa: F401
 
@@ -29,6 +30,12 @@ HOLD = ("h", "A/eur", "B/eur")
 @pytest.fixture
 def ledger(banks):  # noqa: F811
     return banks
+
+
+@pytest.fixture
+def bank(ledger):
+    """What `go_back` acts on."""
+    return ledger
 
 
 @pytest.fixture
@@ -297,6 +304,26 @@ def test_statements_have_times_and_take_them(connect, ledger):
         lines = json_lines(ledger.run(*command, "--entries").stdout)
         assert [{"reference": "", **line} for line in lines] == list(map(asdict, wanted))
     ledger.run("statement", "--from-time", 2, "--to-time", 1, "account", "A/eur", code=INVALID)
+
+
+def test_a_time_is_not_looked_up_in_a_history_that_was_given_up(connect, ledger, go_back):  # noqa: F811
+    writer = connect()
+    then = writer.time().value
+    pass_time(writer, then + 1)
+    old = Connection(ledger).call("FindVersion", time=then, prove=True)
+    go_back()
+    writer = connect()
+    assert writer.put("late", b"x").version <= old.found.version
+    ledger.submit([[]] * old.version, "--as-blocks", "--node", "v0")
+    old.version = writer.header().version
+    with in_place_of_follower(ledger) as follower:
+        follower.tamper = lambda method, reply: method == "FindVersion" and reply.CopyFrom(old)
+        for end, time in (("from", then + 1), ("to", then)):
+            reader, span = connect(through=follower), {f"{end}_time": time}
+            with pytest.raises((tf.VerificationError, tf.DivergedError)):
+                list(reader.record_history("late", version=old.version, **span))
+            options = "--node", "f0", "--version", old.version, f"--{end}-time", time
+            ledger.run("statement", *options, "record", "late", code=MISMATCH)
 
 
 def test_the_payment_versus_payment_example(make_cluster, tmp_path):

@@ -131,18 +131,39 @@ Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& c
   return {};
 }
 
-Result<v1::FindVersionReply> ProveVersionAt(const TargetArguments& target, std::uint64_t time,
-                                            std::uint64_t newest) {
+// The answer is of the history whose version `newest` has that hash. If none is given, it is set.
+Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t time,
+                                            Version newest, std::optional<Hash>& newest_hash) {
   v1::FindVersionRequest request;
   request.set_time(time);
-  request.set_version(newest);
+  request.set_version(Number(newest));
   request.set_prove(true);
-  return Ask(target, &Ledger::FindVersion, request);
+  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+  Verifier verifier(genesis);
+  Client client(target.client);
+  Provers provers(genesis, target.client);
+  const auto check = [&](const v1::FindVersionReply& reply) -> Status {
+    TF_TRY(verifier.Check(request, reply).During("checking the proof"));
+    const auto& read = Version{reply.found().version()} < newest ? reply.next() : reply.found();
+    TF_ASSIGN(Header header, FromMessage(read.confirmation().header()));
+    if (header.version < newest) {
+      ProvedLedger& node = provers.Of(client.current());
+      TF_ASSIGN(const auto head, node.EntryAt(newest, TimeRequest(newest, /*prove=*/true).keys(0)));
+      TF_TRY(node.CheckLeadsTo(header, head.header));
+      header = head.header;
+    }
+    if (newest_hash && *newest_hash != HeaderHash(header)) {
+      return Error(Code::kMismatch, "its version {} is not the one that was seen", Number(newest));
+    }
+    newest_hash = HeaderHash(header);
+    return {};
+  };
+  return client.Call(&Ledger::FindVersion, request, check);
 }
 
 // Turns a statement's times into its oldest and newest versions.
-Status NarrowToTimes(ReadArguments& arguments, v1::GetStatementRequest& request,
-                     std::optional<Hash>& newest_hash) {
+Status NarrowToTimes(const Target& target, ReadArguments& arguments,
+                     v1::GetStatementRequest& request, std::optional<Hash>& newest_hash) {
   std::uint64_t from = 0;
   if (!arguments.from_time.empty()) {
     TF_ASSIGN(from, ParseLedgerTime(arguments.from_time));
@@ -150,13 +171,13 @@ Status NarrowToTimes(ReadArguments& arguments, v1::GetStatementRequest& request,
   if (!arguments.to_time.empty()) {
     TF_ASSIGN(const std::uint64_t to, ParseLedgerTime(arguments.to_time));
     if (to < from) return Error(Code::kInvalid, "--to-time is before --from-time");
-    TF_ASSIGN(const auto last, ProveVersionAt(arguments.target, to, request.version()));
+    TF_ASSIGN(const auto last, ProveVersionAt(target, to, Version{request.version()}, newest_hash));
     TF_ASSIGN(const Header header, FromMessage(last.found().confirmation().header()));
     request.set_version(Number(header.version));
     newest_hash = HeaderHash(header);
   }
   if (from == 0) return {};
-  const auto earlier = ProveVersionAt(arguments.target, from - 1, request.version());
+  const auto earlier = ProveVersionAt(target, from - 1, Version{request.version()}, newest_hash);
   if (earlier.status().code() == Code::kNotFound) {
     TF_ASSIGN(const auto opening,
               Ask(arguments.target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
@@ -185,7 +206,7 @@ Status Statement(const ReadArguments& given) {
     request.set_version(Number(newest.version));
     newest_hash = newest.header_hash;
   }
-  TF_TRY(NarrowToTimes(arguments, request, newest_hash));
+  TF_TRY(NarrowToTimes(target, arguments, request, newest_hash));
   if (!arguments.from_time.empty() && arguments.since > request.version()) return {};
 
   Client client(target.client);
@@ -238,8 +259,8 @@ Status FindVersion(const ReadArguments& arguments) {
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
-  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
-  TF_ASSIGN(const auto reply, ProveVersionAt(arguments.target, time, Number(newest.version)));
+  TF_ASSIGN(ProvedLedger::Sequences newest, ledger.LastSequences({}));
+  TF_ASSIGN(const auto reply, ProveVersionAt(target, time, newest.version, newest.header_hash));
   const std::uint64_t version = reply.found().version();
   const v1::Entry& entry = reply.found().entries(0);
   const bool is_final = version < reply.version();

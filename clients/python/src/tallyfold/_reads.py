@@ -136,8 +136,12 @@ class Reads:
         values = [verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs]
         return version, header, values
 
-    def version_at(self, node: Node, seconds: float, time: int, newest: int) -> VersionAt | None:
-        """None if the ledger opened later. Time never falls, so two reads prove the answer."""
+    def version_at(
+        self, node: Node, seconds: float, time: int, head: Header
+    ) -> tuple[VersionAt, Header | None] | None:
+        """None if the ledger opened later. Time never falls, so two reads in the history of `head`
+        prove the answer. The header is the answer's, if it is proved."""
+        newest = head.version
         request = pb.FindVersionRequest(time=time, version=newest, prove=self.verifier is not None)
         try:
             reply = node.call("FindVersion", request, pb.FindVersionReply, seconds)
@@ -152,7 +156,7 @@ class Reads:
 
         version = reply.found.version
         header, own = time_in(reply.found, version)
-        is_last = version == newest
+        child, is_last = None, version == newest
         if version < newest:
             child, later = time_in(reply.next, version + 1)
             is_last = later > time and not (
@@ -160,7 +164,10 @@ class Reads:
             )
         if own > time or not is_last:
             raise VerificationError(f"version {version} is not the last by the time {time}")
-        return VersionAt(version, own, final=version < newest)
+        if (latest := child or header) and latest != head:
+            if self.extension(node, seconds, latest, newest) != head:
+                raise VerificationError(f"its version {newest} is not the one that was seen")
+        return VersionAt(version, own, final=version < newest), header
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""

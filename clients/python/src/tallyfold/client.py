@@ -212,7 +212,7 @@ class Client:
 
     def version_at(self, time: int | datetime) -> VersionAt:
         """The last version whose ledger time is no later than this one."""
-        found = self._version_at(to_milliseconds(time), self.header().version)
+        found, _ = self._version_at(to_milliseconds(time), self.header()) or (None, None)
         if found is None or not (found.final or found.time):
             raise NotFoundError(f"the ledger opened after {time}, or has no time")
         return found
@@ -426,8 +426,8 @@ class Client:
         version, (stored,) = self._values([key], version)
         return Versioned(version, decode(stored))
 
-    def _version_at(self, time: int, newest: int) -> VersionAt | None:
-        return self._ask_at(newest, partial(self._reads.version_at, time=time, newest=newest))
+    def _version_at(self, time: int, head: Header) -> tuple[VersionAt, Header | None] | None:
+        return self._ask_at(head.version, partial(self._reads.version_at, time=time, head=head))
 
     def _span(
         self,
@@ -436,25 +436,24 @@ class Client:
         from_time: int | datetime | None,
         to_time: int | datetime | None,
     ) -> tuple[int, bytes | None, int]:
-        """A statement's newest version, its header's hash if it is fresh, and its oldest one."""
+        """A statement's newest version, its header's hash if it is known, and its oldest one."""
         check_version(version)
         check_unsigned(since)
         earliest = 0 if from_time is None else to_milliseconds(from_time, round_up=True)
         latest = None if to_time is None else to_milliseconds(to_time)
         if latest is not None and latest < earliest:
             raise InvalidError("to_time is before from_time")
-        fresh_hash = None
-        if version is None:
-            fresh = self.header()
-            version, fresh_hash = fresh.version, header_hash(fresh)
-        if earliest > 0 and (before := self._version_at(earliest - 1, version)):
-            since = max(since, before.version + 1)
-        if latest is not None:
-            if (last := self._version_at(latest, version)) is None:
-                raise NotFoundError(f"the ledger opened after {to_time}")
-            if last.final:
-                return last.version, None, since
-        return version, fresh_hash, since
+        if version is not None and earliest == 0 and latest is None:
+            return version, None, since
+        head = self.header(version)
+        if earliest > 0 and (before := self._version_at(earliest - 1, head)):
+            since = max(since, before[0].version + 1)
+        if latest is None:
+            return head.version, header_hash(head), since
+        if (found := self._version_at(latest, head)) is None:
+            raise NotFoundError(f"the ledger opened after {to_time}")
+        last, header = found
+        return last.version, header_hash(header) if header else None, since
 
     def _changes(
         self, key: pb.Key, version: int, last_hash: bytes | None, since: int
