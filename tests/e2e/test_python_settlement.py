@@ -10,9 +10,10 @@ from datetime import UTC, datetime
 
 import pytest
 import tallyfold as tf
+from client_clock import PATIENT
 from covers import sha256
 from google.protobuf.json_format import ParseDict
-from harness import INVALID, MISMATCH, PATIENCE_SECONDS, ROOT, json_lines, tallyfold, wait_for
+from harness import INVALID, MISMATCH, ROOT, json_lines, tallyfold, wait_for
 from relay import Refusal, Relay, failing, honest, in_place_of_follower
 from tallyfold import Group, Hold, Post, SetOwner, Transfer, Void
 from tallyfold._coding import transaction_leaf
@@ -50,7 +51,7 @@ def connect(ledger, cleanup):
         network = tf.Network.load(ledger.directory)
         if through:
             network = replace(network, endpoints=[through.endpoint])
-        options.setdefault("timeout_seconds", PATIENCE_SECONDS)
+        options = PATIENT | options
         signers = [KEY[label] for label in labels]
         return cleanup.enter_context(tf.Client(network, name=name, signers=signers, **options))
 
@@ -73,6 +74,14 @@ class Cosigner:
 
 def pass_time(client, time):
     wait_for(lambda: client.put("k", b"") and client.time().value >= time, "the ledger's time")
+
+
+def settle(ending):
+    def settled():
+        with suppress(tf.UnsettledError):
+            return ending.settle()
+
+    return wait_for(settled, "the signed batch to run")
 
 
 def test_the_vectors_give_the_same_leaves_messages_and_signatures():
@@ -177,7 +186,9 @@ def test_a_node_that_strips_the_cover_leaves_a_doubt(connect, relay, ledger):
 def test_an_expired_cover_is_signed_again(connect):
     other = connect()
     slow = Cosigner(lambda batch, asked: asked > 1 or pass_time(other, batch.expires))
-    assert connect("A/c", "A", cover_seconds=4).submit([PAY], cosigners=[slow])[0].ok
+    ending = connect("A/c", "A", cover_seconds=4).send([PAY], cosigners=[slow])
+    # On a slow machine, the later covers may expire too.
+    assert (settle(ending) if isinstance(ending, tf.InDoubt) else ending.receipts)[0].ok
     assert slow.asked >= 2 and other.balance("B/eur").value == 1
 
 
@@ -192,13 +203,8 @@ def test_a_batch_whose_key_was_replaced_is_in_doubt_until_it_expires(connect):
     )
     assert isinstance(ending, tf.InDoubt)
     appoint("A")
-
-    def settled():
-        # For a while the stub answers the same bytes with their first outcome.
-        with suppress(tf.UnsettledError):
-            return ending.settle()
-
-    assert wait_for(settled, "the signed batch to run")[0].ok
+    # For a while the stub answers the same bytes with their first outcome.
+    assert settle(ending)[0].ok
 
     late = Cosigner(lambda batch, _: (appoint("E"), pass_time(registrar, batch.expires)))
     client = connect("A/c", "A", cover_seconds=0.1)
@@ -223,7 +229,11 @@ def test_a_refused_batch_is_given_up_and_a_rival_is_noticed(connect, relay):
 
 
 def test_a_refused_batch_whose_key_was_replaced_is_given_up_once_it_expires(connect, relay):
-    client, registrar, expiries = connect("A/c", "A", relay, cover_seconds=3), connect("/c", "R"), []
+    client, registrar, expiries = (
+        connect("A/c", "A", relay, cover_seconds=3),
+        connect("/c", "R"),
+        [],
+    )
     relay.rewrite = failing("Submit", Refusal("invalid"))
     ending = client.send([PAY], cosigners=[Cosigner(lambda b, _: expiries.append(b.expires))])
     relay.rewrite = honest
