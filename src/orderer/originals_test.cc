@@ -1,5 +1,6 @@
 #include "orderer/originals.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "settlement/transaction.h"
@@ -60,6 +61,21 @@ TEST(Originals, ALowerNumberThatComesLaterMakesARetryWorthRunning) {
     originals.Remove(*failed);
     EXPECT_EQ(originals.Find(early), again);
   }
+}
+
+// Known issue: A retry can end as `unsigned` just after its key was appointed
+TEST(Originals, SoDoesANewOwner) {
+  wire::Offer covered;
+  covered.transactions.Add(
+      EncodeTransaction({Cover{1, 9000, {OwnerKey{}}, {OwnerSignature{}}}, std::nullopt}));
+  covered.transactions.Append(OfferOf({Sender{"A/c", 1}}).transactions);
+  wire::Offer appointment;
+  appointment.transactions.Add(
+      EncodeTransaction({SetOwner{"A", {1, {OwnerKey{}}}}, Sender{"/r", 1}}));
+  Originals originals;
+  Add(originals, covered);
+  Add(originals, appointment);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(originals.Find(covered), nullptr) << "stale", "stale");
 }
 
 }  // namespace
