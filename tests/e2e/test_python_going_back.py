@@ -40,17 +40,17 @@ from test_readers import SERVICE, Connection
 
 @pytest.fixture
 def go_back(bank, tmp_path):
-    """A function that restores the bank as it began, which is twenty blocks back."""
-    backups, version = tmp_path / "backups", Connection(bank).call("GetHeader").version
+    """A function that restores version 1, which is twenty versions back."""
+    backups = tmp_path / "backups"
     bank.run("backup", "create", "--to", backups, "--since", 0)
     bank.submit([[]] * 20, "--as-blocks", "--node", "v0")
 
     def restore():
         bank.down()
         for name in ("v0", "f0"):
-            options = ("--go-back", "--version", version, "--yes", "--last-copy")
+            options = ("--go-back", "--version", 1, "--yes", "--last-copy")
             bank.run("restore", "--from", backups, "--node", name, *options)
-        tallyfold("permit", "--config", bank.directory / "v0/node.toml", "--version", version)
+        tallyfold("permit", "--config", bank.directory / "v0/node.toml", "--version", 1)
         for name in ("stub0", "stub1", "v0", "f0"):
             bank.start(name)
         bank.wait_until_serving()

@@ -13,7 +13,7 @@ import tallyfold as tf
 from client_clock import PATIENT
 from covers import sha256
 from google.protobuf.json_format import ParseDict
-from harness import INVALID, MISMATCH, ROOT, json_lines, tallyfold, wait_for
+from harness import INVALID, MISMATCH, ROOT, json_lines, open_account, tallyfold, wait_for
 from relay import Refusal, Relay, failing, honest, in_place_of_follower
 from tallyfold import Group, Hold, Post, SetOwner, Transfer, Void
 from tallyfold._coding import transaction_leaf
@@ -34,9 +34,11 @@ def ledger(banks):  # noqa: F811
 
 
 @pytest.fixture
-def bank(ledger):
+def bank(make_cluster):
     """What `go_back` acts on."""
-    return ledger
+    cluster = make_cluster("--rules", 1, validators=1, followers=1)
+    cluster.submit([[open_account("a", 1)]], "--node", "v0")
+    return cluster
 
 
 @pytest.fixture
@@ -316,24 +318,34 @@ def test_statements_have_times_and_take_them(connect, ledger):
     ledger.run("statement", "--from-time", 2, "--to-time", 1, "account", "A/eur", code=INVALID)
 
 
-def test_a_time_is_not_looked_up_in_a_history_that_was_given_up(connect, ledger, go_back):  # noqa: F811
+def test_a_time_is_not_looked_up_in_a_history_that_was_given_up(bank, go_back, cleanup):  # noqa: F811
+    def connect(*relays):
+        network = tf.Network.load(bank.directory)
+        endpoints = [each.endpoint for each in relays] or network.endpoints
+        return cleanup.enter_context(tf.Client(replace(network, endpoints=endpoints), **PATIENT))
+
     writer = connect()
     then = writer.time().value
     pass_time(writer, then + 1)
-    old = Connection(ledger).call("FindVersion", time=then, prove=True)
+    old = Connection(bank).call("FindVersion", time=then, prove=True)
+    old_head = Connection(bank).call("GetHeader")
     go_back()
     writer = connect()
     assert writer.put("late", b"x").version <= old.found.version
-    ledger.submit([[]] * old.version, "--as-blocks", "--node", "v0")
+    bank.submit([[]] * old.version, "--as-blocks", "--node", "v0")
     old.version = writer.header().version
-    with in_place_of_follower(ledger) as follower:
-        follower.tamper = lambda method, reply: method == "FindVersion" and reply.CopyFrom(old)
+    with in_place_of_follower(bank) as follower:
+        lies = {"FindVersion": old}
+        follower.tamper = lambda method, reply: method in lies and reply.CopyFrom(lies.pop(method))
+        changes = connect(follower).record_history("late", version=old.version, from_time=then + 1)
+        assert [each.value for each in changes] == [b"x"] and not lies
         for end, time in (("from", then + 1), ("to", then)):
-            reader, span = connect(through=follower), {f"{end}_time": time}
-            with pytest.raises((tf.VerificationError, tf.DivergedError)):
-                list(reader.record_history("late", version=old.version, **span))
-            options = "--node", "f0", "--version", old.version, f"--{end}-time", time
-            ledger.run("statement", *options, "record", "late", code=MISMATCH)
+            lies["GetHeader"] = old_head
+            with pytest.raises(tf.VerificationError, match="not the one that was seen"):
+                list(connect(follower).record_history("late", **{f"{end}_time": time}))
+        follower.tamper = lambda method, reply: method == "FindVersion" and reply.CopyFrom(old)
+        options = "--node", "f0", "--version", old.version, "--from-time", then + 1
+        bank.run("statement", *options, "record", "late", code=MISMATCH)
 
 
 def test_the_payment_versus_payment_example(make_cluster, tmp_path):

@@ -164,9 +164,9 @@ class Reads:
             )
         if own > time or not is_last:
             raise VerificationError(f"version {version} is not the last by the time {time}")
-        if (latest := child or header) and latest != head:
-            if self.extension(node, seconds, latest, newest) != head:
-                raise VerificationError(f"its version {newest} is not the one that was seen")
+        latest = child or header
+        if latest and latest != head and self.extension(node, seconds, latest, newest) != head:
+            raise VerificationError(f"its version {newest} is not the one that was seen")
         return VersionAt(version, own, final=version < newest), header
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
