@@ -159,16 +159,28 @@ Result<ShardCollector::Outcome> ShardCollector::Add(NodeId from, wire::Shard sha
     gathering.is_rebuilt = true;
     Release(gathering);
   }
-  while (gatherings_.size() > kMostGatherings || pending_bytes_ > limit_bytes_) {
-    Release(gatherings_.begin()->second);
-    gatherings_.erase(gatherings_.begin());
-  }
+  while (gatherings_.size() > kMostGatherings || pending_bytes_ > limit_bytes_) ForgetOne();
   return outcome;
 }
 
 std::size_t ShardCollector::pending_bytes() const {
   const std::lock_guard lock(mutex_);
   return pending_bytes_;
+}
+
+// A label's term is only its stub's word, so labels are compared within one stub's.
+void ShardCollector::ForgetOne() {
+  const bool lacks_bytes = pending_bytes_ > limit_bytes_;
+  std::map<PublicKey, std::size_t> shares;
+  for (const auto& [label, gathering] : gatherings_) {
+    shares[label.stub] += lacks_bytes ? gathering.shards.size() * ShardBytes(label) : 1;
+  }
+  const auto largest =
+      std::ranges::max_element(shares, {}, [](const auto& share) { return share.second; });
+  const auto oldest = std::ranges::find(gatherings_, largest->first,
+                                        [](const auto& entry) { return entry.first.stub; });
+  Release(oldest->second);
+  gatherings_.erase(oldest);
 }
 
 void ShardCollector::Release(Gathering& gathering) {

@@ -32,7 +32,7 @@ std::vector<wire::Shard> CutIntoShards(std::string_view bulletin, wire::ShardLab
 // Gathers shards until they rebuild their bulletin. Any thread may call it.
 class ShardCollector {
  public:
-  // Beyond `limit_bytes` it forgets the oldest bulletins' shards, so replays crowd out nothing new.
+  // Beyond `limit_bytes` it forgets the oldest bulletins of the stub that takes the most room.
   ShardCollector(const Genesis& genesis, std::size_t limit_bytes)
       : genesis_(genesis), limit_bytes_(limit_bytes) {}
 
@@ -52,6 +52,7 @@ class ShardCollector {
     bool is_rebuilt = false;
   };
 
+  void ForgetOne();
   void Release(Gathering& gathering);
 
   const Genesis& genesis_;

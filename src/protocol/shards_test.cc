@@ -22,7 +22,8 @@ class Shards : public testing::Test {
   static constexpr NodeId kHolder{0};
   static constexpr NodeId kStub{1};
   const SigningKey key_ = SigningKey::Insecure("stub");
-  const Genesis genesis_{"ledger", {PublicKey{}}, {key_.public_key()}};
+  const SigningKey standby_key_ = SigningKey::Insecure("standby");
+  const Genesis genesis_{"ledger", {PublicKey{}}, {key_.public_key(), standby_key_.public_key()}};
   ShardCollector collector_{genesis_, wire::kMostPackedBytes};
   std::mt19937_64 random_{1};
   std::uint64_t serial_ = 0;
@@ -99,6 +100,22 @@ TEST_F(Shards, TheLargestUnfinishedOnesStayWithinTheLimitAndCrowdOutNothingNewer
   }
   const wire::Bytes rebuilt = collector_.Add(kHolder, cuts[2].back())->bulletin;
   EXPECT_TRUE(rebuilt != nullptr && *rebuilt == bulletin);
+}
+
+TEST_F(Shards, AnotherStubsHigherTermCrowdsOutNothing) {
+  // The first size fills the number of gatherings, and the second their bytes.
+  for (const std::size_t bytes : {100, 65'536}) {
+    ShardCollector collector(genesis_, wire::kMostPackedBytes);
+    const std::string bulletin = Noise(bytes);
+    for (std::uint64_t serial = 0; serial < 300; ++serial) {
+      ASSERT_OK(
+          collector.Add(kHolder, CutIntoShards(bulletin, {Term{9}, serial, 6}, standby_key_)[0]));
+    }
+    const std::vector<wire::Shard> shards = Cut(bulletin, 6);
+    ASSERT_OK(collector.Add(kHolder, shards[0]));
+    EXPECT_LE(collector.pending_bytes(), wire::kMostPackedBytes);
+    EXPECT_NE(collector.Add(kHolder, shards[1])->bulletin, nullptr) << bytes;
+  }
 }
 
 }  // namespace
