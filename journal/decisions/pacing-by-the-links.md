@@ -41,3 +41,9 @@ Validators on 30 Mbit/s, so that 30 s fit in memory. One seed each.
 | 20,000 for 30 s | 10,553 tx/s, and 8,947 refused | 2.1 s, and 619 ms from 2 s after, at 5,000 |
 
 The other rows are of 4 s, and the highest rate in them is taken as the limit. Overload of 1 Gbit/s links was not run. Where processors or disks are the limit, the older rules still apply, and a backlog may take over 2 s to clear.
+
+## Paused processes
+
+A slow engine or disk is left out of a crossing, but a wait for a member's loop is not. Four real validators ran flat out on loopback of a busy machine, with processes stopped for 350 ms in every 450, once each way.
+With the stub stopped, the pacer gave 58,900 tx/s and 193 retries, against 64,200 and 85 before it. With all validators stopped, it gave 78,800 and 188, against 83,000 and 201.
+At 10,000 tx/s the rate held and retries did not rise. No transfer failed, so this was left as it is.

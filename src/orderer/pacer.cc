@@ -30,9 +30,14 @@ Pacer::Pacer(const Timing& timing)
 
 void Pacer::Note(const Sample& sample) {
   const auto& [bytes, crossing, until_acknowledged] = sample;
-  // A path may also become longer, which shows once almost nothing is under way.
-  if (crossing < idle_crossing_ || bytes <= 2 * kLeastAllowanceBytes) idle_crossing_ = crossing;
-  has_queued_ = crossing > idle_crossing_ + queueing_ / 2;
+  idle_crossing_ = std::min(idle_crossing_, crossing);
+  // A path may also become longer, which shows once almost nothing is under way. One block cannot
+  // tell that from a stall, so each moves the estimate only a step.
+  const bool is_idle = bytes <= 2 * kLeastAllowanceBytes;
+  if (is_idle) idle_crossing_ = std::min(crossing, idle_crossing_ + queueing_ / 8);
+  has_queued_ = !is_idle && crossing > idle_crossing_ + queueing_ / 2;
+  // A larger allowance would end the small samples before the path is learned.
+  if (is_idle && crossing > idle_crossing_) return;
 
   const Duration aim = idle_crossing_ + queueing_;
   if (!has_queued_) {

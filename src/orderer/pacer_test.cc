@@ -51,5 +51,15 @@ TEST(Pacer, APathThatBecomesLongerIsNotTakenForAFullOne) {
   EXPECT_GE(pacer.allowance_bytes(), kWindowBytes);
 }
 
+TEST(Pacer, OneStalledSmallBlockDoesNotLengthenTheQueue) {
+  Pacer pacer({});
+  pacer.Note({1000, 100ms, 200ms});
+  Saturate(pacer, 100ms, 100ms);
+  const std::size_t before = pacer.allowance_bytes();
+  pacer.Note({1000, 1500ms, 1600ms});
+  Saturate(pacer, 100ms, 100ms);
+  EXPECT_LT(pacer.allowance_bytes(), before + before / 10);
+}
+
 }  // namespace
 }  // namespace tallyfold::orderer
