@@ -17,7 +17,7 @@ never told. The model has a schedule that forks without each of four clauses.
 
 Stopping on any higher seat was rejected. A process that died in its second round may have left one with a
 single validator, and its successor would stop for nothing. So a seat names the process that it displaced, and
-any other process only heals again. Seats are not stored: a seat's number is at least its term, which is.
+any other process only heals again. Seats were not stored, which [proved wrong](a-superseded-process-counted-again.md).
 
 On real links the earlier process was at first not always told, since its peers send everything over their newest
 link. A validator that hears no stub therefore asks a peer about its seat by a call, whose reply takes the same link. That call

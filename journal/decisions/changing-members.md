@@ -199,14 +199,11 @@ The searches with `twin` or `superseded` leave out acknowledgements and reads. *
 
 No model has signatures, snapshots, cards, clients' saved handovers or the rules of execution. None has two-round healing and permits together, so the simulation must cover that.
 
-## What the models found in today's rules
+## What the models found in the existing rules
 
-**A restart forgets the seats, so a superseded process can count again.** The manual says that a doubled key stops being lost once every other validator has heard of the new seat.
-Then `abc` certify a version, `d` restarts and `c` is emptied. If those two hear only `a'`, which was never told, the three heal and fork. The earlier search had `superseded` but no `restarts`.
-In the simulation the node does the same on four seeds of four: that side answers a fresh read and acknowledges a write. With `stored-seats` the schedule is harmless, but that search did not finish.
+[A restart forgot the seats](../bugs/a-superseded-process-counted-again.md). The earlier search had `superseded` but no `restarts`.
 
-A new model of one validator's copies (`copies.h`, 117,191 states, complete) has the pin's mark in permits and in a restore's fence, and damaged pins. Each is needed. The model of revivals now has the fence
-that voids a pin. The rules for copies are sound under two assumptions that the node does not enforce. Neither case was tried on the node, and each needs a quorum of such copies.
+A new model of one validator's copies (`copies.h`) has the pin's mark in permits and in a restore's fence, and damaged pins. Each is needed. It showed that the rules rested on two assumptions:
+that [every era reaches the pin](../bugs/an-unpinned-era-overrode-the-pin.md), and that [damage never repeats](../bugs/a-permit-overrode-the-same-damage-twice.md). The model of revivals now has the fence that voids a pin.
 
-1. No copy holds an era that its pin never noted. A validator that uses a permit and stops before its pin is written leaves one. If the ledger then goes on in the old era, that copy is not behind the pin, and gives up the later commits.
-2. A pin is not damaged twice to the same bytes, as an empty or unreadable file is. A permit that was given over the first damage would count again in a copy.
+The counts for doubled keys above are from before those three were mended. M5.2 takes no new seat on entering, and has not been checked against A12.3, which came with the first fix.

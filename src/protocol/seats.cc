@@ -1,13 +1,27 @@
 #include "protocol/seats.h"
 
 namespace tallyfold {
+namespace {
 
-void Seats::Learn(std::span<const wire::Seating> seatings) {
+// Boot ids are random, so a sum of these needs no hashing.
+std::uint64_t MarkOf(const wire::Seat& seat) {
+  return (2 * seat.number + 1) * static_cast<std::uint64_t>(seat.boot);
+}
+
+}  // namespace
+
+std::vector<wire::Seating> Seats::Learn(std::span<const wire::Seating> seatings) {
+  std::vector<wire::Seating> news;
   for (const wire::Seating& seating : seatings) {
     if (Number(seating.validator) >= kMaxValidators) continue;
-    wire::Seating& known = latest_.try_emplace(seating.validator, seating).first->second;
-    if (seating.seat > known.seat) known = seating;
+    const auto [entry, is_first] = latest_.try_emplace(seating.validator);
+    wire::Seating& known = entry->second;
+    if (!is_first && seating.seat <= known.seat) continue;
+    mark_ += MarkOf(seating.seat) - MarkOf(known.seat);
+    known = seating;
+    news.push_back(seating);
   }
+  return news;
 }
 
 std::optional<wire::Seating> Seats::Of(NodeId validator) const {

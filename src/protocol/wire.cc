@@ -28,7 +28,7 @@ void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature, m.held_us); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
-void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge); }
+void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge, m.seats_mark); }
 void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge); }
 void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
@@ -52,7 +52,7 @@ void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote);
+    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,

@@ -74,7 +74,7 @@ struct Seat {
 struct Seating {
   NodeId validator{};
   Seat seat;
-  BootId displaced{};  // The process that held the seat before, as far as this one knew.
+  Seat displaced;  // The one before it, as far as its process knew.
 };
 
 // Who a stub says that it is, in each of its questions (A3). Its link shows who sent that.
@@ -161,6 +161,8 @@ struct Ask {
   std::optional<Term> raise_to;
   std::optional<Seating> seating;  // The one that the healer takes, in that round.
   std::optional<Badge> badge;      // If a stub asks.
+  // From a reader. A validator that knows other seats lists them (A12).
+  std::optional<std::uint64_t> seats_mark;
 };
 
 struct Answer {
@@ -176,9 +178,11 @@ struct Answer {
   Term certified_in{};       // The term of the certificate of `committed`.
   Fence fence;
   std::optional<Seat> seat;
-  std::vector<Seating> seatings;  // For a healer: in a first round its own, and in a second all.
+  std::vector<Seating> seatings;  // All, or in a healer's first round only its own.
   Version reached{};     // By backups that it was restored from, and has no certificate of.
   bool can_vote = true;  // As in a ballot.
+  // It granted a term that this second round leaves open, before it had heard of the seat (A12).
+  bool seat_came_late = false;
 };
 
 struct Claim {

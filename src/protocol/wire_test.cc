@@ -30,7 +30,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
   const Badge badge = BadgeOf(genesis_, genesis_.Stub(0));
   const std::vector<Message> messages = {
       Ballot{Term{2}, Version{3}, {{certificate_.header}}, certificate_},
-      Ask{1, true, certificate_.header, true, Term{3}, {}, badge},
+      Ask{1, true, certificate_.header, true, Term{3}, {}, badge, 8},
       Answer{1,
              Term{2},
              stub_key_.public_key(),
@@ -65,7 +65,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Probe{5, badge},
       Echo{5},
       Pace{80},
-      Seated{{NodeId{1}, {4, BootId{7}}, BootId{6}}},
+      Seated{{NodeId{1}, {4, BootId{7}}, {3, BootId{6}}}},
       Unlisted{},
       Shard{{Term{2}, 9, 6, 10}, {}, 4, {Hash{}}, "shard"},
       Knock{},

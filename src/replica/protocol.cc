@@ -29,7 +29,7 @@ Protocol::Protocol(Context& context, Storage& storage)
       lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
       stall_watch_(context, census_, committer_, relay_),
       submitter_(context, committer_, relay_),
-      reads_(context) {}
+      reads_(context, voter_.seats()) {}
 
 void Protocol::Stop() {
   const Status stopped = Error(Code::kCancelled, "the node is stopping");

@@ -4,7 +4,7 @@
 //                   [extra] [begun] [forks-only] [fences] [twin] [superseded]
 //                   [settled] [follower] [pins] [unpinned=N] [losses=N] [without=CLAUSE]
 //                   [lists=abcd,abce epochs=001] [first=N] [pin-losses=N] [lingering] [onward]
-//                   [prompt] [swift] [stored-seats] [millions=N]
+//                   [prompt] [swift] [millions=N]
 //   check_agreement smaller
 //
 // model.h says what each means. Raising several bounds at once will not finish, so `millions`
@@ -49,7 +49,6 @@ bool Parse(const std::string& argument, Options& options, int& millions) {
                                                    {"follower", &options.follower},
                                                    {"lingering", &options.changes.lingering},
                                                    {"onward", &options.changes.onward},
-                                                   {"stored-seats", &options.stored_seats},
                                                    {"prompt", &options.changes.prompt},
                                                    {"swift", &options.changes.swift},
                                                    {"pins", &options.pins}};

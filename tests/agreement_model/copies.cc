@@ -13,6 +13,7 @@ using enum CopyClause;
 constexpr int kMostCommits = 2;
 constexpr int kMostCommands = 3;
 constexpr int kMostDamage = 2;
+constexpr std::uint8_t kPlainDamage = 1;  // All damage leaves the same bytes.
 
 // The term's number is left out. So a healing within one era leaves the pin as it was, as the
 // node's does before the first commit.
@@ -39,6 +40,7 @@ struct Directory {
   bool blank = false;
   Word permit;
   Word going_back;
+  Pin known;  // As its vote log last noted.
 };
 
 struct World {
@@ -80,8 +82,18 @@ class CopySearch {
 
   void Damage(World world) {
     if (++world.damage > kMostDamage) return;
-    world.pin = {.damage = Has(kDamageDiffers) ? world.damage : std::uint8_t{1}};
+    world.pin = {.damage = kPlainDamage};
     frontier_.Add(world);
+  }
+
+  void Stamp(World& world) const {
+    if (world.pin.damage == kPlainDamage && Has(kStampDamage)) world.pin.damage += world.commands;
+  }
+
+  bool IsBehind(const Directory& disk, const Pin& pin) const {
+    const std::pair pinned(pin.era, pin.version);
+    if (disk.era <= pin.era) return std::pair(disk.era, disk.version) < pinned;
+    return Has(kEraNamesPin) && std::pair(disk.known.era, disk.known.version) < pinned;
   }
 
   // The command counts nothing above a restore's fence, so it tells the operator nothing new.
@@ -90,6 +102,7 @@ class CopySearch {
     const bool voids_pin = fence.era > world.pin.era && world.pin.version > world.disk.version;
     if (voids_pin && fence.mark != world.pin && Has(kGoingBackNamesPin)) return;
     if (++world.commands > kMostCommands) return;
+    Stamp(world);
     world.disk.permit = {world.commands, world.pin, voids_pin ? fence.commits : world.commits};
     frontier_.Add(world);
   }
@@ -100,20 +113,21 @@ class CopySearch {
     world.disk.commit = 0;
     world.disk.blank = true;
     world.disk.permit = {};
+    Stamp(world);
     world.disk.going_back = {world.commands, world.pin, world.commits};
     frontier_.Add(world);
   }
 
-  // It may stop after healing, or after any commit.
+  // It may stop before it writes its pin, or after any commit.
   void Start(World world) {
     Directory& disk = world.disk;
     const bool is_damaged = world.pin.damage != 0;
-    if (is_damaged ||
-        std::pair(disk.era, disk.version) < std::pair(world.pin.era, world.pin.version)) {
+    if (is_damaged || IsBehind(disk, world.pin)) {
       disk.blank = true;
       if (disk.permit.mark != world.pin && Has(is_damaged ? kDamageOutdates : kPermitNamesPin))
         disk.permit = {};
     }
+    disk.known = {world.pin.era, world.pin.version};
     if (disk.blank) {
       if (disk.permit.era == 0) return frontier_.Add(world);
       disk.blank = false;
@@ -121,11 +135,13 @@ class CopySearch {
       disk.commit = std::max(disk.commit, disk.permit.commits);
     }
     disk.permit = disk.going_back = {};
-    if (!Has(kEraIsPinnedAtOnce)) frontier_.Add(world);
+    frontier_.Add(world);
     if (disk.commit < world.commits) harmed_ = true;
     for (; world.commits <= kMostCommits; disk.commit = ++world.commits, ++disk.version) {
-      world.pin = {disk.era, disk.version};
-      frontier_.Add(world);
+      if (world.pin.era < disk.era && !Has(kPinBeforeVotes)) frontier_.Add(world);
+      World pinned = world;
+      pinned.disk.known = pinned.pin = {disk.era, disk.version};
+      frontier_.Add(pinned);
     }
   }
 

@@ -15,9 +15,9 @@ enum class CopyClause : std::uint8_t {
   kPermitNamesPin,     // A permit overrides only the pin that it was given over,
   kDamageOutdates,     // even if the pin is now damaged.
   kGoingBackNamesPin,  // No permit follows a restore's fence that voids a pin which it did not see.
-  // The node has neither of these two. They are what its rules assume.
-  kEraIsPinnedAtOnce,  // No copy holds an era that the pin never came to note.
-  kDamageDiffers,      // A pin is never damaged twice to the same bytes.
+  kEraNamesPin,        // A later era overrides only a pin that its vote log knew of.
+  kPinBeforeVotes,     // The pin holds an era before anything is committed in it.
+  kStampDamage,        // A command makes a damaged pin unlike any other before it overrides it.
 };
 
 struct CopyFinding {

@@ -14,8 +14,8 @@ TEST(CopyModel, NoOldCopyGivesUpACommitUnasked) {
 }
 
 TEST(CopyModel, EachClauseIsNeeded) {
-  for (const CopyClause clause :
-       {kPermitNamesPin, kDamageOutdates, kGoingBackNamesPin, kEraIsPinnedAtOnce, kDamageDiffers}) {
+  for (const CopyClause clause : {kPermitNamesPin, kDamageOutdates, kGoingBackNamesPin,
+                                  kEraNamesPin, kPinBeforeVotes, kStampDamage}) {
     EXPECT_TRUE(SearchCopies(clause).gives_up_unasked) << static_cast<int>(clause);
   }
 }

@@ -231,7 +231,10 @@ class Rules {
     const auto takes_seat = [index](const Validator& one) {
       return one.canvass == index && one.process == Process::kNewer;
     };
-    if (Count(takes_seat) > 0) validator.knows_seat = true;
+    if (Count(takes_seat) > 0) {
+      validator.knows_seat = true;
+      if (validator.granted_without_seat > canvass.closing && Has(kSeatBeforeGrants)) return true;
+    }
     RaiseTo(canvass.term, validator.term);
     Merge(index, validator);
     return true;
@@ -297,6 +300,7 @@ class Rules {
         validator.term != 2 * term || !CountsInTerm(validator, term)) {
       return false;
     }
+    if (options_.twin && !validator.knows_seat) validator.granted_without_seat = validator.term;
     Merge(index, validator);
     return true;
   }
@@ -469,6 +473,11 @@ class Rules {
       return one.process != Process::kOlder && !one.knows_seat;
     };
     if (Count(is_unaware) == 0) Older().lost = false;
+    // A grant from before a first answer is closed anyway, and would only multiply the states.
+    const int canvass = Older().process == Process::kOlder ? Newer().canvass : 0;
+    for (Validator& one : validators_) {
+      if (canvass == 0 || one.heard[canvass] != Heard::kOnce) one.granted_without_seat = 0;
+    }
   }
 
   // M3, M5.
@@ -580,7 +589,7 @@ class Rules {
   void Restart(Validator& validator, bool disk_lost) {
     if (validator.canvass != 0) Abandon(validator.canvass);
     validator.healed = false;
-    if (disk_lost || !options_.stored_seats) validator.knows_seat = false;
+    if (disk_lost || !Has(kStoreSeats)) validator.knows_seat = false;
     if (options_.restarts) validator.term = validator.synced_term;
     for (int index = 0; index < kCanvasses; ++index) {
       const bool boot_id_repeats =

@@ -15,7 +15,8 @@
 // - An old image is any well-formed disk, which includes every earlier durable state.
 // - A pin is written with each commit of a healed validator, so the last second is left out.
 // - One validator's key may be started again elsewhere, while its old process runs on as one more
-//   validator. The two count as lost until every other validator has heard of the new one's seat.
+//   validator. The two count as lost until every other validator has stored the new one's seat.
+//   Hearing of a seat and storing it are one step.
 
 #include <array>
 #include <cstdint>
@@ -56,6 +57,8 @@ enum class Clause : std::uint8_t {
   kSeatsInGrants,         //     nor does a stub that claims,
   kSeatsInVotes,          //     nor one that certifies,
   kAdoptSeats,            //     and a healer learns the seats.
+  kStoreSeats,            //     Seats outlast a restart.
+  kSeatBeforeGrants,      //     A healer leaves no term open that was granted without its seat.
   kAskFollowers,          // A8: a healer reaches what a follower holds.
   kBlankBehindPin,        // A13: a disk that is behind its pin is blank,
   kHealUpToPin,           //     and heals only from a quorum that accounts for the pin,
@@ -115,7 +118,6 @@ struct Options {
   bool fences = false;      // Each term's fence is checked against the earlier terms' certificates.
   bool twin = false;        // A key may be in two processes. It needs `forks_only`.
   bool superseded = false;  // At the start the newer has healed, and every validator knows.
-  bool stored_seats = false;  // Seats outlast a restart, which the node's do not.
   bool settled = false;   // At the start a, b and c have acknowledged version 1. It needs `begun`.
   bool follower = false;  // Every healer hears a follower that holds every certificate.
   bool pins = false;      // Validators keep pins, which outlast their disks.
@@ -146,7 +148,8 @@ struct Validator {
   bool lost = false;         // Known only to the checker.
   std::uint8_t canvass = 0;  // Its own as a healer, or 0.
   Process process = Process::kOnly;
-  bool knows_seat = false;  // The newer process's.
+  bool knows_seat = false;                // The newer process's.
+  std::uint8_t granted_without_seat = 0;  // The last such term, while that process heals.
 
   std::uint8_t absent = 0;  // A bit for each epoch whose list lacks it.
   std::uint8_t epoch = 0;

@@ -34,6 +34,14 @@ std::map<Clause, Counterexample> Counterexamples() {
       Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
   return {
       {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
+      {kStoreSeats,
+       {{.restarts = true, .begun = true, .forks_only = true, .twin = true, .superseded = true},
+        certify + "d restarts; " + WipeAndHeal('c', "de") + Heal('d', "ce") + WinTerm(2, 1, "cde") +
+            Each("cde", "votes t2 v1")}},
+      {kSeatBeforeGrants,
+       {twins, "a twinned; a asks; " + Each("bc", "answers a") + WinTerm(1, 0, "bce") +
+                   Each("bc", "answers a") + "a heals; d is told; " + Each("bce", "votes t1 v1") +
+                   WipeAndHeal('c', "ad") + WinTerm(2, 1, "acd") + Each("acd", "votes t2 v1")}},
       {kAskFollowers, {old_copies({.follower = true}), put_back + replace}},
       {kBlankBehindPin,
        {old_copies({.pins = true, .unpinned = 2}),
@@ -147,18 +155,6 @@ TEST(AgreementModel, EachClauseStopsAScheduleThatSucceedsWithoutIt) {
     const Clause clause = *ClauseNamed(name);
     if (clause < kFirstClauseOfChanges) ExpectNeeded(name, counterexamples.at(clause));
   }
-}
-
-// The older process with a's key is e.
-TEST(AgreementModel, ARestartLetsASupersededProcessBackInUnlessSeatsAreStored) {
-  Options options{
-      .restarts = true, .begun = true, .forks_only = true, .twin = true, .superseded = true};
-  const std::string schedule = Each("abc", "votes t1 v1") + "d restarts; " +
-                               WipeAndHeal('c', "de") + Heal('d', "ce") + WinTerm(2, 1, "cde") +
-                               Each("cde", "votes t2 v1");
-  EXPECT_EQ(Play(Model(options), schedule), Violation::kFork);
-  options.stored_seats = true;
-  EXPECT_EQ(Play(Model(options), schedule), Violation::kNone);
 }
 
 }  // namespace

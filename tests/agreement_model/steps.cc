@@ -12,7 +12,7 @@ namespace {
 using enum Step::Kind;
 
 // In the order of Clause.
-constexpr std::array<std::string_view, 47> kClauseNames = {"second-round",
+constexpr std::array<std::string_view, 49> kClauseNames = {"second-round",
                                                            "healer-boot-ids",
                                                            "adopt-term",
                                                            "adopt-blocks",
@@ -33,6 +33,8 @@ constexpr std::array<std::string_view, 47> kClauseNames = {"second-round",
                                                            "seats-in-grants",
                                                            "seats-in-votes",
                                                            "adopt-seats",
+                                                           "store-seats",
+                                                           "seat-before-grants",
                                                            "ask-followers",
                                                            "blank-behind-pin",
                                                            "heal-up-to-pin",

@@ -95,10 +95,7 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
       genesis_(GenesisOf(options_)),
       oracle_(genesis_, OpeningState(options_)),
       network_(runtime, genesis_, Number(genesis_.Follower(options_.followers)), options_.seed,
-               [this](NodeId from, NodeId to, const wire::Message& message) {
-                 oracle_.Observe(from, message);
-                 if (options_.observer) options_.observer(from, to, message);
-               }),
+               std::bind_front(&Cluster::Observe, this)),
       backups_(NewMemoryDisk()),
       members_(Number(genesis_.Follower(options_.followers))) {
   for (std::uint32_t i = 0; i < members_.size(); ++i) {
@@ -257,6 +254,23 @@ Status Cluster::RestoreFromBackup(NodeId id) {
   }
   TF_TRY(RemoveAll(*member.base_disk, kBackupDirectory));
   return restored;
+}
+
+void Cluster::SetTap(NodeId id, Tap tap) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Tap> last = std::exchange(
+      members_.at(Number(id)).tap, tap ? std::make_shared<Tap>(std::move(tap)) : nullptr);
+  lock.unlock();
+  while (last.use_count() > 1) runtime_.Sleep(milliseconds(1));
+}
+
+void Cluster::Observe(NodeId from, NodeId to, const wire::Message& message) {
+  oracle_.Observe(from, message);
+  if (options_.observer) options_.observer(from, to, message);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Tap> tap = members_.at(Number(to)).tap;
+  lock.unlock();
+  if (tap != nullptr) (*tap)(from, message);
 }
 
 void Cluster::SetWrongExecution(NodeId id, bool wrong) {

@@ -94,6 +94,10 @@ class Cluster {
   // Empties a stopped replica's disk and restores a backup there, twice if a fault stops the first.
   Status RestoreFromBackup(NodeId member);
 
+  // Sees what is sent to the member, as the observer does. It waits until the last tap is idle.
+  using Tap = std::function<void(NodeId from, const wire::Message& message)>;
+  void SetTap(NodeId member, Tap tap);
+
   ReplicaOptions OptionsOf(NodeId member) const;
   void SetWrongExecution(NodeId member, bool wrong);
   FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
@@ -125,10 +129,12 @@ class Cluster {
     std::atomic<std::uint64_t> replacements = 0;
     std::atomic<bool> came_with_resync = false;
     std::atomic<bool> wrong = false;
+    std::shared_ptr<Tap> tap;          // Guarded by mutex_.
     std::shared_ptr<Replica> replica;  // Guarded by mutex_.
     std::shared_ptr<Orderer> orderer;  // Guarded by mutex_.
   };
 
+  void Observe(NodeId from, NodeId to, const wire::Message& message);
   BackupContext BackupContextOf(Disk& disk) const;
   void Replace(NodeId member, Disk* contents, Image image);
 

@@ -25,7 +25,8 @@ void StartEmpty(Scenario& s, NodeId validator) {
 
 void Permit(Scenario& s, const std::vector<NodeId>& validators, Version version) {
   for (const NodeId validator : validators) {
-    ASSERT_OK(replica::WritePermitOverPin(s.disk(validator), kData, kPinPath, {version}));
+    ASSERT_OK(
+        replica::WritePermitOverPin(s.disk(validator), s.runtime(), kData, kPinPath, {version}));
   }
 }
 

@@ -13,6 +13,7 @@ using Ending = Cluster::Ending;
 
 // Other faults may keep a validator from healing, and the stubs do not wait for ever.
 constexpr Duration kLongestForgetting = std::chrono::seconds(5);
+constexpr Duration kLongestStageOfDoubling = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -36,6 +37,7 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
       {"flipped bits", 2, &Nemesis::Corrupt},
       {"wrong executions", 1, &Nemesis::ExecuteWrongly},
       {"resyncs", 1, &Nemesis::Resync},
+      {"doubled keys", 6, &Nemesis::DoubleKey},
   };
   while (harms_.empty()) {
     for (const Harm& harm : all) {
@@ -56,8 +58,12 @@ void Nemesis::Tend() {
   while (!undos_.empty() && undos_.begin()->first <= now) undos_.extract(undos_.begin()).mapped()();
   for (const NodeId id : cluster_.replicas()) TendReplica(id);
   TendForgetting(now);
+  TendDoubling(now);
   for (auto due = restart_at_.begin(); due != restart_at_.end();) {
-    if (due->second > now || (!to_forget_.empty() && cluster_.genesis().IsStub(due->first))) {
+    const bool awaits_twin = doubling_ && doubling_->validator == due->first &&
+                             doubling_->stage == Doubling::Stage::kTwinHeals;
+    if (due->second > now || awaits_twin ||
+        (!to_forget_.empty() && cluster_.genesis().IsStub(due->first))) {
       ++due;
       continue;
     }
@@ -71,6 +77,7 @@ void Nemesis::Relent() {
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (const NodeId id : cluster_.replicas()) cluster_.disk(id).ClearFaults();
   to_forget_.clear();
+  if (doubling_) doubling_->ends_at = Time::min();
   for (auto& [id, time] : restart_at_) time = Time::min();
   cluster_.network().SetWeather({});
 }
@@ -297,6 +304,49 @@ bool Nemesis::Resync() {
   return history_.Resync(id, {.last_copy = Below(2) == 0}).ok();
 }
 
+// A validator moves to a spare machine, and back, where its disk is by then old. The spare runs on,
+// and is heard again once it no longer counts as a fault. The oracle then ignores it, and so
+// objects to any quorum that needed it.
+bool Nemesis::DoubleKey() {
+  const NodeId id = AnyOf(cluster_.replicas());
+  if (doubling_ || !cluster_.genesis().IsValidator(id) || !MayLose(id) || !cluster_.Serve({id}))
+    return false;
+  Stop(id, Ending::kPowerCut);
+  cluster_.oracle().NoteStart(id);
+  doubling_ = {
+      id,
+      std::make_unique<Twin>(cluster_, id, Twin::Options{.copies_data = true, .is_watched = true}),
+      cluster_.runtime().Now() + kLongestStageOfDoubling};
+  return true;
+}
+
+void Nemesis::TendDoubling(Time now) {
+  if (!doubling_) return;
+  using enum Doubling::Stage;
+  auto& [id, twin, ends_at, stage, seat] = *doubling_;
+  Oracle& oracle = cluster_.oracle();
+  if (now >= ends_at) {
+    twin->Seclude({});
+    if (stage == kTwinHeals) oracle.NoteLoss(id);
+    return doubling_.reset();
+  }
+  if (stage == kTwinHeals && twin->status().healed) {
+    twin->Seclude({});
+    oracle.NoteLoss(id);
+    seat = oracle.SeatOf(id);
+    stage = kValidatorTakesOver;
+  } else if (stage == kValidatorTakesOver && twin->status().healed && oracle.IsRetired(id, seat)) {
+    std::set<NodeId> everyone(cluster_.replicas().begin(), cluster_.replicas().end());
+    everyone.insert(cluster_.stubs().begin(), cluster_.stubs().end());
+    twin->Seclude(std::move(everyone));
+    ++tallies_["superseded processes that came back"];
+    stage = kTwinIsBack;
+  } else {
+    return;
+  }
+  ends_at = now + kLongestStageOfDoubling;
+}
+
 void Nemesis::TendReplica(NodeId id) {
   if (!cluster_.IsRunning(id)) return;
   if (cluster_.disk(id).down()) return Stop(id, Ending::kKill);
@@ -351,6 +401,9 @@ bool Nemesis::MayLose(NodeId id) const {
   std::set<NodeId> faulty = cluster_.oracle().lost();
   faulty.insert(corrupted_.begin(), corrupted_.end());
   faulty.insert(wrong_.begin(), wrong_.end());
+  if (doubling_ && doubling_->stage != Doubling::Stage::kTwinIsBack) {
+    faulty.insert(doubling_->validator);
+  }
   faulty.insert(id);
   std::erase_if(faulty, [&](NodeId member) { return !genesis.IsValidator(member); });
   return 3 * faulty.size() < genesis.validators.size();

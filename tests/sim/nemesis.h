@@ -5,6 +5,8 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -12,6 +14,7 @@
 
 #include "sim/cluster.h"
 #include "sim/history_watch.h"
+#include "sim/twin.h"
 
 namespace tallyfold::sim {
 
@@ -46,6 +49,16 @@ class Nemesis {
     Counted counted = Counted::kAtOnce;
   };
 
+  // A validator whose key is, or is about to be, in two processes.
+  struct Doubling {
+    enum class Stage : std::uint8_t { kTwinHeals, kValidatorTakesOver, kTwinIsBack };
+    NodeId validator{};
+    std::unique_ptr<Twin> twin;
+    Time ends_at;
+    Stage stage = Stage::kTwinHeals;
+    wire::Seat seat;  // The twin's.
+  };
+
   bool CrashReplica();
   bool CrashStub();
   bool CutAllPower();
@@ -64,10 +77,12 @@ class Nemesis {
   bool Corrupt();
   bool ExecuteWrongly();
   bool Resync();
+  bool DoubleKey();
 
   bool Empty(NodeId id);
   bool Rewind(NodeId id);
   void TendForgetting(Time now);
+  void TendDoubling(Time now);
   void TendReplica(NodeId id);
   void AttendHalt(NodeId id, const HaltRecord& halt);
   void Stop(NodeId id, Cluster::Ending ending);
@@ -93,6 +108,7 @@ class Nemesis {
   std::map<NodeId, bool> imaged_halting_;  // Whether its saved image is of such a disk.
   std::vector<NodeId> to_forget_;          // While any are left, the stubs stay stopped.
   Time forget_until_;
+  std::optional<Doubling> doubling_;
   bool has_backup_ = false;
   std::uint64_t faults_ = 0;
   Tallies tallies_;

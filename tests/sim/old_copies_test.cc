@@ -365,6 +365,108 @@ TEST(Pins, AnUnusedPermitInAnOldCopyOverridesNone) {
   });
 }
 
+// The others' second answers never come, so nobody heals or writes a pin.
+void UsePermitsAndStop(Scenario& s, const replica::Permit& permit) {
+  GivePermits(s, kCopied, permit);
+  s.network().SetFilter([](NodeId, NodeId, const wire::Message* message) {
+    return !Is<wire::Ask>(message) || !std::get<wire::Ask>(*message).raise_to;
+  });
+  StartEach(s, kCopied);
+  s.Sleep(seconds(3));
+  s.StopAll(Ending::kPowerCut);
+  s.Heal();
+  ASSERT_THAT(s.Log(), HasSubstr("used its permit"));
+}
+
+void CopyEach(Scenario& s, const std::string& from, const std::string& to) {
+  for (const NodeId validator : kCopied) {
+    s.oracle().NoteLoss(validator);
+    ASSERT_OK(RemoveAll(s.disk(validator), to));
+    ASSERT_OK(CopyAll(s.disk(validator), from, s.disk(validator), to));
+  }
+}
+
+void SlowPins(Scenario& s) {
+  for (const NodeId validator : kCopied) {
+    s.disk(validator).Inject({.kind = Fault::Kind::kSlow,
+                              .operations = Operations::kWrite,
+                              .path = ".pin",
+                              .delay = seconds(10)});
+  }
+}
+
+void GrantATermAndStop(Scenario& s, const replica::Permit& permit) {
+  GivePermits(s, kCopied, permit);
+  SlowPins(s);
+  s.Bring(kCopied);
+  s.Start(kStub);
+  s.Await([&] { return s.StubStatusOf(kStub).ordering; });
+  s.StopAll(Ending::kPowerCut);
+  ASSERT_LT(PinOf(s, kA).term, kSecondEra);
+}
+
+TEST(Pins, AnEraThatTheyNeverNotedOverridesNoLaterOne) {
+  for (const auto begin_era : {UsePermitsAndStop, GrantATermAndStop}) {
+    Scenario::Run([&](Scenario& s) {
+      s.BringAll();
+      s.AwaitServing(s.replicas(), s.Pay(kA, Number(kOld)));
+      s.StopAll(Ending::kClean);
+      CopyEach(s, kData, "/original");
+      RemoveVoteLogs(s, kCopied);
+      begin_era(s, {kOld, kSecondEra});
+      CopyEach(s, kData, "/aside");
+      CopyEach(s, "/original", kData);
+      s.BringAll();
+      s.AwaitServing(s.replicas(), s.Pay(kA, 2));
+      s.StopAll(Ending::kClean);
+      CopyEach(s, "/aside", kData);
+      ExpectToWaitForPermits(s);
+    });
+  }
+}
+
+TEST(Pins, APermitThatWasUsedStillOverridesThemAfterACrash) {
+  Scenario::Run([](Scenario& s) {
+    PutBack(s, kCopied, kOld, kNewest, kDataOnly);
+    s.oracle().GiveUpAbove(kOld, {kD});
+    UsePermitsAndStop(s, {kOld, kSecondEra});
+    s.Bring({kA, kB, kC, kStub});
+    EXPECT_EQ(Write(s, kA), Next(kOld));
+  });
+}
+
+TEST(Pins, HoldAnEraBeforeItsFirstVote) {
+  Scenario::Run([](Scenario& s) {
+    PutBack(s, kCopied, kOld, kNewest, kDataOnly);
+    s.oracle().GiveUpAbove(kOld, {kD});
+    GivePermits(s, kCopied, {kOld, kSecondEra});
+    SlowPins(s);
+    s.Bring({kA, kB, kC, kStub});
+    Write(s, kA);
+    s.StopAll(Ending::kPowerCut);
+    for (const NodeId validator : kCopied) EXPECT_GE(PinOf(s, validator).term, kSecondEra);
+  });
+}
+
+TEST(Pins, APermitOverDamageDoesNotOverrideTheSameDamageLater) {
+  Scenario::Run([](Scenario& s) {
+    const auto pay_and_damage = [&s] {
+      s.Bring({kA, kB, kC, kStub});
+      s.Pay(kA);
+      s.StopAll(Ending::kClean);
+      for (const NodeId validator : kCopied) {
+        ASSERT_OK(WriteRawFile(s.disk(validator), kPinPath, ""));
+      }
+    };
+    pay_and_damage();
+    GivePermits(s, kCopied, {Version{1}, kSecondEra});
+    for (const NodeId validator : kCopied) s.SaveImage(validator);
+    pay_and_damage();
+    for (const NodeId validator : kCopied) s.RestoreImage(validator, kDataOnly);
+    ExpectToWaitForPermits(s);
+  });
+}
+
 TEST(Pins, APermitThatProvedNeedlessLapsesThoughNothingIsCommitted) {
   Scenario::Run([](Scenario& s) {
     PutBack(s, {kA}, kOld, kNewest, kDataOnly);

@@ -1,6 +1,7 @@
 #include "sim/oracle.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/text.h"
 
@@ -37,6 +38,7 @@ void Oracle::Observe(NodeId from, const wire::Message& message) {
 void Oracle::NoteStart(NodeId validator) {
   const std::lock_guard lock(mutex_);
   validators_.at(Number(validator)).may_speak = genesis_.quorum() == 1;
+  validators_.at(Number(validator)).listed = {};
   std::erase_if(second_rounds_,
                 [&](const auto& round) { return round.second.healer == validator; });
 }
@@ -54,6 +56,11 @@ void Oracle::NoteLoss(NodeId validator) {
            .may_speak = known.may_speak,
            .wrong = known.wrong,
            .excused = known.excused};
+}
+
+void Oracle::NoteLostSeats(NodeId validator) {
+  const std::lock_guard lock(mutex_);
+  validators_.at(Number(validator)).stored = {};
 }
 
 void Oracle::Excuse(NodeId validator) {
@@ -231,6 +238,18 @@ std::set<NodeId> Oracle::lost() const {
   return lost;
 }
 
+wire::Seat Oracle::SeatOf(NodeId validator) const {
+  const std::lock_guard lock(mutex_);
+  return taken_.Of(validator).value_or(wire::Seating{}).seat;
+}
+
+bool Oracle::IsRetired(NodeId validator, const wire::Seat& seat) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(validators_, [&](const Validator& known) {
+    return known.stored.IsSuperseded(validator, seat);
+  });
+}
+
 void Oracle::Violate(std::string what) {
   if (verdict_.ok()) verdict_ = {Code::kInternal, std::move(what)};
 }
@@ -243,6 +262,7 @@ void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
     Violate(fmt::format("A3: term {} ordered two blocks for version {}", Number(bulletin.term),
                         Number(bulletin.head.version)));
   }
+  highest_ordered_ = std::max(highest_ordered_, bulletin.head.version);
   if (bulletin.certificate) ObserveCertificate(*bulletin.certificate);
   if (bulletin.fence == Fence{}) return;
   for (const auto& [term, version] : certified_by_term_) {
@@ -278,6 +298,9 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
   Validator& known = validators_.at(Number(from));
   highest_term_ = std::max(highest_term_, ballot.term);
   if (ballot.committed || !ballot.votes.empty()) ExpectHealed(from, "voted or reported");
+  if (!ballot.votes.empty() && ballot.votes.back().header.version > known.listed_at) {
+    known.stored.Learn(std::exchange(known.listed, {}).List());
+  }
   NoteReport(from, ballot.committed);
   for (const auto& [header, signature, held_us] : ballot.votes) {
     const Header& first =
@@ -295,6 +318,7 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
 
 void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
   Validator& known = validators_.at(Number(from));
+  if (grant.granted) ObserveSeats(from, grant.seatings);
   if (!grant.granted || grant.nonce == known.granted_nonce) return;
   const auto [term, nonce, again, badge] = claims_.at(grant.nonce);
   if (again) {
@@ -312,6 +336,7 @@ void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
 
 void Oracle::ObserveAsk(NodeId from, const wire::Ask& ask) {
   if (!ask.of_unhealed_too) asked_of_the_healed_.insert(ask.nonce);
+  if (ask.seating) taken_.Learn({&*ask.seating, 1});
   if (ask.raise_to) second_rounds_.try_emplace(ask.nonce, SecondRound{from, *ask.raise_to});
 }
 
@@ -331,9 +356,23 @@ void Oracle::ObserveAnswer(NodeId from, const wire::Answer& answer) {
     Violate(fmt::format("A8: {} answered a second round at term {}, below {}",
                         genesis_.Describe(from), Number(answer.term), Number(round.raise_to)));
   }
+  ObserveSeats(from, answer.seatings);
   round.answered.insert(from);
   if (round.answered.size() + 1 >= genesis_.quorum()) {
     validators_.at(Number(round.healer)).may_speak = true;
+  }
+}
+
+void Oracle::ObserveSeats(NodeId from, std::span<const wire::Seating> all) {
+  Validator& known = validators_.at(Number(from));
+  known.listed = {};
+  known.listed.Learn(all);
+  known.listed_at = highest_ordered_;
+  for (const wire::Seating& stored : known.stored.List()) {
+    const std::optional<wire::Seating> listed = known.listed.Of(stored.validator);
+    if (known.excused || (listed && listed->seat >= stored.seat)) continue;
+    Violate(fmt::format("A12: {} forgot the seat of {}", genesis_.Describe(from),
+                        genesis_.Describe(stored.validator)));
   }
 }
 

@@ -12,6 +12,7 @@
 //   A8  A validator votes, reports and answers reads only after a quorum has answered its second
 //       round, and each of those had moved past the term that it named.
 //   A11 No fence voids a certificate of the history that goes on.
+//   A12 A validator that has listed a seat, and voted for a later block, keeps it until a loss.
 
 #include <cstdint>
 #include <map>
@@ -21,6 +22,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "protocol/seats.h"
 #include "protocol/wire.h"
 #include "replica/replica.h"
 #include "replica/voting/vote_log.h"
@@ -37,6 +39,8 @@ class Oracle {
   void NoteStart(NodeId validator);
   // The validator has lost durable data, so its earlier promises no longer bind it.
   void NoteLoss(NodeId validator);
+  // It has lost its vote log, and so the seats. Its other promises still bind it.
+  void NoteLostSeats(NodeId validator);
   // It has been seen serving, so any loss is over.
   void NoteHealed(NodeId validator);
   // Its disk may lose data at any time from now on.
@@ -71,6 +75,10 @@ class Oracle {
   Term highest_term() const;
   // Those that have lost data, and have not healed since.
   std::set<NodeId> lost() const;
+  // The latest that a process of the validator has taken.
+  wire::Seat SeatOf(NodeId validator) const;
+  // Whether every validator must by now have stored a later seat of that validator's.
+  bool IsRetired(NodeId validator, const wire::Seat& seat) const;
 
  private:
   struct Validator {
@@ -83,6 +91,9 @@ class Oracle {
     bool may_speak = true;  // A quorum has answered a second round of this process.
     bool wrong = false;
     bool excused = false;
+    Seats listed;  // By this process, when no block above `listed_at` had been ordered.
+    Version listed_at{};
+    Seats stored;
   };
 
   struct SecondRound {
@@ -99,6 +110,7 @@ class Oracle {
   void ObserveGrant(NodeId from, const wire::Grant& grant);
   void ObserveAsk(NodeId from, const wire::Ask& ask);
   void ObserveAnswer(NodeId from, const wire::Answer& answer);
+  void ObserveSeats(NodeId from, std::span<const wire::Seating> all);
   void ExpectHealed(NodeId validator, std::string_view deed);
   void NoteReport(NodeId from, CommitPoint committed);
   bool IsOnChain(const Header& header) const;
@@ -117,6 +129,8 @@ class Oracle {
   std::vector<Validator> validators_;
   std::set<NodeId> unwatched_;
   std::map<Term, Version> certified_by_term_;  // The highest.
+  Seats taken_;
+  Version highest_ordered_{};
   Term highest_term_{};
   Version acknowledged_{};
   Status verdict_;

@@ -220,12 +220,18 @@ TEST(Replica, RollsBackAFailedWriteInEachStoreAndRetries) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
     s.Stop(kD, Ending::kClean);  // So that every commit needs c's retry.
+    std::uint64_t faults = 0;
+    std::uint64_t payments = 0;
     for (const std::string& store : StoreNames()) {
       s.disk(kC).Inject({.path = "/" + store + "/"});
-      s.AwaitServing({kC}, s.Pay(kA));
+      // A fault may wait for a checkpoint, and the next must not strike its rollback.
+      for (++faults; s.StatusOf(kC).counters.rollbacks < faults;) {
+        ASSERT_LT(++payments, 2 * kStoreCount);
+        s.AwaitServing({kC}, s.Pay(kA));
+      }
     }
     EXPECT_EQ(s.StatusOf(kC).counters.rollbacks, kStoreCount);
-    ExpectWholeLedger(s, kC, Version{0}, Version{kStoreCount});
+    ExpectWholeLedger(s, kC, Version{0}, Version{payments});
   });
 }
 

@@ -27,13 +27,14 @@ void Empty(Scenario& s, const std::vector<NodeId>& validators) {
 void RemoveVoteLogs(Scenario& s, const std::vector<NodeId>& validators) {
   for (const NodeId validator : validators) {
     ASSERT_OK(RemoveAll(s.disk(validator), JoinPath(kData, "votes")));
+    s.oracle().NoteLostSeats(validator);
   }
 }
 
 void GivePermits(Scenario& s, const std::vector<NodeId>& validators,
                  const replica::Permit& permit) {
   for (const NodeId validator : validators) {
-    ASSERT_OK(replica::WritePermitOverPin(s.disk(validator), kData, kPinPath, permit));
+    ASSERT_OK(replica::WritePermitOverPin(s.disk(validator), s.runtime(), kData, kPinPath, permit));
   }
 }
 

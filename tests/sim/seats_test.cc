@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "disk/memory_disk.h"
 #include "sim/scenario.h"
+#include "sim/twin.h"
 
 namespace tallyfold::sim {
 namespace {
@@ -13,60 +13,48 @@ using testing::HasSubstr;
 using Ending = Cluster::Ending;
 using Members = std::set<NodeId>;
 
-// A second process with A's key, on an empty disk. The oracle does not watch it.
-class Twin final : public Transport {
- public:
-  explicit Twin(Scenario& s) : s_(s) {
-    replica_ = *Replica::Start(s.OptionsOf(kA), *disk_, s.runtime(), *this);
-    s.on_message = [this](NodeId from, NodeId to, const wire::Message& message) {
-      if (to != kA || !hears.contains(from) || !Admits(message)) return;
-      const auto* bulletin = std::get_if<wire::Bulletin>(&message);
-      replica_->OnMessage(from, bulletin != nullptr
-                                    ? wire::SignBulletin(*bulletin, Cluster::KeyOf(bulletin->stub))
-                                    : wire::Encode(message));
-    };
-  }
-  ~Twin() override {
-    s_.on_message = nullptr;
-    replica_.reset();
-  }
+void AwaitServing(Scenario& s, const Twin& twin, Version version) {
+  s.Await([&] {
+    const ReplicaStatus status = twin.status();
+    return status.state == ReplicaState::kServing && status.committed->version >= version;
+  });
+}
 
-  void Send(NodeId to, wire::Bytes message) override {
-    if (hears.contains(to)) s_.network().Inject(kA, to, std::move(message));
-  }
-  Result<std::string> Call(NodeId /*to*/, std::string_view /*request*/, Duration timeout) override {
-    s_.runtime().Sleep(timeout);
-    return Status(Code::kUnavailable, "the twin makes no calls");
-  }
-
-  ReplicaStatus status() const { return replica_->status(); }
-  void AwaitServing(Version version) {
-    s_.Await([&] {
-      return status().state == ReplicaState::kServing && status().committed->version >= version;
-    });
-  }
-
-  Members hears = {kB, kC, kD, kStub, kStandby};  // And is heard by.
-  bool is_told_of_seats = true;
-
- private:
-  bool Admits(const wire::Message& message) const {
-    const auto names_a_seat = []<typename Kind>(const Kind& one) {
-      if constexpr (requires { one.seatings; }) return !one.seatings.empty();
-      return std::is_same_v<Kind, wire::Seated>;
-    };
-    return is_told_of_seats || !std::visit(names_a_seat, message);
-  }
-
-  Scenario& s_;
-  const std::unique_ptr<Disk> disk_ = NewMemoryDisk();
-  std::unique_ptr<Replica> replica_;
-};
+// Leaves an earlier process that has been superseded, as everyone but itself has heard.
+std::unique_ptr<Twin> Supersede(Scenario& s, NodeId validator) {
+  s.oracle().Excuse(validator);
+  s.Stop(validator, Ending::kKill);
+  auto twin = std::make_unique<Twin>(s, validator, Twin::Options{});
+  AwaitServing(s, *twin, s.oracle().acknowledged());
+  twin->Seclude({});
+  s.Bring({validator});
+  s.Sleep(seconds(1));
+  return twin;
+}
 
 void Partition(Scenario& s, Members side) {
   s.network().SetFilter([side = std::move(side)](NodeId from, NodeId to, const wire::Message*) {
     return side.contains(from) == side.contains(to);
   });
+}
+
+// D misses a commit, and C loses its disk. They are left with the standby and A's earlier process.
+void LeaveWithoutACommit(Scenario& s, Twin& twin) {
+  Partition(s, {kD, kStandby});
+  s.Pay(kB);
+  s.Stop(kC, Ending::kKill);
+  s.RestoreImage(kC);
+  Partition(s, {kC, kD, kStandby});
+  twin.Seclude({kC, kD, kStandby});
+}
+
+void ExpectNoSecondLedger(Scenario& s) {
+  for (const NodeId member : {kC, kD, kStandby}) s.Start(member);
+  s.Sleep(seconds(10));
+  EXPECT_FALSE(s.StatusOf(kC).healed);
+  EXPECT_FALSE(s.StubStatusOf(kStandby).ordering);
+  EXPECT_FALSE(s.replica(kD)->ReadFresh(seconds(2)).ok());
+  EXPECT_FALSE(s.replica(kD)->Submit(s.NextPayment(), seconds(5)).ok());
 }
 
 class SecondProcess : public testing::TestWithParam<std::uint64_t> {};
@@ -77,13 +65,13 @@ TEST_P(SecondProcess, TheEarlierOneStandsDownAndSaysWhy) {
     s.BringAll();
     s.AwaitServing(s.replicas(), s.Pay(kB));
     s.oracle().Excuse(kA);
-    Twin twin(s);
-    twin.AwaitServing(Version{1});
+    Twin twin(s, kA, {});
+    AwaitServing(s, twin, Version{1});
     s.AwaitState(kA, ReplicaState::kStarting);
     EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("another process has the same key"));
 
     const std::uint64_t votes = s.StatusOf(kA).counters.votes_cast;
-    twin.AwaitServing(s.Pay(kB, 3));
+    AwaitServing(s, twin, s.Pay(kB, 3));
     s.Sleep(seconds(5));
     EXPECT_EQ(s.StatusOf(kA).counters.votes_cast, votes);
     EXPECT_EQ(twin.status().state, ReplicaState::kServing);
@@ -98,10 +86,9 @@ TEST_P(SecondProcess, OneThatIsNeverToldCountsInNoQuorum) {
     s.AwaitServing(s.replicas(), version);
     s.oracle().Excuse(kA);
     s.Stop(kA, Ending::kKill);
-    Twin twin(s);
-    twin.AwaitServing(version);
-    twin.is_told_of_seats = false;
-    twin.hears = {kD, kStandby};
+    Twin twin(s, kA, {});
+    AwaitServing(s, twin, version);
+    twin.Seclude({kD, kStandby});
     s.Bring({kA});
     s.Sleep(seconds(1));
 
@@ -110,7 +97,7 @@ TEST_P(SecondProcess, OneThatIsNeverToldCountsInNoQuorum) {
     s.Stop(kC, Ending::kKill);
     s.Wipe(kC);
     Partition(s, {kC, kD, kStandby});
-    twin.hears = {kC, kD, kStandby};
+    twin.Seclude({kC, kD, kStandby});
     s.Start(kC);
     s.Sleep(seconds(10));
     EXPECT_TRUE(twin.status().healed);
@@ -118,9 +105,112 @@ TEST_P(SecondProcess, OneThatIsNeverToldCountsInNoQuorum) {
     EXPECT_FALSE(s.StubStatusOf(kStandby).ordering);
     EXPECT_TRUE(HasCode(s.replica(kD)->ReadFresh(seconds(2)), Code::kUnavailable));
 
-    twin.hears = {};
+    twin.Seclude({});
     s.Heal();
     s.AwaitServing(s.replicas(), s.Pay(kB));
+  };
+  Scenario::Run(body, GetParam());
+}
+
+// With odd seeds C's disk is an image from before the seat, and otherwise it is empty.
+TEST_P(SecondProcess, ARestartForgetsNoSeat) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    s.Stop(kC, Ending::kClean);
+    if (GetParam() % 2 == 1) s.SaveImage(kC);
+    s.Bring({kC});
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    LeaveWithoutACommit(s, *twin);
+    for (const NodeId member : {kD, kStandby}) s.Stop(member, Ending::kPowerCut);
+    ExpectNoSecondLedger(s);
+    EXPECT_TRUE(twin->status().healed);
+  };
+  Scenario::Run(body, GetParam());
+}
+
+TEST_P(SecondProcess, ASeatIsStoredThoughNoVoteOrGrantFollows) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    for (const NodeId stub : s.stubs()) s.Stop(stub, Ending::kKill);
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    s.Stop(kD, Ending::kPowerCut);
+    s.Start(kStub);
+    LeaveWithoutACommit(s, *twin);
+    // This start writes its vote log afresh.
+    s.Start(kD);
+    s.Sleep(seconds(1));
+    s.Stop(kD, Ending::kPowerCut);
+    ExpectNoSecondLedger(s);
+  };
+  Scenario::Run(body, GetParam());
+}
+
+TEST_P(SecondProcess, TheEarlierOneStandsDownThoughTheLaterHasRestartedSince) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA});
+    s.on_message = [&](NodeId from, NodeId to, const wire::Message& message) {
+      if (to == kA && Is<wire::Seated>(&message)) twin->Tell(from, std::get<wire::Seated>(message));
+    };
+    LeaveWithoutACommit(s, *twin);
+    ExpectNoSecondLedger(s);
+    EXPECT_THAT(twin->status().reason, HasSubstr("another process has the same key"));
+    s.StopAll(Ending::kKill);
+  };
+  Scenario::Run(body, GetParam());
+}
+
+// The stub of that term has not heard of the seat, and would count votes that A knows nothing of.
+TEST_P(SecondProcess, AHealerClosesATermThatWasWonBetweenItsRounds) {
+  const auto body = [](Scenario& s) {
+    s.Bring({kA, kB, kC, kD, kStub});
+    const Version version = s.Pay(kB);
+    s.oracle().Excuse(kA);
+    s.Stop(kA, Ending::kKill);
+    Twin twin(s, kA, {});
+    AwaitServing(s, twin, version);
+    twin.Seclude({});
+    s.Sleep(seconds(1));
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      return from != kA ||
+             (to != kD && Is<wire::Ask>(message) && !std::get<wire::Ask>(*message).seating);
+    });
+    s.Start(kA);
+    s.Sleep(seconds(1));
+    s.Stop(kStub, Ending::kKill);
+    s.Start(kStub);
+    s.Await([&] { return s.StubStatusOf(kStub).ordering; });
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message*) {
+      return from != kA || to == kB || to == kC;
+    });
+    s.AwaitServing({kA});
+
+    s.Isolate({kA, kD});
+    twin.Seclude({kB, kC, kStub});
+    EXPECT_FALSE(s.replica(kB)->Submit(s.NextPayment(), seconds(5)).ok());
+    EXPECT_EQ(s.oracle().certified(), version);
+  };
+  Scenario::Run(body, GetParam());
+}
+
+TEST_P(SecondProcess, AReaderLearnsTheSeatsThatItMissed) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    s.Isolate({kFollower});
+    const std::array twins = {Supersede(s, kA), Supersede(s, kB)};
+    Partition(s, {kD, kFollower});
+    s.Pay(kC);
+    // The answers that pass on seats come after those that they void.
+    s.network().SetWeather({.uplinks = {{kB, {.delay = std::chrono::milliseconds(5)}},
+                                        {kD, {.delay = std::chrono::milliseconds(10)}}}});
+    for (const auto& twin : twins) twin->Seclude({kFollower});
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(seconds(2)), Code::kUnavailable));
   };
   Scenario::Run(body, GetParam());
 }
@@ -131,11 +221,11 @@ TEST(Seats, AStubCountsNoVoteOfASupersededProcess) {
     s.AwaitServing(s.replicas(), s.Pay(kB));
     s.oracle().Excuse(kA);
     s.Stop(kA, Ending::kKill);
-    Twin twin(s);
-    twin.AwaitServing(Version{1});
-    twin.is_told_of_seats = false;
+    Twin twin(s, kA, {});
+    AwaitServing(s, twin, Version{1});
+    twin.Seclude({kB, kC, kD, kStub, kStandby});
     s.Bring({kA});
-    twin.AwaitServing(s.Pay(kB));
+    AwaitServing(s, twin, s.Pay(kB));
 
     s.Stop(kA, Ending::kKill);
     s.Stop(kD, Ending::kKill);
@@ -159,7 +249,7 @@ TEST(Seats, AProcessThatGetsNoMessagesFindsOutByACall) {
     s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
       return to != kA || message == nullptr;
     });
-    const wire::Seated later{{kA, {seat.number + 1, wire::BootId{1}}, seat.boot}};
+    const wire::Seated later{{kA, {seat.number + 1, wire::BootId{1}}, seat}};
     for (const NodeId peer : {kB, kC, kD}) s.network().Inject(kA, peer, wire::Encode(later));
     s.AwaitState(kA, ReplicaState::kStarting);
     EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("another process has the same key"));
@@ -170,7 +260,7 @@ TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
     s.Pay(kB);
-    const wire::Seating dead{kA, {1000, wire::BootId{1}}, wire::BootId{2}};
+    const wire::Seating dead{kA, {1000, wire::BootId{1}}, {0, wire::BootId{2}}};
     s.network().Inject(kB, kStub, wire::Encode(wire::Seated{dead}));
     s.Stop(kD, Ending::kKill);
     s.AwaitServing({kA}, s.Pay(kB));

@@ -36,6 +36,7 @@ TEST(Simulation, ReachesTheRarePaths) {
                                      "rounds of forgetting that finished",
                                      "shards lost, damaged or forged",
                                      "snapshot syncs",
+                                     "superseded processes that came back",
                                      "versions fetched"};
   for (std::uint64_t seed = 1; seed <= 100 && !unreached.empty(); ++seed) {
     for (const auto& [name, count] : Simulate({.seed = seed}).tallies) {

@@ -388,7 +388,7 @@ class BackupCommand {
     if (!arguments_.go_back || !arguments_.data.empty()) return std::uint64_t{0};
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
     if (config.pin.empty()) return std::uint64_t{0};
-    return replica::MarkOfPin(*disk_, config.pin);
+    return replica::MarkPinToOverride(*disk_, *runtime_, config.pin);
   }
 
   Result<EngineOptions> Destination() const {

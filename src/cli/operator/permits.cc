@@ -186,7 +186,8 @@ Result<NodeConfig> LoadValidator(const Path& config_path) {
 }
 
 Status GivePermit(const NodeConfig& validator, const replica::Permit& permit) {
-  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), validator.data_dir, validator.pin, permit));
+  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), *NewRealRuntime(), validator.data_dir,
+                                     validator.pin, permit));
   PrintLine(
       fmt::format("{} may go on once it holds version {}", validator.name, Number(permit.version)));
   return {};

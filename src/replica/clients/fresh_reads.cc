@@ -29,7 +29,7 @@ Time FreshReads::Drive(Time now, CommitPoint reported, Version committed) {
   const Timing& timing = context_.timing;
   const auto is_asking = [this] { return !questions_.empty() && !questions_.back().target; };
   if (!unasked_.empty() && !is_asking() && now >= ask_at_) {
-    const wire::Ask ask{context_.runtime.Random()};
+    const wire::Ask ask{.nonce = context_.runtime.Random(), .seats_mark = seats_.mark()};
     questions_.push_back(
         {{context_.genesis, context_.options.self, ask, 2 * timing.retry, timing.takeover / 4},
          std::exchange(unasked_, {})});
@@ -79,6 +79,11 @@ void FreshReads::Finish(Waiter& waiter, Result<Version> result) {
 
 void FreshReads::Record(Question& question, NodeId from, const wire::Answer& answer) {
   const std::size_t quorum = context_.genesis.quorum();
+  if (!answer.seatings.empty()) {
+    question.canvass.RejectIf([this](NodeId validator, const wire::Answer& earlier) {
+      return seats_.IsSuperseded(validator, earlier.seat);
+    });
+  }
   if (!question.canvass.Add(from, answer) || question.canvass.replies().size() < quorum) return;
   std::vector<Version> markers;
   for (const auto& [validator, reply] : question.canvass.replies()) {

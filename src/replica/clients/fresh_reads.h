@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/canvass.h"
+#include "protocol/seats.h"
 #include "replica/context.h"
 
 namespace tallyfold::replica {
@@ -17,7 +18,7 @@ namespace tallyfold::replica {
 // Holds the calls that wait for a version. Runs on the replica's loop.
 class FreshReads {
  public:
-  explicit FreshReads(Context& context) : context_(context) {}
+  FreshReads(Context& context, const Seats& seats) : context_(context), seats_(seats) {}
 
   void AwaitFresh(Time deadline, Replica::VersionCallback done);
   void AwaitVersion(Version version, Time deadline, Replica::VersionCallback done);
@@ -46,6 +47,7 @@ class FreshReads {
   void Expire(Time now, Version committed);
 
   Context& context_;
+  const Seats& seats_;
   std::vector<Waiter> unasked_;
   std::deque<Question> questions_;  // Only the last may lack a quorum.
   std::multimap<Version, Waiter> by_version_;

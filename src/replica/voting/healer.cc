@@ -169,6 +169,8 @@ void Healer::DriveRounds(Time now) {
   rounds_->RejectIf(is_void);
   UsePermit();
   if (!rounds_->done()) return;
+  // A stub that has not heard of the seat would go on counting an earlier process.
+  if (Highest(*rounds_->second(), &wire::Answer::seat_came_late)) return Begin();
   if (AwaitsOthers(now)) {
     if (!HasHeardEveryValidator()) rounds_->Poll(context_.messenger, now);
     return;

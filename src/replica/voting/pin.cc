@@ -63,9 +63,20 @@ Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path) {
   return Checksum(bytes.ok() ? *bytes : "") | 1;
 }
 
-Status WritePermitOverPin(Disk& disk, const std::string& directory, const std::string& path,
-                          Permit permit) {
-  TF_ASSIGN(permit.pin_mark, MarkOfPin(disk, path));
+Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path) {
+  if (ReadCheckedFile(disk, path).status().code() == Code::kCorrupt) {
+    // Its checksum is sound, so the next command leaves it alone, but it is too short for a pin.
+    std::string stamp;
+    PutByte(stamp, kFormat);
+    PutFixed64(stamp, runtime.Random());
+    TF_TRY(WriteCheckedFile(disk, path, stamp).During("replacing a damaged pin"));
+  }
+  return MarkOfPin(disk, path);
+}
+
+Status WritePermitOverPin(Disk& disk, Runtime& runtime, const std::string& directory,
+                          const std::string& path, Permit permit) {
+  TF_ASSIGN(permit.pin_mark, MarkPinToOverride(disk, runtime, path));
   return WritePermit(disk, directory, permit);
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/era.h"
 #include "protocol/genesis.h"
 #include "replica/voting/permit.h"
+#include "tallyfold/runtime.h"
 
 namespace tallyfold::replica {
 
@@ -35,10 +36,13 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator,
                 const Pin& pin);
 
-// Tells each state of the file from the others, even if it is damaged. It is 0 for a missing one.
+// Stands for the file's bytes, even if it is damaged. It is 0 for a missing one.
 Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path);
+// The same, for a command that overrides the pin. Damage may leave the same bytes twice, so it
+// first replaces a damaged file with one that is unlike any other, and still no pin.
+Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path);
 // Writes a permit that overrides the pin at `path` until the validator next heals, and no longer.
-Status WritePermitOverPin(Disk& disk, const std::string& directory, const std::string& path,
-                          Permit permit);
+Status WritePermitOverPin(Disk& disk, Runtime& runtime, const std::string& directory,
+                          const std::string& path, Permit permit);
 
 }  // namespace tallyfold::replica

@@ -34,7 +34,12 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   // A resync or a restore leaves the commit point in the vote log.
   Version held = marked.value_or(Version{0});
   if (votes.committed) held = std::max(held, votes.committed->header.version);
-  if (!loaded_.IsAheadOf(votes.term, held)) return {};
+  // A disk of a later era may have been set aside while another one moved the pin on.
+  const bool is_of_later_era = EraOf(votes.term) > EraOf(loaded_.term);
+  const bool is_behind = is_of_later_era
+                             ? loaded_.IsAheadOf(votes.pinned_term, votes.pinned_version)
+                             : loaded_.IsAheadOf(votes.term, held);
+  if (!is_behind) return {};
   if (!std::exchange(votes.blank, true)) {
     context_.Log(Severity::kWarning,
                  "its disk, at version {}, is older than its pin, at version {}, so it is blank "
@@ -72,7 +77,8 @@ void PinKeeper::Set(Term term, const Committed& committed) {
 }
 
 void PinKeeper::Drive(Time now) {
-  if (pin_ != saved_ && now >= write_at_) Save();
+  const bool is_awaited = IsToNoteEra(pin_.term) && write_at_ != Time::max();
+  if (pin_ != saved_ && (now >= write_at_ || is_awaited)) Save();
 }
 
 void PinKeeper::Save() {

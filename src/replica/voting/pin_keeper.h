@@ -1,7 +1,7 @@
 #pragma once
 
-// Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). No
-// commit waits for it: it writes once a second and at a stop, and only what is durable already.
+// Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). It
+// writes once a second, at a new era and at a stop, and only what is durable already.
 
 #include <atomic>
 
@@ -28,6 +28,8 @@ class PinKeeper {
   void Drive(Time now);
 
   const Pin& pin() const { return pin_; }
+  // Whether votes in this term must wait for it. One that cannot be written holds up nothing.
+  bool IsToNoteEra(Term term) const { return EraOf(saved_.term) < EraOf(term) && !failing_; }
   bool failing() const { return failing_; }
 
  private:

@@ -25,8 +25,9 @@ constexpr std::uint64_t kMostPackedBytes = 4 << 20;
 
 // A record opens with a zero and its format. Format 1 had neither, and opened with the term and a
 // byte of 0 or 1, so no record of it starts as a later one does. It had no origins, and it
-// wrote each record once. Before format 3 no block was compressed.
-constexpr std::uint8_t kFormat = 3;
+// wrote each record once. Before format 3 no block was compressed, and before 4 it ended with the
+// origins.
+constexpr std::uint8_t kFormat = 4;
 
 std::uint8_t ReadFormat(Reader& reader) {
   Reader ahead = reader;
@@ -116,6 +117,30 @@ class GenerationReader {
   std::optional<VoteRecord> merged_;
 };
 
+void PutSeats(std::string& out, const Seats& seats) {
+  const std::vector<wire::Seating> seatings = seats.List();
+  PutVarint(out, seatings.size());
+  for (const wire::Seating& seating : seatings) {
+    PutFixed32(out, Number(seating.validator));
+    for (const wire::Seat& seat : {seating.seat, seating.displaced}) {
+      PutVarint(out, seat.number);
+      PutFixed64(out, static_cast<std::uint64_t>(seat.boot));
+    }
+  }
+}
+
+Seats ReadSeats(Reader& reader) {
+  const auto read_seat = [&reader] {
+    return wire::Seat{reader.ReadVarint(), wire::BootId{reader.ReadFixed64()}};
+  };
+  Seats seats;
+  for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
+    const wire::Seating seating{NodeId{reader.ReadFixed32()}, read_seat(), read_seat()};
+    seats.Learn({&seating, 1});
+  }
+  return seats;
+}
+
 bool IsDamage(Code code) {
   return code == Code::kCorrupt || code == Code::kPruned || code == Code::kMismatch;
 }
@@ -134,6 +159,9 @@ void VoteRecord::Merge(const VoteRecord& later) {
   for (const auto& [version, vote] : later.voted) voted[version] = vote;
   if (later.committed) Commit(*later.committed);
   origins.Merge(later.origins);
+  seats.Learn(later.seats.List());
+  pinned_term = later.pinned_term;
+  pinned_version = later.pinned_version;
 }
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
@@ -157,6 +185,9 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
     PutPackedBlock(out, *vote.block, zstd);
   }
   PutOriginFacts(out, record.origins);
+  PutSeats(out, record.seats);
+  PutVarint(out, Number(record.pinned_term));
+  PutVarint(out, Number(record.pinned_version));
   return out;
 }
 
@@ -177,6 +208,11 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
     record.voted[vote.block->version] = vote;
   }
   if (format > 1) record.origins = ReadOriginFacts(reader);
+  if (format > 3) {
+    record.seats = ReadSeats(reader);
+    record.pinned_term = Term{reader.ReadVarint()};
+    record.pinned_version = Version{reader.ReadVarint()};
+  }
   TF_TRY(reader.Finish("a vote log's frame"));
   return record;
 }

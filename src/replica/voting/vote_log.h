@@ -25,6 +25,7 @@
 #include "log/log.h"
 #include "protocol/certificate.h"
 #include "protocol/origins.h"
+#include "protocol/seats.h"
 #include "settlement/block.h"
 
 namespace tallyfold::replica {
@@ -44,6 +45,10 @@ struct VoteRecord {
   std::map<Version, Voted> voted;      // Above `committed`: the vote of the highest term.
   // No promise, but it outlives a restart of every member only here.
   OriginFacts origins;
+  Seats seats;
+  // How far the pin had got before this log's era, which overrides no pin beyond that (A13).
+  Term pinned_term{};
+  Version pinned_version{};
 
   // Raises `committed`, and drops the votes that it covers.
   void Commit(const Committed& newer);

@@ -56,6 +56,7 @@ void Voter::Stop() {
 void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
   context_.origins.Learn(std::exchange(recovered.origins, {}));
+  seats_.Learn(std::exchange(recovered.seats, {}).List());
   record_ = std::move(recovered);
   permit_.Open();
   pin_.Open();
@@ -105,22 +106,33 @@ void Voter::BeginHealing() {
   seat_.reset();
 }
 
-// Terms outlast a restart of every validator, which seats do not.
+// A permit's term outranks the seats that blank disks have forgotten.
 wire::Seating Voter::TakeSeat(Term term) {
   const NodeId self = context_.options.self;
   const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
   if (seat_ == last.seat) return last;
   seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
-  const wire::Seating taken{self, *seat_, last.seat.boot};
-  seats_.Learn({&taken, 1});
+  const wire::Seating taken{self, *seat_, last.seat};
+  KeepSeats({&taken, 1});
   return taken;
 }
 
+void Voter::KeepSeats(std::span<const wire::Seating> seatings) {
+  const std::vector<wire::Seating> news = seats_.Learn(seatings);
+  if (news.empty() || !context_.is_validator()) return;
+  for (const wire::Seating& one : news) confirmed_before_seat_[one.validator] = confirmed_term_;
+  unwritten_.seats.Learn(news);
+  must_write_ = open_;
+}
+
 // A higher seat may be a dead process's, which the first round missed. One that names this process
-// was taken while this one ran.
+// was taken while this one ran. So was one that follows a seat above that with which it healed.
 void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
-  seats_.Learn(seatings);
-  if (!outranked() || seats_.Of(context_.options.self)->displaced != boot_) return;
+  KeepSeats(seatings);
+  if (!outranked()) return;
+  const wire::Seat displaced = seats_.Of(context_.options.self)->displaced;
+  const bool is_twice_outranked = healed() && displaced.number > seat_->number;
+  if (displaced.boot != boot_ && !is_twice_outranked) return;
   context_.Log(
       Severity::kError,
       "another process has the same key and has taken over, so this one takes no further part");
@@ -201,6 +213,7 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
              (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
     // The stub's second question, or else its first once more, because the grant went astray.
     NoteClaimant(stub, now);
+    if (claim.again) confirmed_term_ = claim.term;
     if (promise_->durable) SendGrant(claim.nonce);
   } else {
     context_.messenger.Send(stub,
@@ -252,9 +265,14 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .seat = seat_};
   answer.can_vote = CanVote();
   answer.reached = permit_.reached();
-  if (ask.raise_to) {
-    answer.voted = ListVotes();
+  if (ask.raise_to) answer.voted = ListVotes();
+  if (ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
     answer.seatings = seats_.List();
+  }
+  if (ask.seating) {
+    const auto confirmed = confirmed_before_seat_.find(ask.seating->validator);
+    answer.seat_came_late = confirmed != confirmed_before_seat_.end() &&
+                            confirmed->second != Term{0} && confirmed->second >= ask.raise_to;
   }
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
@@ -304,18 +322,27 @@ void Voter::Drive(bool may_vote, Version known) {
   permit_.Drive(context_.runtime.Now(),
                 {blank_on_disk_ || blank(), held(), known,
                  fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}});
-  if (healed() && committer_.committed()) pin_.Set(secured_term_, *record_.committed);
-  pin_.Drive(context_.runtime.Now());
+  DrivePin();
 
   wire::Ballot ballot;
   if (may_vote && healed() && committer_.order().term == record_.term) {
     QueueBlocks();
-    ballot.votes = SignVotes();
+    if (!pin_.IsToNoteEra(record_.term)) ballot.votes = SignVotes();
   }
   if (must_write_ && !writing_ && context_.runtime.Now() >= write_at_) StartWrite();
   if (stub_ && (!ballot.votes.empty() || told_committed_ != Report())) {
     SendBallot(*stub_, std::move(ballot));
   }
+}
+
+// The record that begins an era says how far the pin had got, so the pin waits for that record.
+void Voter::DrivePin() {
+  if (healed() && EraOf(secured_term_) != EraOf(record_.term)) {
+    must_write_ = must_write_ || !writing_;
+  } else if (healed() && committer_.committed()) {
+    pin_.Set(secured_term_, *record_.committed);
+  }
+  pin_.Drive(context_.runtime.Now());
 }
 
 void Voter::TrackCommitPoint() {
@@ -354,7 +381,17 @@ void Voter::StartWrite() {
   VoteRecord frame = std::exchange(unwritten_, {});
   frame.term = record_.term;
   frame.blank = record_.blank;
-  if (replace) frame = record_;
+  if (replace) {
+    frame = record_;
+    frame.seats = seats_;
+  }
+  // A pin of this era may not have reached the disk, and needs no note once it has.
+  if (EraOf(pin().term) < EraOf(record_.term)) {
+    record_.pinned_term = pin().term;
+    record_.pinned_version = pin().version;
+  }
+  frame.pinned_term = record_.pinned_term;
+  frame.pinned_version = record_.pinned_version;
   frame.origins = context_.origins.TakeUnlogged(replace);
   must_write_ = false;
   writing_ = true;

@@ -10,7 +10,9 @@
 //   only in its own term, and only once it has heard that term's bulletin (A6).
 // - Until it has healed it neither votes, nor reports, nor answers a fresh read. It still grants
 //   terms, and answers stubs and other healers (A8).
-// - Once another process has taken its seat, it answers nobody (A12).
+// - It logs every seat that it hears of. Once another process has taken its own, it answers nobody
+//   (A12).
+// - It votes in an era only once its pin holds that era, or cannot be written (A13).
 //
 // On a follower it keeps the term in memory, and reads the fence, and does nothing else.
 
@@ -120,6 +122,8 @@ class Voter {
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
   void BecomeBlank();
   void OnLogLost();
+  void KeepSeats(std::span<const wire::Seating> seatings);
+  void DrivePin();
   void NoteClaimant(NodeId stub, Time now);
   // Whether healers must wait to raise its term.
   bool IsResting(Time now) const;
@@ -162,6 +166,8 @@ class Voter {
   wire::BootId boot_;
   Seats seats_;
   std::optional<wire::Seat> seat_;
+  Term confirmed_term_{};                         // The last that it granted a second time.
+  std::map<NodeId, Term> confirmed_before_seat_;  // The same, when it heard of each latest seat.
   bool superseded_ = false;
   Health health_ = Health::kUnhealed;
   std::uint64_t healing_write_ = 0;  // The first write that holds what it adopted.
