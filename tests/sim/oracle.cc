@@ -58,6 +58,12 @@ void Oracle::NoteLoss(NodeId validator) {
            .excused = known.excused};
 }
 
+void Oracle::NoteReportOfTwin(NodeId validator, Version version) {
+  const std::lock_guard lock(mutex_);
+  Validator& known = validators_.at(Number(validator));
+  known.ever_reported = std::max(known.ever_reported, version);
+}
+
 void Oracle::NoteLostSeats(NodeId validator) {
   const std::lock_guard lock(mutex_);
   validators_.at(Number(validator)).stored = {};

@@ -43,6 +43,8 @@ class Oracle {
   void NoteLostSeats(NodeId validator);
   // It has been seen serving, so any loss is over.
   void NoteHealed(NodeId validator);
+  // A second process with its key reported holding this version, which counts for A6 alone.
+  void NoteReportOfTwin(NodeId validator, Version version);
   // Its disk may lose data at any time from now on.
   void Excuse(NodeId validator);
   // It executes wrongly from now on, so it may vote again for another header once it is mended.

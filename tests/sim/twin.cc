@@ -40,6 +40,10 @@ void Twin::Send(NodeId to, wire::Bytes bytes) {
     const std::lock_guard lock(mutex_);
     if (company_ ? !company_->contains(to) : cluster_.genesis().IsFollower(to)) return;
     if (options_.is_watched && !company_) cluster_.oracle().Observe(self_, message);
+    const auto* const ballot = std::get_if<wire::Ballot>(&message);
+    if (!company_ && ballot != nullptr && ballot->committed) {
+      cluster_.oracle().NoteReportOfTwin(self_, *ballot->committed);
+    }
   }
   cluster_.network().Inject(self_, to, std::move(bytes));
 }
