@@ -27,13 +27,13 @@ void FuzzFrame(std::string_view bytes) {
 
 void FuzzBucket(Reader& reader) {
   const std::string_view outline = reader.ReadBytes();
-  BlockPool pool(0);
-  const BucketBody body{Place::OfShard(0), reader.rest(), &pool};
+  const BucketBody body{Place::OfShard(0), reader.rest()};
   const auto buckets = MakeBuckets({&body, 1});
   if (!buckets.ok()) return;
   TF_CHECK(buckets->front().bucket->body() == body.bytes);
-  (void)SplitBucket(*buckets->front().bucket, body.place, outline, pool);
-  (void)ApplyDelta(body.place, body.bytes, outline);
+  (void)SplitBucket(*buckets->front().bucket, body.place, outline);
+  const BucketBody amended{body.place, body.bytes, /*delta=*/outline.substr(0, UINT16_MAX)};
+  (void)MakeBuckets({&amended, 1});
 }
 
 void FuzzCheckpoint(const FileFamily& files, std::string_view bytes) {

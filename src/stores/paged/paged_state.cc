@@ -37,9 +37,8 @@ constexpr std::size_t kProofMemoBytes = 256 << 10;
 constexpr std::size_t kMostBucketKeys = 1024;
 constexpr std::uint64_t kLeastVerifyBytes = 16 << 20;
 
-// Buckets are not evicted while anything else refers to them.
 struct PrefetchPin final : Pin {
-  std::array<Located, kShardCount> shards;
+  std::array<CachePin, kShardCount> shards;
 };
 
 // Shares nothing with the state, so it may outlive a rollback.
@@ -114,22 +113,22 @@ class PagedState final : public State {
     auto pin = std::make_unique<PrefetchPin>();
     if (IsTooWide(key_hashes.size())) return pin;
     const auto starts = ShardStarts(key_hashes, std::identity());
+    std::array<Tree::Reservation, kShardCount> reservations;
     TF_TRY(EachShard(
         [&](std::size_t index) {
           Tree& tree = shards_[index]->tree();
           if (tree.WhollyCached()) return Status();
-          pin->shards[index] = tree.Locate(TopsOf(ShardPart(key_hashes, starts, index)));
+          tree.Reserve(ShardPart(key_hashes, starts, index), reservations[index]);
+          pin->shards[index] = reservations[index].pin;
           return Status();
         },
         key_hashes.size() / kLookupsPerTask));
     std::vector<BucketHandle*> missing;
-    for (Located& located : pin->shards) {
-      for (BucketHandle& handle : located.handles) {
-        if (handle.bucket == nullptr) missing.push_back(&handle);
-      }
+    for (Tree::Reservation& reservation : reservations) {
+      for (BucketHandle& handle : reservation.missing) missing.push_back(&handle);
     }
     // This thread waits for the disk, so that no worker does.
-    TF_TRY(LoadBuckets(*options_.disk, missing, {.workers = options_.workers, .follow_tip = true}));
+    TF_TRY(LoadBuckets(*options_.disk, missing, {.workers = options_.workers}));
     return pin;
   }
 
@@ -313,7 +312,7 @@ class PagedState final : public State {
 
   std::uint64_t key_count() const override {
     std::uint64_t total = 0;
-    for (const auto& shard : shards_) total += shard->tree().summary().key_count;
+    for (const auto& shard : shards_) total += shard->tree().key_count();
     return total;
   }
 

@@ -32,30 +32,6 @@ FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_
           std::string(options.ledger.view()) + NameOf(index)};
 }
 
-// Loads and rewrites the buckets a lot at a time. Unless a split will need the old bucket, its
-// handle is left with the new one.
-Result<Rewritten> RewriteInLots(Disk& disk, const RewriteJob& job, Located& located,
-                                std::size_t bucket_keys) {
-  constexpr std::size_t kBucketsPerLot = 1024;
-  Rewritten all;
-  for (std::size_t begin = 0; begin < located.handles.size(); begin += kBucketsPerLot) {
-    const std::size_t count = std::min(kBucketsPerLot, located.handles.size() - begin);
-    const auto handles = std::span(located.handles).subspan(begin, count);
-    const auto starts = std::span(located.starts).subspan(begin, count + 1);
-    TF_TRY(LoadBuckets(disk, handles, {.cache = false}));
-    TF_ASSIGN(Rewritten lot, RewriteBuckets(job, {{handles.begin(), handles.end()},
-                                                  {starts.begin(), starts.end()},
-                                                  located.delta_limit_bytes}));
-    for (std::size_t i = 0; i < count; ++i) {
-      const BucketRef& made = lot.buckets[i].bucket;
-      if (made->entry_count <= bucket_keys) handles[i].bucket = made;
-      all.buckets.push_back(std::move(lot.buckets[i]));
-    }
-    all.added_keys += lot.added_keys;
-  }
-  return all;
-}
-
 }  // namespace
 
 Shard::Shard(const StateOptions& options, std::size_t index)
@@ -114,51 +90,46 @@ Shard::Pressure Shard::pressure() const {
 
 Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed,
                              OldBuckets old_buckets) {
-  std::vector<std::uint64_t> tops;
-  tops.reserve(updates.size());
   std::size_t update_bytes = 0;
   for (const Update& update : updates) {
-    tops.push_back(update.key_hash.top());
     const std::size_t size_bytes = update.key.size() + (update.value ? update.value->size() : 0);
     TF_TRY(CheckEntrySize(size_bytes));
     update_bytes += size_bytes + kLogBytesPerUpdate;
   }
-  Located located = tree_.Locate(tops);
-  const bool keeps_old = old_buckets == OldBuckets::kKept;
-  if (keeps_old) TF_TRY(LoadBuckets(disk(), located.handles, {}));
+  TF_ASSIGN(Located located, LoadAndLocate(disk(), tree_, updates, /*gap_bytes=*/0));
 
-  const std::uint64_t horizon = base()->log_position();
-  FrameWriter frame(version, log().next_payload_position(), horizon);
+  const std::uint64_t forget_before = base()->log_position();
+  FrameWriter frame(version, log().next_payload_position(), forget_before);
   frame.Reserve(update_bytes);
-  const RewriteJob job{.updates = updates, .frame = &frame, .horizon = horizon};
-  TF_ASSIGN(Rewritten rewritten,
-            keeps_old ? RewriteBuckets(job, located)
-                      : RewriteInLots(disk(), job, located, options_.tuning.bucket_keys));
+  Revision revision{.can_undo = old_buckets == OldBuckets::kKept};
+  TF_ASSIGN(revision.rewritten, RewriteBuckets({.updates = updates,
+                                                .frame = &frame,
+                                                .forget_before = forget_before,
+                                                .heat_scale = &tree_.heat_scale(),
+                                                .keeps_old_entries = revision.can_undo},
+                                               located.targets));
 
-  std::vector<Revision::Split> splits;
-  for (std::size_t i = 0; i < located.handles.size(); ++i) {
-    const BucketHandle& old = located.handles[i];
-    const Bucket& bucket = *rewritten.buckets[i].bucket;
-    if (bucket.entry_count <= options_.tuning.bucket_keys || old.place.depth == kMaxBucketDepth) {
+  const std::size_t bucket_keys = options_.tuning.bucket_keys;
+  for (std::size_t i = 0; i < located.targets.size(); ++i) {
+    const Target& old = located.targets[i];
+    if (revision.rewritten.buckets[i].entry_count <= bucket_keys ||
+        old.place.depth == kMaxBucketDepth) {
       continue;
     }
-    const std::string outline = OutlineOfSplit(bucket, old.place, options_.tuning.bucket_keys);
-    TF_ASSIGN(std::vector<PlacedBucket> parts,
-              SplitBucket(bucket, old.place, outline, tree_.pool()));
-    splits.push_back({old.place,
-                      frame.AddSplit(old.place, outline, WithoutHeat(old.bucket->body())),
-                      std::move(parts)});
+    const BucketRef bucket = revision.rewritten.PatchOf(i).ApplyToCopy(*old.bucket);
+    const std::string outline = OutlineOfSplit(*bucket, old.place, bucket_keys);
+    TF_ASSIGN(std::vector<PlacedBucket> parts, SplitBucket(*bucket, old.place, outline));
+    revision.splits.push_back({old.place,
+                               frame.AddSplit(old.place, outline, WithoutHeat(old.bucket->body())),
+                               std::move(parts)});
   }
 
-  Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
-  revision.splits = std::move(splits);
-  revision.can_undo = keeps_old;
-  revision.added_keys = rewritten.added_keys;
-  for (Revision::Tier& tier : revision.tiers) frame.AddTier(tier.place, tier.before, tier.chain);
+  tree_.Plan(located, &frame, revision);
   const Subtree root = revision.root;
   // The frame comes first, because a reader may follow a published chain into it at once.
   const FrameInfo staged = log().Stage(version, std::move(frame).Finish(root));
-  tree_.Publish(std::move(revision), {version, staged.progress.end_position}, committed);
+  tree_.Publish(std::move(located), std::move(revision), {version, staged.progress.end_position},
+                committed);
   return root;
 }
 

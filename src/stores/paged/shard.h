@@ -84,8 +84,7 @@ class Shard final : public LogStore {
   // Durably removes the pages and the checkpoint, so that the next Resume starts from the base.
   Status DiscardCheckpoint();
 
-  // Without the old buckets, a version takes half the memory, and earlier ones are read from the
-  // log.
+  // Without what it replaced, a version takes less memory, and earlier ones are read from the log.
   enum class OldBuckets : std::uint8_t { kKept, kDropped };
   // For the one writer. The updates are this shard's. Returns the shard's new root.
   Result<Subtree> Apply(Version version, std::span<const Update> updates, Version committed,

@@ -1,12 +1,9 @@
 #include "stores/paged/cache/page_reader.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/check.h"
-#include "stores/paged/format/delta.h"
 #include "stores/paged/format/packing.h"
-#include "stores/paged/tree/prefetch.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -14,9 +11,12 @@ namespace {
 // These bound the memory of one round of reads.
 constexpr std::size_t kLeastPagesPerRound = 256;
 constexpr std::size_t kMostPagesPerRound = 4096;
-constexpr std::size_t kShardMemoryPerPage = 32 << 10;
+constexpr std::size_t kShardMemoryPerPage = 24 << 10;
 constexpr std::size_t kGapBytesPerRound = 4 << 20;
-constexpr std::size_t kPagesPerTask = 64;
+
+constexpr std::size_t kPagesPerTask = 96;
+// Enough to fill the lanes at every height, and few enough to stay in the processor's cache.
+constexpr std::size_t kPagesPerGroup = 16;
 constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
 constexpr std::size_t kKeysPerBatch = 64;
 
@@ -28,34 +28,67 @@ Status BadPage(const PageHandle& page, std::string_view fault) {
            .length = page.address.length()});
 }
 
-Result<std::string> BodyOf(const BucketHandle& handle, std::string_view page) {
-  TF_ASSIGN(const std::string_view packed, handle.tree->pages().Unseal(handle.page, page));
-  if (!handle.page.address.packed()) return std::string(packed);
-  std::optional<std::string> body = UnpackBody(packed, kLargestBodyBytes);
-  if (body) return *std::move(body);
-  return BadPage(handle.page, "does not unpack");
-}
-
-Result<std::vector<std::string>> BodiesOf(std::span<BucketHandle* const> handles,
-                                          std::span<const std::string_view> pages) {
-  std::vector<std::string> bodies(handles.size());
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    TF_ASSIGN(bodies[i], BodyOf(*handles[i], pages[i]));
-    const std::string_view delta = handles[i]->partial.delta();
-    if (delta.empty()) continue;
-    std::optional<std::string> amended = ApplyDelta(handles[i]->place, bodies[i], delta);
-    if (!amended) return BadPage(handles[i]->page, "does not fit its delta");
-    bodies[i] = *std::move(amended);
+// Returns those that must be decoded again.
+std::vector<BucketHandle*> Admit(std::span<BucketHandle* const> handles) {
+  std::vector<BucketHandle*> outdated;
+  const bool reserved = handles[0]->pin != nullptr;
+  for (std::span<BucketHandle* const> rest = handles; !rest.empty();) {
+    Tree* tree = rest[0]->tree;
+    const auto other = std::ranges::find_if(rest, [&](auto* one) { return one->tree != tree; });
+    const auto admission = reserved ? Tree::Admission::kReserved : Tree::Admission::kRead;
+    for (BucketHandle* one : tree->Admit({rest.begin(), other}, admission)) outdated.push_back(one);
+    rest = {other, rest.end()};
   }
-  return bodies;
+  if (reserved) {
+    for (BucketHandle* handle : handles) handle->bucket = nullptr;
+  }
+  return outdated;
 }
 
-Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {
-  TF_ASSIGN(const std::vector<std::string> bodies, BodiesOf(handles, pages));
-  return AdoptBodies(handles, bodies);
+Status LoadFromPages(std::span<BucketHandle* const> handles,
+                     std::span<const std::string_view> pages, bool cache) {
+  PageDecoder decoder;
+  const auto load = [&](std::size_t begin, std::size_t count) {
+    TF_TRY(decoder.Decode(handles.subspan(begin, count), pages.subspan(begin, count)));
+    return decoder.Adopt(handles.subspan(begin, count));
+  };
+  for (std::size_t begin = 0; begin < handles.size(); begin += kPagesPerGroup) {
+    TF_TRY(load(begin, std::min(kPagesPerGroup, handles.size() - begin)));
+  }
+  if (!cache) return {};
+  for (BucketHandle* outdated : Admit(handles)) {
+    do {
+      TF_TRY(load(std::ranges::find(handles, outdated) - handles.begin(), 1));
+    } while (!Admit({&outdated, 1}).empty());
+  }
+  return {};
 }
 
-// The pages point into the buffer.
+Status LoadRound(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
+  std::vector<std::string_view> pages;
+  TF_ASSIGN(const AlignedBuffer buffer, ReadPages(disk, handles, options.gap_bytes, pages));
+  const std::size_t task_count = (handles.size() + kPagesPerTask - 1) / kPagesPerTask;
+  const auto task = [&](std::size_t index) {
+    const std::size_t begin = index * kPagesPerTask;
+    const std::size_t count = std::min(kPagesPerTask, handles.size() - begin);
+    return LoadFromPages(handles.subspan(begin, count), std::span(pages).subspan(begin, count),
+                         options.cache);
+  };
+  if (options.workers != nullptr) return options.workers->TryEach(task_count, task);
+  for (std::size_t index = 0; index < task_count; ++index) TF_TRY(task(index));
+  return {};
+}
+
+std::string_view EntriesAt(const KeySources& found, std::size_t index, const Hash& key_hash) {
+  const KeySources::Source& source = found.sources[index];
+  if (source.handle != KeySources::kCopied) {
+    return Cell::Of(*found.handles[source.handle].bucket, key_hash.top()).entries();
+  }
+  return {found.copies.data() + source.begin, source.end - source.begin};
+}
+
+}  // namespace
+
 Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
                                 std::size_t gap_bytes, std::vector<std::string_view>& pages) {
   std::vector<Extent> extents;
@@ -67,46 +100,52 @@ Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handl
   return buffer;
 }
 
-// Returns those whose deltas have grown meanwhile.
-std::vector<BucketHandle*> Admit(std::span<BucketHandle* const> handles) {
-  std::vector<BucketHandle*> outdated;
-  while (!handles.empty()) {
-    Tree* tree = handles[0]->tree;
-    const auto other = std::ranges::find_if(handles, [&](auto* one) { return one->tree != tree; });
-    for (BucketHandle* one : tree->Admit({handles.begin(), other})) outdated.push_back(one);
-    handles = {other, handles.end()};
-  }
-  return outdated;
-}
-
-Status LoadRound(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
-  std::vector<std::string_view> pages;
-  TF_ASSIGN(const AlignedBuffer buffer, ReadPages(disk, handles, options.gap_bytes, pages));
-  const std::size_t per_task = options.workers == nullptr ? handles.size() : kPagesPerTask;
-  const auto task = [&](std::size_t index) -> Status {
-    const std::size_t begin = index * per_task;
-    const std::size_t count = std::min(per_task, handles.size() - begin);
-    TF_TRY(Decode(handles.subspan(begin, count), std::span(pages).subspan(begin, count)));
-    if (!options.cache) return {};
-    for (BucketHandle* outdated : Admit(handles.subspan(begin, count))) {
-      if (!options.follow_tip || !outdated->tree->Renew(*outdated)) continue;
-      const std::size_t at = std::ranges::find(handles, outdated) - handles.begin();
-      TF_TRY(Decode({&outdated, 1}, {&pages[at], 1}));
-      Admit({&outdated, 1});
+Status PageDecoder::Decode(std::span<BucketHandle* const> handles,
+                           std::span<const std::string_view> pages) {
+  if (bodies_.size() < handles.size()) bodies_.resize(handles.size());
+  entries_.Clear();
+  for (const BucketHandle* handle : handles) PrefetchMemory(handle, sizeof(BucketHandle));
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    const BucketHandle& handle = *handles[i];
+    PrefetchMemory(handle.delta.data(), handle.delta.size());
+    if (i + 1 < pages.size()) PrefetchMemory(pages[i + 1].data(), pages[i + 1].size());
+    TF_ASSIGN(std::string_view body, handle.tree->pages().Unseal(handle.page, pages[i]));
+    if (handle.page.address.packed()) {
+      if (!unpacker_.Unpack(body, kLargestBodyBytes, bodies_[i])) {
+        return BadPage(handle.page, "does not unpack");
+      }
+      body = bodies_[i];
     }
-    return {};
-  };
-  if (options.workers == nullptr) return task(0);
-  return options.workers->TryEach((handles.size() + per_task - 1) / per_task, task);
+    entries_.Add({handle.place, body, handle.delta});
+  }
+  const std::optional<std::size_t> bad = entries_.Decode();
+  return bad ? BadPage(handles[*bad]->page, "does not fit its place or its delta") : Status();
 }
 
-}  // namespace
-
-std::vector<std::uint64_t> TopsOf(std::span<const Hash> hashes) {
-  std::vector<std::uint64_t> tops;
-  tops.reserve(hashes.size());
-  for (const Hash& hash : hashes) tops.push_back(hash.top());
-  return tops;
+Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
+  entries_.HashValues();
+  builder_.ReserveEntries(entries_.entry_count());
+  adopting_.clear();
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    BucketHandle& handle = *handles[i];
+    if (EntriesOf(i).size() >= handle.whole_from_entries) {
+      builder_.AddWhole(handle.place.depth, EntriesOf(i), handle.delta);
+    } else if (handle.wanted.any()) {
+      builder_.AddThin(handle.place.depth, EntriesOf(i), handle.delta, handle.wanted);
+    } else {
+      continue;
+    }
+    adopting_.push_back(&handle);
+  }
+  built_.clear();
+  builder_.Finish(built_);
+  for (std::size_t i = 0; i < built_.size(); ++i) {
+    if (built_[i].root != adopting_[i]->root) {
+      return BadPage(adopting_[i]->page, "does not match the Merkle tree");
+    }
+    adopting_[i]->bucket = std::move(built_[i].bucket);
+  }
+  return {};
 }
 
 Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
@@ -114,10 +153,15 @@ Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const Loa
   for (BucketHandle* handle : handles) {
     if (handle->bucket == nullptr) missing.push_back(handle);
   }
-  std::ranges::sort(missing, {}, [](const BucketHandle* handle) {
-    return std::pair(handle->place.bits >> (64 - kShardBits), handle->page.address);
-  });
   if (missing.empty()) return {};
+  // The pages of each shard go in the order that they lie in, so that neighbours share a read.
+  for (auto begin = missing.begin(); begin != missing.end();) {
+    const auto end =
+        std::find_if(begin, missing.end(), [&](auto* one) { return one->tree != (*begin)->tree; });
+    std::ranges::sort(std::exchange(begin, end), end, {},
+                      [](const BucketHandle* handle) { return handle->page.address; });
+  }
+
   const std::size_t affordable = std::clamp(missing[0]->tree->memory_bytes() / kShardMemoryPerPage,
                                             kLeastPagesPerRound, kMostPagesPerRound);
   const std::size_t per_round = std::min(affordable, kGapBytesPerRound / (options.gap_bytes + 1));
@@ -130,68 +174,41 @@ Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const Loa
 }
 
 Status LoadBuckets(Disk& disk, std::span<BucketHandle> handles, const LoadOptions& options) {
-  std::vector<BucketHandle*> missing;
-  for (BucketHandle& handle : handles) {
-    if (handle.bucket == nullptr) missing.push_back(&handle);
-  }
-  return LoadBuckets(disk, std::span<BucketHandle* const>(missing), options);
+  const std::vector<BucketHandle*> pointers = PointersTo(handles);
+  return LoadBuckets(disk, std::span<BucketHandle* const>(pointers), options);
 }
 
-Result<std::vector<std::string>> ReadBodies(Disk& disk, std::span<BucketHandle* const> handles) {
-  std::vector<std::string_view> pages;
-  TF_ASSIGN(const AlignedBuffer buffer, ReadPages(disk, handles, kScanGapBytes, pages));
-  return BodiesOf(handles, pages);
+Result<Located> LoadAndLocate(Disk& disk, Tree& tree, std::span<const Update> updates,
+                              std::size_t gap_bytes) {
+  std::vector<Hash> key_hashes;
+  key_hashes.reserve(updates.size());
+  for (const Update& update : updates) key_hashes.push_back(update.key_hash);
+  // A second try is needed only if a page was moved, or the cache emptied, during the first.
+  for (Tree::Reservation reservation;; reservation.missing.clear()) {
+    if (std::optional<Located> located = tree.Locate(key_hashes)) return *std::move(located);
+    tree.Reserve(key_hashes, reservation);
+    TF_TRY(LoadBuckets(disk, reservation.missing, {.gap_bytes = gap_bytes}));
+  }
 }
 
-Status AdoptBodies(std::span<BucketHandle* const> handles, std::span<const std::string> bodies) {
-  std::vector<BucketBody> placed;
-  placed.reserve(handles.size());
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    placed.push_back(
-        {handles[i]->place, bodies[i], &handles[i]->tree->pool(), handles[i]->partial.delta()});
-  }
-  TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(placed));
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    if (buckets[i].root != handles[i]->root) {
-      return BadPage(handles[i]->page, "does not match the Merkle tree");
-    }
-    handles[i]->bucket = std::move(buckets[i].bucket);
-    handles[i]->partial = {};
-  }
-  return {};
-}
-
-std::vector<Entry> FindEntries(std::span<const Hash> key_hashes,
-                               std::span<const BucketHandle* const> handles) {
-  std::vector<Entry> found;
-  found.reserve(key_hashes.size());
-  std::vector<std::string_view> cells;
+std::vector<Entry> FindEntries(std::span<const Hash> key_hashes, const KeySources& found) {
   std::vector<Entry> entries;
-  std::vector<std::size_t> starts;
-  entries.reserve(std::min(key_hashes.size(), kKeysPerBatch) * kUsualCellKeys);
+  entries.reserve(key_hashes.size());
+  EntryBatch batch;
+  batch.Reserve(2 * std::min(key_hashes.size(), kKeysPerBatch));
   for (std::size_t begin = 0; begin < key_hashes.size(); begin += kKeysPerBatch) {
     const std::size_t end = std::min(key_hashes.size(), begin + kKeysPerBatch);
-    cells.clear();
+    batch.Clear();
+    for (std::size_t i = begin; i < end; ++i) TF_CHECK(batch.Add(EntriesAt(found, i, key_hashes[i])));
+    batch.HashKeys();
     for (std::size_t i = begin; i < end; ++i) {
-      const Bucket& bucket = *handles[i]->bucket;
-      cells.push_back(Cell(bucket).Seek(bucket.SpotOf(key_hashes[i].top())).entries());
-      PrefetchMemory(cells.back().data(), cells.back().size());
-    }
-    entries.clear();
-    starts.assign(1, 0);
-    for (const std::string_view cell : cells) {
-      TF_CHECK(DecodeEntries(cell, entries).ok());
-      starts.push_back(entries.size());
-    }
-    HashKeys(entries);
-    for (std::size_t i = begin; i < end; ++i) {
-      const auto cell_end = entries.begin() + starts[i - begin + 1];
-      const auto match = std::ranges::find(entries.begin() + starts[i - begin], cell_end,
-                                           key_hashes[i], &Entry::key_hash);
-      found.push_back(match == cell_end ? Entry{.key_hash = key_hashes[i]} : *match);
+      const std::span<const EntryView> run = batch.run(i - begin);
+      const auto match = std::ranges::find_if(
+          run, [&](const EntryView& entry) { return *entry.key_hash == key_hashes[i]; });
+      entries.push_back(match == run.end() ? Entry{.key_hash = key_hashes[i]} : match->ToEntry());
     }
   }
-  return found;
+  return entries;
 }
 
 }  // namespace tallyfold::paged

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <cstddef>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/worker_pool.h"
 #include "stores/paged/format/entry.h"
+#include "stores/paged/format/packing.h"
+#include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -19,30 +20,48 @@ std::vector<T*> PointersTo(std::span<T> items) {
   return pointers;
 }
 
-std::vector<std::uint64_t> TopsOf(std::span<const Hash> hashes);
-
 struct LoadOptions {
   bool cache = true;  // A scan leaves the cache alone.
   std::size_t gap_bytes = 0;
   WorkerPool* workers = nullptr;  // Shares the hashing. The reads are always the caller's.
-  // A bucket whose delta grows while its page is read is then loaded as it is by then.
-  bool follow_tip = false;
 };
 
 // Gives each handle its bucket. The handles may belong to any shards of one disk. Each page is
 // hashed and compared with the root that the tree holds for it, so a page that is wrong under a
-// valid checksum is never used.
+// valid checksum is never used. Either all the handles are of reservations or none is, and the
+// buckets of those go only to the cache.
 Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options);
 Status LoadBuckets(Disk& disk, std::span<BucketHandle> handles, const LoadOptions& options);
 
-// The two steps of that, for a scan that wants only some of the buckets. The handles have none yet,
-// and are in the order of their pages. Nothing in a body can be trusted until it is adopted.
-Result<std::vector<std::string>> ReadBodies(Disk& disk, std::span<BucketHandle* const> handles);
-Status AdoptBodies(std::span<BucketHandle* const> handles, std::span<const std::string> bodies);
+// For the tree's writer. Locates the buckets of these updates, and loads any that it must.
+Result<Located> LoadAndLocate(Disk& disk, Tree& tree, std::span<const Update> updates,
+                              std::size_t gap_bytes);
 
-// The entry for each hash, from the loaded bucket beside it. A key that has none gets a deleted
+// The entry for each hash, from sources whose handles are loaded. A key that has none gets a deleted
 // entry with no history. Inline values are not hashed.
-std::vector<Entry> FindEntries(std::span<const Hash> key_hashes,
-                               std::span<const BucketHandle* const> handles);
+std::vector<Entry> FindEntries(std::span<const Hash> key_hashes, const KeySources& found);
+
+// The steps of loading, for a scan that wants only some of the buckets. The pages point into the
+// buffer.
+Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
+                                std::size_t gap_bytes, std::vector<std::string_view>& pages);
+
+// It keeps its memory from one group of pages to the next. For one thread.
+class PageDecoder {
+ public:
+  Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages);
+  // Of the handle with this index. Nothing in them can be trusted until they are adopted.
+  std::span<const EntryView> EntriesOf(std::size_t index) { return entries_.of(index); }
+  // Gives each of the same handles its bucket, unless it wants nothing of it.
+  Status Adopt(std::span<BucketHandle* const> handles);
+
+ private:
+  Unpacker unpacker_;
+  std::vector<std::string> bodies_;
+  PageEntries entries_;
+  BucketBuilder builder_{BucketBuilder::Roots::kWanted};
+  std::vector<BucketHandle*> adopting_;
+  std::vector<HashedBucket> built_;
+};
 
 }  // namespace tallyfold::paged

@@ -1,28 +1,39 @@
 #pragma once
 
-// Drops the cold entries of buckets. A hot account then takes an eighth of its bucket's memory.
+// Weighs buckets, and drops their cold entries. A hot account then takes a ninth of its bucket's
+// memory. The price of memory is the heat that a key needs to earn its place in a thin bucket.
 
-#include <cstddef>
 #include <span>
+#include <vector>
 
-#include "stores/paged/cache/block_pool.h"
-#include "stores/paged/checkpoint/page_files.h"
+#include "stores/paged/cache/bucket_cache.h"
 #include "stores/paged/format/heat.h"
-#include "stores/paged/tree/bucket.h"
+#include "stores/paged/tree/bucket_builder.h"
 
 namespace tallyfold::paged {
 
-struct Thinning {
-  NodeId node = 0;
-  BucketRef bucket;  // Whole or thin.
-  Warmth bar = 0;    // Entries that are warmer than this stay.
+// For one thread.
+class Thinner {
+ public:
+  explicit Thinner(const HeatScale& scale) : scale_(scale) {}
 
-  BucketRef thinned;    // Thin, bare, or null if not even a delta is left.
-  Warmth coldest = 0;   // Of the entries that stayed for their own sake.
-  float mean_heat = 0;  // What the dropped entries had, over all that the bucket held.
+  // Heat is as at this position of the change log.
+  void SetPosition(std::uint64_t position) { now_ = scale_.At(position); }
+
+  // The least price at which the bucket should be thinned. Each of its `reads` counts as heat.
+  float WorthOf(const Bucket& bucket, std::size_t reads);
+
+  // Leaves each of these clean buckets with its delta, and the keys that are hotter than `price`.
+  void Thin(std::span<const NodeId> ids, float price, const Nodes& nodes, BucketCache& cache);
+
+ private:
+  float HeatOf(std::string_view chain) const;
+  // That of its hottest entry.
+  float HeatOf(const Cell& cell) const;
+
+  const HeatScale& scale_;
+  Warmth now_ = 0;
+  std::vector<float> heats_;
 };
-
-// Sets the last three fields of each. Heat is as at `now`.
-void ThinBuckets(std::span<Thinning> jobs, const HeatScale& scale, Warmth now, BlockPool& pool);
 
 }  // namespace tallyfold::paged

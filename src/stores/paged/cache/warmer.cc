@@ -1,6 +1,7 @@
 #include "stores/paged/cache/warmer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <string>
 #include <utility>
@@ -18,6 +19,10 @@ constexpr std::size_t kBucketsPerRun = 256;
 constexpr std::size_t kGapBytes = 8 << 10;
 constexpr std::size_t kWorkersPerThread = 5;
 constexpr std::uint64_t kPageBytesPerLogByte = 256;
+// A scan that has met this much heat gives up if its keys would save less than this part of the
+// reads. It would only take the disk from commits, as it does when the traffic has no hot keys.
+constexpr double kTellingHeat = 4000;
+constexpr double kLeastYield = 1.0 / 8;
 
 // The rest is left for the state to grow in.
 std::size_t RoomIn(const Tree::Summary& tree) { return tree.cache_limit_bytes / 4 * 3; }
@@ -35,33 +40,51 @@ bool MayHaveHotKeys(Shard& shard) {
          summary.tip.log_position > shard.tree().pages().live_bytes() / kPageBytesPerLogByte;
 }
 
+// The heat that a scan has met, and the part of it that says that the chosen keys will change again.
+struct Yield {
+  double heat = 0;
+  double repeated_heat = 0;
+};
+
 // Caches up to this many keys of these buckets. Hashing is most of the cost, so the buckets that
 // have none of those keys are spared it.
-Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles, std::size_t key_count) {
-  TF_ASSIGN(std::vector<std::string> bodies, ReadBodies(shard.disk(), handles));
-  std::vector<Warmth> warmths;
-  std::vector<Warmth> warmest(bodies.size(), kNeverChanged);
-  for (std::size_t i = 0; i < bodies.size(); ++i) {
-    for (Reader reader(bodies[i]); !reader.done();) {
-      warmths.push_back(shard.tree().heat_scale().Of(SkipEntry(reader)));
-      warmest[i] = std::max(warmest[i], warmths.back());
-      if (warmths.back() == kNeverChanged) warmths.pop_back();
+Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles, std::size_t key_count,
+                    PageDecoder& decoder, Yield& yield) {
+  const HeatScale& scale = shard.tree().heat_scale();
+  std::vector<std::string_view> pages;
+  TF_ASSIGN(const AlignedBuffer buffer, ReadPages(shard.disk(), handles, kScanGapBytes, pages));
+  TF_TRY(decoder.Decode(handles, pages));
+
+  struct Candidate {
+    Warmth warmth;
+    std::uint16_t handle;
+    std::uint8_t spot;
+  };
+  std::vector<Candidate> candidates;
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    for (const EntryView& entry : decoder.EntriesOf(i)) {
+      if (entry.chain.empty()) continue;
+      candidates.emplace_back(scale.Of(entry.chain), i,
+                              SpotOf(entry.key_hash->top(), handles[i]->place.depth));
     }
   }
-  Warmth bar = kNeverChanged;
-  if (key_count < warmths.size()) {
-    std::ranges::nth_element(warmths, warmths.begin() + key_count, std::greater());
-    bar = warmths[key_count];
+  key_count = std::min(key_count, candidates.size());
+  std::ranges::nth_element(candidates, candidates.begin() + key_count, std::greater(),
+                           &Candidate::warmth);
+  const Warmth now = scale.At(shard.tree().summary().tip.log_position);
+  for (std::size_t i = 0; i < candidates.size(); ++i) {
+    const float heat = std::exp2(candidates[i].warmth - now);
+    yield.heat += heat;
+    if (i >= key_count) continue;
+    yield.repeated_heat += std::max(heat - 1, 0.0F);
+    handles[candidates[i].handle]->wanted.set(candidates[i].spot);
   }
 
-  std::vector<BucketHandle*> wanted;
-  for (std::size_t i = 0; i < bodies.size(); ++i) {
-    if (warmest[i] <= bar) continue;
-    bodies[wanted.size()].swap(bodies[i]);
-    wanted.push_back(handles[i]);
-  }
-  TF_TRY(AdoptBodies(wanted, bodies));
-  shard.tree().AdmitHotKeys(wanted, bar);
+  TF_TRY(decoder.Adopt(handles));
+  std::vector<BucketHandle*> loaded;
+  std::ranges::copy_if(handles, std::back_inserter(loaded),
+                       [](const BucketHandle* handle) { return handle->bucket != nullptr; });
+  shard.tree().Admit(loaded, Tree::Admission::kHot);
   return {};
 }
 
@@ -99,14 +122,17 @@ void Warmer::ReadHotKeys(Shard& shard) {
   std::ranges::sort(order);
 
   const double keys_per_bucket = static_cast<double>(tree.summary().hot_key_room) / order.size();
+  PageDecoder decoder;
+  Yield yield;
   for (std::size_t next = 0; next < order.size() && !stopping_;) {
-    std::vector<BucketHandle> missing;
-    for (; next < order.size() && missing.size() < kBucketsPerRun; ++next) {
-      BucketHandle handle = tree.WholeBucketOf(order[next].second);
-      if (handle.bucket == nullptr) missing.push_back(std::move(handle));
+    std::vector<std::uint64_t> tops;
+    while (next < order.size() && tops.size() < kBucketsPerRun) {
+      tops.push_back(order[next++].second);
     }
-    const auto key_count = static_cast<std::size_t>(keys_per_bucket * missing.size());
-    if (!AdmitWarmest(shard, PointersTo(std::span(missing)), key_count).ok()) return;
+    std::vector<BucketHandle> thin = tree.ThinHandlesOf(tops);
+    const auto key_count = static_cast<std::size_t>(keys_per_bucket * thin.size());
+    if (!AdmitWarmest(shard, PointersTo(std::span(thin)), key_count, decoder, yield).ok()) return;
+    if (yield.heat > kTellingHeat && yield.repeated_heat < yield.heat * kLeastYield) return;
   }
 }
 
@@ -126,11 +152,11 @@ bool Warmer::ReadWhole(Shard& shard) {
       return false;
     }
 
-    for (const OldPiece& piece : run) seen_bytes += piece.bucket->bucket->memory_bytes();
+    for (const OldPiece& piece : run) seen_bytes += piece.bucket->bucket->size_bytes();
     seen_buckets += run.size();
     const Tree::Summary summary = tree.summary();
     if (seen_bytes / seen_buckets * (summary.node_count / 2) > RoomIn(summary)) return false;
-    tree.Admit(missing);
+    tree.Admit(missing, Tree::Admission::kHot);
 
     if (run.back().place.last() == last) return true;
     next = run.back().place.last() + 1;

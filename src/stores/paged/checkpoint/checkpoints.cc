@@ -14,7 +14,7 @@ namespace {
 // A lap takes at most about this many checkpoints.
 constexpr std::size_t kSlicesPerLap = 128;
 constexpr std::size_t kWholeSliceNodes = 32768;
-constexpr std::size_t kPagesPerRound = 2048;
+constexpr std::size_t kPagesPerRound = 512;
 // Pages are written early once their buckets take this part of the cache, and fill a fair write.
 constexpr std::size_t kCachePerEarlyByte = 24;
 constexpr std::uint64_t kLeastEarlyBytes = 128 << 10;
@@ -149,10 +149,9 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
 Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<DirtyBucket> buckets) {
   std::vector<PageFiles::Page> pages;
   pages.reserve(buckets.size());
-  std::vector<std::string> packed(buckets.size());
-  for (std::size_t i = 0; i < buckets.size(); ++i) {
-    packed[i] = PackBody(buckets[i].bucket->body());
-    pages.push_back({buckets[i].node, packed[i], /*packed=*/true});
+  for (DirtyBucket& bucket : buckets) {
+    bucket.body = PackBody(bucket.body);
+    pages.push_back({bucket.node, bucket.body, /*packed=*/true});
   }
   TF_ASSIGN(std::vector<PageAddress> addresses, pages_.Write(pages));
   tree_.Written(buckets, addresses);
@@ -161,7 +160,7 @@ Result<std::vector<PageAddress>> Checkpoints::WritePages(std::span<DirtyBucket> 
 
 bool Checkpoints::ShouldWriteEarly(const Tree::Summary& tree) const {
   return tree.cache_outgrown &&
-         tree.untaken_bytes >
+         tree.dirty_bytes >
              std::max(tree.cache_limit_bytes / kCachePerEarlyByte, least_early_bytes_);
 }
 
@@ -171,8 +170,8 @@ Status Checkpoints::WriteEarly() {
 }
 
 Status Checkpoints::WriteAllEarly() {
-  for (std::size_t next = 0;;) {
-    std::vector<DirtyBucket> dirty = tree_.TakeAnyDirty(next, kPagesPerRound);
+  while (true) {
+    std::vector<DirtyBucket> dirty = tree_.TakeDirty(kPagesPerRound);
     if (dirty.empty()) return {};
     TF_TRY(WritePages(dirty).status());
   }
@@ -194,16 +193,14 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
   Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end),
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
-  for (std::span<DirtyBucket> rest = draft.capture.dirty; !rest.empty();) {
-    const auto round = rest.first(std::min(rest.size(), kPagesPerRound));
-    rest = rest.subspan(round.size());
+  while (true) {
+    std::vector<DirtyBucket> round = tree_.TakeCaptured(kPagesPerRound);
+    if (round.empty()) break;
     TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
     for (std::size_t i = 0; i < round.size(); ++i) {
-      const DirtyBucket written = std::move(round[i]);
-      Nodes::EncodeBucket(written.node, written.root, addresses[i], {}, draft.capture.nodes);
+      Nodes::EncodeBucket(round[i].node, round[i].root, addresses[i], {}, draft.capture.nodes);
     }
   }
-  draft.capture.dirty = {};
   TF_TRY(pages_.Sync());
   return draft;
 }

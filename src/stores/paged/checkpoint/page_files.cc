@@ -92,19 +92,18 @@ Status PageFiles::RemoveAll() {
 
 PageHandle PageFiles::Hold(NodeId node, PageAddress address) const {
   const std::lock_guard lock(mutex_);
-  return {node, address, table_->at(address.file())};
+  return {node, address, table_.at(address.file())};
 }
 
-std::shared_ptr<const FileTable> PageFiles::table() const {
+bool PageFiles::Has(const PageHandle& page) const {
   const std::lock_guard lock(mutex_);
-  return table_;
+  return page.address.file() < table_.size() && table_[page.address.file()] == page.file;
 }
 
 void PageFiles::PublishTable() {
-  FileTable files(files_.empty() ? 0 : files_.rbegin()->first + 1);
-  for (const auto& [number, held] : files_) files[number] = held.file;
   // The old one may close a file, so it goes after the lock is released.
-  auto table = std::make_shared<const FileTable>(std::move(files));
+  std::vector<std::shared_ptr<File>> table(files_.empty() ? 0 : files_.rbegin()->first + 1);
+  for (const auto& [number, held] : files_) table[number] = held.file;
   const std::lock_guard lock(mutex_);
   table_.swap(table);
 }

@@ -58,9 +58,6 @@ struct PageHandle {
   Extent extent() const { return {file.get(), address.offset(), address.length()}; }
 };
 
-// A shard's files of pages at one moment, by number. Holding it keeps their pages readable.
-using FileTable = std::vector<std::shared_ptr<File>>;
-
 // Any thread may call the const methods up to live_bytes. One at a time may call the rest.
 class PageFiles {
  public:
@@ -73,7 +70,8 @@ class PageFiles {
 
   // The address must have been counted or written, and not freed.
   PageHandle Hold(NodeId node, PageAddress address) const;
-  std::shared_ptr<const FileTable> table() const;
+  // Whether the page's file still has its number.
+  bool Has(const PageHandle& page) const;
   // What the page holds, if its checksum is right.
   Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
   std::uint64_t total_bytes() const { return total_bytes_; }
@@ -115,7 +113,7 @@ class PageFiles {
   const FileFamily family_;
   const std::uint64_t least_file_bytes_;
   mutable std::mutex mutex_;
-  std::shared_ptr<const FileTable> table_;  // Guarded by mutex_.
+  std::vector<std::shared_ptr<File>> table_;  // Guarded by mutex_. The files by number.
   std::map<std::size_t, Held> files_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = 0;

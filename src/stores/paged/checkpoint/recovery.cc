@@ -32,11 +32,10 @@ constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 class BucketCutter {
  public:
   // With no `places`, each bucket is as shallow as `bucket_keys` allows.
-  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys, Tree& tree)
+  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys)
       : shard_(shard),
         places_(std::move(places)),
         bucket_keys_(bucket_keys),
-        pool_(tree.pool()),
         widest_(shard) {}
 
   void Add(const EntryList& entries) {
@@ -67,8 +66,7 @@ class BucketCutter {
       while (end < pending_.size() && (done_ || pending_[end].top <= place.last())) ++end;
       if (!no_more_entries && (end == pending_.size() || place.last() == shard_.last())) break;
       bodies.push_back(
-          {place, std::string_view(bytes_).substr(OffsetOf(next_), OffsetOf(end) - OffsetOf(next_)),
-           &pool_});
+          {place, std::string_view(bytes_).substr(OffsetOf(next_), OffsetOf(end) - OffsetOf(next_))});
       next_ = end;
       ++cut_count_;
       if (done_) break;
@@ -110,7 +108,6 @@ class BucketCutter {
   const Place shard_;
   const std::vector<Place> places_;
   const std::size_t bucket_keys_;
-  BlockPool& pool_;
   Place widest_;  // The largest place that starts where the last bucket ended.
   std::size_t cut_count_ = 0;
   bool done_ = false;
@@ -172,7 +169,7 @@ Status Shard::Build(std::string& outline) {
   if (!outline.empty()) {
     TF_ASSIGN(places, PlacesOf(place_, std::exchange(outline, {})));
   }
-  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, tree_);
+  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys);
   std::uint64_t key_count = 0;
   std::size_t next_block = 0;
   for (bool ended = false; !ended;) {
@@ -196,7 +193,8 @@ Status Shard::Build(std::string& outline) {
       TF_ASSIGN(addresses, pages_.Write(pages));
     }
     for (std::size_t i = 0; i < pages.size(); ++i) {
-      tree_.Plant(pages[i].node, std::move(buckets[i]), addresses[i]);
+      write_pages ? tree_.Plant(pages[i].node, buckets[i].root, addresses[i])
+                  : tree_.Plant(pages[i].node, buckets[i]);
     }
   }
   const Tip tip{source->version(), source->log_position()};
@@ -207,7 +205,7 @@ Status Shard::Build(std::string& outline) {
 
 Result<HashedBucket> Shard::BucketInBase(const Place& place) {
   TF_ASSIGN(const EntryList entries, base()->ReadRange(place.bits, place.last()));
-  BucketCutter cutter(place, {place}, options_.tuning.bucket_keys, tree_);
+  BucketCutter cutter(place, {place}, options_.tuning.bucket_keys);
   cutter.Add(entries);
   TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
   return std::move(buckets.front());
@@ -296,7 +294,11 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
   if (!tops.empty() && !(place_.Contains(tops.front()) && place_.Contains(tops.back()))) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
-  const std::uint64_t horizon = base()->log_position();
+  if (frames.size() > 1 && tops.size() > AffordableBuckets() &&
+      tree_.CountBuckets(tops) > AffordableBuckets()) {
+    return Replayed::kNone;
+  }
+  const std::uint64_t forget_before = base()->log_position();
   const Progress& progress = frames.back().info.progress;
   const Tip start = tree_.summary().tip;
   Replayed replayed = Replayed::kInMemory;
@@ -304,23 +306,20 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
   for (std::size_t begin = 0;;) {
     const std::size_t end = frames.size() > 1 ? tops.size() : EndOfLot(tops, begin);
     const bool last = end == tops.size();
-    Located located = tree_.Locate(tops.subspan(begin, end - begin));
-    if (frames.size() > 1 && located.handles.size() > AffordableBuckets()) return Replayed::kNone;
-    TF_TRY(LoadBuckets(disk(), located.handles, {.gap_bytes = kScanGapBytes}));
-    const RewriteJob job{.updates = std::span(batch.updates).subspan(begin),
-                         .logged = std::span(batch.logged).subspan(begin),
-                         .horizon = horizon};
-    TF_ASSIGN(Rewritten rewritten, RewriteBuckets(job, located));
-    Revision revision = tree_.Plan(located.handles, std::move(rewritten.buckets));
+    const RewriteJob job{.updates = std::span(batch.updates).subspan(begin, end - begin),
+                         .logged = std::span(batch.logged).subspan(begin, end - begin),
+                         .forget_before = forget_before,
+                         .heat_scale = &tree_.heat_scale()};
+    TF_ASSIGN(Located located, LoadAndLocate(disk(), tree_, job.updates, kScanGapBytes));
+    Revision revision;
+    TF_ASSIGN(revision.rewritten, RewriteBuckets(job, located.targets));
+    tree_.Plan(located, /*frame=*/nullptr, revision);
     if (last && revision.root != batch.root) {
       return Error(Code::kCorrupt, "replay gives another root at version {}",
                    Number(progress.version));
     }
-    revision.tiers.clear();
-    revision.added_keys = rewritten.added_keys;
-    revision.can_undo = false;
     const Tip tip = last ? Tip{progress.version, progress.end_position} : start;
-    tree_.Publish(std::move(revision), tip, tip.version);
+    tree_.Publish(std::move(located), std::move(revision), tip, tip.version);
 
     // A bucket that has yet to split may be too long for a page. A frame lists them in order.
     for (; split != batch.splits.end() && (last || split->place.last() < tops[end]); ++split) {
@@ -335,7 +334,7 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
     replayed = Replayed::kWithEarlyPages;
   }
   for (const ReplayBatch::TierMark& tier : batch.tiers) {
-    TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, horizon));
+    TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, forget_before));
   }
   return replayed;
 }
@@ -343,7 +342,7 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
 std::size_t Shard::EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin) {
   const std::size_t least_end = begin + std::min(AffordableBuckets(), kMostLotKeys);
   if (least_end >= tops.size()) return tops.size();
-  const Place place = tree_.WholeBucketOf(tops[least_end - 1]).place;
+  const Place place = tree_.PlaceOf(tops[least_end - 1]);
   return std::ranges::upper_bound(tops, place.last()) - tops.begin();
 }
 
@@ -354,8 +353,8 @@ Status Shard::ReplaySplit(const Record& split) {
   }
   TF_TRY(LoadBuckets(disk(), std::span(&target, 1), {}));
   TF_ASSIGN(std::vector<PlacedBucket> parts,
-            SplitBucket(*target.bucket, split.place, split.outline, tree_.pool()));
-  tree_.Split({split.place, split.position, std::move(parts)});
+            SplitBucket(*target.bucket, split.place, split.outline));
+  tree_.Replay({split.place, split.position, std::move(parts)});
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include "log/log.h"
 #include "stores/paged/format/record.h"
 #include "stores/paged/tree/rewrite.h"
+#include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
 

@@ -51,59 +51,36 @@ void AmendDelta(std::string& delta, const DeltaChange& change) {
   EntryParts after = CutEntry(change.after);
   if (!had_key && !change.mark_is_shared && CutEntry(change.before).key == after.key)
     after.key = {};
-  std::string record;
-  PutByte(record, change.mark >> 8);
-  PutByte(record, change.mark % 256);
+  std::string head;
+  PutByte(head, change.mark >> 8);
+  PutByte(head, change.mark % 256);
   const std::size_t length = after.start.size() + after.key.size() + after.rest.size();
-  PutVarint(record, 2 * length + (after.key.empty() ? 0 : 1));
-  record.append(after.start).append(after.key).append(after.rest);
-  delta.replace(begin, end - begin, record);
+  PutVarint(head, 2 * length + (after.key.empty() ? 0 : 1));
+  delta.replace(begin, end - begin, head.size() + length, '\0');
+  for (const std::string_view part : {std::string_view(head), after.start, after.key, after.rest}) {
+    begin += part.copy(&delta[begin], part.size());
+  }
 }
 
-std::optional<std::string> ApplyDelta(const Place& place, std::string_view body,
-                                      std::string_view delta) {
-  constexpr std::size_t kUsualEntries = 64;
-  std::vector<Entry> paged;
-  paged.reserve(kUsualEntries);
-  if (!DecodeEntries(body, paged).ok()) return std::nullopt;
-  HashKeys(paged);
-
-  std::vector<DeltaRecord> keyless;
-  std::vector<Entry> keyed;
+bool ExpandDelta(std::string_view delta, std::span<const EntryView> paged, std::size_t bucket_depth,
+                 std::string& out) {
+  auto next = paged.begin();
   Reader reader(delta);
   while (!reader.done()) {
     const DeltaRecord record = ReadRecord(reader);
-    if (!record.has_key) {
-      keyless.push_back(record);
-    } else if (!DecodeEntries(record.bytes, keyed).ok()) {
-      reader.Fail();
-    }
-  }
-  if (!reader.ok()) return std::nullopt;
-  HashKeys(keyed);
-  std::ranges::sort(keyed, {}, &Entry::key_hash);
-
-  std::string merged;
-  merged.reserve(body.size() + delta.size());
-  auto next_keyless = keyless.begin();
-  auto next_keyed = keyed.begin();
-  for (const Entry& entry : paged) {
-    while (next_keyed != keyed.end() && next_keyed->key_hash < entry.key_hash) {
-      merged.append(next_keyed++->encoded);
-    }
-    if (next_keyed != keyed.end() && next_keyed->key_hash == entry.key_hash) continue;
-    if (next_keyless == keyless.end() ||
-        next_keyless->mark != MarkOf(entry.key_hash.top(), place.depth)) {
-      merged.append(entry.encoded);
+    if (record.has_key) {
+      out.append(record.bytes);
       continue;
     }
-    Reader record(next_keyless++->bytes);
-    merged.append(ReadEntryStart(record)).append(CutEntry(entry.encoded).key).append(record.rest());
-    if (!record.ok()) return std::nullopt;
+    next = std::find_if(next, paged.end(), [&](const EntryView& entry) {
+      return MarkOf(entry.key_hash->top(), bucket_depth) == record.mark;
+    });
+    if (next == paged.end()) return false;
+    Reader parts(record.bytes);
+    out.append(ReadEntryStart(parts)).append(CutEntry(next++->encoded).key).append(parts.rest());
+    if (!parts.ok()) return false;
   }
-  while (next_keyed != keyed.end()) merged.append(next_keyed++->encoded);
-  if (next_keyless != keyless.end()) return std::nullopt;
-  return merged;
+  return reader.ok();
 }
 
 }  // namespace tallyfold::paged

@@ -10,11 +10,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
-#include "stores/paged/format/place.h"
+#include "stores/paged/format/entry.h"
 
 namespace tallyfold::paged {
 
@@ -33,8 +33,9 @@ struct DeltaChange {
 };
 void AmendDelta(std::string& delta, const DeltaChange& change);
 
-// The body that a page's body and its delta give. Nothing if they do not fit together.
-std::optional<std::string> ApplyDelta(const Place& place, std::string_view body,
-                                      std::string_view delta);
+// Appends the delta's records to `out` as whole entries, in the order of their marks. `paged` is
+// the page's entries, with their keys hashed. Returns false if the two do not fit together.
+[[nodiscard]] bool ExpandDelta(std::string_view delta, std::span<const EntryView> paged,
+                               std::size_t bucket_depth, std::string& out);
 
 }  // namespace tallyfold::paged

@@ -8,11 +8,23 @@
 
 #include "stores/paged/format/chain.h"
 #include "stores/paged/format/entry.h"
+#include "stores/paged/format/page_entries.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr Place kPlace{};
+
+// The body that a page's body and its delta give. Nothing if they do not fit together.
+std::optional<std::string> ApplyDelta(const Place& place, std::string_view body,
+                                      std::string_view delta) {
+  PageEntries pages;
+  pages.Add({place, body, delta});
+  if (pages.Decode()) return std::nullopt;
+  std::string merged;
+  for (const EntryView& entry : pages.of(0)) merged.append(entry.encoded);
+  return merged;
+}
 
 // A bucket whose keys have only a few marks between them, beside its page and its delta.
 class DeltaTest : public testing::TestWithParam<std::uint64_t> {

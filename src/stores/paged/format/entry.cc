@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/check.h"
 #include "base/coding.h"
 #include "merkle/sha256_lanes.h"
 
@@ -15,6 +16,9 @@ enum class Coding : std::uint8_t { kKeyAndValue, kTwoHashes, kDeleted, kOneHash 
 constexpr int kCodingBits = 2;
 
 constexpr std::size_t kInlineBytes = 72;
+
+// Copying this is several times faster than the instruction that g++ would clear one with.
+constexpr EntryView kBlankView;
 
 bool IsInline(std::string_view key, std::string_view value) {
   return key.size() + value.size() <= kInlineBytes;
@@ -30,14 +34,18 @@ Coding ReadStart(Reader& reader, std::string_view& chain) {
   return static_cast<Coding>(tag % (1 << kCodingBits));
 }
 
+const Hash* ViewHash(Reader& reader) {
+  return reinterpret_cast<const Hash*>(reader.ReadRaw(sizeof(Hash)).data());
+}
+
 // Sets the key or its hash. Returns the key's length, or zero if the entry does not say.
-std::size_t ReadKey(Reader& reader, Coding coding, Entry& entry) {
+std::size_t ReadKey(Reader& reader, Coding coding, EntryView& entry) {
   const bool has_length = coding == Coding::kKeyAndValue || coding == Coding::kOneHash;
   const std::uint64_t length = has_length ? reader.ReadVarint() : 0;
   if (coding == Coding::kKeyAndValue || (has_length && length < sizeof(Hash))) {
     entry.key = reader.ReadRaw(length);
   } else {
-    entry.key_hash = reader.ReadHash();
+    entry.key_hash = ViewHash(reader);
   }
   return length;
 }
@@ -48,6 +56,7 @@ void PutStart(std::string& out, Coding coding, std::string_view chain) {
 }
 
 void HashPresent(std::span<Entry> entries, std::string_view Entry::* field, Hash Entry::* hash) {
+  if (entries.empty()) return;
   constexpr std::size_t kBatch = 128;
   std::array<Entry*, kBatch> owners;
   std::array<std::string_view, kBatch> messages;
@@ -99,7 +108,7 @@ void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_h
   PutHash(out, key_hash);
 }
 
-void ReadEntry(Reader& reader, Entry& entry) {
+void ReadEntry(Reader& reader, EntryView& entry) {
   const std::string_view start = reader.rest();
   const Coding coding = ReadStart(reader, entry.chain);
   const std::size_t key_bytes = ReadKey(reader, coding, entry);
@@ -109,14 +118,14 @@ void ReadEntry(Reader& reader, Entry& entry) {
     entry.size_bytes = key_bytes + entry.value.size();
   } else if (coding != Coding::kDeleted) {
     entry.form = Entry::Form::kOutside;
-    entry.value_hash = reader.ReadHash();
+    entry.value_hash = ViewHash(reader);
     entry.size_bytes = reader.ReadVarint();
   }
   entry.encoded = start.substr(0, start.size() - reader.rest().size());
 }
 
 [[gnu::flatten]] std::string_view SkipEntry(Reader& reader) {
-  Entry entry;
+  EntryView entry;
   ReadEntry(reader, entry);
   return entry.chain;
 }
@@ -130,7 +139,7 @@ std::string_view ReadEntryStart(Reader& reader) {
 
 [[gnu::flatten]] EntryParts CutEntry(std::string_view encoded) {
   Reader reader(encoded);
-  Entry entry;
+  EntryView entry;
   const Coding coding = ReadStart(reader, entry.chain);
   const std::string_view keyed = reader.rest();
   ReadKey(reader, coding, entry);
@@ -139,13 +148,30 @@ std::string_view ReadEntryStart(Reader& reader) {
           .rest = reader.rest()};
 }
 
+Entry EntryView::ToEntry() const {
+  return {.key_hash = key_hash != nullptr ? *key_hash : Hash(),
+          .value_hash = value_hash != nullptr ? *value_hash : Hash(),
+          .key = key,
+          .value = value,
+          .chain = chain,
+          .encoded = encoded,
+          .position = 0,
+          .size_bytes = size_bytes,
+          .form = form};
+}
+
+[[gnu::flatten]] bool ViewEntries(std::string_view bytes, std::vector<EntryView>& entries) {
+  Reader reader(bytes);
+  while (!reader.done()) ReadEntry(reader, entries.emplace_back(kBlankView));
+  return reader.ok();
+}
+
 [[gnu::flatten]] Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries) {
   Reader reader(bytes);
   while (!reader.done()) {
-    // Copying a blank one is several times faster than the instruction that g++ would clear it
-    // with.
-    static constexpr Entry kBlank;
-    ReadEntry(reader, entries.emplace_back(kBlank));
+    EntryView entry = kBlankView;
+    ReadEntry(reader, entry);
+    entries.push_back(entry.ToEntry());
   }
   return reader.ok() ? Status() : reader.Finish("a bucket");
 }
@@ -154,7 +180,7 @@ std::string WithoutHeat(std::string_view body) {
   std::string out;
   out.reserve(body.size());
   for (Reader reader(body); !reader.done();) {
-    Entry entry;
+    EntryView entry;
     ReadEntry(reader, entry);
     Reader parts(entry.encoded);
     const Coding coding = ReadStart(parts, entry.chain);
@@ -170,6 +196,13 @@ void HashKeys(std::span<Entry> entries) { HashPresent(entries, &Entry::key, &Ent
 
 void HashValues(std::span<Entry> entries) {
   HashPresent(entries, &Entry::value, &Entry::value_hash);
+}
+
+std::vector<Entry> KeyedEntries(std::string_view bytes) {
+  std::vector<Entry> entries;
+  TF_CHECK(DecodeEntries(bytes, entries).ok());
+  HashKeys(entries);
+  return entries;
 }
 
 Subtree RootOfEntries(std::span<const Entry> entries, std::size_t depth) {

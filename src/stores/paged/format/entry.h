@@ -52,11 +52,29 @@ void PutEntry(std::string& out, std::string_view chain, const Hash& key_hash, st
               std::string_view value, const Hash& value_hash);
 void PutDeletedEntry(std::string& out, std::string_view chain, const Hash& key_hash);
 
+// An entry where it lies. A hash that it does not store is null, until a batch has computed it.
+struct EntryView {
+  std::string_view encoded;
+  std::string_view chain;
+  std::string_view key;
+  std::string_view value;
+  const Hash* key_hash = nullptr;
+  const Hash* value_hash = nullptr;
+  std::uint32_t size_bytes = 0;
+  Entry::Form form = Entry::Form::kDeleted;
+
+  bool present() const { return form != Entry::Form::kDeleted; }
+  Entry ToEntry() const;
+};
+
 // Sets only the fields that the entry has.
-void ReadEntry(Reader& reader, Entry& entry);
+void ReadEntry(Reader& reader, EntryView& entry);
+
 // Returns its chain.
 std::string_view SkipEntry(Reader& reader);
-// Appends to `entries`.
+
+// These append to `entries`. The first returns whether the bytes decode.
+[[nodiscard]] bool ViewEntries(std::string_view bytes, std::vector<EntryView>& entries);
 Status DecodeEntries(std::string_view bytes, std::vector<Entry>& entries);
 
 // An entry starts with its coding and its chain. Then comes the part that stands for its key.
@@ -74,6 +92,9 @@ std::string WithoutHeat(std::string_view body);
 // These set the hashes of the keys, or values, that the entries have.
 void HashKeys(std::span<Entry> entries);
 void HashValues(std::span<Entry> entries);
+
+// Decodes bytes that are known to decode, and hashes their keys.
+std::vector<Entry> KeyedEntries(std::string_view bytes);
 
 // The subtree `depth` levels down that holds these entries, which are hashed and in order.
 Subtree RootOfEntries(std::span<const Entry> entries, std::size_t depth);

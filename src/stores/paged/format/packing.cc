@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "base/coding.h"
 #include "stores/paged/format/entry.h"
@@ -57,12 +58,17 @@ class Column {
     return out + (count * width + 7) / 8;
   }
 
-  void Read(std::size_t count, Reader& reader) {
+  // `values` needs room for a whole last word.
+  static void Read(std::size_t count, Reader& reader, std::uint8_t* values) {
     const unsigned width = reader.ReadByte();
     if (width > 8) return reader.Fail();
     const std::uint64_t least = width < 8 ? EachByte(reader.ReadByte()) : 0;
     const std::string_view bytes = reader.ReadRaw((count * width + 7) / 8);
     if (!reader.ok()) return;
+    if (width == 8) {
+      bytes.copy(reinterpret_cast<char*>(values), count);
+      return;
+    }
     const std::size_t readable_bytes = bytes.size() + reader.rest().size();
     for (std::size_t i = 0, at = 0; i < count; i += kWordBytes, at += width) {
       std::uint64_t word = 0;
@@ -72,7 +78,7 @@ class Column {
         bytes.substr(at).copy(reinterpret_cast<char*>(&word), width);
       }
       word = Spread(word, width) + least;
-      std::memcpy(&values_[i], &word, kWordBytes);
+      std::memcpy(&values[i], &word, kWordBytes);
     }
   }
 
@@ -133,7 +139,7 @@ std::array<Pieces, 2> Cut(std::string_view body) {
     side.offsets.reserve(kUsualEntries);
   }
   Reader reader(body);
-  Entry entry;
+  EntryView entry;
   for (std::size_t offset = 0; !reader.done();) {
     ReadEntry(reader, entry);
     TF_CHECK(reader.ok());
@@ -178,6 +184,27 @@ char* PutColumns(const char* bytes, std::span<const std::uint32_t> rows, std::si
   return out;
 }
 
+using Square = std::array<Lanes, kLanes>;
+
+// Weaving the two halves together four times over swaps rows for columns.
+void Transpose(Square& square) {
+#pragma GCC unroll 4
+  for (int round = 0; round < 4; ++round) {
+    Square woven;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kLanes / 2; ++i) {
+      const Lanes a = square[i];
+      const Lanes b = square[i + kLanes / 2];
+      woven[2 * i] =
+          __builtin_shufflevector(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+      woven[2 * i + 1] = __builtin_shufflevector(a, b, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29,
+                                                 14, 30, 15, 31);
+    }
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kLanes; ++i) square[i] = woven[i];
+  }
+}
+
 }  // namespace
 
 std::string PackBody(std::string_view body) {
@@ -213,42 +240,92 @@ std::string PackBody(std::string_view body) {
   return packed;
 }
 
-std::optional<std::string> UnpackBody(std::string_view packed, std::size_t limit_bytes) {
-  Reader reader(packed);
-  const std::uint64_t count = reader.ReadVarint();
-  if (count > limit_bytes) return std::nullopt;
-  Column column(count);
-  std::array<Pieces, 2> sides;
-  for (Pieces& side : sides) {
-    column.Read(count, reader);
-    side.lengths.assign(column.values(), column.values() + count);
-    side.offsets.resize(count);
+void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, std::size_t length,
+                        char* body) {
+  const std::size_t rows = offsets.size();
+  if (rows < kLeastRows) {
+    for (const std::uint32_t offset : offsets) reader.ReadRaw(length).copy(body + offset, length);
+    return;
   }
-  std::size_t size_bytes = 0;
-  for (std::size_t i = 0; i < count; ++i) {
-    for (Pieces& side : sides) {
-      side.offsets[i] = size_bytes;
-      size_bytes += side.lengths[i];
+  const std::size_t stride = RoundUp(rows, kLanes);
+  if (columns_.size() < stride * length) columns_.resize(stride * length);
+  std::uint8_t* const columns = columns_.data();
+  for (std::size_t at = 0; at < length; ++at) Column::Read(rows, reader, columns + at * stride);
+
+  if (length < kLanes) {
+    for (std::size_t at = 0; at < length; ++at) {
+      const std::uint8_t* value = columns + at * stride;
+      for (const std::uint32_t offset : offsets) body[offset + at] = static_cast<char>(*value++);
+    }
+    return;
+  }
+  for (std::size_t next = 0; next < length; next += kLanes) {
+    // The last square overlaps the one before it.
+    const std::size_t at = std::min(next, length - kLanes);
+    for (std::size_t first = 0; first < rows; first += kLanes) {
+      Square square;
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kLanes; ++i) {
+        std::memcpy(&square[i], columns + (at + i) * stride + first, kLanes);
+      }
+      Transpose(square);
+      for (std::size_t i = 0; i < std::min(kLanes, rows - first); ++i) {
+        std::memcpy(body + offsets[first + i] + at, &square[i], kLanes);
+      }
     }
   }
-  if (!reader.ok() || size_bytes > limit_bytes) return std::nullopt;
+}
 
-  std::string body(size_bytes, '\0');
-  for (const Pieces& side : sides) {
-    side.ForEachLength([&](std::size_t length, std::span<const std::uint32_t> rows) {
-      if (rows.size() < kLeastRows) {
-        for (const std::uint32_t row : rows) reader.ReadRaw(length).copy(&body[row], length);
-        return;
-      }
-      for (std::size_t at = 0; at < length; ++at) {
-        column.Read(rows.size(), reader);
-        const std::uint8_t* value = column.values();
-        char* const bytes = &body[at];
-        for (const std::uint32_t row : rows) bytes[row] = static_cast<char>(*value++);
-      }
-    });
+bool Unpacker::Unpack(std::string_view packed, std::size_t limit_bytes, std::string& body) {
+  Reader reader(packed);
+  const std::uint64_t count = reader.ReadVarint();
+  if (count > limit_bytes) return false;
+  lengths_.resize(2 * count + kWordBytes);
+  const std::array lengths{std::span(lengths_).first(count),
+                           std::span(lengths_).subspan(count, count)};
+  for (const std::span<std::uint8_t> side : lengths) Column::Read(count, reader, side.data());
+  if (!reader.ok()) return false;
+
+  // A counting sort. Each length has first its count, then its start, and at last its end.
+  std::array<std::array<std::uint32_t, kLongestPiece + 1>, 2> places{};
+  std::array<std::size_t, 2> shortest{kLongestPiece, kLongestPiece};
+  std::array<std::size_t, 2> longest{};
+  std::uint32_t start = 0;
+  for (const int side : {0, 1}) {
+    for (const std::size_t length : lengths[side]) {
+      ++places[side][length];
+      shortest[side] = std::min(shortest[side], length);
+      longest[side] = std::max(longest[side], length);
+    }
+    for (std::size_t length = shortest[side]; length <= longest[side]; ++length) {
+      start += std::exchange(places[side][length], start);
+    }
   }
-  if (!reader.Finish("a packed bucket").ok()) return std::nullopt;
+  offsets_.resize(2 * count);
+  std::size_t size_bytes = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    offsets_[places[0][lengths[0][i]]++] = size_bytes;
+    offsets_[places[1][lengths[1][i]]++] = size_bytes + lengths[0][i];
+    size_bytes += lengths[0][i] + lengths[1][i];
+  }
+  if (size_bytes > limit_bytes) return false;
+
+  body.resize(size_bytes);
+  start = 0;
+  for (const int side : {0, 1}) {
+    for (std::size_t length = shortest[side]; length <= longest[side]; ++length) {
+      const std::uint32_t end = places[side][length];
+      if (end == start) continue;
+      ReadRows(reader, std::span(offsets_).subspan(start, end - start), length, body.data());
+      start = end;
+    }
+  }
+  return reader.ok() && reader.done();
+}
+
+std::optional<std::string> UnpackBody(std::string_view packed, std::size_t limit_bytes) {
+  std::string body;
+  if (!Unpacker().Unpack(packed, limit_bytes, body)) return std::nullopt;
   return body;
 }
 

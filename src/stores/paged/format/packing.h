@@ -9,6 +9,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
+#include <span>
+#include <cstdint>
+
+#include "base/coding.h"
 
 namespace tallyfold::paged {
 
@@ -16,5 +21,20 @@ namespace tallyfold::paged {
 std::string PackBody(std::string_view body);
 // Empty if the bytes are malformed, or would give more than `limit_bytes`.
 std::optional<std::string> UnpackBody(std::string_view packed, std::size_t limit_bytes);
+
+// The same, for many bodies in turn. For one thread.
+class Unpacker {
+ public:
+  [[nodiscard]] bool Unpack(std::string_view packed, std::size_t limit_bytes, std::string& body);
+
+ private:
+  // Reads the pieces of one length into their places.
+  void ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, std::size_t length,
+                char* body);
+
+  std::vector<std::uint8_t> lengths_;   // The heads', then the tails'.
+  std::vector<std::uint32_t> offsets_;  // In the body, by side and then by length.
+  std::vector<std::uint8_t> columns_;
+};
 
 }  // namespace tallyfold::paged

@@ -43,6 +43,15 @@ void EnterBucket(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& 
   HashValues(entries);
 }
 
+// They point into `found`.
+Result<std::vector<Entry>> EntriesAtTip(Shard& shard, std::span<const Hash> key_hashes,
+                                        KeySources& found) {
+  found.Reserve(key_hashes.size());
+  shard.tree().FindSources(std::nullopt, key_hashes, found);
+  TF_TRY(LoadBuckets(shard.disk(), found.handles, {}));
+  return FindEntries(key_hashes, found);
+}
+
 std::vector<Entry*> LackingValues(std::span<Entry> entries) {
   std::vector<Entry*> lacking;
   for (Entry& entry : entries) {
@@ -95,14 +104,8 @@ Status StateView::ReadTip(std::span<const Hash> key_hashes, std::span<Value> val
   if (key_hashes.empty()) return {};
   Shard& shard = *shards_[ShardOf(key_hashes[0])];
   TF_ASSIGN(ShardView* const view, ViewOf(ShardOf(key_hashes[0])));
-  Located located = shard.tree().Locate(TopsOf(key_hashes));
-  TF_TRY(LoadBuckets(shard.disk(), located.handles, {}));
-  std::vector<const BucketHandle*> handles;
-  handles.reserve(key_hashes.size());
-  for (std::size_t i = 0; i < located.handles.size(); ++i) {
-    handles.resize(located.starts[i + 1], &located.handles[i]);
-  }
-  std::vector<Entry> entries = FindEntries(key_hashes, handles);
+  KeySources found;
+  TF_ASSIGN(std::vector<Entry> entries, EntriesAtTip(shard, key_hashes, found));
   TF_TRY(view->Fetch(LackingValues(entries)));
   for (std::size_t i = 0; i < entries.size(); ++i) {
     values[i] = entries[i].present() ? Value(entries[i].value) : std::nullopt;
@@ -112,27 +115,28 @@ Status StateView::ReadTip(std::span<const Hash> key_hashes, std::span<Value> val
 
 Result<StateView::Lookup> StateView::LookUp(std::span<const Hash> key_hashes) {
   Lookup lookup;
-  auto& [order, entries, at_version, handles] = lookup;
+  auto& [order, entries, at_version, found] = lookup;
   order.reserve(key_hashes.size());
   for (const Hash& key_hash : key_hashes) order.emplace_back(key_hash.top(), order.size());
   std::ranges::sort(order);
 
   std::vector<Hash> sorted;
   sorted.reserve(order.size());
-  handles.reserve(order.size());
-  for (std::vector<std::uint64_t> tops; sorted.size() < order.size(); tops.clear()) {
-    const std::size_t index = ShardOf(key_hashes[order[sorted.size()].second]);
+  found.Reserve(order.size());
+  while (sorted.size() < order.size()) {
+    const std::size_t begin = sorted.size();
+    const std::size_t index = ShardOf(key_hashes[order[begin].second]);
     TF_TRY(ViewOf(index).status());
-    while (sorted.size() < order.size() && tops.size() < kKeysPerLock &&
+    while (sorted.size() < std::min(order.size(), begin + kKeysPerLock) &&
            shards_[index]->place().Contains(order[sorted.size()].first)) {
-      tops.push_back(order[sorted.size()].first);
       sorted.push_back(key_hashes[order[sorted.size()].second]);
     }
-    at_version.resize(sorted.size(), shards_[index]->tree().BucketsAt(version_, tops, handles));
+    Tree& tree = shards_[index]->tree();
+    at_version.resize(sorted.size(),
+                      tree.FindSources(version_, std::span(sorted).subspan(begin), found));
   }
-  const std::vector<BucketHandle*> pointers = PointersTo(std::span(handles));
-  TF_TRY(LoadBuckets(shards_[0]->disk(), pointers, {}));
-  entries = FindEntries(sorted, pointers);
+  TF_TRY(LoadBuckets(shards_[0]->disk(), found.handles, {}));
+  entries = FindEntries(sorted, found);
   return lookup;
 }
 
@@ -163,7 +167,7 @@ Result<std::vector<Value>> StateView::ValuesOf(
     std::span<const Hash> key_hashes,
     const std::function<Status(std::span<Entry* const>)>& rewind) {
   TF_ASSIGN(Lookup lookup, LookUp(key_hashes));
-  auto& [order, entries, at_version, handles] = lookup;
+  auto& [order, entries, at_version, found] = lookup;
   std::vector<Entry*> too_new;
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!at_version[i]) too_new.push_back(&entries[i]);
@@ -196,10 +200,9 @@ Result<std::vector<Snapshot::Change>> StateView::Changes(const Hash& key_hash, V
                                                          std::size_t limit) {
   TF_ASSIGN(ShardView* const view, ViewOf(ShardOf(key_hash)));
   Shard& shard = *shards_[ShardOf(key_hash)];
-  Located located = shard.tree().Locate(TopsOf({&key_hash, 1}));
-  BucketHandle* const pointer = located.handles.data();
-  TF_TRY(LoadBuckets(shard.disk(), {&pointer, 1}, {}));
-  return view->Changes(FindEntries({&key_hash, 1}, {&pointer, 1})[0], floor, limit);
+  KeySources found;
+  TF_ASSIGN(const std::vector<Entry> entries, EntriesAtTip(shard, {&key_hash, 1}, found));
+  return view->Changes(entries[0], floor, limit);
 }
 
 Status StateView::DescendOld(Path& path, std::size_t depth_limit) {
@@ -224,7 +227,7 @@ Result<std::vector<StateView::Path>> StateView::PathsTo(std::span<const Hash> ta
                                                         std::size_t depth_limit) {
   std::vector<Path> paths;
   paths.reserve(targets.size());
-  std::vector<BucketHandle> handles;
+  std::vector<RecentBucket> recents;
   std::vector<std::size_t> owners;
   for (const Hash& target : targets) {
     const std::size_t shard = ShardOf(target);
@@ -234,20 +237,25 @@ Result<std::vector<StateView::Path>> StateView::PathsTo(std::span<const Hash> ta
     for (std::size_t depth = 1; depth <= kShardBits; ++depth) {
       path.siblings.push_back(crown_->sibling(shard, depth));
     }
-    std::optional<BucketHandle> bucket;
+    std::optional<RecentBucket> bucket;
     if (!shards_[shard]->tree().Descend(version_, target.top(), depth_limit, path.siblings,
                                         bucket)) {
       TF_TRY(DescendOld(path, depth_limit));
     } else if (bucket) {
-      handles.push_back(*std::move(bucket));
+      recents.push_back(*std::move(bucket));
       owners.push_back(paths.size() - 1);
     }
   }
+  std::vector<BucketHandle*> handles;
+  handles.reserve(recents.size());
+  for (RecentBucket& recent : recents) handles.push_back(&recent.later);
   TF_TRY(LoadBuckets(shards_[0]->disk(), handles, {}));
-  for (std::size_t i = 0; i < handles.size(); ++i) {
+  for (std::size_t i = 0; i < recents.size(); ++i) {
+    const auto& [later, old_entries] = recents[i];
+    buckets_.push_back(old_entries.empty() ? later.bucket
+                                           : WithOldEntries(*later.bucket, old_entries));
     Path& path = paths[owners[i]];
-    EnterBucket(*handles[i].bucket, path.target.top(), path.siblings, path.entries);
-    buckets_.push_back(std::move(handles[i].bucket));
+    EnterBucket(*buckets_.back(), path.target.top(), path.siblings, path.entries);
   }
   return paths;
 }

@@ -58,7 +58,7 @@ class StateView {
     std::vector<std::pair<std::uint64_t, std::size_t>> order;  // Each one's top, and who asked.
     std::vector<Entry> entries;
     std::vector<bool> at_version;  // If not, the entry is the tip's.
-    std::vector<BucketHandle> handles;
+    KeySources found;
   };
 
   Result<ShardView*> ViewOf(std::size_t shard);

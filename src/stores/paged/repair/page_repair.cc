@@ -17,7 +17,7 @@ constexpr std::size_t kBucketsPerRead = 256;
 
 // Gives the handle's bucket its own part of the batch.
 Status Advance(BucketHandle& handle, Subtree& root, const ReplayBatch& batch,
-               std::uint64_t horizon) {
+               std::uint64_t forget_before) {
   const std::size_t begin =
       std::ranges::lower_bound(batch.tops, handle.place.bits) - batch.tops.begin();
   const std::size_t end =
@@ -25,11 +25,13 @@ Status Advance(BucketHandle& handle, Subtree& root, const ReplayBatch& batch,
   if (begin == end) return {};
   const RewriteJob job{.updates = std::span(batch.updates).subspan(begin, end - begin),
                        .logged = std::span(batch.logged).subspan(begin, end - begin),
-                       .horizon = horizon};
-  const Located located{.handles = {handle},
-                        .starts = {0, static_cast<std::uint32_t>(end - begin)}};
-  TF_ASSIGN(Rewritten rewritten, RewriteBuckets(job, located));
-  handle.bucket = std::move(rewritten.buckets.front().bucket);
+                       .forget_before = forget_before,
+                       .heat_scale = &handle.tree->heat_scale()};
+  const Target target{.bucket = handle.bucket.get(),
+                      .place = handle.place,
+                      .updates_end = static_cast<std::uint32_t>(end - begin)};
+  TF_ASSIGN(const Rewritten rewritten, RewriteBuckets(job, {&target, 1}));
+  handle.bucket = rewritten.PatchOf(0).ApplyToCopy(*handle.bucket);
   root = rewritten.buckets.front().root;
   return {};
 }
@@ -81,14 +83,12 @@ Status Shard::MendPages() {
   };
   TF_TRY(ScanFrames(log(), start, checkpoint.tip.version, ReplayBatchBytes(), advance));
 
-  for (std::size_t i = 0; i < damaged.size(); ++i) buckets[i].bucket = damaged[i].bucket;
-  Revision revision = tree_.Plan(damaged, std::move(buckets));
-  if (revision.root != checkpoint.root) {
-    return Error(Code::kCorrupt, "its base and its log do not give the pages of its checkpoint");
+  for (std::size_t i = 0; i < damaged.size(); ++i) {
+    if (buckets[i].root != damaged[i].root) {
+      return Error(Code::kCorrupt, "its base and its log do not give the pages of its checkpoint");
+    }
+    tree_.Plant(damaged[i].page.node, {damaged[i].bucket, damaged[i].root});
   }
-  revision.tiers.clear();
-  tree_.Publish(std::move(revision), checkpoint.tip, checkpoint.tip.version);
-  tree_.ForgetRecent();
   return WriteCheckpoint();
 }
 

@@ -1,7 +1,6 @@
 #include "stores/paged/tree/bodies.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -14,12 +13,9 @@ namespace {
 // Enough buckets to fill the lanes at every height, and few enough to stay in the cache.
 constexpr std::size_t kBucketsPerPlan = 12;
 
-std::vector<Entry> KeyedEntries(const Bucket& bucket) {
+std::vector<Entry> EntriesOfWhole(const Bucket& bucket) {
   TF_CHECK(bucket.whole != 0);
-  std::vector<Entry> entries;
-  TF_CHECK(DecodeEntries(bucket.body(), entries).ok());
-  HashKeys(entries);
-  return entries;
+  return KeyedEntries(bucket.body());
 }
 
 // How many of the entries come no later than the end of `place`.
@@ -39,35 +35,21 @@ void Outline(std::span<const Entry> entries, const Place& place, std::size_t buc
   Outline(entries.subspan(left_count), place.Child(true), bucket_keys, outline);
 }
 
-bool InOrderAndPlace(std::span<const Entry> entries, const Place& place) {
-  if (entries.empty()) return true;
-  const auto out_of_order = [](const Entry& a, const Entry& b) { return a.key_hash >= b.key_hash; };
-  return std::ranges::adjacent_find(entries, out_of_order) == entries.end() &&
-         place.Contains(entries.front().key_hash.top()) &&
-         place.Contains(entries.back().key_hash.top());
-}
-
-void Plan(const BucketBody& body, std::span<const Entry> entries, BucketBuilder& builder,
-          std::vector<HashPlan::Leaf>& leaves) {
-  const auto cell_of = [&](const Entry& entry) {
-    return (entry.key_hash.top() << body.place.depth) >> (64 - kWholeCellDepth);
-  };
+// Takes the cell's own from the front of `old`.
+std::string OldCell(const Bucket& bucket, const Cell& cell, std::span<const Entry>& old) {
+  TF_CHECK(cell.held());
+  const std::vector<Entry> entries = KeyedEntries(cell.entries());
   auto next = entries.begin();
-  for (std::size_t cell = 0; cell < kWholeCellCount; ++cell) {
-    leaves.clear();
-    std::size_t bytes = 0;
-    for (; next != entries.end() && cell_of(*next) == cell; ++next) {
-      bytes += next->encoded.size();
-      if (next->present()) leaves.push_back({&next->key_hash, &next->value_hash});
+  std::string bytes;
+  for (; !old.empty() && SpotOf(old[0].key_hash.top(), bucket.depth) < cell.end();
+       old = old.subspan(1)) {
+    for (; next != entries.end() && next->key_hash <= old[0].key_hash; ++next) {
+      if (next->key_hash != old[0].key_hash) bytes.append(next->encoded);
     }
-    builder.AddHeldCell(kWholeCellDepth,
-                        builder.plan().Over(leaves, body.place.depth + kWholeCellDepth), bytes);
+    bytes.append(old[0].encoded);
   }
-  builder.EndBucket(*body.pool, {.depth = body.place.depth,
-                                 .entry_count = entries.size(),
-                                 .whole = true,
-                                 .body = body.bytes,
-                                 .delta = body.delta});
+  for (; next != entries.end(); ++next) bytes.append(next->encoded);
+  return bytes;
 }
 
 }  // namespace
@@ -75,30 +57,20 @@ void Plan(const BucketBody& body, std::span<const Entry> entries, BucketBuilder&
 Result<std::vector<HashedBucket>> MakeBuckets(std::span<const BucketBody> bodies) {
   std::vector<HashedBucket> buckets;
   buckets.reserve(bodies.size());
-  const std::size_t width =
-      std::min(bodies.size(), kBucketsPerPlan) * kWholeCellCount * kUsualCellKeys;
-  BucketBuilder builder(width / 2);
-  std::vector<Entry> entries;
-  entries.reserve(width);
-  std::vector<std::size_t> starts;
-  std::vector<HashPlan::Leaf> leaves;
+  BucketBuilder builder(BucketBuilder::Roots::kWanted);
+  PageEntries entries;
   while (!bodies.empty()) {
     const auto group = bodies.first(std::min(bodies.size(), kBucketsPerPlan));
     bodies = bodies.subspan(group.size());
-    entries.clear();
-    starts.assign(1, 0);
-    for (const BucketBody& body : group) {
-      TF_TRY(DecodeEntries(body.bytes, entries));
-      starts.push_back(entries.size());
+    entries.Clear();
+    for (const BucketBody& body : group) entries.Add(body);
+    if (entries.Decode()) {
+      return Error(Code::kCorrupt, "a bucket's keys are malformed, out of order or out of place");
     }
-    HashKeys(entries);
-    HashValues(entries);
+    entries.HashValues();
+    builder.ReserveEntries(entries.entry_count());
     for (std::size_t i = 0; i < group.size(); ++i) {
-      const auto own = std::span(entries).subspan(starts[i], starts[i + 1] - starts[i]);
-      if (!InOrderAndPlace(own, group[i].place)) {
-        return Error(Code::kCorrupt, "a bucket's keys are out of order or out of place");
-      }
-      Plan(group[i], own, builder, leaves);
+      builder.AddWhole(group[i].place.depth, entries.of(i), group[i].delta);
     }
     builder.Finish(buckets);
   }
@@ -107,15 +79,15 @@ Result<std::vector<HashedBucket>> MakeBuckets(std::span<const BucketBody> bodies
 
 std::string OutlineOfSplit(const Bucket& bucket, const Place& place, std::size_t bucket_keys) {
   std::string outline;
-  Outline(KeyedEntries(bucket), place, bucket_keys, outline);
+  Outline(EntriesOfWhole(bucket), place, bucket_keys, outline);
   return outline;
 }
 
 Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place& place,
-                                              std::string_view outline, BlockPool& pool) {
+                                              std::string_view outline) {
   TF_ASSIGN(const std::vector<Place> places, PlacesOf(place, outline));
   if (places.size() < 2) return Error(Code::kCorrupt, "a split leaves its bucket whole");
-  const std::vector<Entry> entries = KeyedEntries(bucket);
+  const std::vector<Entry> entries = EntriesOfWhole(bucket);
   std::vector<BucketBody> bodies;
   std::size_t begin = 0;
   for (const Place& part : places) {
@@ -123,7 +95,7 @@ Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place&
     const std::size_t end = count == entries.size()
                                 ? bucket.body().size()
                                 : entries[count].encoded.data() - bucket.body().data();
-    bodies.push_back({part, bucket.body().substr(begin, end - begin), &pool});
+    bodies.push_back({part, bucket.body().substr(begin, end - begin)});
     begin = end;
   }
   TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(bodies));
@@ -132,6 +104,28 @@ Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place&
   for (std::size_t i = 0; i < places.size(); ++i)
     parts.push_back({places[i], std::move(buckets[i])});
   return parts;
+}
+
+BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries) {
+  std::vector<Entry> sorted = KeyedEntries(old_entries);
+  std::ranges::stable_sort(sorted, {}, &Entry::key_hash);
+  std::span<const Entry> entries(sorted.begin(),
+                                 std::ranges::unique(sorted, {}, &Entry::key_hash).begin());
+
+  std::vector<CellPatch> patches;
+  std::string all_bytes;
+  for (Cell cell(bucket); !entries.empty();) {
+    cell.Seek(SpotOf(entries[0].key_hash.top(), bucket.depth));
+    const std::string bytes = OldCell(bucket, cell, entries);
+    std::vector<Entry> decoded = KeyedEntries(bytes);
+    HashValues(decoded);
+    CellPatch& patch = patches.emplace_back();
+    patch.Aim(bucket, cell);
+    patch.subtree = RootOfEntries(decoded, bucket.depth + cell.depth());
+    patch.new_bytes = bytes.size();
+    all_bytes.append(bytes);
+  }
+  return BucketPatch{patches, all_bytes, {}, bucket.entry_count}.ApplyToCopy(bucket);
 }
 
 }  // namespace tallyfold::paged

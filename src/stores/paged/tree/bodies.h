@@ -1,26 +1,19 @@
 #pragma once
 
-// Makes whole buckets from their bodies, and splits them.
+// Makes whole buckets from their bodies, splits them, and takes changes out of them again.
 
-#include <cstddef>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "stores/paged/cache/block_pool.h"
+#include "stores/paged/format/page_entries.h"
 #include "stores/paged/format/place.h"
 #include "stores/paged/tree/bucket.h"
 #include "tallyfold/status.h"
 
 namespace tallyfold::paged {
 
-struct BucketBody {
-  Place place;
-  std::string_view bytes;
-  BlockPool* pool;
-  std::string_view delta;  // It is already part of the bytes.
-};
 // Decodes and hashes the bodies together. Entries out of order or out of place are kCorrupt.
 Result<std::vector<HashedBucket>> MakeBuckets(std::span<const BucketBody> bodies);
 
@@ -31,7 +24,12 @@ struct PlacedBucket {
   Place place;
   HashedBucket hashed;
 };
+
 Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place& place,
-                                              std::string_view outline, BlockPool& pool);
+                                              std::string_view outline);
+
+// The bucket with these entries put back, and no delta. It holds their cells. They lie end to end
+// in any order, and the first of each key counts.
+BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries);
 
 }  // namespace tallyfold::paged

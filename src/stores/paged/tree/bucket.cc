@@ -1,5 +1,9 @@
 #include "stores/paged/tree/bucket.h"
 
+#include <array>
+
+#include "base/check.h"
+
 namespace tallyfold::paged {
 namespace {
 
@@ -13,23 +17,107 @@ Subtree JoinCells(Cell& cell, std::size_t depth) {
 
 }  // namespace
 
-bool Bucket::Holds(std::span<const std::uint64_t> tops) const {
-  if (whole != 0 || bare()) return whole != 0;
-  Cell cell(*this);
-  for (const std::uint64_t top : tops) {
-    if (!cell.Seek(SpotOf(top)).held()) return false;
+const Spots& SpotsOfCell(std::size_t first, std::size_t depth) {
+  // The halves of cell N are 2N and 2N + 1.
+  static const auto kCells = [] {
+    std::array<Spots, 2 * kSpotCount> cells;
+    for (std::size_t spot = 0; spot < kSpotCount; ++spot) cells[kSpotCount + spot].set(spot);
+    for (std::size_t i = kSpotCount - 1; i > 0; --i) cells[i] = cells[2 * i] | cells[2 * i + 1];
+    return cells;
+  }();
+  return kCells[(kSpotCount + first) >> (kSpotBits - depth)];
+}
+
+Spots Bucket::HeldSpots() const {
+  Spots spots;
+  for (Cell cell(*this);; cell.Next()) {
+    if (cell.held()) spots |= SpotsOfCell(cell.first(), cell.depth());
+    if (cell.last()) return spots;
   }
-  return true;
+}
+
+std::shared_ptr<Bucket> NewBucket(const Bucket& header) {
+  using Word = std::uint32_t;
+  static_assert(alignof(Bucket) == alignof(Word));
+  auto words = std::make_shared_for_overwrite<Word[]>(header.size_bytes() / sizeof(Word) + 1);
+  auto* const bucket = new (words.get()) Bucket(header);
+  return {std::move(words), bucket};
+}
+
+BucketRef CopyBucket(const Bucket& bucket) {
+  std::shared_ptr<Bucket> copy = NewBucket(bucket);
+  std::memcpy(copy.get(), &bucket, bucket.size_bytes());
+  return copy;
 }
 
 Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& siblings) {
-  const Cell entered = Cell(bucket).Seek(bucket.SpotOf(top));
+  const Cell entered = Cell::Of(bucket, top);
   for (std::size_t depth = 1; depth <= entered.depth(); ++depth) {
     const std::size_t width = kSpotCount >> depth;
     Cell sibling(bucket);
     siblings.push_back(JoinCells(sibling.Seek((entered.first() / width ^ 1) * width), depth));
   }
   return entered;
+}
+
+Bucket BucketPatch::HeaderAfter(const Bucket& old) const {
+  std::size_t body_bytes = old.body_bytes + entries.size();
+  for (const CellPatch& cell : cells) body_bytes -= cell.old_bytes;
+  Bucket header = old;
+  header.entry_count = entry_count;
+  header.body_bytes = body_bytes;
+  header.delta_bytes = delta.size();
+  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_bytes &&
+           header.delta_bytes == delta.size());
+  return header;
+}
+
+void BucketPatch::Apply(const Bucket& old, Bucket& to) const {
+  const std::string_view old_body = old.body();
+  const Bucket header = HeaderAfter(old);
+  if (&to != &old) {
+    const std::size_t same_bytes = cells.empty() ? old_body.size() : cells[0].body_offset;
+    std::memcpy(&to, &old, sizeof(Bucket) + old.cells_bytes + same_bytes);
+  }
+  to = header;
+  char* const list = const_cast<char*>(to.cells().data());
+  char* const body = list + to.cells_bytes;
+
+  // The entries after each patched cell shift by all the growth so far. Nothing is overwritten
+  // before it has moved, if those that go left go first to last, and the others last to first.
+  std::ptrdiff_t shift = 0;
+  const auto growth = [&](std::size_t index) {
+    return std::ptrdiff_t{cells[index].new_bytes} - std::ptrdiff_t{cells[index].old_bytes};
+  };
+  const auto move_after = [&](std::size_t index) {
+    const std::size_t begin = cells[index].body_offset + cells[index].old_bytes;
+    const std::size_t end =
+        index + 1 < cells.size() ? cells[index + 1].body_offset : old_body.size();
+    std::memmove(body + (begin + shift), old_body.data() + begin, end - begin);
+  };
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    shift += growth(i);
+    if (shift < 0 || (shift == 0 && &to != &old)) move_after(i);
+  }
+  std::size_t entries_end = entries.size();
+  for (std::size_t i = cells.size(); i-- > 0;) {
+    if (shift > 0) move_after(i);
+    shift -= growth(i);
+    const CellPatch& cell = cells[i];
+    entries_end -= cell.new_bytes;
+    entries.copy(body + (cell.body_offset + shift), cell.new_bytes, entries_end);
+    char* const hash = list + cell.hash_offset;
+    hash[-1] = static_cast<char>(Cell::TagOf(cell.depth, cell.subtree.shape, /*held=*/true));
+    std::memcpy(hash, &cell.subtree.hash, sizeof(Hash));
+    std::memcpy(hash + sizeof(Hash), &cell.new_bytes, sizeof(cell.new_bytes));
+  }
+  delta.copy(body + to.body_bytes, delta.size());
+}
+
+BucketRef BucketPatch::ApplyToCopy(const Bucket& old) const {
+  std::shared_ptr<Bucket> copy = NewBucket(HeaderAfter(old));
+  Apply(old, *copy);
+  return copy;
 }
 
 }  // namespace tallyfold::paged

@@ -2,83 +2,96 @@
 
 // A bucket holds the entries under one place, in hash order. Its body is what a page stores. In
 // memory it is cut into cells by the next bits of hash, and keeps each cell's hash, so that a
-// change hashes one cell again and not the whole bucket. It takes one of three forms:
+// change hashes one cell again and not the whole bucket. It takes one of two forms:
 //
 //   whole   eight cells, which hold every entry
-//   thin    a small cell for each hot key, and only the hashes of the cells around those
-//   bare    no cell at all
+//   thin    a small cell for each key that is wanted, and only the hashes of the cells around those
 //
-// Any of them may have a delta, which is what has changed since its page was written. A thin
+// Either has the bucket's delta, which is what has changed since its page was written. A thin
 // bucket can be read, proved and changed within the cells that it holds, with no page.
-//
-// A bucket never changes once it is shared. A commit makes a new one, so readers, recent versions
-// and a checkpoint each keep the one that they need without a lock.
 
-#include <atomic>
-#include <cstddef>
+#include <bitset>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "merkle/sparse_tree.h"
-#include "stores/paged/cache/block_pool.h"
 
 namespace tallyfold::paged {
 
 inline constexpr std::size_t kWholeCellDepth = 3;
 inline constexpr std::size_t kWholeCellCount = 1 << kWholeCellDepth;
-inline constexpr std::size_t kUsualCellKeys = 8;  // Only for reserving room.
 
 // A key's spot is the eight bits of its hash that follow the bucket's place. A cell is a run of
 // spots that share their first bits.
 inline constexpr std::size_t kSpotBits = 8;
 inline constexpr std::size_t kSpotCount = 1 << kSpotBits;
+using Spots = std::bitset<kSpotCount>;
+
+inline std::size_t SpotOf(std::uint64_t top, std::size_t bucket_depth) {
+  return (top << bucket_depth) >> (64 - kSpotBits);
+}
+
+// The spots of the cell that starts at `first`, `depth` levels into its bucket.
+const Spots& SpotsOfCell(std::size_t first, std::size_t depth);
 
 // The list of cells, the body and the delta follow this header, in the same block of memory.
 struct Bucket {
-  mutable std::atomic<std::uint32_t> references = 1;
-  std::uint32_t entry_count : 26 = 0;  // Deleted and unheld ones too. A bare bucket does not know.
+  std::uint32_t entry_count : 25 = 0;  // Deleted and unheld ones too.
   std::uint32_t depth : 6 = 0;         // Of its place.
+  std::uint32_t whole : 1 = 0;
   std::uint32_t body_bytes = 0;
-  std::uint16_t cells_bytes : 14 = 0;
-  std::uint16_t whole : 1 = 0;
-  std::uint16_t pooled : 1 = 0;
+  std::uint16_t cells_bytes = 0;
   std::uint16_t delta_bytes = 0;
 
-  bool bare() const { return cells_bytes == 0; }
   std::string_view cells() const { return {reinterpret_cast<const char*>(this + 1), cells_bytes}; }
   // The entries of the cells that it holds.
   std::string_view body() const { return {cells().data() + cells_bytes, body_bytes}; }
   std::string_view delta() const { return {body().data() + body_bytes, delta_bytes}; }
+  std::size_t size_bytes() const { return sizeof(Bucket) + cells_bytes + body_bytes + delta_bytes; }
 
-  std::size_t SpotOf(std::uint64_t top) const { return (top << depth) >> (64 - kSpotBits); }
-  // Whether it holds the cells of all these tops, which are ascending.
-  bool Holds(std::span<const std::uint64_t> tops) const;
-
-  std::size_t block_bytes() const {
-    return sizeof(Bucket) + cells_bytes + body_bytes + delta_bytes;
-  }
-  // With its slot in the cache.
-  std::size_t memory_bytes() const {
-    return BlockPool::Footprint(block_bytes()) + (bare() ? 8 : 16);
-  }
+  Spots HeldSpots() const;
 };
-static_assert(sizeof(Bucket) == 16);
+
+// A bucket outside the cache, which never changes. It may be null.
+using BucketRef = std::shared_ptr<const Bucket>;
+
+// Leaves all but the header to be filled in.
+std::shared_ptr<Bucket> NewBucket(const Bucket& header);
+BucketRef CopyBucket(const Bucket& bucket);
+
+// A bucket does not keep its root, since the tree does.
+struct HashedBucket {
+  BucketRef bucket;
+  Subtree root;
+};
 
 // Walks a bucket's cells from left to right. In the list each is a tag, then its hash unless it is
-// empty, then the length of its entries if it is held.
+// both empty and unheld, then the length of its entries if it is held. So no change to a key moves
+// anything in the list.
 class Cell {
  public:
-  static constexpr int kShapeShift = 4;
-  static constexpr std::uint8_t kHeldFlag = 1 << 6;
+  using Length = std::uint32_t;
 
-  // The first cell of a bucket that is not bare.
+  static std::uint8_t TagOf(std::size_t depth, Subtree::Shape shape, bool held) {
+    return depth | static_cast<int>(shape) << kShapeShift | (held ? kHeldFlag : 0);
+  }
+  static bool HasHash(std::uint8_t tag) { return tag >> kShapeShift != 0; }
+
+  // The first cell.
   explicit Cell(const Bucket& bucket)
-      : next_(bucket.cells().data()), entries_(bucket.body().substr(0, 0)) {
+      : next_(bucket.cells().data()), entries_(bucket.body().data(), 0) {
     Read();
+  }
+  static Cell Of(const Bucket& bucket, std::uint64_t top) {
+    Cell cell(bucket);
+    cell.Seek(SpotOf(top, bucket.depth));
+    return cell;
   }
 
   bool last() const { return end() == kSpotCount; }
@@ -101,15 +114,17 @@ class Cell {
   std::string_view entries() const { return entries_; }
 
  private:
+  static constexpr int kShapeShift = 4;
+  static constexpr std::uint8_t kHeldFlag = 1 << 6;
   static constexpr Hash kZero{};
 
   void Read() {
     tag_ = static_cast<std::uint8_t>(*next_++);
     hash_ = &kZero;
-    if (shape() != Subtree::Shape::kEmpty) {
+    if (HasHash(tag_)) {
       hash_ = reinterpret_cast<const Hash*>(std::exchange(next_, next_ + sizeof(Hash)));
     }
-    std::uint32_t length = 0;
+    Length length = 0;
     if (held()) std::memcpy(&length, std::exchange(next_, next_ + sizeof(length)), sizeof(length));
     entries_ = {entries_.data() + entries_.size(), length};
   }
@@ -125,46 +140,35 @@ class Cell {
 // that cell.
 Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& siblings);
 
-// A counted reference, which may be null. It must not outlive the bucket's pool.
-class BucketRef {
- public:
-  BucketRef() = default;
-  // Takes over the count of a new bucket.
-  explicit BucketRef(const Bucket* bucket) : bucket_(bucket) {}
-  BucketRef(const BucketRef& other) : bucket_(other.bucket_) {
-    if (bucket_ != nullptr) bucket_->references.fetch_add(1, std::memory_order_relaxed);
-  }
-  BucketRef(BucketRef&& other) noexcept : bucket_(std::exchange(other.bucket_, nullptr)) {}
-  BucketRef& operator=(BucketRef other) noexcept {
-    std::swap(bucket_, other.bucket_);
-    return *this;
-  }
-  ~BucketRef() {
-    if (bucket_ != nullptr && bucket_->references.fetch_sub(1, std::memory_order_acq_rel) == 1) {
-      BlockPool::Free(const_cast<Bucket*>(bucket_), bucket_->block_bytes(), bucket_->pooled != 0);
-    }
+// New entries for one held cell.
+struct CellPatch {
+  // Says which cell it is for.
+  void Aim(const Bucket& bucket, const Cell& cell) {
+    hash_offset = cell.hash().view().data() - bucket.cells().data();
+    body_offset = cell.entries().data() - bucket.body().data();
+    old_bytes = cell.entries().size();
+    depth = cell.depth();
   }
 
-  const Bucket* get() const { return bucket_; }
-  const Bucket& operator*() const { return *bucket_; }
-  const Bucket* operator->() const { return bucket_; }
-  std::uint32_t use_count() const { return bucket_->references.load(std::memory_order_relaxed); }
-  // No bucket has no delta.
-  std::string_view delta() const { return bucket_ != nullptr ? bucket_->delta() : ""; }
-
-  friend bool operator==(const BucketRef&, const BucketRef&) = default;
-  friend bool operator==(const BucketRef& bucket, std::nullptr_t) {
-    return bucket.get() == nullptr;
-  }
-
- private:
-  const Bucket* bucket_ = nullptr;
+  Subtree subtree;
+  std::uint8_t depth = 0;
+  std::uint16_t hash_offset = 0;
+  std::uint32_t body_offset = 0;
+  Cell::Length old_bytes = 0;
+  Cell::Length new_bytes = 0;
 };
 
-// A bucket does not keep its root, since the tree does.
-struct HashedBucket {
-  BucketRef bucket;
-  Subtree root;
+// A change to a bucket, which can be made where the bucket lies.
+struct BucketPatch {
+  std::span<const CellPatch> cells;  // From left to right.
+  std::string_view entries;          // The new ones of those cells, end to end.
+  std::string_view delta;
+  std::size_t entry_count = 0;
+
+  Bucket HeaderAfter(const Bucket& old) const;
+  // `to` has room for the result. It is either `old` itself, or clear of it.
+  void Apply(const Bucket& old, Bucket& to) const;
+  BucketRef ApplyToCopy(const Bucket& old) const;
 };
 
 }  // namespace tallyfold::paged

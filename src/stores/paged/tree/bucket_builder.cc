@@ -1,87 +1,130 @@
 #include "stores/paged/tree/bucket_builder.h"
 
-#include <cstring>
-#include <new>
-#include <utility>
+#include <algorithm>
 
 #include "base/check.h"
 
 namespace tallyfold::paged {
-namespace {
 
-// Leaves the list of cells to be filled in.
-Bucket* NewBucket(BlockPool& pool, const BucketBuilder::Contents& contents,
-                  std::size_t cells_bytes) {
-  const std::size_t size_bytes =
-      sizeof(Bucket) + cells_bytes + contents.body.size() + contents.delta.size();
-  auto* const bucket = new (pool.Allocate(size_bytes)) Bucket;
-  bucket->entry_count = contents.entry_count;
-  bucket->depth = contents.depth;
-  bucket->body_bytes = contents.body.size();
-  bucket->cells_bytes = cells_bytes;
-  bucket->whole = contents.whole ? 1 : 0;
-  bucket->pooled = pool.Pools(size_bytes) ? 1 : 0;
-  bucket->delta_bytes = contents.delta.size();
-  TF_CHECK(bucket->block_bytes() == size_bytes && bucket->entry_count == contents.entry_count);
-  // With g++ 12, std::ranges::copy would move these a byte at a time.
-  contents.body.copy(const_cast<char*>(bucket->body().data()), contents.body.size());
-  contents.delta.copy(const_cast<char*>(bucket->delta().data()), contents.delta.size());
-  return bucket;
-}
-
-}  // namespace
-
-void BucketBuilder::AddHeldCell(std::size_t depth, HashPlan::Future subtree,
-                                std::size_t entries_bytes) {
+void BucketBuilder::AddCell(std::size_t depth, HashPlan::Future subtree, bool held,
+                            std::size_t entries_bytes) {
   // Filling it in place avoids a copy that would stall on the small stores before it.
   PlannedCell& cell = cells_.emplace_back();
   cell.subtree = subtree;
   cell.entries_bytes = entries_bytes;
   cell.depth = depth;
-  cell.held = true;
+  cell.held = held;
+  next_spot_ += kSpotCount >> depth;
 }
 
 void BucketBuilder::AddUnheldCell(std::size_t depth, HashPlan::Future subtree) {
-  std::size_t first = 0;
-  for (const PlannedCell& cell : cells_) first += kSpotCount >> cell.depth;
   for (; !cells_.empty() && !cells_.back().held && cells_.back().depth == depth; --depth) {
     const std::size_t width = kSpotCount >> depth;
-    if (first / width % 2 == 0) break;
+    if ((next_spot_ & width) == 0) break;
     subtree = plan_.Join(cells_.back().subtree, subtree);
     cells_.pop_back();
-    first -= width;
+    next_spot_ -= width;
   }
-  AddHeldCell(depth, subtree, 0);
-  cells_.back().held = false;
+  AddCell(depth, subtree, /*held=*/false, 0);
 }
 
-HashPlan::Future BucketBuilder::JoinCells(std::size_t& next, std::size_t depth) {
-  if (cells_[next].depth == depth) return cells_[next++].subtree;
-  const HashPlan::Future left = JoinCells(next, depth + 1);
-  return plan_.Join(left, JoinCells(next, depth + 1));
+void BucketBuilder::AddCellOf(std::span<const EntryView> entries, std::size_t depth, bool held) {
+  const std::size_t begin = body_.size();
+  for (const EntryView& entry : entries) {
+    if (entry.present()) plan_.AddLeaf(*entry.key_hash, *entry.value_hash);
+    if (held) body_.append(entry.encoded);
+  }
+  AddCell(depth, plan_.EndLeaves(depth_ + depth), held, body_.size() - begin);
 }
 
-void BucketBuilder::EndBucket(BlockPool& pool, const Contents& contents) {
-  std::size_t cells_bytes = 0;
+void BucketBuilder::AddWhole(std::size_t depth, std::span<const EntryView> entries,
+                             std::string_view delta) {
+  depth_ = depth;
+  for (auto begin = entries.begin(); next_spot_ < kSpotCount;) {
+    const auto end = std::find_if(begin, entries.end(), [&](const EntryView& entry) {
+      return SpotOf(entry.key_hash->top(), depth) >= next_spot_ + kSpotCount / kWholeCellCount;
+    });
+    AddCellOf({std::exchange(begin, end), end}, kWholeCellDepth, /*held=*/true);
+  }
+  EndBucket(entries.size(), /*whole=*/true, delta);
+}
+
+// Halves a cell until each part has no wanted spot, or no entry that is worth a hash to leave out.
+void BucketBuilder::Cut(std::span<const EntryView> entries, std::size_t depth,
+                        const Spots& wanted) {
+  const auto spot_of = [&](const EntryView& entry) {
+    return SpotOf(entry.key_hash->top(), depth_);
+  };
+  const bool held = (wanted & SpotsOfCell(next_spot_, depth)).any();
+  if (!held || entries.size() <= 1 ||
+      std::ranges::all_of(entries, [&](const EntryView& one) { return wanted[spot_of(one)]; })) {
+    return AddCellOf(entries, depth, held);
+  }
+  // Counting has no branch to mispredict, and the runs are short.
+  const std::size_t middle = next_spot_ + (kSpotCount >> (depth + 1));
+  std::size_t left_count = 0;
+  for (const EntryView& entry : entries) left_count += spot_of(entry) < middle ? 1 : 0;
+  Cut(entries.first(left_count), depth + 1, wanted);
+  Cut(entries.subspan(left_count), depth + 1, wanted);
+}
+
+void BucketBuilder::AddThin(std::size_t depth, std::span<const EntryView> entries,
+                            std::string_view delta, const Spots& wanted) {
+  depth_ = depth;
+  Cut(entries, 0, wanted);
+  EndBucket(entries.size(), /*whole=*/false, delta);
+}
+
+void BucketBuilder::AddThinner(const Bucket& thin, const Spots& wanted) {
+  depth_ = thin.depth;
+  for (Cell cell(thin);; cell.Next()) {
+    if (cell.held() && (wanted & SpotsOfCell(cell.first(), cell.depth())).any()) {
+      body_.append(cell.entries());
+      AddCell(cell.depth(), KnownSubtree(cell), /*held=*/true, cell.entries().size());
+    } else {
+      AddUnheldCell(cell.depth(), KnownSubtree(cell));
+    }
+    if (cell.last()) break;
+  }
+  EndBucket(thin.entry_count, /*whole=*/false, thin.delta());
+}
+
+void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_view delta) {
+  const auto tag_of = [](const PlannedCell& cell) {
+    return Cell::TagOf(cell.depth, cell.subtree.shape(), cell.held);
+  };
+  Bucket header;
+  header.entry_count = entry_count;
+  header.depth = depth_;
+  header.whole = whole ? 1 : 0;
+  header.body_bytes = body_.size();
+  header.delta_bytes = delta.size();
+  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_.size() &&
+           header.delta_bytes == delta.size());
   for (const PlannedCell& cell : cells_) {
-    cells_bytes += 1 + (cell.subtree.rank != 0 ? sizeof(Hash) : 0) +
-                   (cell.held ? sizeof(cell.entries_bytes) : 0);
+    header.cells_bytes += 1 + (Cell::HasHash(tag_of(cell)) ? sizeof(Hash) : 0) +
+                          (cell.held ? sizeof(Cell::Length) : 0);
   }
-  Bucket* const bucket = NewBucket(pool, contents, cells_bytes);
+
+  BucketRef bucket = NewBucket(header);
   char* out = const_cast<char*>(bucket->cells().data());
   for (const PlannedCell& cell : cells_) {
-    *out++ = static_cast<char>(cell.depth | (cell.held ? Cell::kHeldFlag : 0) |
-                               static_cast<int>(cell.subtree.shape()) << Cell::kShapeShift);
-    if (cell.subtree.rank != 0) {
-      blanks_.push_back({std::exchange(out, out + sizeof(Hash)), cell.subtree.hash});
+    if (roots_ == Roots::kWanted) joiner_.Add(cell.depth, cell.subtree);
+    *out++ = static_cast<char>(tag_of(cell));
+    if (Cell::HasHash(tag_of(cell))) {
+      blanks_.emplace_back(std::exchange(out, out + sizeof(Hash)), cell.subtree.hash);
     }
     if (!cell.held) continue;
     std::memcpy(out, &cell.entries_bytes, sizeof(cell.entries_bytes));
     out += sizeof(cell.entries_bytes);
   }
-  std::size_t next = 0;
-  ended_.push_back({BucketRef(bucket), cells_.empty() ? HashPlan::Future() : JoinCells(next, 0)});
+  out += body_.copy(out, body_.size());
+  delta.copy(out, delta.size());
+  ended_.push_back({std::move(bucket), joiner_.root()});
+
+  next_spot_ = 0;
   cells_.clear();
+  body_.clear();
 }
 
 void BucketBuilder::Finish(std::vector<HashedBucket>& buckets) {
@@ -91,26 +134,6 @@ void BucketBuilder::Finish(std::vector<HashedBucket>& buckets) {
   blanks_.clear();
   ended_.clear();
   plan_.Clear();
-}
-
-void GatherBucket(BlockPool& pool, BucketRef& bucket) {
-  if (bucket == nullptr || bucket->pooled == 0 || bucket.use_count() > 1 ||
-      !pool.IsStray(bucket.get(), bucket->block_bytes())) {
-    return;
-  }
-  const Bucket* const copy = NewBucket(pool,
-                                       {.depth = bucket->depth,
-                                        .entry_count = bucket->entry_count,
-                                        .whole = bucket->whole != 0,
-                                        .body = bucket->body(),
-                                        .delta = bucket->delta()},
-                                       bucket->cells_bytes);
-  bucket->cells().copy(const_cast<char*>(copy->cells().data()), bucket->cells_bytes);
-  bucket = BucketRef(copy);
-}
-
-BucketRef MakeBareBucket(BlockPool& pool, std::string_view delta) {
-  return BucketRef(delta.empty() ? nullptr : NewBucket(pool, {.delta = delta}, 0));
 }
 
 }  // namespace tallyfold::paged

@@ -1,49 +1,62 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <string_view>
+#include <string>
 #include <vector>
 
-#include "stores/paged/cache/block_pool.h"
+#include "stores/paged/format/entry_batch.h"
 #include "stores/paged/tree/bucket.h"
 #include "stores/paged/tree/hash_plan.h"
 
 namespace tallyfold::paged {
 
+inline HashPlan::Future KnownSubtree(const Cell& cell) {
+  return HashPlan::Known(cell.hash(), cell.shape());
+}
+
+// Plans the root over cells that come from left to right, and cover a bucket.
+class CellJoiner {
+ public:
+  explicit CellJoiner(HashPlan& plan) : plan_(plan) {}
+
+  void Add(std::size_t depth, HashPlan::Future subtree) {
+    for (; (waiting_ >> depth) % 2 == 1; --depth) {
+      subtree = plan_.Join(lefts_[depth], subtree);
+      waiting_ ^= 1U << depth;
+    }
+    lefts_[depth] = subtree;
+    if (depth > 0) waiting_ |= 1U << depth;
+  }
+  // After a bucket's last cell. The next bucket may follow.
+  HashPlan::Future root() const { return lefts_[0]; }
+
+ private:
+  HashPlan& plan_;
+  unsigned waiting_ = 0;  // A bit for each depth where a left half waits for its right.
+  std::array<HashPlan::Future, kSpotBits + 1> lefts_;
+};
+
 // Makes a group of buckets cell by cell, and hashes them all together. For one thread.
 class BucketBuilder {
  public:
-  // Makes room for about this many nodes of each height.
-  explicit BucketBuilder(std::size_t width) : plan_(width) {}
+  enum class Roots : std::uint8_t { kWanted, kUnwanted };
+  explicit BucketBuilder(Roots roots) : roots_(roots) {}
 
-  HashPlan& plan() { return plan_; }
-  static HashPlan::Future Known(const Cell& cell) {
-    return {&cell.hash(), static_cast<std::size_t>(cell.shape())};
-  }
+  void ReserveEntries(std::size_t count) { plan_.ReserveLeaves(count); }
 
-  // Cells come from left to right, and must cover the bucket.
-  void AddHeldCell(std::size_t depth, HashPlan::Future subtree, std::size_t entries_bytes);
-  // Two unheld siblings become one cell.
-  void AddUnheldCell(std::size_t depth, HashPlan::Future subtree);
+  // These take all of a bucket's entries, hashed and in order.
+  void AddWhole(std::size_t depth, std::span<const EntryView> entries, std::string_view delta);
+  void AddThin(std::size_t depth, std::span<const EntryView> entries, std::string_view delta,
+               const Spots& wanted);
+  // Keeps those cells of a thin bucket that have a wanted spot. It must stay until Finish.
+  void AddThinner(const Bucket& thin, const Spots& wanted);
 
-  struct Contents {
-    std::size_t depth = 0;
-    std::size_t entry_count = 0;
-    bool whole = false;
-    std::string_view body;
-    std::string_view delta;
-  };
-  // With no cells, the bucket is bare and its root means nothing.
-  void EndBucket(BlockPool& pool, const Contents& contents);
-
-  // Appends the buckets that were ended since the last call.
+  // Appends the buckets that were added since the last call.
   void Finish(std::vector<HashedBucket>& buckets);
 
  private:
   struct PlannedCell {
     HashPlan::Future subtree;
-    std::uint32_t entries_bytes;
+    Cell::Length entries_bytes;
     std::uint8_t depth;
     bool held;
   };
@@ -56,18 +69,25 @@ class BucketBuilder {
     HashPlan::Future root;
   };
 
-  HashPlan::Future JoinCells(std::size_t& next, std::size_t depth);
+  // Cells come from left to right, and must cover the bucket.
+  void AddCell(std::size_t depth, HashPlan::Future subtree, bool held, std::size_t entries_bytes);
+  // Two unheld siblings become one cell.
+  void AddUnheldCell(std::size_t depth, HashPlan::Future subtree);
+  void AddCellOf(std::span<const EntryView> entries, std::size_t depth, bool held);
+  void Cut(std::span<const EntryView> entries, std::size_t depth, const Spots& wanted);
+  void EndBucket(std::size_t entry_count, bool whole, std::string_view delta);
 
+  const Roots roots_;
   HashPlan plan_;
-  std::vector<PlannedCell> cells_;
+  CellJoiner joiner_{plan_};
   std::vector<Blank> blanks_;
   std::vector<Ended> ended_;
+
+  // The bucket in hand.
+  std::size_t depth_ = 0;
+  std::size_t next_spot_ = 0;
+  std::vector<PlannedCell> cells_;
+  std::string body_;
 };
-
-// Moves the bucket if it keeps a slab that is partly empty, and nothing else refers to it.
-void GatherBucket(BlockPool& pool, BucketRef& bucket);
-
-// A bucket that is nothing but this delta, or null if that is empty.
-BucketRef MakeBareBucket(BlockPool& pool, std::string_view delta);
 
 }  // namespace tallyfold::paged

@@ -10,30 +10,49 @@ void HashPlan::TakeResultBlock() {
   results_end_ = next_result_ + kBlockResults;
 }
 
-void HashPlan::AddRanksThrough(std::size_t rank) {
-  constexpr std::size_t kUsualRanks = 32;
-  jobs_by_rank_.reserve(kUsualRanks);
-  jobs_by_rank_.resize(rank + 1);
-  jobs_by_rank_[rank].reserve(width_);
+void HashPlan::AddHeight() {
+  constexpr std::size_t kUsualHeights = 8;
+  joins_by_height_.reserve(kUsualHeights);
+  joins_by_height_.emplace_back().reserve(kBlockResults);
 }
 
-HashPlan::Future HashPlan::Over(std::span<const Leaf> leaves, std::size_t depth) {
-  if (leaves.size() <= 1)
-    return leaves.empty()
-               ? Future()
-               : Future{Add(kLeafRank, leaves[0].key_hash, leaves[0].value_hash), kLeafRank};
-  // Counting has no branch to mispredict, and the runs are short.
-  std::size_t left_count = 0;
-  for (const Leaf& leaf : leaves) left_count += leaf.key_hash->Bit(depth) ? 0 : 1;
-  const Future left = Over(leaves.first(left_count), depth + 1);
-  return Join(left, Over(leaves.subspan(left_count), depth + 1));
+void HashPlan::ReserveLeaves(std::size_t count) {
+  key_hashes_.reserve(count);
+  leaf_hashes_.reserve(count);
+  leaves_.reserve(kBlockResults);
+}
+
+HashPlan::Future HashPlan::EndLeaves(std::size_t depth) {
+  const std::size_t count = key_hashes_.size() - (leaves_.empty() ? 0 : leaves_.back().end);
+  if (count == 0) return {};
+  Leaves& leaves = leaves_.emplace_back();
+  leaves.end = key_hashes_.size();
+  leaves.depth = depth;
+  leaves.root = NewResult();
+  return {leaves.root, std::min(count, kInnerRank)};
+}
+
+void HashPlan::HashLeaves() {
+  Sha256Nodes(kLeafTag, key_hashes_, leaf_hashes_, leaf_hashes_);
+  std::vector<LeafRun> runs(leaves_.size());
+  for (std::size_t i = 0, begin = 0; i < runs.size(); begin = leaves_[i++].end) {
+    runs[i].key_hashes = std::span(key_hashes_).subspan(begin, leaves_[i].end - begin);
+    runs[i].leaf_hashes = std::span(leaf_hashes_).subspan(begin, leaves_[i].end - begin);
+    runs[i].depth = leaves_[i].depth;
+  }
+  std::vector<Subtree> roots(runs.size());
+  RootsOf(runs, roots);
+  for (std::size_t i = 0; i < roots.size(); ++i) *leaves_[i].root = roots[i].hash;
+  key_hashes_.clear();
+  leaf_hashes_.clear();
+  leaves_.clear();
 }
 
 void HashPlan::Run() {
-  for (std::size_t rank = 0; rank < jobs_by_rank_.size(); ++rank) {
-    if (jobs_by_rank_[rank].empty()) continue;
-    Sha256Nodes(rank == kLeafRank ? kLeafTag : kInnerTag, jobs_by_rank_[rank]);
-    jobs_by_rank_[rank].clear();
+  if (!leaves_.empty()) HashLeaves();
+  for (std::vector<NodeJob>& joins : joins_by_height_) {
+    if (!joins.empty()) Sha256Nodes(kInnerTag, joins);
+    joins.clear();
   }
 }
 

@@ -1,9 +1,6 @@
 #include "stores/paged/tree/nodes.h"
 
 #include <algorithm>
-#include <memory>
-#include <span>
-#include <utility>
 
 #include "base/check.h"
 
@@ -11,97 +8,173 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kChainMemoryBytes = 64;
-constexpr std::size_t kJoinsPerBatch = 512;
+constexpr std::size_t kJoinsPerBatch = 128;
 // In the shape of a bucket's root.
 constexpr std::uint8_t kDeltaFollowsFlag = 1 << 7;
 
 }  // namespace
 
-Nodes::~Nodes() {
-  for (Node* block : blocks_) pool_.Free(block, kBlockBytes);
+Nodes::Nodes(ChunkPool& pool) : nodes_(pool), details_(pool) {
+  nodes_.GrowTo(1);
+  details_.GrowTo(1);
 }
 
 std::size_t Nodes::memory_bytes() const {
-  return blocks_.size() * BlockPool::Footprint(kBlockBytes) + chained_.size() * kChainMemoryBytes;
+  return nodes_.memory_bytes() + details_.memory_bytes() + split_blocks_ * sizeof(SplitBlock) +
+         chains_.size() * kChainMemoryBytes;
 }
 
 void Nodes::Grow(std::size_t size) {
   TF_CHECK(size <= UINT32_MAX);
-  size_ = std::max(size_, size);
-  while (blocks_.size() * kBlockNodes < size_) {
-    blocks_.push_back(static_cast<Node*>(pool_.Allocate(kBlockBytes)));
-    std::uninitialized_default_construct_n(blocks_.back(), kBlockNodes);
+  nodes_.GrowTo(size);
+}
+
+Reached Nodes::FindBucket(std::uint64_t top) const {
+  Reached found{top, kRootNode, kShardBits};
+  for (; nodes_[found.id].inner; ++found.depth) {
+    found.id = nodes_[found.id].child(found.place().GoesRight(top));
   }
+  return found;
 }
 
 // All the keys go down a level together, so that their cache misses overlap.
-std::vector<Reached> Nodes::FindBuckets(std::span<const std::uint64_t> tops) const {
-  const Nodes& nodes = *this;
-  std::vector<Reached> found(tops.size(), {kRootNode, kShardBits});
-  for (bool moved = true; moved;) {
-    moved = false;
-    for (std::size_t i = 0; i < tops.size(); ++i) {
-      const Node& node = nodes[found[i].id];
-      if (!node.inner()) continue;
-      found[i].id = node.child(Place{.depth = found[i].depth++}.GoesRight(tops[i]));
-      __builtin_prefetch(&nodes[node.child(false)]);
-      __builtin_prefetch(&nodes[node.child(false)].location);
-      __builtin_prefetch(&nodes[node.child(true)].location);
+std::vector<Reached> Nodes::FindBuckets(std::span<const Hash> key_hashes) const {
+  std::vector<Reached> found(key_hashes.size(), {0, kRootNode, kShardBits});
+  for (std::size_t i = 0; i < found.size(); ++i) found[i].top = key_hashes[i].top();
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (Reached& one : found) {
+      const Node& node = nodes_[one.id];
+      if (!node.inner) continue;
+      one.id = node.child(one.place().GoesRight(one.top));
+      ++one.depth;
+      PrefetchLine(&nodes_[one.id]);
       moved = true;
     }
   }
   return found;
 }
 
-std::string& Nodes::MutableChain(Node& tier) {
-  if (tier.kind == Node::Kind::kInner) {
-    chained_.push_back({.split_position = std::exchange(tier.location, chained_.size())});
-    tier.kind = Node::Kind::kChained;
-  }
-  return chained_[tier.location].chain;
+Subtree Nodes::SubtreeOf(const Node& node) const {
+  if (node.hashed() || !node.inner) return {details_[node.detail].hash, ShapeOf(node)};
+  return Join(SubtreeOf(nodes_[node.child(false)]), SubtreeOf(nodes_[node.child(true)]));
 }
 
-Result<std::size_t> Nodes::Rehash(NodeId top) {
-  Nodes& nodes = *this;
-  std::vector<std::vector<NodeId>> inner_levels;
+HashPlan::Future Nodes::PlanSubtree(const Node& node, HashPlan& plan) const {
+  if (node.hashed() || !node.inner) {
+    const Hash& hash = details_[node.detail].hash;
+    PrefetchLine(&hash.bytes.front());
+    PrefetchLine(&hash.bytes.back());
+    return HashPlan::Known(hash, ShapeOf(node));
+  }
+  const HashPlan::Future left = PlanSubtree(nodes_[node.child(false)], plan);
+  return plan.Join(left, PlanSubtree(nodes_[node.child(true)], plan));
+}
+
+Nodes::Detail& Nodes::DetailOf(Node& node) {
+  if (node.hashed()) return details_[node.detail];
+  if (free_details_.empty()) {
+    TF_CHECK(details_.size() >> Node::kDetailBits == 0);
+    free_details_.push_back(details_.size());
+    details_.GrowTo(details_.size() + 1);
+  }
+  node.detail = free_details_.back();
+  free_details_.pop_back();
+  return details_[node.detail] = {};
+}
+
+void Nodes::SetSubtree(Node& node, const Subtree& subtree) {
+  DetailOf(node).hash = subtree.hash;
+  node.shape = static_cast<int>(subtree.shape);
+}
+
+void Nodes::Blank(Node& node) {
+  if (node.hashed()) free_details_.push_back(node.detail);
+  node = {.changed = node.changed};
+}
+
+void Nodes::Split(Node& bucket, std::uint64_t position) {
+  Blank(bucket);
+  bucket.inner = true;
+  bucket.link = size();
+  Grow(size() + 2);
+  SetSplitPosition(bucket, position);
+}
+
+void Nodes::SetSplitPosition(const Node& inner, std::uint64_t position) {
+  if (position == 0) return;
+  const std::size_t block = inner.link / 2 / kSplitsPerBlock;
+  if (block >= splits_.size()) splits_.resize(block + 1);
+  if (splits_[block] == nullptr) {
+    splits_[block] = std::make_unique<SplitBlock>();
+    ++split_blocks_;
+  }
+  (*splits_[block])[inner.link / 2 % kSplitsPerBlock] = position;
+}
+
+std::uint64_t Nodes::SplitPosition(const Node& inner) const {
+  const std::size_t block = inner.link / 2 / kSplitsPerBlock;
+  if (block >= splits_.size() || splits_[block] == nullptr) return 0;
+  return (*splits_[block])[inner.link / 2 % kSplitsPerBlock];
+}
+
+std::string& Nodes::MutableChain(Node& tier) {
+  Detail& detail = DetailOf(tier);
+  if (detail.location == 0) {
+    detail.location = chains_.size();
+    chains_.emplace_back();
+  }
+  return chains_[detail.location];
+}
+
+bool Nodes::KeepsHash(const Node& inner, std::size_t depth) const {
+  const auto has_inner_child = [&](const Node& node) {
+    return node.inner && (nodes_[node.child(false)].inner || nodes_[node.child(true)].inner);
+  };
+  return inner.hashed() || depth == kShardBits || IsTier(Place::Of(0, depth)) ||
+         has_inner_child(nodes_[inner.child(false)]) || has_inner_child(nodes_[inner.child(true)]);
+}
+
+Result<std::size_t> Nodes::Rehash(NodeId top, std::size_t depth) {
+  std::vector<std::vector<NodeId>> kept_levels;
   std::vector<NodeId> level;
-  if (nodes[top].inner()) level.push_back(top);
+  if (nodes_[top].inner) level.push_back(top);
   std::size_t count = 1;
-  while (!level.empty()) {
+  for (; !level.empty(); ++depth) {
     count += 2 * level.size();
-    if (count > size_ || kShardBits + inner_levels.size() >= kMaxBucketDepth) {
+    if (count > size() || depth >= kMaxBucketDepth) {
       return Error(Code::kCorrupt, "a checkpoint's nodes do not form a tree");
     }
-    std::vector<NodeId> below;
-    for (const NodeId id : level) {
+    std::vector<NodeId>& kept = kept_levels.emplace_back();
+    for (const NodeId id : std::exchange(level, {})) {
+      if (KeepsHash(nodes_[id], depth)) kept.push_back(id);
       for (const bool right : {false, true}) {
-        if (nodes[nodes[id].child(right)].inner()) below.push_back(nodes[id].child(right));
+        if (nodes_[nodes_[id].child(right)].inner) level.push_back(nodes_[id].child(right));
       }
     }
-    inner_levels.push_back(std::move(level));
-    level = std::move(below);
   }
 
-  std::vector<Subtree> pairs;
-  for (; !inner_levels.empty(); inner_levels.pop_back()) {
-    for (std::span<const NodeId> rest = inner_levels.back(); !rest.empty();) {
+  HashPlan plan;
+  std::vector<HashPlan::Future> joined;
+  for (; !kept_levels.empty(); kept_levels.pop_back()) {
+    for (std::span<const NodeId> rest = kept_levels.back(); !rest.empty();) {
       const auto batch = rest.first(std::min(rest.size(), kJoinsPerBatch));
       rest = rest.subspan(batch.size());
-      pairs.clear();
       for (const NodeId id : batch) {
-        pairs.push_back(nodes[nodes[id].child(false)].subtree);
-        pairs.push_back(nodes[nodes[id].child(true)].subtree);
+        const HashPlan::Future left = PlanSubtree(nodes_[nodes_[id].child(false)], plan);
+        joined.push_back(plan.Join(left, PlanSubtree(nodes_[nodes_[id].child(true)], plan)));
       }
-      JoinPairs(pairs, std::span(pairs).first(batch.size()));
-      for (std::size_t i = 0; i < batch.size(); ++i) nodes[batch[i]].subtree = pairs[i];
+      plan.Run();
+      for (std::size_t i = 0; i < batch.size(); ++i) SetSubtree(nodes_[batch[i]], joined[i].Get());
+      plan.Clear();
+      joined.clear();
     }
   }
   return count;
 }
 
 void Nodes::Encode(NodeId id, std::string_view delta, std::string& out) const {
-  const Node& node = (*this)[id];
-  if (!node.inner()) return EncodeBucket(id, node.subtree, node.page(), delta, out);
+  const Node& node = nodes_[id];
+  if (!node.inner) return EncodeBucket(id, SubtreeOf(node), PageOf(node), delta, out);
   PutVarint(out, id);
   PutVarint(out, node.link - id);
   PutVarint(out, SplitPosition(node));
@@ -120,22 +193,24 @@ void Nodes::EncodeBucket(NodeId id, const Subtree& root, PageAddress page, std::
 
 std::string_view Nodes::Decode(NodeId id, Reader& reader) {
   const std::uint64_t distance_to_children = reader.ReadVarint();
-  Node& node = (*this)[id];
+  Node& node = nodes_[id];
+  // A later file repeats a node, which may have split meanwhile.
+  if (node.inner != (distance_to_children != 0)) Blank(node);
   if (distance_to_children == 0) {
-    node = {.location = reader.ReadFixed64()};
-    const std::uint8_t shape = reader.ReadByte();
-    node.subtree = {reader.ReadHash(), static_cast<Subtree::Shape>(shape % kDeltaFollowsFlag)};
-    if (node.subtree.shape > Subtree::Shape::kInner) reader.Fail();
-    return shape >= kDeltaFollowsFlag ? reader.ReadBytes() : "";
+    SetPage(node, {reader.ReadFixed64()});
+    const std::uint8_t tag = reader.ReadByte();
+    const auto shape = static_cast<Subtree::Shape>(tag % kDeltaFollowsFlag);
+    if (shape > Subtree::Shape::kInner) reader.Fail();
+    SetSubtree(node, {reader.ReadHash(), shape});
+    return tag >= kDeltaFollowsFlag ? reader.ReadBytes() : "";
   }
-  if (distance_to_children >= size_ - id - 1) {
+  if (distance_to_children >= size() - id - 1) {
     reader.Fail();
     return {};
   }
-  // A later file repeats a node, whose split never changes.
-  const std::uint64_t split_position = reader.ReadVarint();
-  if (!node.inner()) node = {.kind = Node::Kind::kInner, .location = split_position};
+  node.inner = true;
   node.link = id + distance_to_children;
+  SetSplitPosition(node, reader.ReadVarint());
   if (const std::string_view chain = reader.ReadBytes(); !chain.empty()) MutableChain(node) = chain;
   return {};
 }

@@ -1,22 +1,27 @@
 #pragma once
 
-// The tree above a shard's buckets, which is all in memory: two nodes, 96 bytes, for each bucket.
-// Buckets split and never merge, so a node keeps its id for good.
+// The tree above a shard's buckets, which is all in memory. Buckets split and never merge, so a
+// node keeps its id for good. For each bucket there are
+//
+//   16 bytes   two nodes, which are all that a search reads
+//   40 bytes   its root and its page
+//   10 bytes   the hashes of inner nodes, without the lowest two levels, which are joined when needed
+//    8 bytes   the position of a split, unless the base has it
 
-#include <cstddef>
+#include <array>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <span>
 #include <string>
-#include <string_view>
-#include <utility>
 #include <vector>
 
 #include "base/coding.h"
 #include "merkle/sparse_tree.h"
-#include "stores/paged/cache/block_pool.h"
+#include "stores/paged/cache/chunk_pool.h"
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/place.h"
+#include "stores/paged/tree/hash_plan.h"
 #include "stores/paged/tree/prefetch.h"
 
 namespace tallyfold::paged {
@@ -24,80 +29,80 @@ namespace tallyfold::paged {
 inline constexpr NodeId kRootNode = 0;
 
 struct Node {
-  // A tier node becomes kChained when its first record is logged.
-  enum class Kind : std::uint8_t { kBucket, kInner, kChained };
-  enum class Form : std::uint8_t { kWhole, kThin, kBare, kAbsent };
-  static constexpr int kSlotBits = 30;
+  static constexpr int kDetailBits = 27;
 
-  Subtree subtree;
-  Kind kind = Kind::kBucket;
-  bool changed = false;   // Since the last checkpoint was captured.
-  std::uint8_t heat = 0;  // How often a bucket has been used lately, whether cached or not.
-  // An inner node's left child, which the right one follows. For a bucket that is in memory, its
-  // form above one more than its slot among the buckets of that form.
+  // An inner node's left child, which the right one follows. For a bucket, its record in the cache,
+  // or zero.
   std::uint32_t link = 0;
-  //   kBucket    the address of its page, or zero while it is dirty
-  //   kInner     the position of the record that split it, or zero if the base has it split
-  //   kChained   the index of where that position and its chain are kept
-  std::uint64_t location = 0;
+  std::uint32_t detail : kDetailBits = 0;  // Where its hash is kept, or zero if it is not.
+  std::uint32_t shape : 2 = 0;             // Set if its hash is kept.
+  bool inner : 1 = false;
+  bool changed : 1 = false;    // Since the last checkpoint was captured.
+  bool has_cells : 1 = false;  // Its record in the cache is more than a delta.
 
-  bool inner() const { return kind != Kind::kBucket; }
   NodeId child(bool right) const { return link + (right ? 1 : 0); }
-  PageAddress page() const { return {location}; }
-  bool dirty() const { return !inner() && location == 0; }
-
-  // Of a bucket.
-  Form form() const { return link == 0 ? Form::kAbsent : static_cast<Form>(link >> kSlotBits); }
-  std::size_t slot() const { return link % (1 << kSlotBits) - 1; }
-  void SetSlot(Form form, std::size_t slot) {
-    link = static_cast<std::uint32_t>(form) << kSlotBits | (slot + 1);
-  }
+  bool hashed() const { return detail != 0; }
 };
-static_assert(sizeof(Node) == 48);
+static_assert(sizeof(Node) == 8);
 
 struct Reached {
+  std::uint64_t top;
   NodeId id;
-  std::uint8_t depth;
+  std::uint32_t depth;
+
+  Place place() const { return Place::Of(top, depth); }
 };
 
 // Not thread-safe.
 class Nodes {
  public:
-  explicit Nodes(BlockPool& pool) : pool_(pool) { Grow(1); }
-  Nodes(const Nodes&) = delete;
-  Nodes& operator=(const Nodes&) = delete;
-  ~Nodes();
+  explicit Nodes(ChunkPool& pool);
 
-  std::size_t size() const { return size_; }
+  std::size_t size() const { return nodes_.size(); }
   std::size_t memory_bytes() const;
-  Node& operator[](NodeId id) { return blocks_[id / kBlockNodes][id % kBlockNodes]; }
-  const Node& operator[](NodeId id) const { return blocks_[id / kBlockNodes][id % kBlockNodes]; }
+  Node& operator[](NodeId id) { return nodes_[id]; }
+  const Node& operator[](NodeId id) const { return nodes_[id]; }
+
   // Never moves a node.
   void Grow(std::size_t size);
 
-  // The bucket of each top. It brings their paths and siblings into the processor's cache.
-  std::vector<Reached> FindBuckets(std::span<const std::uint64_t> tops) const;
+  Reached FindBucket(std::uint64_t top) const;
+  std::vector<Reached> FindBuckets(std::span<const Hash> key_hashes) const;
 
-  std::uint64_t SplitPosition(const Node& inner) const {
-    return inner.kind == Node::Kind::kChained ? chained_[inner.location].split_position
-                                              : inner.location;
+  // The root, buckets and tier nodes are always hashed.
+  void PrefetchDetail(const Node& node) const { PrefetchMemory(&details_[node.detail], sizeof(Detail)); }
+  Subtree SubtreeOf(const Node& node) const;
+  HashPlan::Future PlanSubtree(const Node& node, HashPlan& plan) const;
+  void SetSubtree(Node& node, const Subtree& subtree);
+  // The node must be hashed.
+  void SwapSubtree(Node& node, Subtree& subtree) {
+    std::swap(details_[node.detail].hash, subtree.hash);
+    node.shape = static_cast<int>(std::exchange(subtree.shape, ShapeOf(node)));
   }
+
+  // A bucket's page. It has none while it is dirty.
+  PageAddress PageOf(const Node& bucket) const { return {details_[bucket.detail].location}; }
+  bool IsDirty(const Node& node) const { return !node.inner && PageOf(node) == PageAddress{}; }
+  void SetPage(Node& bucket, PageAddress page) { DetailOf(bucket).location = page.word; }
+
+  // Makes a bucket, which has left the cache, an inner node over two blank ones. The position is
+  // that of the record that split it, or zero if the base has it split.
+  void Split(Node& bucket, std::uint64_t position);
+  std::uint64_t SplitPosition(const Node& inner) const;
   // Whether it was an inner node when the change log ended at `bound`.
   bool InnerAt(const Node& node, std::uint64_t bound) const {
-    return node.inner() && SplitPosition(node) < bound;
+    return node.inner && SplitPosition(node) < bound;
   }
+
   // The chain of a tier node's records.
-  std::string_view ChainOf(const Node& tier) const {
-    return tier.kind == Node::Kind::kChained ? chained_[tier.location].chain : std::string_view();
-  }
-  void PrefetchChain(const Node& tier) const {
-    if (tier.kind == Node::Kind::kChained) PrefetchLine(&chained_[tier.location].chain);
+  const std::string& ChainOf(const Node& tier) const {
+    return chains_[details_[tier.detail].location];
   }
   std::string& MutableChain(Node& tier);
 
-  // Computes every inner hash at or under `top`. Returns how many nodes that is, or kCorrupt if
-  // they are not a tree.
-  Result<std::size_t> Rehash(NodeId top);
+  // Computes every inner hash that is to be kept at or under `top`, which lies `depth` levels down.
+  // Returns how many nodes are there, or kCorrupt if they are not a tree.
+  Result<std::size_t> Rehash(NodeId top, std::size_t depth);
 
   // A checkpoint's record of one node. An inner node's hash is left for Rehash.
   void Encode(NodeId id, std::string_view delta, std::string& out) const;
@@ -107,30 +112,30 @@ class Nodes {
   std::string_view Decode(NodeId id, Reader& reader);
 
  private:
-  static constexpr std::size_t kBlockNodes = 128;
-  static constexpr std::size_t kBlockBytes = kBlockNodes * sizeof(Node);
+  static constexpr std::size_t kSplitsPerBlock = 32;
+  using SplitBlock = std::array<std::uint64_t, kSplitsPerBlock>;
 
-  struct Chained {
-    std::string chain;
-    std::uint64_t split_position;
+  struct Detail {
+    Hash hash;
+    std::uint64_t location = 0;  // A bucket's page, or the index of an inner node's chain.
   };
 
-  BlockPool& pool_;
-  std::vector<Node*> blocks_;
-  std::size_t size_ = 0;
-  std::deque<Chained> chained_;
-};
+  static Subtree::Shape ShapeOf(const Node& node) {
+    return static_cast<Subtree::Shape>(node.shape);
+  }
+  // Gives the node one if it has none.
+  Detail& DetailOf(Node& node);
+  void Blank(Node& node);
+  void SetSplitPosition(const Node& inner, std::uint64_t position);
+  bool KeepsHash(const Node& inner, std::size_t depth) const;
 
-// Takes a bucket's slot out of its list, and fills the gap with the last.
-template <typename Slot>
-Slot TakeSlot(std::vector<Slot>& slots, Nodes& nodes, Node& node) {
-  Slot& slot = slots[node.slot()];
-  std::swap(slot, slots.back());
-  nodes[slot.node].link = node.link;
-  node.link = 0;
-  Slot taken = std::move(slots.back());
-  slots.pop_back();
-  return taken;
-}
+  ChunkedArray<Node> nodes_;
+  ChunkedArray<Detail> details_;  // The first stays blank.
+  std::vector<std::uint32_t> free_details_;
+  std::deque<std::string> chains_{1};  // The first stays empty.
+  // By half the id of the left child. A block of zeros is null.
+  std::vector<std::unique_ptr<SplitBlock>> splits_;
+  std::size_t split_blocks_ = 0;
+};
 
 }  // namespace tallyfold::paged

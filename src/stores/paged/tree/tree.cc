@@ -2,16 +2,49 @@
 
 #include "stores/paged/tree/tree.h"
 
-#include <utility>
+#include <algorithm>
+
+#include "base/check.h"
+#include "stores/paged/format/delta.h"
 
 namespace tallyfold::paged {
 namespace {
 
 // The coldest key that a cache holds then changes a few times in each half-life.
 constexpr std::uint64_t kHalfLifePerMemoryByte = 16;
+
 // A thin bucket cannot be given a new page, so it is read whole before its delta grows long.
-constexpr std::size_t kLongestThinDeltaBytes = 768;
-constexpr std::size_t kMostThinChanges = 64;
+constexpr std::size_t kLongestThinDeltaBytes = 1024;
+
+// The hashes of the bucket that starts at `begin`.
+std::span<const Hash> KeysOfBucket(std::span<const Hash> key_hashes, std::span<const Reached> found,
+                                   std::size_t begin) {
+  std::size_t end = begin + 1;
+  while (end < found.size() && found[end].id == found[begin].id) ++end;
+  return key_hashes.subspan(begin, end - begin);
+}
+
+std::size_t CountDistinct(std::span<const Hash> ascending) {
+  std::size_t count = 1;
+  for (std::size_t i = 1; i < ascending.size(); ++i) {
+    count += ascending[i] != ascending[i - 1] ? 1 : 0;
+  }
+  return count;
+}
+
+std::size_t DeltaBytesAfter(std::string_view delta, std::span<const Hash> key_hashes) {
+  return delta.size() + CountDistinct(key_hashes) * kUsualDeltaRecordBytes;
+}
+
+// The bucket holds their cells.
+std::size_t CountNewKeys(const Bucket& bucket, std::span<const Hash> ascending) {
+  std::vector<Entry> entries;
+  TF_CHECK(DecodeEntries(bucket.body(), entries).ok());
+  HashKeys(entries);
+  return CountDistinct(ascending) - std::ranges::count_if(entries, [&](const Entry& entry) {
+           return std::ranges::binary_search(ascending, entry.key_hash);
+         });
+}
 
 }  // namespace
 
@@ -24,84 +57,151 @@ Tree::Tree(const Place& place, PageFiles& pages, const TreeOptions& options)
 
 Tree::Summary Tree::summary() const {
   const std::lock_guard lock(mutex_);
-  return {
-      .tip = tip_,
-      .root = nodes_[kRootNode].subtree,
-      .key_count = key_count_,
-      .node_count = nodes_.size(),
-      .changed_nodes = changed_.size(),
-      .changed_buckets = changed_buckets_,
-      .changed_bytes = changed_bytes_,
-      .dirty_bytes = dirty_bytes_,
-      .untaken_bytes = changed_bytes_ / (changed_.size() + 1) * (changed_.size() - taken_nodes_),
-      .cached_bytes = cache_.memory_bytes(),
-      .cache_limit_bytes = CacheLimit(),
-      .cache_outgrown = cache_.outgrown(),
-      .hot_key_room = cache_.HotKeyRoom(ThinLimit())};
+  const std::size_t thin_bytes = cache_.memory_bytes() - cache_.whole_bytes();
+  return {.tip = tip_,
+          .root = nodes_.SubtreeOf(nodes_[kRootNode]),
+          .key_count = key_count_,
+          .node_count = nodes_.size(),
+          .changed_nodes = changed_.size(),
+          .changed_buckets = changed_buckets_,
+          .changed_bytes = changed_bytes_,
+          .dirty_bytes = dirty_bytes_,
+          .cached_bytes = cache_.memory_bytes(),
+          .cache_limit_bytes = CacheLimit(),
+          .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0,
+          .hot_key_room = (CacheLimit() - std::min(CacheLimit(), thin_bytes)) / kThinKeyBytes};
 }
 
-void Tree::SetAside(std::size_t bytes) {
-  const std::lock_guard lock(mutex_);
-  set_aside_bytes_ = bytes;
-}
-
-bool Tree::WhollyCached() const {
-  const std::lock_guard lock(mutex_);
-  return 2 * cache_.whole_count() > nodes_.size() && cache_.memory_bytes() < CacheLimit() / 8 * 7;
-}
-
-BucketHandle Tree::HandleOf(NodeId id, const Place& place, std::span<const std::uint64_t> tops) {
+BucketHandle Tree::UnloadedHandle(NodeId id, const Place& place) {
   const Node& node = nodes_[id];
-  BucketHandle handle{.tree = this, .place = place, .page = {id, node.page()}};
-  const BucketRef& cached = cache_.Find(node);
-  if (cached != nullptr && (tops.empty() ? cached->whole != 0 : cached->Holds(tops))) {
-    handle.bucket = cached;
+  return {.tree = this,
+          .place = place,
+          .page = pages_.Hold(id, nodes_.PageOf(node)),
+          .delta = std::string(cache_.DeltaOf(node)),
+          .root = nodes_.SubtreeOf(node)};
+}
+
+BucketHandle Tree::ThinHandle(NodeId id, const Place& place, std::size_t& room_bytes) {
+  // Packing halves a body at best, or little more.
+  constexpr std::size_t kWholeBytesPerPageByte = 3;
+  BucketHandle handle = UnloadedHandle(id, place);
+  const std::size_t whole_bytes = handle.page.address.length() * kWholeBytesPerPageByte;
+  if (whole_bytes <= room_bytes) {
+    room_bytes -= whole_bytes;
     return handle;
   }
-  handle.page = pages_.Hold(id, node.page());
-  handle.partial = cached;
-  handle.root = node.subtree;
+  handle.whole_from_entries = SIZE_MAX;
+  if (const Bucket* const cached = cache_.Find(nodes_[id])) handle.wanted = cached->HeldSpots();
   return handle;
 }
 
-std::vector<Reached> Tree::FindBuckets(std::span<const std::uint64_t> tops) const {
-  std::vector<Reached> found = nodes_.FindBuckets(tops);
-  for (const Reached& one : found) cache_.PrefetchSlot(nodes_[one.id]);
-  for (const Reached& one : found) cache_.PrefetchBucket(nodes_[one.id]);
-  return found;
-}
-
-Located Tree::Locate(std::span<const std::uint64_t> tops) {
-  Located located;
-  located.handles.reserve(tops.size());
-  located.starts.reserve(tops.size() + 1);
-  const std::lock_guard lock(mutex_);
-  const std::vector<Reached> found = FindBuckets(tops);
-  for (std::size_t begin = 0, end = 0; begin < tops.size(); begin = end) {
-    while (end < tops.size() && found[end].id == found[begin].id) ++end;
-    std::span<const std::uint64_t> own = tops.subspan(begin, end - begin);
-    // Only a whole bucket can split, and when it does must not depend on what is cached.
-    const Node& node = nodes_[found[begin].id];
-    if (node.form() == Node::Form::kThin) {
-      const Bucket& thin = *cache_.Find(node);
-      if (thin.entry_count + own.size() > bucket_keys_ || own.size() > kMostThinChanges ||
-          thin.delta_bytes > kLongestThinDeltaBytes) {
-        own = {};
-      }
-    }
-    located.handles.push_back(
-        HandleOf(found[begin].id, Place::Of(tops[begin], found[begin].depth), own));
-    located.starts.push_back(begin);
-  }
-  located.starts.push_back(tops.size());
-  located.delta_limit_bytes = DeltaLimit();
-  return located;
+BucketHandle Tree::WholeHandle(NodeId id, const Place& place) {
+  const Bucket* const cached = cache_.Find(nodes_[id]);
+  if (cached == nullptr || cached->whole == 0) return UnloadedHandle(id, place);
+  return {this, place, CopyBucket(*cached), {id, nodes_.PageOf(nodes_[id])}};
 }
 
 BucketHandle Tree::WholeBucketOf(std::uint64_t top) {
   const std::lock_guard lock(mutex_);
-  const Reached found = nodes_.FindBuckets({&top, 1}).front();
-  return HandleOf(found.id, Place::Of(top, found.depth));
+  const Reached found = nodes_.FindBucket(top);
+  return WholeHandle(found.id, found.place());
+}
+
+std::vector<BucketHandle> Tree::ThinHandlesOf(std::span<const std::uint64_t> tops) {
+  std::vector<BucketHandle> handles;
+  handles.reserve(tops.size());
+  std::size_t no_room = 0;
+  const std::lock_guard lock(mutex_);
+  for (const std::uint64_t top : tops) {
+    const Reached found = nodes_.FindBucket(top);
+    const Bucket* const cached = cache_.Find(nodes_[found.id]);
+    if (cached != nullptr && cached->whole != 0) continue;
+    handles.push_back(ThinHandle(found.id, found.place(), no_room));
+  }
+  return handles;
+}
+
+Place Tree::PlaceOf(std::uint64_t top) const {
+  const std::lock_guard lock(mutex_);
+  return nodes_.FindBucket(top).place();
+}
+
+std::size_t Tree::CountBuckets(std::span<const std::uint64_t> ascending_tops) const {
+  const std::lock_guard lock(mutex_);
+  std::size_t count = 0;
+  for (auto next = ascending_tops.begin(); next != ascending_tops.end(); ++count) {
+    const Place place = nodes_.FindBucket(*next).place();
+    while (next != ascending_tops.end() && place.Contains(*next)) ++next;
+  }
+  return count;
+}
+
+std::vector<Reached> Tree::FindBuckets(std::span<const Hash> key_hashes) const {
+  std::vector<Reached> found = nodes_.FindBuckets(key_hashes);
+  for (const Reached& one : found) {
+    cache_.Prefetch(nodes_[one.id]);
+    nodes_.PrefetchDetail(nodes_[one.id]);
+  }
+  return found;
+}
+
+bool Tree::CanChange(const Node& node, std::span<const Hash> key_hashes) const {
+  const Bucket* const bucket = cache_.Find(node);
+  if (bucket == nullptr || bucket->whole != 0) return bucket != nullptr;
+  Cell cell(*bucket);
+  for (const Hash& key_hash : key_hashes) {
+    if (!cell.Seek(SpotOf(key_hash.top(), bucket->depth)).held()) return false;
+  }
+  if (DeltaBytesAfter(bucket->delta(), key_hashes) > kLongestThinDeltaBytes) return false;
+  // Only a whole bucket can split, and when it does must not depend on what is cached.
+  return bucket->entry_count + key_hashes.size() <= bucket_keys_ ||
+         bucket->entry_count + CountNewKeys(*bucket, key_hashes) <= bucket_keys_;
+}
+
+void Tree::Reserve(std::span<const Hash> key_hashes, Reservation& reservation) {
+  reservation.missing.reserve(std::min(key_hashes.size(), memory_bytes_ / kPageBytes));
+  const std::lock_guard lock(mutex_);
+  reservation.pin = evictor_.NewPin();
+  const std::size_t delta_limit_bytes = DeltaLimit();
+  std::size_t room_bytes = CacheRoom();
+  const std::vector<Reached> found = FindBuckets(key_hashes);
+  for (std::size_t next = 0; next < found.size();) {
+    const Reached& bucket = found[next];
+    const std::span<const Hash> own = KeysOfBucket(key_hashes, found, next);
+    next += own.size();
+    if (CanChange(nodes_[bucket.id], own)) {
+      evictor_.Pin(nodes_[bucket.id], reservation.pin);
+      continue;
+    }
+    BucketHandle& handle =
+        reservation.missing.emplace_back(ThinHandle(bucket.id, bucket.place(), room_bytes));
+    handle.pin = &reservation.pin;
+    if (DeltaBytesAfter(handle.delta, own) > delta_limit_bytes) handle.whole_from_entries = 0;
+    const std::size_t may_split_from = bucket_keys_ - std::min(bucket_keys_, CountDistinct(own) - 1);
+    handle.whole_from_entries = std::min(handle.whole_from_entries, may_split_from);
+    for (const Hash& key_hash : own) handle.wanted.set(SpotOf(key_hash.top(), bucket.depth));
+  }
+}
+
+std::optional<Located> Tree::Locate(std::span<const Hash> key_hashes) {
+  Located located{std::unique_lock(layout_mutex_)};
+  located.targets.reserve(std::min(key_hashes.size(), nodes_.size()));
+  const std::size_t delta_limit_bytes = DeltaLimit();
+  const std::vector<Reached> found = FindBuckets(key_hashes);
+  for (std::size_t next = 0; next < found.size();) {
+    const Node& node = nodes_[found[next].id];
+    const std::span<const Hash> own = KeysOfBucket(key_hashes, found, next);
+    if (!CanChange(node, own)) return std::nullopt;
+    Target& target = located.targets.emplace_back();
+    target.bucket = cache_.Find(node);
+    target.place = found[next].place();
+    target.node = found[next].id;
+    target.updates_end = next += own.size();
+    target.keeps_page = target.bucket->whole == 0 ||
+                        (!nodes_.IsDirty(node) &&
+                         DeltaBytesAfter(target.bucket->delta(), own) <= delta_limit_bytes);
+  }
+  return located;
 }
 
 }  // namespace tallyfold::paged

@@ -15,25 +15,22 @@ constexpr std::size_t kNodesPerFetch = 32;
 
 }  // namespace
 
-// The nodes, their slots and their deltas are each fetched side by side.
+// The nodes, their details and their deltas are each fetched side by side.
 void Tree::EncodeNodes(std::span<const NodeId> ids, std::string& out) const {
   while (!ids.empty()) {
     const auto group = ids.first(std::min(ids.size(), kNodesPerFetch));
     ids = ids.subspan(group.size());
-    for (const NodeId id : group) PrefetchMemory(&nodes_[id], sizeof(Node));
+    for (const NodeId id : group) PrefetchLine(&nodes_[id]);
     for (const NodeId id : group) {
-      nodes_[id].inner() ? nodes_.PrefetchChain(nodes_[id]) : cache_.PrefetchSlot(nodes_[id]);
+      nodes_.PrefetchDetail(nodes_[id]);
+      if (!nodes_[id].inner) cache_.Prefetch(nodes_[id]);
     }
-    const auto bucket_of = [&](NodeId id) {
-      return nodes_[id].inner() ? nullptr : cache_.Find(nodes_[id]).get();
-    };
-    const auto delta_of = [&](NodeId id) {
-      return bucket_of(id) != nullptr ? bucket_of(id)->delta() : "";
-    };
-    for (const NodeId id : group) PrefetchLine(bucket_of(id));
-    for (const NodeId id : group) PrefetchMemory(delta_of(id).data(), delta_of(id).size());
     for (const NodeId id : group) {
-      if (!nodes_[id].dirty()) nodes_.Encode(id, delta_of(id), out);
+      if (nodes_[id].inner) PrefetchLine(&nodes_.ChainOf(nodes_[id]));
+    }
+    for (const NodeId id : group) {
+      const Node& node = nodes_[id];
+      if (!nodes_.IsDirty(node)) nodes_.Encode(id, node.inner ? "" : cache_.DeltaOf(node), out);
     }
   }
 }
@@ -50,7 +47,7 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
   }
   nodes.reserve(nodes.size() * 5 / 2);
 
-  const std::lock_guard lock(mutex_);
+  const BothLocks locks(*this);
   Capture capture{
       .tip = tip_, .key_count = key_count_, .node_count = nodes_.size(), .nodes = std::move(nodes)};
   capture.freed.swap(freed_);
@@ -58,44 +55,62 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
   for (const NodeId id : changed_) {
     Node& node = nodes_[id];
     node.changed = false;
-    if (node.dirty()) capture.dirty.push_back({id, cache_.Find(node), node.subtree});
+    if (!nodes_.IsDirty(node)) continue;
+    cache_.StandingOf(node).writing = Standing::Writing::kCaptured;
+    captured_.push_back(id);
   }
   changed_.clear();
-  changed_buckets_ = changed_bytes_ = taken_nodes_ = 0;
+  dirty_.clear();
+  changed_buckets_ = changed_bytes_ = 0;
   return capture;
+}
+
+DirtyBucket Tree::CopyDirty(NodeId id) const {
+  return {id, std::string(cache_.Find(nodes_[id])->body()), nodes_.SubtreeOf(nodes_[id])};
+}
+
+void Tree::Take(std::deque<NodeId>& ids, Standing::Writing from, std::size_t limit,
+                std::vector<DirtyBucket>& taken) {
+  for (; !ids.empty() && taken.size() < limit; ids.pop_front()) {
+    const Node& node = nodes_[ids.front()];
+    if (!nodes_.IsDirty(node) || cache_.StandingOf(node).writing != from) continue;
+    cache_.StandingOf(node).writing = Standing::Writing::kCopied;
+    taken.push_back(CopyDirty(ids.front()));
+  }
+}
+
+std::vector<DirtyBucket> Tree::TakeCaptured(std::size_t limit) {
+  std::vector<DirtyBucket> taken;
+  const BothLocks locks(*this);
+  for (; !rescued_.empty() && taken.size() < limit; rescued_.pop_back()) {
+    taken.push_back(std::move(rescued_.back()));
+  }
+  Take(captured_, Standing::Writing::kCaptured, limit, taken);
+  return taken;
 }
 
 std::vector<DirtyBucket> Tree::TakeDirty(std::size_t limit) {
   std::vector<DirtyBucket> taken;
-  const std::lock_guard lock(mutex_);
-  while (taken_nodes_ < changed_.size() && taken.size() < limit) {
-    const NodeId id = changed_[taken_nodes_++];
-    const Node& node = nodes_[id];
-    if (node.dirty() && !cache_.IsHot(node)) taken.push_back({id, cache_.Find(node)});
-  }
-  return taken;
-}
-
-std::vector<DirtyBucket> Tree::TakeAnyDirty(std::size_t& next, std::size_t limit) {
-  std::vector<DirtyBucket> taken;
-  const std::lock_guard lock(mutex_);
-  for (; next < changed_.size() && taken.size() < limit; ++next) {
-    const Node& node = nodes_[changed_[next]];
-    if (node.dirty()) taken.push_back({changed_[next], cache_.Find(node)});
-  }
+  const BothLocks locks(*this);
+  Take(dirty_, Standing::Writing::kNo, limit, taken);
   return taken;
 }
 
 void Tree::Written(std::span<const DirtyBucket> buckets, std::span<const PageAddress> pages) {
-  const std::lock_guard lock(mutex_);
+  const BothLocks locks(*this);
+  const std::size_t limit_bytes = CacheLimit();
   for (std::size_t i = 0; i < buckets.size(); ++i) {
-    Node& node = nodes_[buckets[i].node];
-    if (cache_.Holds(node, buckets[i].bucket)) {
-      dirty_bytes_ -= buckets[i].bucket->memory_bytes();
-      node.location = pages[i].word;
-    } else {
+    const NodeId id = buckets[i].node;
+    Node& node = nodes_[id];
+    if (!node.has_cells || cache_.StandingOf(node).writing != Standing::Writing::kCopied) {
       freed_.push_back(pages[i]);
+      dirty_.push_back(id);
+      continue;
     }
+    cache_.StandingOf(node).writing = Standing::Writing::kNo;
+    dirty_bytes_ -= cache_.BytesOf(node);
+    nodes_.SetPage(node, pages[i]);
+    evictor_.AddVisitor(id, limit_bytes);
   }
 }
 
@@ -107,25 +122,26 @@ std::vector<PageHandle> Tree::PagesIn(const FileSet& files, NodeId& next, std::s
     if (next >= nodes_.size()) break;
     const std::size_t end = std::min(nodes_.size(), next + kNodesPerScan);
     for (; next < end && bytes < limit_bytes; ++next) {
-      const Node& node = nodes_[next];
-      if (node.inner() || node.dirty() || !files[node.page().file()]) continue;
-      found.push_back(pages_.Hold(next, node.page()));
-      bytes += node.page().length();
+      if (nodes_[next].inner) continue;
+      const PageAddress page = nodes_.PageOf(nodes_[next]);
+      if (page == PageAddress{} || !files[page.file()]) continue;
+      found.push_back(pages_.Hold(next, page));
+      bytes += page.length();
     }
   }
   return found;
 }
 
 void Tree::Moved(std::span<const PageHandle> from, std::span<const PageAddress> to) {
-  const std::lock_guard lock(mutex_);
+  const BothLocks locks(*this);
   for (std::size_t i = 0; i < from.size(); ++i) {
     Node& node = nodes_[from[i].node];
-    if (node.inner() || node.page() != from[i].address) {
+    if (node.inner || nodes_.PageOf(node) != from[i].address) {
       freed_.push_back(to[i]);
       continue;
     }
     freed_.push_back(from[i].address);
-    node.location = to[i].word;
+    nodes_.SetPage(node, to[i]);
     MarkChanged(from[i].node);
   }
 }

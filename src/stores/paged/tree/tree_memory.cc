@@ -1,9 +1,7 @@
 // What the tree lets into its cache, and how it keeps that within its memory.
 
 #include <algorithm>
-#include <utility>
 
-#include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -11,13 +9,8 @@ namespace {
 
 // A tree that outgrows its memory still needs some cache to work at all.
 constexpr std::size_t kMemoryPerLeastCacheByte = 8;
-// The slabs' holes usually take the first part. Evicting makes more of them before it empties a
-// slab, so they are paid for only up to the second.
-constexpr std::size_t kMemoryPerUsualHoleByte = 12;
-constexpr std::size_t kMemoryPerHoleByte = 6;
-// Hot keys leave this part to the buckets that blocks read and replace.
-constexpr std::size_t kMemoryPerWorkingByte = 10;
-constexpr std::size_t kGatheredPerThinned = 8;
+// A full cache is always a little under its limit, so only what lies beyond this part is room.
+constexpr std::size_t kCachePerUnsparedByte = 8;
 // Deltas must fit a start with less memory too, so they stay within a few bytes a key.
 constexpr std::size_t kLongestWholeDeltaBytes = 192;
 
@@ -29,109 +22,97 @@ std::size_t Tree::MemoryBeside(std::size_t bytes) const {
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
 
-std::size_t Tree::CacheLimit() const {
-  return MemoryBeside(recent_bytes_ +
-                      std::min(pool_.hole_bytes(), memory_bytes_ / kMemoryPerHoleByte));
-}
+std::size_t Tree::CacheLimit() const { return MemoryBeside(recent_bytes_); }
 
-// It depends on nothing that comes and goes, or each burst would cost the cache its hot keys.
-std::size_t Tree::ThinLimit() const {
-  return MemoryBeside(memory_bytes_ / kMemoryPerUsualHoleByte +
-                      memory_bytes_ / kMemoryPerWorkingByte);
-}
-
-BucketCache::Budget Tree::CacheBudget() const {
-  return {.limit_bytes = CacheLimit(), .thin_bytes = ThinLimit()};
+std::size_t Tree::CacheRoom() const {
+  const std::size_t limit_bytes = CacheLimit() - CacheLimit() / kCachePerUnsparedByte;
+  return limit_bytes - std::min(limit_bytes, cache_.memory_bytes());
 }
 
 // A delta is half of this on average, and there are two nodes for each bucket. So deltas take about
 // a third of the cache, with their headers.
 std::size_t Tree::DeltaLimit() const {
-  return std::min(kLongestWholeDeltaBytes, ThinLimit() / nodes_.size());
+  return std::min(kLongestWholeDeltaBytes, MemoryBeside(0) * 5 / 4 / nodes_.size());
+}
+
+void Tree::SetAside(std::size_t bytes) {
+  const BothLocks locks(*this);
+  set_aside_bytes_ = bytes;
+}
+
+bool Tree::WhollyCached() const {
+  const std::lock_guard lock(mutex_);
+  return 2 * cache_.whole_count() > nodes_.size() && CacheRoom() > 0;
+}
+
+void Tree::CountRead(const Node& node) {
+  std::uint8_t& reads = cache_.StandingOf(node).reads;
+  if (reads < UINT8_MAX) ++reads;
 }
 
 bool Tree::HasPageOf(const BucketHandle& handle) const {
   const Node& node = nodes_[handle.page.node];
   // File numbers are used again, so an address alone may by now mean another page.
-  return !node.inner() && node.page() == handle.page.address &&
-         pages_.Hold(handle.page.node, node.page()).file == handle.page.file;
+  return !node.inner && nodes_.PageOf(node) == handle.page.address && pages_.Has(handle.page);
 }
 
-std::vector<BucketHandle*> Tree::Admit(std::span<BucketHandle* const> handles) {
+std::vector<BucketHandle*> Tree::Admit(std::span<BucketHandle* const> handles,
+                                       Admission admission) {
   std::vector<BucketHandle*> outdated;
-  std::vector<BucketRef> spare;
-  std::unique_lock lock(mutex_);
-  for (BucketHandle* handle : handles) {
-    if (!HasPageOf(*handle)) continue;
-    const BucketRef& cached = cache_.Find(nodes_[handle->page.node]);
-    if (cached.delta() != handle->bucket->delta()) {
-      outdated.push_back(handle);
-    } else if (cached != nullptr && cached->whole != 0) {
-      // Another thread was first. Only its copy keeps the bucket in the cache.
-      spare.push_back(std::exchange(handle->bucket, cached));
-    } else {
-      cache_.Put(handle->page.node, handle->bucket);
-    }
+  const std::unique_lock layout = admission == Admission::kRead
+                                      ? std::unique_lock(layout_mutex_, std::try_to_lock)
+                                      : std::unique_lock(layout_mutex_);
+  if (!layout.owns_lock()) return outdated;
+  for (const BucketHandle* handle : handles) PrefetchLine(&nodes_[handle->page.node]);
+  for (const BucketHandle* handle : handles) {
+    const Node& node = nodes_[handle->page.node];
+    nodes_.PrefetchDetail(node);
+    if (!node.inner) cache_.Prefetch(node);
   }
-  Trim(std::move(lock));
+
+  std::unique_lock lock(mutex_);
+  const std::size_t limit_bytes = CacheLimit();
+  for (BucketHandle* handle : handles) {
+    const NodeId id = handle->page.node;
+    const Node& node = nodes_[id];
+    const Bucket* const cached = cache_.Find(node);
+    if (cached == nullptr || cached->whole == 0) {
+      if (!HasPageOf(*handle)) continue;
+      const bool loses_keys =
+          cached != nullptr && (cached->HeldSpots() & ~handle->bucket->HeldSpots()).any();
+      if (cache_.DeltaOf(node) != handle->delta || loses_keys) {
+        if (admission != Admission::kReserved) continue;
+        const CachePin* const pin = handle->pin;
+        *handle = UnloadedHandle(id, handle->place);
+        handle->pin = pin;
+        outdated.push_back(handle);
+        continue;
+      }
+      cache_.Put(id, *handle->bucket);
+      if (admission != Admission::kHot) evictor_.AddVisitor(id, limit_bytes);
+    }
+    if (admission == Admission::kReserved) evictor_.Pin(node, *handle->pin);
+  }
+  lock.unlock();
+  Trim();
   return outdated;
 }
 
-void Tree::AdmitHotKeys(std::span<BucketHandle* const> handles, Warmth bar) {
-  const Warmth now = heat_scale_.At(summary().tip.log_position);
-  std::vector<Thinning> jobs;
-  jobs.reserve(handles.size());
-  for (const BucketHandle* handle : handles)
-    jobs.push_back({handle->page.node, handle->bucket, bar});
-  ThinBuckets(jobs, heat_scale_, now, pool_);
-  std::unique_lock lock(mutex_);
-  for (std::size_t i = 0; i < jobs.size(); ++i) {
-    const Node& node = nodes_[jobs[i].node];
-    if (HasPageOf(*handles[i]) && node.form() != Node::Form::kWhole &&
-        cache_.Find(node).delta() == jobs[i].bucket->delta()) {
-      cache_.PutThinned(jobs[i]);
-    }
-  }
-  Trim(std::move(lock));
-}
-
-bool Tree::Renew(BucketHandle& handle) {
-  const std::lock_guard lock(mutex_);
-  if (!HasPageOf(handle)) return false;
-  handle = HandleOf(handle.page.node, handle.place);
-  return handle.bucket == nullptr;
-}
-
-void Tree::Trim(std::unique_lock<std::mutex> lock) {
-  while (ThinSome(lock)) {
+void Tree::Trim() {
+  while (true) {
+    const std::lock_guard lock(mutex_);
+    if (!evictor_.ThinSome(CacheLimit(), tip_.log_position)) return;
   }
 }
 
 void Tree::EmptyCache() {
-  ForgetRecent();
-  std::unique_lock lock(mutex_);
+  const BothLocks locks(*this);
+  recent_.clear();
+  recent_bytes_ = 0;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const Node& node = nodes_[id];
-    if (node.inner() || node.dirty() || node.form() == Node::Form::kBare) continue;
-    // The rest of the bucket can be read again from its page.
-    cache_.Put(id, MakeBareBucket(pool_, cache_.Find(node).delta()));
+    if (nodes_[id].has_cells && !nodes_.IsDirty(nodes_[id])) cache_.Strip(id);
   }
-  Trim(std::move(lock));
-  pool_.ReleaseEmpty();
-}
-
-bool Tree::ThinSome(std::unique_lock<std::mutex>& lock) {
-  const Warmth now = heat_scale_.At(tip_.log_position);
-  std::vector<Thinning> chosen = cache_.ChooseToThin(CacheBudget(), now);
-  if (chosen.empty()) return false;
-  lock.unlock();
-  ThinBuckets(chosen, heat_scale_, now, pool_);
-  lock.lock();
-  for (Thinning& one : chosen) {
-    if (cache_.Holds(nodes_[one.node], one.bucket)) cache_.PutThinned(one);
-  }
-  if (pool_.hole_bytes() > pool_.slack_bytes()) cache_.Gather(kGatheredPerThinned * chosen.size());
-  return true;
+  pool_.ReleaseFree();
 }
 
 }  // namespace tallyfold::paged

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include <algorithm>
+
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -15,53 +17,78 @@ class Tree::RecentCursor {
     const std::size_t later = Number(tree.tip_.version) - Number(version);
     trails_.reserve(later);
     for (auto undo = tree.recent_.end() - later; undo != tree.recent_.end(); ++undo) {
-      if (!undo->edits.empty()) trails_.push_back({&*undo, &undo->edits.back()});
+      if (!undo->edits.empty()) trails_.push_back({&*undo, &undo->edits.front()});
     }
   }
 
-  NodeId id() const { return id_; }
   const Place& place() const { return place_; }
   bool at_bucket() const {
-    return trails_.empty() ? !tree_.nodes_[id_].inner() : trails_[0].edit->old_bucket != nullptr;
+    return trails_.empty() ? !node().inner : trails_[0].edit->kind == Edit::Kind::kBucket;
   }
 
   Subtree Child(bool right) const {
     for (const Trail& trail : trails_) {
       const std::uint32_t child = trail.edit->children[right];
-      if (child != Revision::kUntouched) return trail.undo->edits[child].subtree;
+      if (child == Edit::kUntouched) continue;
+      const Edit& edit = trail.undo->edits[child];
+      if (edit.kind != Edit::Kind::kUnhashed) return edit.subtree;
+      RecentCursor below = *this;
+      below.Step(right);
+      return Join(below.Child(false), below.Child(true));
     }
-    return tree_.nodes_[tree_.nodes_[id_].child(right)].subtree;
+    return tree_.nodes_.SubtreeOf(tree_.nodes_[node().child(right)]);
   }
 
   void Step(bool right) {
     std::size_t kept = 0;
     for (const Trail& trail : trails_) {
       const std::uint32_t child = trail.edit->children[right];
-      if (child != Revision::kUntouched) trails_[kept++] = {trail.undo, &trail.undo->edits[child]};
+      if (child != Edit::kUntouched) trails_[kept++] = {trail.undo, &trail.undo->edits[child]};
     }
     trails_.resize(kept);
-    id_ = tree_.nodes_[id_].child(right);
+    id_ = node().child(right);
     place_ = place_.Child(right);
   }
 
-  BucketHandle BucketFor(std::uint64_t top) const {
-    if (trails_.empty()) return tree_.HandleOf(id_, place_, {&top, 1});
-    const auto& [undo, edit] = trails_[0];
-    if (edit->old_bucket->Holds({&top, 1})) {
-      return {.tree = &tree_, .place = place_, .bucket = edit->old_bucket};
+  RecentBucket BucketFor(std::uint64_t top) const {
+    RecentBucket recent{.later = {.tree = &tree_, .place = place_}};
+    for (const Trail& trail : trails_) {
+      recent.later.bucket = BucketSplitBy(*trail.undo);
+      if (recent.later.bucket != nullptr) return recent;
+      recent.old_entries.append(trail.undo->entries.Between(place_.bits, place_.last()));
     }
-    return {.tree = &tree_,
-            .place = place_,
-            .page = {id_, edit->old_page, undo->files->at(edit->old_page.file())},
-            .partial = edit->old_bucket,
-            .root = edit->subtree};
+
+    Spots wanted = Spots().set(SpotOf(top, place_.depth));
+    for (const Entry& entry : KeyedEntries(recent.old_entries)) {
+      wanted.set(SpotOf(entry.key_hash.top(), place_.depth));
+    }
+    const Bucket* const cached = tree_.cache_.Find(node());
+    if (cached != nullptr && (wanted & ~cached->HeldSpots()).none()) {
+      recent.later.bucket = CopyBucket(*cached);
+      tree_.CountRead(node());
+    } else {
+      std::size_t room_bytes = tree_.CacheRoom();
+      recent.later = tree_.ThinHandle(id_, place_, room_bytes);
+      recent.later.wanted |= wanted;
+    }
+    return recent;
   }
 
  private:
   struct Trail {
     const Undo* undo;
-    const Revision::Edit* edit;
+    const Edit* edit;
   };
+
+  const Node& node() const { return tree_.nodes_[id_]; }
+
+  // This bucket as it was before that version, if that split it.
+  BucketRef BucketSplitBy(const Undo& undo) const {
+    const auto found = std::ranges::partition_point(
+        undo.split_buckets, [&](const auto& one) { return one.first < place_.bits; });
+    return found != undo.split_buckets.end() && found->first == place_.bits ? found->second
+                                                                            : nullptr;
+  }
 
   Tree& tree_;
   NodeId id_ = kRootNode;
@@ -74,14 +101,13 @@ bool Tree::IsRecent(Version version) const {
 }
 
 bool Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
-                   std::vector<Subtree>& siblings, std::optional<BucketHandle>& bucket) {
+                   std::vector<Subtree>& siblings, std::optional<RecentBucket>& bucket) {
   const std::lock_guard lock(mutex_);
   if (!IsRecent(version)) return false;
   RecentCursor cursor(*this, version);
   while (cursor.place().depth < depth_limit) {
     if (cursor.at_bucket()) {
       bucket = cursor.BucketFor(top);
-      cache_.CountUse(nodes_[cursor.id()]);
       break;
     }
     const bool right = cursor.place().GoesRight(top);
@@ -91,29 +117,57 @@ bool Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
   return true;
 }
 
-bool Tree::BucketsAt(Version version, std::span<const std::uint64_t> tops,
-                     std::vector<BucketHandle>& handles) {
-  const std::lock_guard lock(mutex_);
-  const std::vector<Reached> found = FindBuckets(tops);
-  const bool recent = IsRecent(version);
-  for (std::size_t i = 0; i < tops.size(); ++i) {
-    cache_.CountUse(nodes_[found[i].id]);
-    if (recent && version != tip_.version) {
-      RecentCursor cursor(*this, version);
-      while (!cursor.at_bucket()) cursor.Step(cursor.place().GoesRight(tops[i]));
-      handles.push_back(cursor.BucketFor(tops[i]));
-    } else {
-      handles.push_back(
-          HandleOf(found[i].id, Place::Of(tops[i], found[i].depth), tops.subspan(i, 1)));
+// The key's entry at a recent version, if a later one has changed it.
+std::optional<std::string_view> Tree::ReplacedEntry(Version version, const Hash& key_hash) const {
+  const std::size_t later = Number(tip_.version) - Number(version);
+  for (auto undo = recent_.end() - later; undo != recent_.end(); ++undo) {
+    const std::string_view entries = undo->entries.Between(key_hash.top(), key_hash.top());
+    if (entries.empty()) continue;
+    for (const Entry& entry : KeyedEntries(entries)) {
+      if (entry.key_hash == key_hash) return entry.encoded;
     }
+  }
+  return std::nullopt;
+}
+
+bool Tree::FindSources(std::optional<Version> version, std::span<const Hash> key_hashes,
+                       KeySources& found) {
+  const std::lock_guard lock(mutex_);
+  const bool recent = version && IsRecent(*version);
+  const std::vector<Reached> buckets = FindBuckets(key_hashes);
+  const std::size_t first_handle = found.handles.size();
+  std::size_t room_bytes = CacheRoom();
+  for (std::size_t i = 0; i < buckets.size(); ++i) {
+    const Reached& bucket = buckets[i];
+    const Node& node = nodes_[bucket.id];
+    std::optional<std::string_view> entries;
+    if (recent) entries = ReplacedEntry(*version, key_hashes[i]);
+    if (!entries && node.has_cells) {
+      const Cell cell = Cell::Of(*cache_.Find(node), bucket.top);
+      if (cell.held()) entries = cell.entries();
+      if (cell.held() && version) CountRead(node);
+    }
+
+    KeySources::Source& source = found.sources.emplace_back();
+    if (entries) {
+      source.begin = found.copies.size();
+      found.copies.insert(found.copies.end(), entries->begin(), entries->end());
+      source.end = found.copies.size();
+      continue;
+    }
+    if (found.handles.size() == first_handle || found.handles.back().page.node != bucket.id) {
+      found.handles.push_back(ThinHandle(bucket.id, bucket.place(), room_bytes));
+    }
+    found.handles.back().wanted.set(SpotOf(bucket.top, bucket.depth));
+    source.handle = found.handles.size() - 1;
   }
   return recent;
 }
 
 OldPiece Tree::OldBucket(NodeId id, const Place& place) {
-  if (nodes_[id].inner())
+  if (nodes_[id].inner)
     return {.place = place, .split_position = nodes_.SplitPosition(nodes_[id])};
-  return {.place = place, .bucket = HandleOf(id, place)};
+  return {.place = place, .bucket = WholeHandle(id, place)};
 }
 
 void Tree::CoverOld(NodeId id, const Place& place, std::uint64_t bound,
@@ -122,7 +176,7 @@ void Tree::CoverOld(NodeId id, const Place& place, std::uint64_t bound,
   if (!nodes_.InnerAt(node, bound)) {
     pieces.push_back(OldBucket(id, place));
   } else if (IsTier(place)) {
-    pieces.push_back({.place = place, .tier = {{node.subtree, std::string(nodes_.ChainOf(node))}}});
+    pieces.push_back({.place = place, .tier = {{nodes_.SubtreeOf(node), nodes_.ChainOf(node)}}});
   } else {
     for (const bool right : {false, true}) {
       CoverOld(node.child(right), place.Child(right), bound, pieces);

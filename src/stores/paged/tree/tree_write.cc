@@ -1,11 +1,8 @@
-// The tree for the writer: planning a version, and publishing it.
+// The tree for the writer: publishing a version.
 
 #include <algorithm>
-#include <bit>
-#include <utility>
 
 #include "base/check.h"
-#include "stores/paged/tree/hash_plan.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -17,189 +14,132 @@ constexpr std::size_t kMemoryPerRecentByte = 32;
 // Past this even uncommitted ones go, and reads at the commit point rewind through the log.
 constexpr std::size_t kMemoryPerUncommittedByte = 3;
 
+constexpr std::size_t kPatchesAhead = 2;
+
 }  // namespace
 
-// Walks the touched part of the tree, and plans each new hash after those of its children.
-class Tree::Planner {
- public:
-  Planner(const Nodes& nodes, std::span<BucketHandle> handles, Revision& revision)
-      : nodes_(nodes), handles_(handles), revision_(revision), plan_(handles.size()) {}
-
-  void Run(const Place& root) {
-    futures_.reserve(revision_.edits.capacity());
-    Visit(kRootNode, root);
-    for (const Revision::Tier& tier : revision_.tiers) {
-      PrefetchLine(nodes_.ChainOf(nodes_[tier.node]).data());
-    }
-    plan_.Run();
-    for (Revision::Tier& tier : revision_.tiers) tier.chain = nodes_.ChainOf(nodes_[tier.node]);
-    for (std::size_t i = 0; i < futures_.size(); ++i) {
-      revision_.edits[i].subtree = futures_[i].Get();
-    }
-  }
-
- private:
-  static constexpr std::size_t kLookAhead = 32;
-
-  // Rewriting the buckets has pushed the nodes out of the processor's cache. Fetching the next
-  // few paths side by side is several times faster than meeting each node in turn.
-  void PrefetchPaths() {
-    const std::size_t end = std::min(handles_.size(), next_ + 1 + kLookAhead);
-    tops_.clear();
-    for (std::size_t i = next_ + 1; i < end; ++i) {
-      tops_.push_back(handles_[i].place.bits);
-    }
-    nodes_.FindBuckets(tops_);
-  }
-
-  // The next bucket lies under `place`. The node's edit comes last. Edits are filled in where they
-  // lie, since a copy would stall on the small stores before it.
-  HashPlan::Future Visit(NodeId id, const Place& place) {
-    const Node& node = nodes_[id];
-    if (!node.inner()) {
-      if (next_ % kLookAhead == 0) PrefetchPaths();
-      const HashPlan::Future root = HashPlan::Known(revision_.buckets[next_].root);
-      AddEdit(id, root).old_bucket = std::move(handles_[next_++].bucket);
-      return root;
-    }
-    if (IsTier(place)) {
-      nodes_.PrefetchChain(node);
-      revision_.tiers.push_back({id, place, node.subtree});
-    }
-    const auto visit_child = [&](bool right, std::uint32_t& edit_index) {
-      const Place below = place.Child(right);
-      if (next_ == handles_.size() || handles_[next_].place.bits > below.last()) {
-        return HashPlan::Known(nodes_[node.child(right)].subtree);
-      }
-      const HashPlan::Future child = Visit(node.child(right), below);
-      edit_index = revision_.edits.size() - 1;
-      return child;
-    };
-    std::uint32_t left_edit = Revision::kUntouched;
-    std::uint32_t right_edit = Revision::kUntouched;
-    const HashPlan::Future left = visit_child(false, left_edit);
-    const HashPlan::Future joined = plan_.Join(left, visit_child(true, right_edit));
-    AddEdit(id, joined).children = {left_edit, right_edit};
-    return joined;
-  }
-
-  Revision::Edit& AddEdit(NodeId id, HashPlan::Future subtree) {
-    futures_.emplace_back(subtree.hash, subtree.rank);
-    Revision::Edit& edit = revision_.edits.emplace_back();
-    edit.node = id;
-    return edit;
-  }
-
-  const Nodes& nodes_;
-  const std::span<BucketHandle> handles_;
-  Revision& revision_;
-  HashPlan plan_;
-  std::vector<HashPlan::Future> futures_;  // One for each edit.
-  std::size_t next_ = 0;
-  std::vector<std::uint64_t> tops_;
-};
-
-Revision Tree::Plan(std::span<BucketHandle> handles, std::vector<HashedBucket> buckets) const {
-  Revision revision{.buckets = std::move(buckets), .root = nodes_[kRootNode].subtree};
-  if (handles.empty()) return revision;
-  // Paths share their tops, and part ways where there are as many nodes as paths.
-  const std::size_t lone_levels = std::bit_width(nodes_.size() / handles.size());
-  revision.edits.reserve(handles.size() * (lone_levels + 1));
-  revision.tiers.reserve(2 * handles.size());
-  Planner(nodes_, handles, revision).Run(place_);
-  revision.root = revision.edits.back().subtree;
-  return revision;
-}
-
-void Tree::Publish(Revision revision, const Tip& tip, Version committed) {
-  // These are freed after the lock is released.
-  std::vector<Undo> expired;
-  Undo undo{
-      .version = tip.version, .edits = std::move(revision.edits), .memory_bytes = sizeof(Undo)};
-  undo.memory_bytes += undo.edits.capacity() * sizeof(Revision::Edit);
-
-  for (const HashedBucket& next : revision.buckets) __builtin_prefetch(next.bucket.get());
-  for (const Revision::Edit& edit : undo.edits) __builtin_prefetch(edit.old_bucket.get());
+void Tree::Publish(Located located, Revision revision, const Tip& tip, Version committed) {
+  const std::span<const Target> targets = located.targets;
+  Undo undo{tip.version, std::move(revision.edits), std::move(revision.rewritten.old_entries)};
+  undo.memory_bytes =
+      sizeof(Undo) + undo.edits.capacity() * sizeof(Edit) + undo.entries.memory_bytes();
 
   std::unique_lock lock(mutex_);
-  auto next_bucket = revision.buckets.begin();
-  for (Revision::Edit& edit : undo.edits) {
-    Node& node = nodes_[edit.node];
-    std::swap(node.subtree, edit.subtree);
-    if (edit.old_bucket == nullptr) continue;
-    undo.memory_bytes += edit.old_bucket->memory_bytes();
-    if (edit.old_bucket->whole == 0) {
-      edit.old_page = node.page();
-      if (undo.files == nullptr) undo.files = pages_.table();
+  auto split = revision.splits.begin();
+  for (std::size_t i = 0; i < targets.size(); ++i) {
+    if (i + kPatchesAhead < targets.size()) {
+      const Bucket& later = *cache_.Find(nodes_[targets[i + kPatchesAhead].node]);
+      const std::size_t offset = revision.rewritten.PatchOf(i + kPatchesAhead).cells[0].body_offset;
+      PrefetchMemory(later.body().data() + offset, later.body_bytes - offset);
     }
-    BucketRef bucket = std::move(next_bucket++->bucket);
-    if (bucket->whole != 0 && bucket->delta_bytes == 0) {
-      Vacate(node);
-      SetDirty(edit.node, std::move(bucket));
-    } else {
-      if (!node.changed) ++changed_buckets_;
-      cache_.Put(edit.node, std::move(bucket));
-      MarkChanged(edit.node);
+    if (split == revision.splits.end() || split->place != targets[i].place) {
+      Patch(targets[i], revision.rewritten.PatchOf(i));
+      continue;
     }
-    cache_.CountUse(node);
+    if (revision.can_undo) {
+      const Bucket& old = *cache_.Find(nodes_[targets[i].node]);
+      undo.split_buckets.emplace_back(split->place.bits, CopyBucket(old));
+      undo.memory_bytes += old.size_bytes();
+    }
+    Vacate(targets[i].node);
+    cache_.Remove(targets[i].node);
+    ++split;
   }
-  for (Revision::Tier& tier : revision.tiers) {
-    nodes_.MutableChain(nodes_[tier.node]).swap(tier.chain);
+  // The hashes come after the buckets, since a captured bucket is rescued with its old root.
+  for (Edit& edit : undo.edits) {
+    if (edit.kind != Edit::Kind::kUnhashed) nodes_.SwapSubtree(nodes_[edit.node], edit.subtree);
+  }
+  for (std::size_t begin = 0; const Revision::Tier& tier : revision.tiers) {
+    nodes_.MutableChain(nodes_[tier.node])
+        .assign(revision.tier_chains, begin, tier.chain_end - begin);
+    begin = tier.chain_end;
     MarkChanged(tier.node);
   }
-  for (Revision::Split& split : revision.splits) Graft(std::move(split));
-  key_count_ += revision.added_keys;
+  for (Split& one : revision.splits) {
+    Graft(one);
+    one.parts.clear();
+  }
+  key_count_ += revision.rewritten.added_keys;
   tip_ = tip;
+  const std::vector<Undo> ended = KeepRecent(std::move(undo), revision.can_undo, committed);
+  lock.unlock();
+  Trim();
+}
 
+std::vector<Tree::Undo> Tree::KeepRecent(Undo undo, bool can_undo, Version committed) {
   recent_bytes_ += undo.memory_bytes;
   recent_.push_back(std::move(undo));
   const auto oldest_must_go = [&] {
-    if (!revision.can_undo) return true;
+    if (!can_undo) return true;
     // The version before the committed one stays too, for readers that began just before a commit.
     if (recent_.front().version >= committed) {
       return recent_.size() > 1 && recent_bytes_ > memory_bytes_ / kMemoryPerUncommittedByte;
     }
     return recent_.size() > kRecentVersions || recent_bytes_ > memory_bytes_ / kMemoryPerRecentByte;
   };
-  while (!recent_.empty() && oldest_must_go()) {
+  std::vector<Undo> ended;
+  for (; !recent_.empty() && oldest_must_go(); recent_.pop_front()) {
     recent_bytes_ -= recent_.front().memory_bytes;
-    expired.push_back(std::move(recent_.front()));
-    recent_.pop_front();
+    ended.push_back(std::move(recent_.front()));
   }
-  Trim(std::move(lock));
-  for (const Undo& old : expired) {
-    for (const Revision::Edit& edit : old.edits) __builtin_prefetch(edit.old_bucket.get());
+  return ended;
+}
+
+void Tree::Patch(const Target& target, const BucketPatch& patch) {
+  const Node& node = nodes_[target.node];
+  if (target.keeps_page) {
+    cache_.Patch(target.node, patch);
+    if (!node.changed) ++changed_buckets_;
+    return MarkChanged(target.node);
   }
+  const bool was_dirty = nodes_.IsDirty(node);
+  Vacate(target.node);
+  cache_.Patch(target.node, patch);
+  MarkDirty(target.node, was_dirty);
 }
 
 void Tree::MarkChanged(NodeId id) {
-  if (!std::exchange(nodes_[id].changed, true)) changed_.push_back(id);
+  Node& node = nodes_[id];
+  if (node.changed) return;
+  node.changed = true;
+  changed_.push_back(id);
 }
 
-// Gives up a bucket's page, or its part in the dirty totals, before something takes its place.
-void Tree::Vacate(Node& node) {
-  if (!node.dirty()) {
-    freed_.push_back(node.page());
-  } else if (node.link != 0) {
-    dirty_bytes_ -= cache_.Find(node)->memory_bytes();
+// Gives up a bucket's page, or its part in the dirty totals, before it changes or goes.
+void Tree::Vacate(NodeId id) {
+  Node& node = nodes_[id];
+  if (!nodes_.IsDirty(node)) {
+    freed_.push_back(nodes_.PageOf(node));
+    nodes_.SetPage(node, {});
+  } else if (node.has_cells) {
+    dirty_bytes_ -= cache_.BytesOf(node);
+    Standing& standing = cache_.StandingOf(node);
+    if (standing.writing == Standing::Writing::kCaptured) rescued_.push_back(CopyDirty(id));
+    standing.writing = Standing::Writing::kNo;
   }
 }
 
-void Tree::SetDirty(NodeId id, BucketRef bucket) {
-  nodes_[id].location = 0;
-  dirty_bytes_ += bucket->memory_bytes();
-  if (!nodes_[id].changed) ++changed_buckets_;
-  if (!nodes_[id].changed || !cache_.Find(nodes_[id]).delta().empty()) {
-    changed_bytes_ += bucket->memory_bytes();
-  }
-  cache_.Put(id, std::move(bucket));
+// Counts a whole bucket that was vacated and has been filled again.
+void Tree::MarkDirty(NodeId id, bool was_dirty) {
+  const Node& node = nodes_[id];
+  dirty_bytes_ += cache_.BytesOf(node);
+  if (!was_dirty || !node.changed) changed_bytes_ += cache_.BytesOf(node);
+  if (!was_dirty) dirty_.push_back(id);
+  if (!node.changed) ++changed_buckets_;
   MarkChanged(id);
+}
+
+void Tree::PutDirty(NodeId id, const HashedBucket& bucket) {
+  Vacate(id);
+  nodes_.SetSubtree(nodes_[id], bucket.root);
+  cache_.Put(id, *bucket.bucket);
+  MarkDirty(id, /*was_dirty=*/false);
 }
 
 // The node at `place`, or the bucket above it.
 NodeId Tree::NodeAt(const Place& place) const {
   NodeId id = kRootNode;
-  for (Place at = place_; at.depth < place.depth && nodes_[id].inner(); ++at.depth) {
+  for (Place at = place_; at.depth < place.depth && nodes_[id].inner; ++at.depth) {
     id = nodes_[id].child(at.GoesRight(place.bits));
   }
   return id;
@@ -210,14 +150,10 @@ NodeId Tree::Reach(const Place& place, std::uint64_t split_position) {
   NodeId id = kRootNode;
   for (Place at = place_; at.depth < place.depth; ++at.depth) {
     Node& node = nodes_[id];
-    if (!node.inner()) {
-      Vacate(node);
+    if (!node.inner) {
+      Vacate(id);
       cache_.Remove(id);
-      node.kind = Node::Kind::kInner;
-      node.link = nodes_.size();
-      node.location = split_position;
-      nodes_.Grow(nodes_.size() + 2);
-      for (const bool right : {false, true}) nodes_[node.child(right)].heat = node.heat / 2;
+      nodes_.Split(node, split_position);
       if (split_position != 0) MarkChanged(id);
     }
     id = node.child(at.GoesRight(place.bits));
@@ -225,13 +161,17 @@ NodeId Tree::Reach(const Place& place, std::uint64_t split_position) {
   return id;
 }
 
-void Tree::Graft(Revision::Split split) {
-  for (PlacedBucket& part : split.parts) {
-    const NodeId id = Reach(part.place, split.position);
-    nodes_[id].subtree = part.hashed.root;
-    SetDirty(id, std::move(part.hashed.bucket));
+void Tree::Graft(const Split& split) {
+  for (const PlacedBucket& part : split.parts) {
+    PutDirty(Reach(part.place, split.position), part.hashed);
   }
-  TF_CHECK(nodes_.Rehash(NodeAt(split.place)).ok());
+  // The nodes just above may now be high enough to keep their hashes.
+  NodeId id = kRootNode;
+  Place at = place_;
+  for (; at.depth < split.place.depth && nodes_[id].hashed(); ++at.depth) {
+    id = nodes_[id].child(at.GoesRight(split.place.bits));
+  }
+  TF_CHECK(nodes_.Rehash(id, at.depth).ok());
 }
 
 }  // namespace tallyfold::paged

@@ -1,0 +1,66 @@
+#include "stores/paged/cache/chunk_pool.h"
+
+#include <sys/mman.h>
+
+#include <memory>
+
+#include "base/allocator.h"
+#include "base/check.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// Below this, partly used regions and chunks would be too much of the memory.
+constexpr std::size_t kLeastLargeBytes = 12 << 20;
+
+}  // namespace
+
+ChunkPool::ChunkPool(std::size_t expected_bytes) : large_(expected_bytes >= kLeastLargeBytes) {}
+
+ChunkPool::~ChunkPool() {
+  for (const std::span<char> region : regions_) munmap(region.data(), region.size());
+}
+
+// Regions come straight from the kernel. The general allocator would keep them after a rollback,
+// in arenas where the next state might not find them.
+void ChunkPool::AddRegion() {
+  const std::size_t size_bytes = kHugePageBytes * (1 + regions_.size());
+  const std::size_t mapped_bytes = size_bytes + kHugePageBytes;
+  void* start =
+      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TF_CHECK(start != MAP_FAILED);
+  regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
+  madvise(start, mapped_bytes, MADV_NOHUGEPAGE);
+  std::size_t space_bytes = mapped_bytes;
+  std::align(kHugePageBytes, size_bytes, start, space_bytes);
+  // The first stays in small pages, so that a small state with much memory stays small. A refusal
+  // costs only speed.
+  if (regions_.size() > 1) madvise(start, size_bytes, MADV_HUGEPAGE);
+  for (std::size_t end = size_bytes; end > 0; end -= kChunkBytes) {
+    free_chunks_.push_back(static_cast<char*>(start) + end - kChunkBytes);
+  }
+}
+
+char* ChunkPool::Allocate(std::size_t size_bytes) {
+  if (!large_ || size_bytes != kChunkBytes) return static_cast<char*>(::operator new(size_bytes));
+  if (free_chunks_.empty()) AddRegion();
+  char* const chunk = free_chunks_.back();
+  free_chunks_.pop_back();
+  return chunk;
+}
+
+void ChunkPool::Free(char* chunk, std::size_t size_bytes) {
+  if (!large_ || size_bytes != kChunkBytes) return ::operator delete(chunk);
+  free_chunks_.push_back(chunk);
+}
+
+void ChunkPool::ReleaseFree() {
+  // The kernel would otherwise fill the gaps again, to make huge pages of them.
+  for (const std::span<char> region : regions_) {
+    madvise(region.data(), region.size(), MADV_NOHUGEPAGE);
+  }
+  for (char* const chunk : free_chunks_) madvise(chunk, kChunkBytes, MADV_DONTNEED);
+  PurgeFreedPages();
+}
+
+}  // namespace tallyfold::paged

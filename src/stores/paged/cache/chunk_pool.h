@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <new>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+namespace tallyfold::paged {
+
+// Memory for one shard's nodes and cache. Updates are scattered over hundreds of megabytes, which
+// is the worst case for the TLB, so a large shard cuts equal chunks from huge pages of its own.
+// Not thread-safe. Every chunk must be freed before the pool is destroyed.
+class ChunkPool {
+ public:
+  static constexpr std::size_t kChunkBytes = 32 << 10;
+
+  // A pool that is expected to stay small just calls the general allocator.
+  explicit ChunkPool(std::size_t expected_bytes);
+  ChunkPool(const ChunkPool&) = delete;
+  ChunkPool& operator=(const ChunkPool&) = delete;
+  ~ChunkPool();
+
+  bool large() const { return large_; }
+
+  // Any size but kChunkBytes comes from the general allocator.
+  char* Allocate(std::size_t size_bytes);
+  void Free(char* chunk, std::size_t size_bytes);
+
+  // Gives the memory of the free chunks back to the kernel.
+  void ReleaseFree();
+
+  // What partly used chunks and pages take up.
+  std::size_t slack_bytes() const { return large_ ? kSlackBytes : 0; }
+
+ private:
+  static constexpr std::size_t kSlackBytes = 2 << 20;
+
+  void AddRegion();
+
+  const bool large_;
+  std::vector<char*> free_chunks_;
+  std::vector<std::span<char>> regions_;
+};
+
+// An array that grows without moving its items, or holding room for as many again.
+template <typename Item>
+class ChunkedArray {
+ public:
+  explicit ChunkedArray(ChunkPool& pool) : pool_(pool) {}
+  ChunkedArray(const ChunkedArray&) = delete;
+  ChunkedArray& operator=(const ChunkedArray&) = delete;
+  ~ChunkedArray() {
+    for (Item* chunk : chunks_) pool_.Free(reinterpret_cast<char*>(chunk), ChunkPool::kChunkBytes);
+  }
+
+  std::size_t size() const { return size_; }
+  std::size_t memory_bytes() const { return size_ * sizeof(Item); }
+
+  Item& operator[](unsigned index) { return chunks_[index / kPerChunk][index % kPerChunk]; }
+  const Item& operator[](unsigned index) const {
+    return chunks_[index / kPerChunk][index % kPerChunk];
+  }
+
+  void GrowTo(std::size_t size) {
+    for (; size_ < size; ++size_) {
+      if (size_ % kPerChunk == 0) {
+        chunks_.push_back(reinterpret_cast<Item*>(pool_.Allocate(ChunkPool::kChunkBytes)));
+      }
+      new (chunks_.back() + size_ % kPerChunk) Item();
+    }
+  }
+
+ private:
+  static_assert(std::is_trivially_destructible_v<Item>);
+  static constexpr unsigned kPerChunk = ChunkPool::kChunkBytes / sizeof(Item);
+
+  ChunkPool& pool_;
+  std::vector<Item*> chunks_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace tallyfold::paged

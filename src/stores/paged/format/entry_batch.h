@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "stores/paged/format/entry.h"
+#include "stores/paged/format/place.h"
+
+namespace tallyfold::paged {
+
+// Decodes many runs of entries where they lie, and hashes their keys and values together. The bytes
+// must stay in place. For one thread.
+class EntryBatch {
+ public:
+  void Reserve(std::size_t entry_count) { entries_.reserve(entry_count); }
+  void Clear();
+
+  // Adds a run, and returns whether it decodes.
+  [[nodiscard]] bool Add(std::string_view bytes);
+  // Adds the run that two ascending ones with hashed keys give. Where both have a key, the newer
+  // entry is taken. Their batches must stay as they are.
+  void AddMerged(std::span<const EntryView> older, std::span<const EntryView> newer);
+
+  // Each may be called once, after the last run.
+  void HashKeys() { HashMissing(&EntryView::key, &EntryView::key_hash, key_hashes_); }
+  void HashValues() { HashMissing(&EntryView::value, &EntryView::value_hash, value_hashes_); }
+
+  std::size_t entry_count() const { return entries_.size(); }
+  std::span<EntryView> run(std::size_t index) {
+    const std::size_t begin = index == 0 ? 0 : ends_[index - 1];
+    return std::span(entries_).subspan(begin, ends_[index] - begin);
+  }
+
+ private:
+  void HashMissing(std::string_view EntryView::* field, const Hash* EntryView::* hash,
+                   std::vector<Hash>& hashes);
+
+  std::vector<EntryView> entries_;
+  std::vector<std::size_t> ends_;
+  std::vector<std::string_view> messages_;
+  std::vector<Hash> key_hashes_;
+  std::vector<Hash> value_hashes_;
+};
+
+// Whether the hashed keys are ascending, distinct and under `place`.
+bool InOrderAndPlace(std::span<const EntryView> entries, const Place& place);
+
+}  // namespace tallyfold::paged
