@@ -1,7 +1,7 @@
 // Pages that 0.3.2 wrote hold whole keys, and have no heat and no deltas. They are changed in
-// place.
+// place. Those of d26fc18 come from before the tree and the cache were rebuilt.
 //
-// The fixture is the directory that the release left after the first kSavedVersions blocks below,
+// Each fixture is the directory that its build left after the first kSavedVersions blocks below,
 // one more that was never committed, and a power cut. Never remake it.
 
 #include <zstd.h>
@@ -48,8 +48,8 @@ TestBlock BlockAt(std::uint64_t version) {
   return block;
 }
 
-Status Install(CrashRig& rig, std::uint64_t memory_bytes) {
-  std::ifstream file(TALLYFOLD_FIXTURES "/pages-0.3.2.zst", std::ios::binary);
+Status Install(CrashRig& rig, std::uint64_t memory_bytes, std::string_view writer = "0.3.2") {
+  std::ifstream file(fmt::format(TALLYFOLD_FIXTURES "/pages-{}.zst", writer), std::ios::binary);
   const std::string packed(std::istreambuf_iterator<char>(file), {});
   std::string plain(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
   TF_CHECK(ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) ==
@@ -97,6 +97,14 @@ TEST_P(OldPages, PowerCutInTheFirstStartAndItsCommits) {
             .before = [](CrashRig& rig) { return Install(rig, kMemories[1]); },
             .during = [](CrashRig& rig) { return GoOn(rig, 2); },
             .after = ExpectWhole});
+}
+
+// These frames must also be the very ones that a new node writes.
+TEST_P(OldPages, PowerCutInTheFirstStartOfTheRebuiltTree) {
+  RunSweep({.fault = {.kind = Fault::Kind::kPowerCut, .operations = Operations::kChanges},
+            .before = [](CrashRig& rig) { return Install(rig, kMemories[1], "d26fc18"); },
+            .during = [](CrashRig& rig) { return GoOn(rig, 1); },
+            .after = [](CrashRig& rig) { rig.RecoverAndCheck(); }});
 }
 
 TEST(OldPage, EveryVersionReadsTheSameAsTheKeysAreRewritten) {

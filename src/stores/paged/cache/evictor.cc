@@ -106,11 +106,11 @@ bool Evictor::Sweep(std::size_t limit_bytes) {
   }
   if (by_worth.empty()) return false;
 
-  // A cache that is far over its limit gives up as large a part of the sample.
+  // A cache that is far over its limit gives up nearly as large a part of the sample.
   const std::size_t cached_per_excess_byte =
       cache_.memory_bytes() / (cache_.memory_bytes() - limit_bytes);
   const std::size_t wanted_bytes =
-      sampled_bytes / std::min(kSampledPerThinnedByte, cached_per_excess_byte);
+      sampled_bytes / std::min(kSampledPerThinnedByte, cached_per_excess_byte + 1);
   std::ranges::make_heap(by_worth, std::greater());
   chosen_.clear();
   float price = 0;
