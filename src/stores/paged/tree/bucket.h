@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "merkle/sparse_tree.h"
+#include "stores/paged/tree/prefetch.h"
 
 namespace tallyfold::paged {
 
@@ -57,6 +58,12 @@ struct Bucket {
 
   Spots HeldSpots() const;
 };
+
+// Enough for the list of a whole bucket's cells. The bucket need not be there any more.
+inline void PrefetchCells(const Bucket* bucket) {
+  constexpr std::size_t kUsualBytes = 320;
+  PrefetchMemory(bucket, kUsualBytes);
+}
 
 // A bucket outside the cache, which never changes. It may be null.
 using BucketRef = std::shared_ptr<const Bucket>;

@@ -18,7 +18,7 @@ class CellJoiner {
  public:
   explicit CellJoiner(HashPlan& plan) : plan_(plan) {}
 
-  void Add(std::size_t depth, HashPlan::Future subtree) {
+  [[gnu::flatten]] void Add(std::size_t depth, HashPlan::Future subtree) {
     for (; (waiting_ >> depth) % 2 == 1; --depth) {
       subtree = plan_.Join(lefts_[depth], subtree);
       waiting_ ^= 1U << depth;

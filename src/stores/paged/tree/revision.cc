@@ -57,6 +57,7 @@ class Planner {
       const NodeId id = edits_[walker.edit].node;
       if (place.depth == depth || (!tiers.empty() && tiers.back().node == id)) continue;
       tiers.emplace_back(Place::Of(place.bits, depth), id);
+      nodes_.PrefetchDetail(nodes_[id]);
     }
     std::ranges::inplace_merge(tiers, tiers.begin() + above, {},
                                [](const Revision::Tier& tier) { return tier.place.bits; });
@@ -75,6 +76,7 @@ class Planner {
       }
       const bool right = Place::Of(0, depth).GoesRight(place.bits);
       const NodeId child = nodes_[edit.node].child(right);
+      PrefetchLine(&nodes_[child]);
       count += std::exchange(last_child, child) != child ? 1 : 0;
       edits_[count - 1].node = child;
       edit.children[right ? 1 : 0] = count - 1;
@@ -89,7 +91,6 @@ class Planner {
     for (std::size_t i = 0; i < edits_.size(); ++i) {
       Edit& edit = edits_[i];
       const Node& node = nodes_[edit.node];
-      nodes_.PrefetchDetail(node);
       if (!node.inner) continue;
       edit.kind = node.hashed() ? Edit::Kind::kHashed : Edit::Kind::kUnhashed;
       const bool right = edit.children[1] == Edit::kUntouched;

@@ -61,6 +61,7 @@ class Rewriter {
     next_cell_ = 0;
     cells_.clear();
     values_.clear();
+    for (const Target& target : group) PrefetchCells(target.bucket);
     std::size_t index = first_update_;
     for (const Target& target : group) {
       Cell cell(*target.bucket);

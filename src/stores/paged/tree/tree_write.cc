@@ -14,7 +14,9 @@ constexpr std::size_t kMemoryPerRecentByte = 32;
 // Past this even uncommitted ones go, and reads at the commit point rewind through the log.
 constexpr std::size_t kMemoryPerUncommittedByte = 3;
 
+// How far ahead the processor is asked for the part of a bucket that moves, and for smaller things.
 constexpr std::size_t kPatchesAhead = 2;
+constexpr std::size_t kLinesAhead = 8;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ void Tree::Publish(Located located, Revision revision, const Tip& tip, Version c
   std::unique_lock lock(mutex_);
   auto split = revision.splits.begin();
   for (std::size_t i = 0; i < targets.size(); ++i) {
+    if (i + kLinesAhead < targets.size()) PrefetchCells(targets[i + kLinesAhead].bucket);
     if (i + kPatchesAhead < targets.size()) {
       const Bucket& later = *cache_.Find(nodes_[targets[i + kPatchesAhead].node]);
       const std::size_t offset = revision.rewritten.PatchOf(i + kPatchesAhead).cells[0].body_offset;
@@ -46,7 +49,10 @@ void Tree::Publish(Located located, Revision revision, const Tip& tip, Version c
     ++split;
   }
   // The hashes come after the buckets, since a captured bucket is rescued with its old root.
-  for (Edit& edit : undo.edits) {
+  for (std::size_t i = 0; i < undo.edits.size(); ++i) {
+    const std::size_t ahead = std::min(i + 2 * kLinesAhead, undo.edits.size() - 1);
+    nodes_.PrefetchDetail(nodes_[undo.edits[ahead].node]);
+    Edit& edit = undo.edits[i];
     if (edit.kind != Edit::Kind::kUnhashed) nodes_.SwapSubtree(nodes_[edit.node], edit.subtree);
   }
   for (std::size_t begin = 0; const Revision::Tier& tier : revision.tiers) {
