@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "disk/files.h"
-#include "stores/paged/cache/page_reader.h"
-#include "stores/paged/shard.h"
 #include "disk/memory_disk.h"
 #include "merkle/sha256.h"
 #include "state/model_checks.h"
+#include "stores/paged/cache/page_reader.h"
+#include "stores/paged/shard.h"
 #include "support/expect.h"
 
 namespace tallyfold::paged {

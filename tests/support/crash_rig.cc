@@ -298,6 +298,7 @@ void CrashRig::CheckLogs() {
   if (expected.empty()) {
     CrashRig twin(runtime_, options_);
     twin.engine_options().ledger = engine_options_.ledger;
+    twin.engine_options().tuning.bucket_keys = engine_options_.tuning.bucket_keys;
     twin.SetGenesis(model_.StateAt(Version{0}));
     ASSERT_OK(twin.Boot());
     while (twin.model().tip() < model_.tip()) {

@@ -199,7 +199,8 @@ std::vector<Entry> FindEntries(std::span<const Hash> key_hashes, const KeySource
   for (std::size_t begin = 0; begin < key_hashes.size(); begin += kKeysPerBatch) {
     const std::size_t end = std::min(key_hashes.size(), begin + kKeysPerBatch);
     batch.Clear();
-    for (std::size_t i = begin; i < end; ++i) TF_CHECK(batch.Add(EntriesAt(found, i, key_hashes[i])));
+    for (std::size_t i = begin; i < end; ++i)
+      TF_CHECK(batch.Add(EntriesAt(found, i, key_hashes[i])));
     batch.HashKeys();
     for (std::size_t i = begin; i < end; ++i) {
       const std::span<const EntryView> run = batch.run(i - begin);

@@ -37,8 +37,8 @@ Status LoadBuckets(Disk& disk, std::span<BucketHandle> handles, const LoadOption
 Result<Located> LoadAndLocate(Disk& disk, Tree& tree, std::span<const Update> updates,
                               std::size_t gap_bytes);
 
-// The entry for each hash, from sources whose handles are loaded. A key that has none gets a deleted
-// entry with no history. Inline values are not hashed.
+// The entry for each hash, from sources whose handles are loaded. A key that has none gets a
+// deleted entry with no history. Inline values are not hashed.
 std::vector<Entry> FindEntries(std::span<const Hash> key_hashes, const KeySources& found);
 
 // The steps of loading, for a scan that wants only some of the buckets. The pages point into the

@@ -21,7 +21,8 @@ float Thinner::HeatOf(const Cell& cell) const {
 }
 
 // The parts that thinning can drop are the entries of a whole bucket, or the cells of a thin one.
-// Those that are hotter than the price stay anyway, so the rest must pay for the rest of the memory.
+// Those that are hotter than the price stay anyway, so the rest must pay for the rest of the
+// memory.
 float Thinner::WorthOf(const Bucket& bucket, std::size_t reads) {
   heats_.clear();
   if (bucket.whole != 0) {

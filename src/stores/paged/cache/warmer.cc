@@ -40,7 +40,8 @@ bool MayHaveHotKeys(Shard& shard) {
          summary.tip.log_position > shard.tree().pages().live_bytes() / kPageBytesPerLogByte;
 }
 
-// The heat that a scan has met, and the part of it that says that the chosen keys will change again.
+// The heat that a scan has met, and the part of it that says that the chosen keys will change
+// again.
 struct Yield {
   double heat = 0;
   double repeated_heat = 0;

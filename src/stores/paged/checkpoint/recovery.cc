@@ -33,10 +33,7 @@ class BucketCutter {
  public:
   // With no `places`, each bucket is as shallow as `bucket_keys` allows.
   BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys)
-      : shard_(shard),
-        places_(std::move(places)),
-        bucket_keys_(bucket_keys),
-        widest_(shard) {}
+      : shard_(shard), places_(std::move(places)), bucket_keys_(bucket_keys), widest_(shard) {}
 
   void Add(const EntryList& entries) {
     Compact();
@@ -65,8 +62,8 @@ class BucketCutter {
       // The last bucket takes any strays, which then fail its checks.
       while (end < pending_.size() && (done_ || pending_[end].top <= place.last())) ++end;
       if (!no_more_entries && (end == pending_.size() || place.last() == shard_.last())) break;
-      bodies.push_back(
-          {place, std::string_view(bytes_).substr(OffsetOf(next_), OffsetOf(end) - OffsetOf(next_))});
+      bodies.push_back({place, std::string_view(bytes_).substr(OffsetOf(next_),
+                                                               OffsetOf(end) - OffsetOf(next_))});
       next_ = end;
       ++cut_count_;
       if (done_) break;

@@ -6,12 +6,12 @@
 // and a digit takes four bits. Bytes with no pattern grow by a few percent.
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
-#include <span>
-#include <cstdint>
 
 #include "base/coding.h"
 

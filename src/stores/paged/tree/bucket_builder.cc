@@ -28,7 +28,8 @@ void BucketBuilder::AddUnheldCell(std::size_t depth, HashPlan::Future subtree) {
   AddCell(depth, subtree, /*held=*/false, 0);
 }
 
-[[gnu::flatten]] void BucketBuilder::AddCellOf(std::span<const EntryView> entries, std::size_t depth, bool held) {
+[[gnu::flatten]] void BucketBuilder::AddCellOf(std::span<const EntryView> entries,
+                                               std::size_t depth, bool held) {
   const std::size_t begin = body_.size();
   for (const EntryView& entry : entries) {
     if (entry.present()) plan_.AddLeaf(*entry.key_hash, *entry.value_hash);

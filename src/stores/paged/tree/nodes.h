@@ -5,7 +5,8 @@
 //
 //   16 bytes   two nodes, which are all that a search reads
 //   40 bytes   its root and its page
-//   10 bytes   the hashes of inner nodes, without the lowest two levels, which are joined when needed
+//   10 bytes   the hashes of inner nodes, without the lowest two levels, which are joined when
+//   needed
 //    8 bytes   the position of a split, unless the base has it
 
 #include <array>
@@ -70,7 +71,9 @@ class Nodes {
   std::vector<Reached> FindBuckets(std::span<const Hash> key_hashes) const;
 
   // The root, buckets and tier nodes are always hashed.
-  void PrefetchDetail(const Node& node) const { PrefetchMemory(&details_[node.detail], sizeof(Detail)); }
+  void PrefetchDetail(const Node& node) const {
+    PrefetchMemory(&details_[node.detail], sizeof(Detail));
+  }
   Subtree SubtreeOf(const Node& node) const;
   HashPlan::Future PlanSubtree(const Node& node, HashPlan& plan) const;
   void SetSubtree(Node& node, const Subtree& subtree);

@@ -177,7 +177,8 @@ void Tree::Reserve(std::span<const Hash> key_hashes, Reservation& reservation) {
         reservation.missing.emplace_back(ThinHandle(bucket.id, bucket.place(), room_bytes));
     handle.pin = &reservation.pin;
     if (DeltaBytesAfter(handle.delta, own) > delta_limit_bytes) handle.whole_from_entries = 0;
-    const std::size_t may_split_from = bucket_keys_ - std::min(bucket_keys_, CountDistinct(own) - 1);
+    const std::size_t may_split_from =
+        bucket_keys_ - std::min(bucket_keys_, CountDistinct(own) - 1);
     handle.whole_from_entries = std::min(handle.whole_from_entries, may_split_from);
     for (const Hash& key_hash : own) handle.wanted.set(SpotOf(key_hash.top(), bucket.depth));
   }

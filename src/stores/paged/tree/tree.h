@@ -5,7 +5,8 @@
 //
 //   the readers' lock   Readers copy out what they need under it. Every change takes it too.
 //   the layout lock     Every change takes it first. The one writer holds it while it plans a
-//                       version, so it reads buckets in place, and keeps readers out only to publish.
+//                       version, so it reads buckets in place, and keeps readers out only to
+//                       publish.
 //
 // No I/O happens under either.
 

@@ -71,7 +71,8 @@ Status Tree::ExtendTier(const Place& place, Version version, std::uint64_t posit
   const BothLocks locks(*this);
   const NodeId id = NodeAt(place);
   if (!nodes_[id].inner) return Error(Code::kCorrupt, "a tier record names no inner node");
-  ExtendChain(nodes_.MutableChain(nodes_[id]), position, LevelOf(OwnerOf(place), version), forget_before);
+  ExtendChain(nodes_.MutableChain(nodes_[id]), position, LevelOf(OwnerOf(place), version),
+              forget_before);
   MarkChanged(id);
   return {};
 }

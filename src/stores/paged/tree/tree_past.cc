@@ -1,9 +1,8 @@
 // The tree at earlier versions. A recent one is seen through the edits that later versions undo.
 // An old one has the shape that the nodes' split positions give, and its hashes come from the log.
 
-#include <vector>
-
 #include <algorithm>
+#include <vector>
 
 #include "stores/paged/tree/tree.h"
 
@@ -165,8 +164,7 @@ bool Tree::FindSources(std::optional<Version> version, std::span<const Hash> key
 }
 
 OldPiece Tree::OldBucket(NodeId id, const Place& place) {
-  if (nodes_[id].inner)
-    return {.place = place, .split_position = nodes_.SplitPosition(nodes_[id])};
+  if (nodes_[id].inner) return {.place = place, .split_position = nodes_.SplitPosition(nodes_[id])};
   return {.place = place, .bucket = WholeHandle(id, place)};
 }
 
