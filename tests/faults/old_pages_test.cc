@@ -99,12 +99,18 @@ TEST_P(OldPages, PowerCutInTheFirstStartAndItsCommits) {
             .after = ExpectWhole});
 }
 
-// These frames must also be the very ones that a new node writes.
 TEST_P(OldPages, PowerCutInTheFirstStartOfTheRebuiltTree) {
   RunSweep({.fault = {.kind = Fault::Kind::kPowerCut, .operations = Operations::kChanges},
             .before = [](CrashRig& rig) { return Install(rig, kMemories[1], "d26fc18"); },
             .during = [](CrashRig& rig) { return GoOn(rig, 1); },
-            .after = [](CrashRig& rig) { rig.RecoverAndCheck(); }});
+            .after = ExpectWhole});
+}
+
+TEST(OldPage, TheRebuiltTreeWritesTheVerySameFrames) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    ASSERT_OK(Install(rig, kMemories[1], "d26fc18"));
+    rig.RecoverAndCheck();
+  });
 }
 
 TEST(OldPage, EveryVersionReadsTheSameAsTheKeysAreRewritten) {

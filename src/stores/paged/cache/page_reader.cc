@@ -123,27 +123,31 @@ Status PageDecoder::Decode(std::span<BucketHandle* const> handles,
 }
 
 Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
-  entries_.HashValues();
-  builder_.ReserveEntries(entries_.entry_count());
+  const auto is_whole = [&](std::size_t index) {
+    return EntriesOf(index).size() >= handles[index]->whole_from_entries;
+  };
   adopting_.clear();
   for (std::size_t i = 0; i < handles.size(); ++i) {
-    BucketHandle& handle = *handles[i];
-    if (EntriesOf(i).size() >= handle.whole_from_entries) {
+    is_whole(i) || handles[i]->wanted.any() ? adopting_.push_back(i) : entries_.Forget(i);
+  }
+  entries_.HashValues();
+  builder_.ReserveEntries(entries_.entry_count());
+  for (const std::size_t i : adopting_) {
+    const BucketHandle& handle = *handles[i];
+    if (is_whole(i)) {
       builder_.AddWhole(handle.place.depth, EntriesOf(i), handle.delta);
-    } else if (handle.wanted.any()) {
-      builder_.AddThin(handle.place.depth, EntriesOf(i), handle.delta, handle.wanted);
     } else {
-      continue;
+      builder_.AddThin(handle.place.depth, EntriesOf(i), handle.delta, handle.wanted);
     }
-    adopting_.push_back(&handle);
   }
   built_.clear();
   builder_.Finish(built_);
   for (std::size_t i = 0; i < built_.size(); ++i) {
-    if (built_[i].root != adopting_[i]->root) {
-      return BadPage(adopting_[i]->page, "does not match the Merkle tree");
+    BucketHandle& handle = *handles[adopting_[i]];
+    if (built_[i].root != handle.root) {
+      return BadPage(handle.page, "does not match the Merkle tree");
     }
-    adopting_[i]->bucket = std::move(built_[i].bucket);
+    handle.bucket = std::move(built_[i].bucket);
   }
   return {};
 }

@@ -60,7 +60,7 @@ class PageDecoder {
   std::vector<std::string> bodies_;
   PageEntries entries_;
   BucketBuilder builder_{BucketBuilder::Roots::kWanted};
-  std::vector<BucketHandle*> adopting_;
+  std::vector<std::size_t> adopting_;
   std::vector<HashedBucket> built_;
 };
 

@@ -16,6 +16,8 @@ namespace {
 // The traffic itself warms a smaller shard within a moment.
 constexpr std::uint64_t kLeastShardKeys = 10'000;
 constexpr std::size_t kBucketsPerRun = 256;
+// Decoded, more of them would not stay in the processor's cache.
+constexpr std::size_t kBucketsPerChoice = 64;
 constexpr std::size_t kGapBytes = 8 << 10;
 constexpr std::size_t kWorkersPerThread = 5;
 constexpr std::uint64_t kPageBytesPerLogByte = 256;
@@ -49,11 +51,10 @@ struct Yield {
 
 // Caches up to this many keys of these buckets. Hashing is most of the cost, so the buckets that
 // have none of those keys are spared it.
-Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles, std::size_t key_count,
+Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles,
+                    std::span<const std::string_view> pages, std::size_t key_count,
                     PageDecoder& decoder, Yield& yield) {
   const HeatScale& scale = shard.tree().heat_scale();
-  std::vector<std::string_view> pages;
-  TF_ASSIGN(const AlignedBuffer buffer, ReadPages(shard.disk(), handles, kScanGapBytes, pages));
   TF_TRY(decoder.Decode(handles, pages));
 
   struct Candidate {
@@ -131,8 +132,17 @@ void Warmer::ReadHotKeys(Shard& shard) {
       tops.push_back(order[next++].second);
     }
     std::vector<BucketHandle> thin = tree.ThinHandlesOf(tops);
-    const auto key_count = static_cast<std::size_t>(keys_per_bucket * thin.size());
-    if (!AdmitWarmest(shard, PointersTo(std::span(thin)), key_count, decoder, yield).ok()) return;
+    const std::vector<BucketHandle*> handles = PointersTo(std::span(thin));
+    std::vector<std::string_view> pages;
+    const Result<AlignedBuffer> buffer = ReadPages(shard.disk(), handles, kScanGapBytes, pages);
+    if (!buffer.ok()) return;
+    for (std::size_t begin = 0; begin < handles.size(); begin += kBucketsPerChoice) {
+      const std::size_t count = std::min(kBucketsPerChoice, handles.size() - begin);
+      const Status admitted = AdmitWarmest(shard, std::span(handles).subspan(begin, count),
+                                           std::span(pages).subspan(begin, count),
+                                           std::ceil(keys_per_bucket * count), decoder, yield);
+      if (!admitted.ok()) return;
+    }
     if (yield.heat > kTellingHeat && yield.repeated_heat < yield.heat * kLeastYield) return;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ class PageEntries {
   // Hashes the keys too. Returns the index of a body that does not decode, does not fit its delta,
   // or has keys out of order or out of place, if there is one.
   [[nodiscard]] std::optional<std::size_t> Decode();
+  // Blanks the entries of one body, which spares hashing their values.
+  void Forget(std::size_t index) { std::ranges::fill(merged().run(index), EntryView()); }
   void HashValues() { merged().HashValues(); }
 
   std::size_t entry_count() { return merged().entry_count(); }
