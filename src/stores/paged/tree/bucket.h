@@ -92,7 +92,7 @@ class Cell {
 
   // The first cell.
   explicit Cell(const Bucket& bucket)
-      : next_(bucket.cells().data()), entries_(bucket.body().data(), 0) {
+      : next_(bucket.cells().data()), entries_(bucket.body().substr(0, 0)) {
     Read();
   }
   static Cell Of(const Bucket& bucket, std::uint64_t top) {

@@ -10,8 +10,8 @@
 namespace tallyfold::paged {
 namespace {
 
-// The coldest key that a cache holds then changes a few times in each half-life.
-constexpr std::uint64_t kHalfLifePerMemoryByte = 16;
+// The coldest key that a cache holds then changes a dozen times in each half-life.
+constexpr std::uint64_t kHalfLifePerMemoryByte = 48;
 
 // A thin bucket cannot be given a new page, so it is read whole before its delta grows long.
 constexpr std::size_t kLongestThinDeltaBytes = 1024;
