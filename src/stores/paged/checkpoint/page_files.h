@@ -55,7 +55,9 @@ struct PageHandle {
   PageAddress address;
   std::shared_ptr<File> file;
 
-  Extent extent() const { return {file.get(), address.offset(), address.length()}; }
+  // A disk gives a fifth more reads of a whole 4 KiB than of a part, and every write is padded to
+  // it.
+  Extent extent() const { return {file.get(), address.offset(), address.length(), kPageBytes}; }
 };
 
 // Any thread may call the const methods up to live_bytes. One at a time may call the rest.

@@ -133,13 +133,13 @@ Result<AlignedBuffer> ReadExtents(Disk& disk, std::span<Extent> extents, std::si
   buffer_offsets.reserve(extents.size());
   std::size_t total_bytes = 0;
   for (const Extent& extent : extents) {
-    const std::size_t sector = extent.file->sector_bytes();
-    const std::uint64_t begin = RoundDown(extent.offset, sector);
-    const std::uint64_t end = RoundUp(extent.offset + extent.length, sector);
+    const std::size_t unit = std::max<std::size_t>(extent.file->sector_bytes(), extent.unit_bytes);
+    const std::uint64_t begin = RoundDown(extent.offset, unit);
+    const std::uint64_t end = RoundUp(extent.offset + extent.length, unit);
     const bool joins = !runs.empty() && runs.back().file == extent.file &&
                        begin >= runs.back().begin && begin <= runs.back().end + gap_bytes &&
                        end - runs.back().begin <= kLargestReadBytes;
-    if (!joins) runs.push_back({extent.file, begin, end, RoundUp(total_bytes, sector)});
+    if (!joins) runs.push_back({extent.file, begin, end, RoundUp(total_bytes, unit)});
     Run& run = runs.back();
     run.end = std::max(run.end, end);
     total_bytes = run.buffer_offset + (run.end - run.begin);

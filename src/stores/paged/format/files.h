@@ -72,7 +72,8 @@ struct Extent {
   File* file = nullptr;
   std::uint64_t offset = 0;
   std::size_t length = 0;
-  std::string_view bytes;  // Set by ReadExtents.
+  std::size_t unit_bytes = 0;  // It is read in whole units of this, or of a sector if that is more.
+  std::string_view bytes;      // Set by ReadExtents.
 };
 
 // Reads in parallel, into the buffer that it returns. An extent that starts no more than
