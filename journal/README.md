@@ -13,6 +13,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
+- [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
 - [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)
