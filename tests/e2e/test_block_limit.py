@@ -113,6 +113,7 @@ def test_the_dearest_blocks_commit_within_the_bound_when_sent_at_once(make_clust
     check()
 
 
+@pytest.mark.quiet
 def test_the_stub_stays_within_the_bound_when_every_node_offers_64_mib(make_cluster, confine):
     cluster = make_cluster("--memory", BOUND)
     check = confine(cluster, ["stub0", "stub1"])

@@ -79,9 +79,10 @@ void BackgroundPace::AwaitTurn(std::unique_lock<std::mutex>& lock) {
   if (turn_at_ == due) turn_at_ = site_.runtime.Now();
 }
 
-Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(std::uint64_t bytes) {
+Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(Version version, std::uint64_t bytes) {
   std::shared_ptr<Pin> loan;
   if (site_.options.lend) {
+    if (!HasAged(version)) return Error(Code::kNotReady, "commits may need that memory");
     TF_ASSIGN(loan,
               site_.options.lend({.bytes = bytes, .given_up = [this] { return stopping(); }}));
   }
@@ -89,6 +90,16 @@ Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(std::uint64_t bytes) {
   loan_ = loan;
   stopped_or_lent_->NotifyAll();
   return loan;
+}
+
+bool BackgroundPace::HasAged(Version version) {
+  const std::lock_guard lock(mutex_);
+  const Time now = site_.runtime.Now();
+  if (version > awaited_) {
+    awaited_ = gate_.marker()->version();
+    borrow_at_ = now + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
+  }
+  return now >= borrow_at_;
 }
 
 void BackgroundPace::Stop() {

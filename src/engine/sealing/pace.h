@@ -30,13 +30,15 @@ class BackgroundPace {
   // Returns false once it has been stopped.
   bool Rest(Duration duration);
   // Waits for the host to lend memory. Others may wait for it in turn, so Yield takes no rest until
-  // the result is destroyed.
-  Result<std::shared_ptr<Pin>> Borrow(std::uint64_t bytes);
+  // the result is destroyed. Large blocks come in bursts and need the same memory, so a version
+  // is kNotReady until it has been seen committed for one interval of sealing.
+  Result<std::shared_ptr<Pin>> Borrow(Version version, std::uint64_t bytes);
 
   void Stop();
   bool stopping() const { return stopping_; }
 
  private:
+  bool HasAged(Version version);
   // These need mutex_.
   void WatchCommits(Time now);
   void AwaitTurn(std::unique_lock<std::mutex>& lock);
@@ -51,6 +53,8 @@ class BackgroundPace {
   Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.
   std::weak_ptr<Pin> loan_;
+  Version awaited_{};  // Versions up to this one may borrow from borrow_at_ on.
+  Time borrow_at_{};
   Time watched_at_;
   Duration busy_when_watched_{};
   bool commits_are_busy_ = false;

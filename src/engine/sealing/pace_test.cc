@@ -98,13 +98,33 @@ TEST(BackgroundPace, AStopEndsEveryWorkersRest) {
   });
 }
 
+TEST(BackgroundPace, ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval) {
+  Simulate(16, [](Paced& paced) {
+    int loans = 0;
+    paced.site.options.lend = [&](const auto&) {
+      ++loans;
+      return std::make_unique<Pin>();
+    };
+    for (int version = 1; version <= 2; ++version) paced.Pass(1s, 0);
+    EXPECT_EQ(paced.pace.Borrow(Version{1}, 1).status().code(), Code::kNotReady);
+    paced.Pass(59s, 0);
+    EXPECT_EQ(paced.pace.Borrow(Version{1}, 1).status().code(), Code::kNotReady);
+    EXPECT_EQ(loans, 0);
+    paced.Pass(1s, 0);
+    EXPECT_OK(paced.pace.Borrow(Version{1}, 1).status());
+    EXPECT_OK(paced.pace.Borrow(Version{2}, 1).status());
+    EXPECT_EQ(paced.pace.Borrow(Version{3}, 1).status().code(), Code::kNotReady);
+    EXPECT_EQ(loans, 2);
+  });
+}
+
 TEST(BackgroundPace, NoWorkerRestsOnBorrowedMemory) {
   Simulate(16, [](Paced& paced) {
     paced.site.options.lend = [](const auto&) { return std::make_unique<Pin>(); };
     paced.Overwork();
     const auto other = paced.runtime.Spawn("sealer", [&] { EXPECT_EQ(paced.RestedMs(), 5); });
     paced.runtime.Sleep(5ms);
-    const auto loan = paced.pace.Borrow(1);
+    const auto loan = paced.pace.Borrow(Version{0}, 1);
     EXPECT_EQ(paced.RestedMs(), 0);
     paced.runtime.Sleep(5s);
   });

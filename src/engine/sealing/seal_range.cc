@@ -146,7 +146,7 @@ class RangeCopy {
     const auto measure = [&](StoreSet& stores) { return stores.ledger().BytesToRead(next_); };
     TF_ASSIGN(const Snapshot::ReadingBytes reading, FromLogs(next_, measure));
     if (reading.version <= memory_bytes_ / 2) return {};
-    TF_ASSIGN(loan_, pace_.Borrow(2 * reading.version + reading.one_transaction));
+    TF_ASSIGN(loan_, pace_.Borrow(next_, 2 * reading.version + reading.one_transaction));
     return {};
   }
 

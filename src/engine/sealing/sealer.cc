@@ -211,6 +211,10 @@ Status Sealer::Seal() {
   if (!range.files.empty()) TF_TRY(publisher_.Publish({.added = range.files}));
   if (range.obstacle.code() == Code::kMismatch) unsealable_ = next;
   if (range.obstacle.code() == Code::kPruned) return {};
+  if (range.obstacle.code() == Code::kNotReady) {
+    seal_at_ = site_.runtime.Now() + interval_;
+    return {};
+  }
   TF_TRY(range.obstacle);
   if (gap.last || next <= *goal) {
     goal_ = goal;
