@@ -9,6 +9,7 @@ Side by side under the same load, the build from before sealing took 18 and 19 s
 Waiting for a lull in commits would never seal a large version on a ledger that is always busy.
 
 **What is left.** Blocks near the limit that go on for over an interval still take turns with the sealer, since both do not fit. Only sealing a version in parts would end that.
+The wait can reach three intervals, holds back later versions too, and begins again at a restart.
 
 **Test.** `BackgroundPace.ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval`. In three rounds side by side on a saturated machine, the test that found it took 18, 22 and 16 s before sealing,
 timed out each time without the fix, and took 19, 22 and 19 s with it. In one more crowded round even the build from before sealing overran the call's 30 s, so that test

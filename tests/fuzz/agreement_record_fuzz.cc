@@ -29,7 +29,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       TF_CHECK(again.voted.at(version).block->hash == vote.block->hash);
     }
     // One of the first format gains the two bytes that name the present one, and its origins.
-    TF_CHECK(!record->voted.empty() || encoded.substr(2) == bytes.substr(2) ||
+    // One of the next two gains an empty list of seats and an empty note of the pin.
+    TF_CHECK(!record->voted.empty() || encoded == bytes ||
+             encoded.substr(2) == std::string(bytes.substr(2)).append(3, '\0') ||
              encoded.substr(2).starts_with(bytes));
   }
   if (const auto record = DecodeHaltRecord(bytes); record.ok()) {

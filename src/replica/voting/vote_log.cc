@@ -134,8 +134,12 @@ Seats ReadSeats(Reader& reader) {
     return wire::Seat{reader.ReadVarint(), wire::BootId{reader.ReadFixed64()}};
   };
   Seats seats;
+  std::uint32_t least = 0;  // The validators ascend.
   for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
     const wire::Seating seating{NodeId{reader.ReadFixed32()}, read_seat(), read_seat()};
+    const std::uint32_t number = Number(seating.validator);
+    if (number < least || number >= kMaxValidators) reader.Fail();
+    least = number + 1;
     seats.Learn({&seating, 1});
   }
   return seats;
