@@ -1,12 +1,17 @@
-// Times plain reads at random old versions of a data directory, from the opening of the snapshot.
+// Times values, statements and proofs at old versions of a data directory, from the opening of the
+// snapshot. The newest version must be sealed.
 //
 //   old_values_benchmark DIRECTORY NEWEST_VERSION
 
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ctime>
+#include <map>
+#include <numeric>
 #include <random>
 
+#include "disk/fault_disk.h"
 #include "tallyfold/engine.h"
 
 int main(int argc, char** argv) {
@@ -16,8 +21,9 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: old_values_benchmark DIRECTORY NEWEST_VERSION\n");
     return 2;
   }
-  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const std::unique_ptr<Disk> real_disk = NewRealDisk();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*real_disk, *runtime, {});
   const std::unique_ptr<Engine> engine =
       *Engine::OpenReadOnly({.directory = argv[1], .memory_bytes = 1 << 30}, *disk, *runtime);
   const std::uint64_t newest = std::max(std::strtoull(argv[2], nullptr, 10), 1ULL);
@@ -33,19 +39,52 @@ int main(int argc, char** argv) {
     const std::vector<Write> writes = *DecodeWriteSet(one.write_set);
     if (!writes.empty()) keys.emplace_back(writes[random() % writes.size()].key);
   }
-  const std::uint64_t reads_before = disk->counters().reads;
-  std::vector<double> times_ms;
-  for (const std::string_view key : keys) {
-    const Time began = runtime->Now();
-    if (!any_snapshot()->Get({&key, 1}).ok()) return 1;
-    times_ms.push_back(std::chrono::duration<double, std::milli>(runtime->Now() - began).count());
-  }
-  std::ranges::sort(times_ms);
   const SealedStatistics sealed = engine->statistics().sealed;
-  fmt::print(
-      "sealed through {} of {} in {} files: p50 {:.2f} ms, p99 {:.2f} ms, {} disk reads each\n",
-      Number(sealed.point.value_or(Version{0})), Number(engine->committed()->header.version),
-      sealed.files, times_ms[kReads / 2], times_ms[kReads * 99 / 100],
-      (disk->counters().reads - reads_before) / kReads);
+  fmt::print("sealed through {} of {} in {} files\n", Number(sealed.point.value_or(Version{0})),
+             Number(engine->committed()->header.version), sealed.files);
+  // `read` gives the number of its answers.
+  const auto measure = [&](std::string_view name, std::size_t count, const auto& read) {
+    const std::uint64_t reads_before = real_disk->counters().reads;
+    const std::clock_t clock_before = std::clock();
+    std::vector<double> times_ms;
+    std::size_t answers = 0;
+    for (const std::string_view key : std::span(keys).first(count)) {
+      const Time began = runtime->Now();
+      answers += read(key);
+      times_ms.push_back(std::chrono::duration<double, std::milli>(runtime->Now() - began).count());
+    }
+    std::ranges::sort(times_ms);
+    const auto each = [&](auto total) {
+      return static_cast<double>(total) / static_cast<double>(answers);
+    };
+    fmt::print(
+        "{}: p50 {:.2f} ms, p99 {:.2f} ms; {:.0f} a second, {:.1f} disk reads and {:.0f} us of "
+        "processor time each\n",
+        name, times_ms[count / 2], times_ms[count * 99 / 100],
+        1000 / each(std::reduce(times_ms.begin(), times_ms.end())),
+        each(real_disk->counters().reads - reads_before),
+        1e6 * each(std::clock() - clock_before) / CLOCKS_PER_SEC);
+  };
+  const auto statement = [&](std::string_view key) {
+    const auto page = *(*engine->ReadAt(Version{newest}))->Writes(key, {.threads = 4});
+    std::size_t entries = 0;
+    for (const Snapshot::VersionWrites& version : page.versions) entries += version.writes.size();
+    return entries;
+  };
+  const auto prove = [&](std::string_view key) { return any_snapshot()->Prove({&key, 1})->size(); };
+  std::map<std::string_view, std::size_t> counts;
+  for (const std::string& key : keys) ++counts[key];
+  std::vector<std::string_view> ranked(keys.begin(), keys.end());
+  std::ranges::stable_sort(ranked, {}, [&](std::string_view key) { return counts[key]; });
+
+  measure("values", kReads,
+          [&](std::string_view key) { return any_snapshot()->Get({&key, 1})->size(); });
+  measure("busy entries", 10, [&](std::string_view) { return statement(ranked.back()); });
+  auto rare = ranked.begin();
+  measure("sparse entries", 200, [&](std::string_view) { return statement(*rare++); });
+  measure("proofs from logs", 100, prove);
+  disk->Inject({.operations = Operations::kRead, .path = ".log", .times = Fault::kForever});
+  measure("proofs from files", 100, prove);
+  measure("absences from files", 100, [&](std::string_view key) { return prove(key.substr(1)); });
   return 0;
 }

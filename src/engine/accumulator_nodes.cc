@@ -10,6 +10,16 @@ AccumulatorNodes::AccumulatorNodes(const View& view, const Header& header)
     : view_(view), versions_by_size_{{header.accumulator_size, header.version}} {}
 
 Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
+  if (const std::optional<Frontier> before = sealed_.FrontierBefore(leaf_index)) {
+    auto peak = before->peaks().begin();
+    for (const auto [level, index] : SubtreesOf(0, before->size()))
+      known_[{level, index}] = *peak++;
+    return {};
+  }
+  return OpenLogged(leaf_index);
+}
+
+Status AccumulatorNodes::OpenLogged(std::uint64_t leaf_index) {
   TF_ASSIGN(const Version version, VersionOf(leaf_index));
   if (frames_.contains(version)) return {};
   Ledger& ledger = view_.StoresAt(version).ledger();
@@ -53,7 +63,14 @@ Result<Hash> AccumulatorNodes::Node(AccumulatorNode node) {
 
 Result<Hash> AccumulatorNodes::Read(AccumulatorNode node) {
   const auto holds = [&](const auto& open) { return open.second.Holds(node); };
-  if (std::ranges::none_of(frames_, holds)) TF_TRY(StartAt(((node.index + 1) << node.level) - 1));
+  if (std::ranges::none_of(frames_, holds)) {
+    if (const std::optional<Hash> sealed = sealed_.Node(node)) return *sealed;
+    const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
+    // Of older nodes, only the peaks that the floor's version started from are left.
+    TF_TRY(sealed_.IsBelowFloor(last_leaf) ? StartAt(last_leaf) : OpenLogged(last_leaf));
+    if (const auto peak = known_.find({node.level, node.index}); peak != known_.end())
+      return peak->second;
+  }
   if (const auto open = std::ranges::find_if(frames_, holds); open != frames_.end()) {
     return open->second.Node(node);
   }

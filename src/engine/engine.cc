@@ -6,6 +6,7 @@
 #include "engine/directory/restore_record.h"
 #include "engine/history/opening_proof.h"
 #include "engine/lifecycle.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "engine/snapshot.h"
 
 namespace tallyfold {
@@ -36,13 +37,13 @@ class LocalEngine final : public Engine {
 
   Result<Header> HeaderAt(Version version) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(version));
-    TF_ASSIGN(const VersionSummary summary, pass->StoresAt(version).ledger().Summary(version));
+    TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
     return summary.header;
   }
 
   Result<OpeningProof> ProveOpening(Version anchor) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(anchor));
-    TF_ASSIGN(const VersionSummary summary, pass->StoresAt(anchor).ledger().Summary(anchor));
+    TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, anchor));
     return tallyfold::ProveOpening(lifecycle_.site(), *pass, summary.header);
   }
 

@@ -159,6 +159,11 @@ void Gate::SetArchives(Archives archives) {
   view_.archives.swap(shared);
 }
 
+bool Gate::is_closed() const {
+  const std::lock_guard lock(mutex_);
+  return closed_;
+}
+
 void Gate::Close() {
   std::vector<std::unique_ptr<Pin>> state_pins;  // Released outside the lock.
   std::unique_lock lock(mutex_);

@@ -29,6 +29,7 @@ struct View {
   std::shared_ptr<const Archives> archives;  // Null if none is open.
   // Counts the times that every version was discarded, after which a number may be used again.
   std::uint64_t history = 0;
+  bool is_last_resort = false;  // See sealing/last_resort.h.
 
   // The rest need a live marker.
 
@@ -89,6 +90,8 @@ class Gate : public std::enable_shared_from_this<Gate> {
     bool archive_unopened = false;
   };
   Summary Summarize() const;
+  // Whether Close has been called, and perhaps waits for passes.
+  bool is_closed() const;
 
   // For the engine's own steps, which never run beside a Close.
   Archives archives() const;

@@ -95,7 +95,11 @@ class Walk {
 
   // Sealed tables hold a key's writes side by side, and were proved when they were written.
   Result<std::vector<Change>> ChangesFrom(StoreSet& stores, Version from, std::size_t lot) {
-    if (auto sealed = SealedReads(view_, from).Changes(key_hash_, lot)) return *std::move(sealed);
+    const auto places = std::make_shared<std::vector<Snapshot::Place>>();
+    if (auto sealed = SealedReads(view_, from).Changes(key_hash_, lot, places.get())) {
+      places_ = places;
+      return *std::move(sealed);
+    }
     TF_ASSIGN(std::vector<Change> changes,
               stores.Watch(stores.state().Changes(from, key_hash_, lot)));
     if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
@@ -140,6 +144,7 @@ class Walk {
         .ForEach(count, [&](std::size_t part) {
           Walk& walk = parts[part].emplace(view_, newest_, key_, query);
           walk.covered_from_.reset();
+          walk.places_ = places_;
           if (!walk.ReadChanges(run(part)).ok()) parts[part].reset();
         });
     for (std::size_t part = 0; part < count && !full_; ++part) {
@@ -184,49 +189,94 @@ class Walk {
   Status ReadVersion(Version version, const Value* last_value) {
     full_ = count_ > 0 && query_.should_end && query_.should_end();
     if (full_) return {};
+    const std::span<const Snapshot::Place> places = PlacesIn(version);
+    // Without its places, a change is found sooner in the log of write sets.
+    if (last_value == nullptr || !places.empty()) {
+      if (const auto sealed = nodes_.sealed().Summarise(version)) {
+        return ReadSealed(*sealed, last_value == nullptr ? places.first(0) : places, last_value);
+      }
+    }
     TF_ASSIGN(const AccumulatorLead* const lead, nodes_.Open(version));
     lacks_records_ = !lead->parent;
     if (lacks_records_) {
       return last_value == nullptr ? Status() : Disagreement(version, "a change has no records");
     }
-    auto end = static_cast<std::uint32_t>(lead->Summary().transaction_count);
-    if (query_.before && *query_.before < Snapshot::Place{version, end}) {
-      end = query_.before->index;
-      last_value = nullptr;
-    }
     TF_ASSIGN(VersionReader reader, VersionReader::Open(view_.StoresAt(version).ledger(), version));
     if (query_.make_room) TF_TRY(query_.make_room(reader.memory_bytes()));
-    for (std::uint32_t index = end; index-- > 0 && !full_;) {
+    for (std::uint32_t index = EndIn(lead->header, *lead->parent, last_value);
+         index-- > 0 && !full_;) {
       TF_ASSIGN(const std::string_view write_set, reader.WriteSet(index));
       TF_ASSIGN(const std::optional<Write> write, LastWriteTo(key_, write_set));
       if (!write) continue;
-      if (last_value != nullptr && *last_value != write->value) break;
-      last_value = nullptr;
+      if (!Confirms(*write, last_value)) break;
       TF_ASSIGN(const TransactionRecords records, reader.Records(index));
-      TF_TRY(Add(*lead, index, Value(write->value), records));
+      TF_TRY(Add(lead->header, *lead->parent, index, Value(write->value), records));
     }
-    if (last_value != nullptr) {
-      return Disagreement(version, "a key's change is not in the write sets");
+    return EndVersion(version, last_value);
+  }
+
+  std::span<const Snapshot::Place> PlacesIn(Version version) const {
+    if (places_ == nullptr) return {};
+    return std::ranges::equal_range(*places_, version, std::greater(), &Snapshot::Place::version);
+  }
+
+  // With no places, it looks at every transaction.
+  Status ReadSealed(const sealed::RecordsCursor::Summary& summary,
+                    std::span<const Snapshot::Place> places, const Value* last_value) {
+    const Header& header = summary.end.header;
+    if (query_.make_room) TF_TRY(query_.make_room(kPartReadingBytes));
+    const std::uint32_t end = EndIn(header, summary.parent, last_value);
+    for (std::size_t i = 0; i < (places.empty() ? end : places.size()) && !full_; ++i) {
+      const std::uint32_t index = places.empty() ? end - 1 - i : places[i].index;
+      if (index >= end) continue;
+      std::optional<StoredTransaction> stored = nodes_.sealed().RecordsOf(header.version, index);
+      if (!stored) {
+        TF_ASSIGN(stored, view_.StoresAt(header.version).ledger().RecordsOf(header.version, index));
+      }
+      TF_ASSIGN(const std::optional<Write> write, LastWriteTo(key_, stored->write_set));
+      if (!write) continue;
+      if (!Confirms(*write, last_value)) break;
+      TF_TRY(Add(header, summary.parent, index, Value(write->value),
+                 {stored->transaction, stored->outcome, stored->events, stored->write_set}));
     }
+    return EndVersion(header.version, last_value);
+  }
+
+  // The index at which a version's reading starts. From within it, no last value can be checked.
+  std::uint32_t EndIn(const Header& header, const Header& parent, const Value*& last_value) const {
+    const auto count =
+        static_cast<std::uint32_t>(header.accumulator_size - parent.accumulator_size - 1);
+    if (!query_.before || *query_.before >= Snapshot::Place{header.version, count}) return count;
+    last_value = nullptr;
+    return query_.before->index;
+  }
+
+  // The first write that is met must have left the last value, which then needs no more checking.
+  static bool Confirms(const Write& write, const Value*& last_value) {
+    if (last_value != nullptr && *last_value == write.value) last_value = nullptr;
+    return last_value == nullptr;
+  }
+
+  Status EndVersion(Version version, const Value* unconfirmed) {
     unread_end_ = version;
-    return {};
+    if (unconfirmed == nullptr) return {};
+    return Disagreement(version, "a key's change is not in the write sets");
   }
 
   // Every write enters the page here, wherever it was found.
-  Status Add(const AccumulatorLead& lead, std::uint32_t index, Value value,
+  Status Add(const Header& header, const Header& parent, std::uint32_t index, Value value,
              const TransactionRecords& records) {
-    const Header& header = lead.header;
     if (page_.versions.empty() || page_.versions.back().header.version != header.version) {
       const bool is_newest = header.version == newest_.version;
-      if (HeaderHash(*lead.parent) != header.parent || (is_newest && header != newest_)) {
+      if (HeaderHash(parent) != header.parent || (is_newest && header != newest_)) {
         return Disagreement(header.version, "the accumulator holds other headers");
       }
-      page_.versions.push_back({header, *lead.parent, {}});
+      page_.versions.push_back({header, parent, {}});
       bytes_ += 2 * kHeaderBytes;
       if (!is_newest) TF_TRY(AddLeaf({header.accumulator_size, HeaderLeafHash(header)}));
       nodes_.ForgetAbove(header.version);
     }
-    TF_TRY(AddLeaf({lead.start.size() + 1 + index, TransactionLeafHash(records)}));
+    TF_TRY(AddLeaf({parent.accumulator_size + 1 + index, TransactionLeafHash(records)}));
     bytes_ += sizeof(Snapshot::KeyWrite) + (value ? value->size() : 0) +
               records.transaction.size() + records.outcome.size() + records.events.size() +
               records.write_set.size();
@@ -286,6 +336,8 @@ class Walk {
   const Hash key_hash_ = Sha256(key_);
   const Snapshot::WritesQuery& query_;
   AccumulatorNodes nodes_;
+  // Where the last lot of sealed changes was written, newest first.
+  std::shared_ptr<const std::vector<Snapshot::Place>> places_;
 
   Snapshot::WritesPage page_;
   std::vector<PlacedLeaf> leaves_;
@@ -304,7 +356,12 @@ class Walk {
 Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
                                            std::string_view key,
                                            const Snapshot::WritesQuery& query) {
-  return Walk(view, newest, key, query).Run();
+  if (!view.is_last_resort) return Walk(view, newest, key, query).Run();
+  // The turn bounds the memory instead, since those who wait for a turn may hold all the room.
+  Snapshot::WritesQuery alone = query;
+  alone.threads = 1;
+  alone.make_room = nullptr;
+  return Walk(view, newest, key, alone).Run();
 }
 
 }  // namespace tallyfold

@@ -37,7 +37,10 @@ inline constexpr std::uint64_t kRulesFeature = 4;
 inline constexpr std::uint64_t kCatalogFeature = 1;  // The hash of a catalog follows the body.
 // The vote log may hold seats, and a note of the pin.
 inline constexpr std::uint64_t kSeatsFeature = 16;
-inline constexpr std::uint64_t kKnownFeatures = kCatalogFeature | kRulesFeature | kSeatsFeature;
+// The catalog may list marks, snapshots and log positions, and records may end with high nodes.
+inline constexpr std::uint64_t kMarksFeature = 32;
+inline constexpr std::uint64_t kKnownFeatures =
+    kCatalogFeature | kMarksFeature | kRulesFeature | kSeatsFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

@@ -5,7 +5,10 @@
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "engine/key_writes.h"
+#include "engine/sealing/last_resort.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
+#include "engine/sealing/sealed_state.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/verify.h"
@@ -36,7 +39,7 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
-    return ReadState([&](State& state) -> Result<std::vector<StateProof>> {
+    return ReadState([&](auto& state) -> Result<std::vector<StateProof>> {
       TF_ASSIGN(std::vector<StateProof> proofs, state.ProveKnownKeys(version(), HashesOf(keys)));
       // Recovery checks only the newest root, and a whole store may still hold a wrong older one.
       for (std::size_t index = 0; index < keys.size(); ++index) {
@@ -48,7 +51,7 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<std::vector<EntrySize>> Sizes(std::span<const std::string_view> keys) const override {
-    return ReadState([&](State& state) { return state.Sizes(version(), HashesOf(keys)); });
+    return ReadState([&](auto& state) { return state.Sizes(version(), HashesOf(keys)); });
   }
 
   Result<std::optional<Chunk>> Export(const Prefix& prefix,
@@ -56,37 +59,41 @@ class GatedSnapshot final : public Snapshot {
     if (prefix.length > kMaxTreeDepth || Prefix::Of(prefix.bits, prefix.length) != prefix) {
       return Error(Code::kInvalid, "a prefix has up to {} bits, and then zeros", kMaxTreeDepth);
     }
-    return ReadState([&](State& state) { return state.Export(version(), prefix, limit_bytes); });
+    return ReadState([&](auto& state) { return state.Export(version(), prefix, limit_bytes); });
   }
 
   Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    const Hash key_hash = Sha256(key);
-    std::vector<Change> changes;
-    for (Version newest = version();;) {
-      StoreSet& stores = pass->StoresAt(newest);
-      const std::size_t wanted = limit - changes.size();
-      auto found = SealedReads(*pass, newest).Changes(key_hash, wanted);
-      if (!found) {
-        TF_ASSIGN(found, stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted)));
+    return Read([&](const View& view) -> Result<std::vector<Change>> {
+      const Hash key_hash = Sha256(key);
+      std::vector<Change> changes;
+      for (Version newest = version();;) {
+        StoreSet& stores = view.StoresAt(newest);
+        const std::size_t wanted = limit - changes.size();
+        auto found = SealedReads(view, newest).Changes(key_hash, wanted);
+        if (!found) {
+          TF_ASSIGN(found, stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted)));
+        }
+        std::ranges::move(*found, std::back_inserter(changes));
+        newest = view.FloorOf(stores);
+        if (&view.StoresAt(newest) == &stores) return changes;
+        // A change at the floor of these stores only stands for the history that their archive has.
+        if (!changes.empty() && changes.back().version == newest) changes.pop_back();
+        if (changes.size() == limit) return changes;
       }
-      std::ranges::move(*found, std::back_inserter(changes));
-      newest = pass->FloorOf(stores);
-      if (&pass->StoresAt(newest) == &stores) return changes;
-      // A change at the floor of these stores only stands for the history that their archive has.
-      if (!changes.empty() && changes.back().version == newest) changes.pop_back();
-      if (changes.size() == limit) return changes;
-    }
+    });
   }
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    return ReadKeyWrites(*pass, header(), key, query);
+    return Read([&](const View& view) -> Result<WritesPage> {
+      return ReadKeyWrites(view, header(), key, query);
+    });
   }
 
   Result<ReadingBytes> BytesToRead() const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    return LedgerIn(pass).BytesToRead(version());
+    return Read([&](const View& view) -> Result<ReadingBytes> {
+      if (const auto sealed = SealedLedger(view).BytesToRead(summary_)) return *sealed;
+      return LedgerIn(view).BytesToRead(version());
+    });
   }
 
   Result<BlockRecords> Records() const override {
@@ -95,32 +102,36 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<ByteList> Transactions() const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    const std::shared_ptr<const LedgerVersion> recent = LedgerIn(pass).Recent(version());
-    if (recent != nullptr && summary_.has_records) return recent->records.transactions;
-    TF_ASSIGN(VersionRecords stored, LedgerIn(pass).Records(version()));
-    return std::move(stored.records.transactions);
+    return Read([&](const View& view) -> Result<ByteList> {
+      const std::shared_ptr<const LedgerVersion> recent = LedgerIn(view).Recent(version());
+      if (recent != nullptr && summary_.has_records) return recent->records.transactions;
+      TF_ASSIGN(VersionRecords stored, RecordsIn(view));
+      return std::move(stored.records.transactions);
+    });
   }
 
   Result<StoredTransaction> RecordsOf(std::size_t index) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    if (index < transaction_count() && LedgerIn(pass).Recent(version()) == nullptr) {
-      if (auto found = SealedReads(*pass, version()).Transaction(version(), index))
-        return *std::move(found);
-    }
-    return LedgerIn(pass).RecordsOf(version(), index);
+    return Read([&](const View& view) -> Result<StoredTransaction> {
+      if (index < transaction_count()) {
+        if (auto found = SealedLedger(view).RecordsOf(version(), index)) return *std::move(found);
+      }
+      return LedgerIn(view).RecordsOf(version(), index);
+    });
   }
 
   Result<VersionRecords> ExportRecords() const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    return LedgerIn(pass).Records(version());
+    return Read([&](const View& view) -> Result<VersionRecords> { return RecordsIn(view); });
   }
 
   Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes,
                                                     std::uint64_t most_bytes) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    last = std::clamp(last, version(), pass->NewestOf(pass->StoresAt(version())));
-    return LedgerIn(pass).RecordsOfRun(version(), last, limit_bytes, most_bytes);
+    return Read([&](const View& view) -> Result<std::vector<VersionRecords>> {
+      last = std::clamp(last, version(), view.NewestOf(view.StoresAt(version())));
+      if (auto run = SealedLedger(view).RecordsOfRun(version(), last, limit_bytes, most_bytes)) {
+        return *std::move(run);
+      }
+      return LedgerIn(view).RecordsOfRun(version(), last, limit_bytes, most_bytes);
+    });
   }
 
   Result<std::vector<Hash>> ProveInclusion(std::uint64_t leaf_index) const override {
@@ -130,38 +141,45 @@ class GatedSnapshot final : public Snapshot {
 
   Result<std::vector<std::vector<Hash>>> ProveInclusions(
       std::span<const std::uint64_t> leaf_indexes) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    AccumulatorNodes nodes(*pass, header());
-    const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
-    std::vector<std::vector<Hash>> proofs;
-    for (const std::uint64_t index : leaf_indexes) {
-      if (index < head().size) TF_TRY(nodes.StartAt(index));
-      TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
-      TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
-      if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(pass);
-    }
-    return proofs;
+    return Read([&](const View& view) -> Result<std::vector<std::vector<Hash>>> {
+      AccumulatorNodes nodes(view, header());
+      const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+      std::vector<std::vector<Hash>> proofs;
+      for (const std::uint64_t index : leaf_indexes) {
+        if (index < head().size) TF_TRY(nodes.StartAt(index));
+        TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
+        TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
+        if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(view);
+      }
+      return proofs;
+    });
   }
 
   Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    AccumulatorNodes nodes(*pass, header());
-    const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
-    if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
-    TF_ASSIGN(std::vector<Hash> proof,
-              tallyfold::ProveConsistency(older_size, head().size, source));
-    if (proof.empty()) return proof;
-    TF_ASSIGN(const tallyfold::Frontier older, FrontierAt(older_size, source));
-    if (!VerifyConsistency({older_size, older.Root()}, head(), proof).ok()) return WrongNodes(pass);
-    return proof;
+    return Read([&](const View& view) -> Result<std::vector<Hash>> {
+      AccumulatorNodes nodes(view, header());
+      const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+      if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
+      TF_ASSIGN(std::vector<Hash> proof,
+                tallyfold::ProveConsistency(older_size, head().size, source));
+      if (proof.empty()) return proof;
+      TF_ASSIGN(const tallyfold::Frontier older, FrontierAt(older_size, source));
+      if (!VerifyConsistency({older_size, older.Root()}, head(), proof).ok())
+        return WrongNodes(view);
+      return proof;
+    });
   }
 
   Result<std::vector<Hash>> Frontier() const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    TF_ASSIGN(const AccumulatorFrame frame, LedgerIn(pass).Accumulator(version()));
-    TF_ASSIGN(const tallyfold::Frontier end, frame.End());
-    if (frame.lead().header != header()) return WrongNodes(pass);
-    return end.peaks();
+    return Read([&](const View& view) -> Result<std::vector<Hash>> {
+      if (const auto sealed = SealedLedger(view).Summarise(version())) {
+        return sealed->end.frontier.peaks();
+      }
+      TF_ASSIGN(const AccumulatorFrame frame, LedgerIn(view).Accumulator(version()));
+      TF_ASSIGN(const tallyfold::Frontier end, frame.End());
+      if (frame.lead().header != header()) return WrongNodes(view);
+      return end.peaks();
+    });
   }
 
   Result<std::unique_ptr<Pin>> Lease() const override {
@@ -174,27 +192,43 @@ class GatedSnapshot final : public Snapshot {
   TreeHead head() const { return {header().accumulator_size, header().accumulator_root}; }
 
   Result<Gate::Pass> Enter() const { return gate_->EnterAt(version(), history_); }
-  Ledger& LedgerIn(const Gate::Pass& pass) const { return pass->StoresAt(version()).ledger(); }
+  Ledger& LedgerIn(const View& view) const { return view.StoresAt(version()).ledger(); }
 
-  template <typename Read>
-  std::invoke_result_t<Read, State&> ReadState(Read read) const {
+  template <typename Query>
+  std::invoke_result_t<Query, const View&> Read(const Query& query) const {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    StoreSet& stores = pass->StoresAt(version());
-    return stores.Watch(read(stores.state()));
+    return WithLastResort(*pass, version(), query);
+  }
+
+  Result<VersionRecords> RecordsIn(const View& view) const {
+    if (auto sealed = SealedLedger(view).Records(version())) return *std::move(sealed);
+    return LedgerIn(view).Records(version());
+  }
+
+  // `query` takes the state, or as a last resort the sealed files.
+  template <typename Query>
+  std::invoke_result_t<Query, State&> ReadState(const Query& query) const {
+    return Read([&](const View& view) {
+      StoreSet& stores = view.StoresAt(version());
+      if (!view.is_last_resort) return stores.Watch(query(stores.state()));
+      SealedState sealed(*gate_, view);
+      return query(sealed);
+    });
   }
 
   // The state gives what the sealed files do not.
   Result<std::vector<Value>> ReadValues(std::span<const Hash> key_hashes,
                                         decltype(&State::Get) from_state) const {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    StoreSet& stores = pass->StoresAt(version());
-    return SealedReads(*pass, version()).Values(key_hashes, [&](std::span<const Hash> rest) {
-      return stores.Watch((stores.state().*from_state)(version(), rest));
+    return Read([&](const View& view) {
+      StoreSet& stores = view.StoresAt(version());
+      return SealedReads(view, version()).Values(key_hashes, [&](std::span<const Hash> rest) {
+        return stores.Watch((stores.state().*from_state)(version(), rest));
+      });
     });
   }
 
-  Status WrongNodes(const Gate::Pass& pass) const {
-    return LedgerIn(pass).Disagreement(version(), "the accumulator's nodes do not give its root");
+  Status WrongNodes(const View& view) const {
+    return LedgerIn(view).Disagreement(version(), "the accumulator's nodes do not give its root");
   }
 
   const std::shared_ptr<Gate> gate_;
@@ -206,7 +240,7 @@ class GatedSnapshot final : public Snapshot {
 
 Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate, Version version) {
   TF_ASSIGN(const Gate::Pass pass, gate->EnterAt(version));
-  TF_ASSIGN(const VersionSummary summary, pass->StoresAt(version).ledger().Summary(version));
+  TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
   return std::make_shared<const GatedSnapshot>(std::move(gate), pass->history, summary);
 }
 

@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kMagic = "TFCATLOG";
 constexpr std::uint32_t kFormat = 1;
 constexpr std::uint64_t kEndOfNotes = 0;
+constexpr std::uint64_t kLogSpanNote = 1;
 
 std::pair<Kind, std::size_t> SeriesOf(const ListedFile& file) {
   return {file.description.kind, file.description.shard};
@@ -43,8 +44,15 @@ bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFil
   return true;
 }
 
-Status ReadNotes(Reader& reader) {
-  const std::uint64_t tag = reader.ReadVarint();
+// The catalog's own notes have no file.
+Status ReadNotes(Reader& reader, ListedFile* file = nullptr) {
+  std::uint64_t tag = reader.ReadVarint();
+  if (tag == kLogSpanNote && file != nullptr) {
+    Reader note(reader.ReadBytes());
+    file->log_span = {note.ReadVarint(), note.ReadVarint()};
+    if (!note.ok() || !note.done() || file->log_span.empty()) reader.Fail();
+    tag = reader.ReadVarint();
+  }
   if (tag == kEndOfNotes) return {};
   return Error(Code::kNewerFormat, "the catalog has a note of kind {}, from a later release", tag);
 }
@@ -61,6 +69,13 @@ std::string Catalog::Encode() const {
       PutIdentity(out, file.identity);
       PutDescription(out, file.description);
       PutVarint(out, file.file_bytes);
+      if (!file.log_span.empty()) {
+        std::string note;
+        PutVarint(note, file.log_span.begin);
+        PutVarint(note, file.log_span.end);
+        PutVarint(out, kLogSpanNote);
+        PutBytes(out, note);
+      }
       PutVarint(out, kEndOfNotes);
     }
   }
@@ -82,7 +97,7 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
     files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
     for (ListedFile& file : *files) {
       file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
-      TF_TRY(ReadNotes(reader));
+      TF_TRY(ReadNotes(reader, &file));
     }
   }
   TF_TRY(ReadNotes(reader));
@@ -158,6 +173,13 @@ const ListedFile* Catalog::Find(Kind kind, std::size_t shard, Version version) c
   const auto found = std::ranges::partition_point(
       series, [&](const ListedFile& file) { return file.description.last < version; });
   return found != series.end() && found->description.Holds(version) ? &*found : nullptr;
+}
+
+const ListedFile* Catalog::SnapshotAt(std::size_t shard, Version version) const {
+  const std::span<const ListedFile> series = Series(Kind::kSnapshot, shard);
+  const auto later = std::ranges::partition_point(
+      series, [&](const ListedFile& file) { return file.description.last <= version; });
+  return later == series.begin() ? nullptr : &*std::prev(later);
 }
 
 std::optional<Version> Catalog::sealed_point() const {

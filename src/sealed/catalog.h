@@ -8,8 +8,8 @@
 //   files   = a varint count, and for each its identity, description, size (varint) and notes
 //   notes   = for each a tag (varint, not zero) and its bytes; then a zero
 //
-// No tag is defined yet. Notes leave room for what only this node knows of a file, such as its
-// volume or its positions in a log, and for the logs' horizons. An unknown tag is kNewerFormat.
+// Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints. An
+// unknown tag is kNewerFormat.
 //
 // The files of one kind and shard form a series. These rules hold in every catalog:
 //
@@ -34,6 +34,7 @@ struct ListedFile {
   Identity identity;
   Description description;
   std::uint64_t file_bytes = 0;
+  LogSpan log_span;  // Only for a table.
 
   friend bool operator==(const ListedFile&, const ListedFile&) = default;
 };
@@ -72,6 +73,8 @@ class Catalog {
   std::span<const ListedFile> Series(Kind kind, std::size_t shard = 0) const;
   // Null in a gap, and beyond either end.
   const ListedFile* Find(Kind kind, std::size_t shard, Version version) const;
+  // The newest at or before the version, or null.
+  const ListedFile* SnapshotAt(std::size_t shard, Version version) const;
   // The newest version that the records and every shard's tables have all reached.
   std::optional<Version> sealed_point() const;
 

@@ -103,5 +103,38 @@ TEST_F(GoldenTest, TheTable) {
   EXPECT_OK(sum.Prove(*table));
 }
 
+// The second catalog lists records with high nodes, a table with its log span, marks and a
+// snapshot.
+TEST_F(GoldenTest, HighNodesMarksAndASnapshot) {
+  const std::vector<std::string> keys = KeysOfShard(kShard, 700);
+  for (const std::size_t count : {700, 3, 0, 20}) {
+    TestBlock block;
+    const std::string value = EightBytes(count);
+    for (std::size_t i = 0; i < count; ++i) block.AddTransaction({{keys[i], value}});
+    model.Apply(block);
+  }
+  const std::array names = {"nodes.sealed", "", "marks.sealed", "snapshot.sealed"};
+  const Catalog catalog = *Catalog::Decode(Golden("second-catalog"));
+  EXPECT_EQ(catalog.Encode(), Golden("second-catalog"));
+  const std::span<const ListedFile> files = catalog.listed();
+  ASSERT_EQ(files.size(), names.size());
+  for (const std::size_t i : {0, 2, 3}) {
+    ASSERT_OK(WriteRawFile(*disk, workshop.AddressOf(files[i]).path(), Golden(names[i])));
+  }
+  EXPECT_OK(Open<Records>(files[0])->Prove(HeaderHash(After(8).header),
+                                           [](const Slice&) { return Status(); }));
+  const PieceFile pieces =
+      *PieceFile::Open(*disk, workshop.AddressOf(files[0]), Kind::kRecords, 20);
+  PieceCursor cursor(pieces);
+  EXPECT_EQ(*HighNodes::Find(cursor, {9, 0}),
+            AccumulatorRoot(std::span(model.leaf_hashes()).first(512)));
+  EXPECT_EQ(files[1].log_span, (LogSpan{4096, 1 << 20}));
+  for (std::uint64_t number = 5; number <= 8; ++number) {
+    EXPECT_EQ(*Open<Marks>(files[2])->At(Version{number}), ShallowMarks(model, kShard, number));
+  }
+  EXPECT_EQ(*MarksPiece::Decode(Version{6}, Golden("marks.piece")), MarksIn(model, kShard, 6, 8));
+  EXPECT_OK(ProveSnapshot(*Open<Table>(files[3]), After(8).shard_roots[kShard]));
+}
+
 }  // namespace
 }  // namespace tallyfold::sealed

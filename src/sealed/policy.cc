@@ -14,17 +14,14 @@ constexpr std::uint64_t kCursorBytes = 512 << 10;
 // What is read is held as it was stored, as columns, and decoded.
 constexpr std::uint64_t kCopies = 3;
 
-Gap FirstGapIn(Files series, Version floor) {
-  Version next = Next(floor);
-  for (const ListedFile& file : series) {
-    if (file.description.first > next) return {next, Previous(file.description.first)};
-    next = std::max(next, Next(file.description.last));
-  }
-  return {next};
-}
-
 bool MayJoin(Files files, const MergeLimits& limits) {
-  if (LastRun(files).size() < files.size()) return false;
+  const auto divides = [&](const ListedFile& snapshot) {
+    const Version version = snapshot.description.last;
+    return files.front().description.first <= version && version < files.back().description.first;
+  };
+  if (LastRun(files).size() < files.size() || std::ranges::any_of(limits.snapshots, divides)) {
+    return false;
+  }
   const Version first = std::max(files.front().description.first, limits.floor);
   const Version last = files.back().description.last;
   return !limits.retained_versions || last < first ||
@@ -35,14 +32,16 @@ bool MayJoin(Files files, const MergeLimits& limits) {
 
 Files LastTables(Files files, const MergeLimits& limits) {
   std::uint64_t total_bytes = 0;
+  const bool is_finished =
+      !limits.snapshots.empty() &&
+      files.back().description.last <= limits.snapshots.back().description.last;
   std::size_t count = 0;
   for (; count < std::min(files.size(), kMostInputs); ++count) {
     const Files more = files.last(count + 1);
     const ListedFile& older = more.front();
     if (count >= 2 && MergingBytes(more) > limits.memory_bytes) break;
-    if (count >= 1 && (older.file_bytes > kAbsorbedRatio * total_bytes || !MayJoin(more, limits))) {
-      break;
-    }
+    const bool absorbs = is_finished || older.file_bytes <= kAbsorbedRatio * total_bytes;
+    if (count >= 1 && !(absorbs && MayJoin(more, limits))) break;
     total_bytes += older.file_bytes;
   }
   return files.last(count < 2 ? 0 : count);
@@ -71,6 +70,15 @@ Files LastRun(Files files) {
   };
   const auto start = std::adjacent_find(files.rbegin(), files.rend(), apart);
   return start == files.rend() ? files : files.last(start - files.rbegin() + 1);
+}
+
+Gap FirstGapIn(Files series, Version floor) {
+  Version next = Next(floor);
+  for (const ListedFile& file : series) {
+    if (file.description.first > next) return {next, Previous(file.description.first)};
+    next = std::max(next, Next(file.description.last));
+  }
+  return {next};
 }
 
 Gap FirstGap(const Catalog& catalog, Version floor) {
@@ -112,6 +120,57 @@ Files NextMerge(Files series, const MergeLimits& limits) {
     if (!inputs.empty()) return inputs;
   }
   return {};
+}
+
+StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version) {
+  StackFiles stack{.tables = TablesThrough(catalog, shard, version)};
+  const ListedFile* const snapshot = catalog.SnapshotAt(shard, version);
+  if (snapshot == nullptr || !stack.Reaches(snapshot->description.last)) return stack;
+  stack.snapshot = snapshot;
+  while (stack.tables.size() > 1 &&
+         stack.tables.front().description.last <= snapshot->description.last) {
+    stack.tables = stack.tables.subspan(1);
+  }
+  return stack;
+}
+
+Files TablesThrough(const Catalog& catalog, std::size_t shard, Version version) {
+  const ListedFile* const newest = catalog.Find(Kind::kTable, shard, version);
+  return newest == nullptr ? Files()
+                           : LastRun({catalog.Series(Kind::kTable, shard).data(), newest + 1});
+}
+
+std::optional<StackFiles> NextSnapshot(const Catalog& catalog, std::size_t shard,
+                                       const SnapshotLimits& limits) {
+  const Files series = catalog.Series(Kind::kTable, shard);
+  if (series.empty()) return std::nullopt;
+  const Version version = series.back().description.last;
+  StackFiles stack = StackAt(catalog, shard, version);
+  if (stack.snapshot != nullptr ? stack.snapshot->description.last == version
+                                : !stack.Reaches(limits.base_version)) {
+    return std::nullopt;
+  }
+  const std::uint64_t last_bytes =
+      stack.snapshot != nullptr ? stack.snapshot->file_bytes : limits.base_bytes;
+  const bool is_due = BytesOf(stack.tables) >= std::max(last_bytes, limits.least_bytes);
+  // The records give the root that proves it.
+  if (!is_due || catalog.Find(Kind::kRecords, 0, version) == nullptr) return std::nullopt;
+  return stack;
+}
+
+Files ExpiredSnapshots(Files series, Version floor, Version base) {
+  const auto count_through = [&](Version version) -> std::size_t {
+    return std::ranges::count_if(
+        series, [&](const ListedFile& file) { return file.description.last <= version; });
+  };
+  return series.first(
+      std::max(count_through(base), std::max<std::size_t>(count_through(floor), 1) - 1));
+}
+
+std::uint64_t BytesOf(Files files) {
+  std::uint64_t bytes = 0;
+  for (const ListedFile& file : files) bytes += file.file_bytes;
+  return bytes;
 }
 
 }  // namespace tallyfold::sealed

@@ -13,29 +13,66 @@ namespace tallyfold::sealed {
 // The last files of a series that follow one another with no gap.
 std::span<const ListedFile> LastRun(std::span<const ListedFile> files);
 
+std::uint64_t BytesOf(std::span<const ListedFile> files);
+
+// A shard's tables that lead up to a version with no gap. The last one holds it.
+std::span<const ListedFile> TablesThrough(const Catalog& catalog, std::size_t shard,
+                                          Version version);
+
+struct StackFiles {
+  const ListedFile* snapshot = nullptr;  // Without one, the base lies below the tables.
+  std::span<const ListedFile> tables;
+
+  // Whether the tables hold every write from the state at this version up to their end.
+  bool Reaches(Version version) const {
+    return !tables.empty() && tables.front().description.first <= Next(version) &&
+           version <= tables.back().description.last;
+  }
+};
+// The newest snapshot that those tables reach, and the ones that lead on from it.
+StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version);
+
 struct Gap {
   Version first{};
   std::optional<Version> last;  // Empty if nothing follows it.
 };
-// It starts at the oldest version above the floor that some series lacks. Every series that lacks
-// that version lacks the whole of it.
+// It starts at the oldest version above the floor that the records or some tables lack. Every
+// series that lacks that version lacks the whole of it.
 Gap FirstGap(const Catalog& catalog, Version floor);
+Gap FirstGapIn(std::span<const ListedFile> series, Version floor);
 
 // The oldest files of a series, which no read from the floor up can use. Tables lead on from their
-// shard's base, so they may be needed far below the floor. Records have no base.
+// shard's base, so they may be needed far below the floor. Records and marks have no base.
 std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version floor,
                                     std::optional<Version> base);
+
+// Of the snapshots at or below the floor, only the newest is needed, and none that the base
+// replaces.
+std::span<const ListedFile> ExpiredSnapshots(std::span<const ListedFile> series, Version floor,
+                                             Version base);
+
+struct SnapshotLimits {
+  Version base_version{};
+  std::uint64_t base_bytes = 0;
+  std::uint64_t least_bytes = 0;
+};
+// The shard's newest stack, if it should end with a snapshot: its tables have reached the size of
+// the last snapshot, or of the base, and the least size too.
+std::optional<StackFiles> NextSnapshot(const Catalog& catalog, std::size_t shard,
+                                       const SnapshotLimits& limits);
 
 struct MergeLimits {
   Version floor{};
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t memory_bytes = 0;
+  std::span<const ListedFile> snapshots;  // For tables, those of their shard.
 };
 // About the most memory that merging these files takes.
 std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // The files of a series that should become one, or none. A table absorbs each older neighbour that
-// is at most three times the total so far. Records merge sixteen at a time while under 1 GiB. No
-// result spans over a quarter of the retention window, so that pruning can free it in time.
+// is at most three times the total so far. No merge crosses a snapshot, and the tables before one
+// all join. Records and marks merge sixteen at a time while under 1 GiB. No result spans over a
+// quarter of the retention window, so that pruning can free it in time.
 std::span<const ListedFile> NextMerge(std::span<const ListedFile> series,
                                       const MergeLimits& limits);
 

@@ -1,5 +1,6 @@
 #include "sealed/sealing.h"
 
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <utility>
@@ -56,8 +57,8 @@ Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
 }  // namespace
 
 Address Workshop::AddressOf(const ListedFile& file) const {
-  const bool is_table = file.description.kind == Kind::kTable;
-  return {is_table ? table_folders.at(file.description.shard) : records_folder, file.identity};
+  const bool is_of_shard = file.description.kind != Kind::kRecords;
+  return {is_of_shard ? table_folders.at(file.description.shard) : records_folder, file.identity};
 }
 
 WorkerPool* Workshop::WorkersFor(const Description& description) const {
@@ -131,9 +132,131 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* cons
   }
   TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(merged)));
   PieceWriter writer(std::move(sectors));
-  for (const Records* file : files) TF_TRY(file->CopyPieces(writer));
+  HighNodes nodes;
+  for (const Records* file : files) TF_TRY(file->CopyPieces(writer, nodes));
+  TF_TRY(nodes.WriteTo(writer));
   TF_TRY(writer.Finish(merged.description));
   return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
+}
+
+RootSource RootsIn(const Workshop& workshop, const Catalog& catalog) {
+  return [&](Version first, Version last, const RootVisitor& visit) -> Status {
+    while (first <= last) {
+      // A file starts with the roots of the version before its first.
+      const ListedFile* file = catalog.Find(Kind::kRecords, 0, Next(first));
+      if (file == nullptr) file = catalog.Find(Kind::kRecords, 0, first);
+      if (file == nullptr) {
+        return Error(Code::kNotFound, "the records of version {} are not sealed", Number(first));
+      }
+      TF_ASSIGN(const auto records, workshop.Open<Records>(*file));
+      TF_TRY(records->VisitRoots(first, std::min(last, file->description.last), visit));
+      first = Next(file->description.last);
+    }
+    return {};
+  };
+}
+
+Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last) {
+  return {.kind = Kind::kMarks,
+          .shard = shard,
+          .ledger = last.ledger,
+          .first = Next(before.version),
+          .last = last.version,
+          .last_header = HeaderHash(last),
+          .parent_header = HeaderHash(before)};
+}
+
+Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
+                                           std::span<const Description> wanted,
+                                           const MarksSource& fill, Version floor,
+                                           const RootSource& roots) {
+  std::vector<ListedFile> files;
+  std::deque<Marks> opened;
+  std::vector<const Marks*> written;
+  for (const Description& description : wanted) {
+    ListedFile& file =
+        files.emplace_back(ListedFile{Identity::Random(workshop.runtime), description});
+    TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(file)));
+    MarksWriter writer(std::move(sectors), workshop.marks_piece_bytes);
+    TF_TRY(fill(description, writer));
+    TF_TRY(writer.Finish(description));
+    TF_ASSIGN(Marks marks, ReadBack<Marks>(workshop, file));
+    written.push_back(&opened.emplace_back(std::move(marks)));
+  }
+  TF_TRY(ProveMarks(written, floor, roots));
+  return files;
+}
+
+Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
+                                           std::span<const std::span<const ListedFile>> groups,
+                                           Version floor, const RootSource& roots) {
+  std::vector<Description> wanted;
+  std::array<std::span<const ListedFile>, kShardCount> inputs;
+  for (const std::span<const ListedFile> group : groups) {
+    TF_CHECK(LastRun(group).size() == group.size());
+    Description& merged = wanted.emplace_back(group.front().description);
+    merged.last = group.back().description.last;
+    merged.last_header = group.back().description.last_header;
+    inputs[merged.shard] = group;
+  }
+  const auto fill = [&](const Description& merged, MarksWriter& writer) -> Status {
+    for (const ListedFile& file : inputs[merged.shard]) {
+      TF_ASSIGN(const auto marks, workshop.Open<Marks>(file));
+      if (marks->description() != file.description) {
+        return Error(Code::kCorrupt, "{} is not what the catalog lists", marks->sectors().path());
+      }
+      TF_TRY(marks->ForEachPiece(std::bind_front(&MarksWriter::Add, &writer)));
+    }
+    return {};
+  };
+  return WriteMarks(workshop, wanted, fill, floor, roots);
+}
+
+Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open,
+                        std::size_t largest_piece_bytes) {
+  std::vector<std::shared_ptr<const Table>> tables;
+  std::vector<LogSpan> spans;
+  for (const ListedFile& file : files.tables) {
+    TF_ASSIGN(tables.emplace_back(), open(file));
+    spans.push_back(file.log_span);
+  }
+  TF_ASSIGN(Stack stack, Stack::Of(std::move(tables), largest_piece_bytes));
+  stack.SetLogSpans(std::move(spans));
+  if (files.snapshot != nullptr) {
+    TF_ASSIGN(auto snapshot, open(*files.snapshot));
+    TF_TRY(stack.StandOn(std::move(snapshot)));
+  }
+  return stack;
+}
+
+Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& files,
+                                 const BaseReader& base, const Boundary& end) {
+  TF_ASSIGN(const Stack stack,
+            OpenStack(files, std::bind_front(&Workshop::Open<Table>, &workshop)));
+  const std::uint8_t shard = stack.description().shard;
+  const Header& header = end.header;
+  ListedFile file{Identity::Random(workshop.runtime),
+                  {.kind = Kind::kSnapshot,
+                   .shard = shard,
+                   .ledger = header.ledger,
+                   .first = header.version,
+                   .last = header.version,
+                   .last_header = HeaderHash(header),
+                   .parent_header = header.parent}};
+  TF_ASSIGN(TableWriter writer,
+            TableWriter::Create(workshop.disk, workshop.AddressOf(file), file.description,
+                                workshop.compressor, workshop.table_piece_bytes));
+  Status added;
+  TF_TRY(ScanShard(
+      &stack, base, Prefix::Nth(shard, kShardBits), header.version, [&](const Entry& entry) {
+        added = writer.Add({{entry.position.key_hash, header.version}, entry.key, entry.value});
+        return added.ok();
+      }));
+  TF_TRY(added);
+  TF_TRY(writer.Finish());
+  TF_ASSIGN(const Table snapshot, ReadBack<Table>(workshop, file));
+  TF_TRY(ProveSnapshot(snapshot, end.shard_roots[shard]));
+  return file;
 }
 
 }  // namespace tallyfold::sealed

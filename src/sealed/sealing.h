@@ -9,12 +9,18 @@
 
 #include <array>
 #include <cstddef>
+#include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/check.h"
 #include "sealed/catalog.h"
+#include "sealed/policy.h"
 #include "sealed/records/records.h"
+#include "sealed/state/marks.h"
+#include "sealed/state/shard_state.h"
 #include "sealed/table/table_builder.h"
 
 namespace tallyfold::sealed {
@@ -28,11 +34,17 @@ struct Workshop {
   std::array<std::string, kShardCount> table_folders;
   std::size_t records_piece_bytes = kRecordsPieceBytes;
   std::size_t table_piece_bytes = kTablePieceBytes;
+  std::size_t marks_piece_bytes = kMarksPieceBytes;
   WorkerPool* workers = nullptr;  // Each takes about a MiB.
 
   Address AddressOf(const ListedFile& file) const;
   // None if the file's pieces may be large, since each worker would hold one.
   WorkerPool* WorkersFor(const Description& description) const;
+  template <typename Opened>
+  Result<std::shared_ptr<const Opened>> Open(const ListedFile& file) const {
+    TF_ASSIGN(Opened opened, Opened::Open(disk, AddressOf(file), compressor));
+    return std::make_shared<const Opened>(std::move(opened));
+  }
 };
 
 // Turns consecutive versions into one file of records and a table for every shard. After an error
@@ -64,5 +76,30 @@ class RangeSealer {
 // them. A table is proved against a second reading of its inputs, and records are hashed afresh.
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables);
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files);
+
+// The roots in the catalog's records, where a gap is kNotFound. The catalog must outlive the
+// result.
+RootSource RootsIn(const Workshop& workshop, const Catalog& catalog);
+
+Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last);
+// These two write several files of marks, so that one reading of the roots proves them all.
+using MarksSource = std::function<Status(const Description&, MarksWriter&)>;
+Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
+                                           std::span<const Description> wanted,
+                                           const MarksSource& fill, Version floor,
+                                           const RootSource& roots);
+// Each group is of another shard, and its files are consecutive.
+Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
+                                           std::span<const std::span<const ListedFile>> groups,
+                                           Version floor, const RootSource& roots);
+
+// `open` gives each of the files.
+using TableOpener = std::function<Result<std::shared_ptr<const Table>>(const ListedFile&)>;
+Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open,
+                        std::size_t largest_piece_bytes = SIZE_MAX);
+// A snapshot at `end`, which the caller trusts and the stack holds. `base` is as for ScanShard, and
+// reads the whole shard.
+Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& files,
+                                 const BaseReader& base, const Boundary& end);
 
 }  // namespace tallyfold::sealed

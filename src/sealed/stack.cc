@@ -1,16 +1,25 @@
 #include "sealed/stack.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/sparse_tree.h"
 
 namespace tallyfold::sealed {
 namespace {
 
-// After all of a key's entries, even those of a false table that lie beyond its versions.
-Position Past(const Hash& key_hash) {
-  return Position::EndOf(key_hash, Version{std::numeric_limits<std::uint64_t>::max()});
+// Moves past all of the present key's entries, even those of a false table that lie beyond its
+// versions.
+Result<bool> PassKey(TableCursor& cursor, const Hash& key_hash) {
+  const Version any{std::numeric_limits<std::uint64_t>::max()};
+  TF_TRY(cursor.SkipThrough(Position::EndOf(key_hash, any)).status());
+  return cursor.Next();
+}
+
+FoundWrite CopyOf(const Entry& entry) {
+  return {entry.position, std::string(entry.key), Value(entry.value)};
 }
 
 // Moves on to the next key that was written by `version`, and stands at its last such write. The
@@ -19,9 +28,10 @@ Result<bool> SettleOnKey(TableCursor& cursor, Result<bool> moved, const Prefix& 
                          Version version) {
   while (moved.ok() && *moved) {
     const Position first = cursor.entry().position;
-    if (!prefix.Contains(first.key_hash)) return false;
-    if (first.version <= version) return cursor.Find(first.key_hash, version);
-    moved = cursor.SeekAfter(Past(first.key_hash));
+    if (SharedBits(prefix.bits, first.key_hash) < prefix.length) return false;
+    if (first.version <= version)
+      return cursor.SkipThrough(Position::EndOf(first.key_hash, version));
+    moved = PassKey(cursor, first.key_hash);
   }
   return moved;
 }
@@ -40,11 +50,39 @@ Result<Stack> Stack::Of(std::vector<std::shared_ptr<const Table>> tables,
   return stack;
 }
 
+Status Stack::StandOn(std::shared_ptr<const Table> snapshot) {
+  const Description& below = snapshot->description();
+  if (below.kind != Kind::kSnapshot || below.ledger != description_.ledger ||
+      below.shard != description_.shard || Next(below.last) < description_.first ||
+      (Next(below.last) == description_.first && below.last_header != description_.parent_header)) {
+    return Error(Code::kInvalid, "the tables of shard {} do not lead on from {}",
+                 description_.shard, snapshot->sectors().path());
+  }
+  snapshot_ = std::move(snapshot);
+  return {};
+}
+
+void Stack::SetLogSpans(std::vector<LogSpan> spans) {
+  TF_CHECK(spans.size() == tables_.size());
+  log_spans_ = std::move(spans);
+}
+
+std::vector<TableCursor> Stack::CursorsAt(Version version) const {
+  std::vector<TableCursor> cursors;
+  if (snapshot_ != nullptr) cursors.emplace_back(*snapshot_, largest_piece_bytes_);
+  for (const auto& table : tables_) {
+    if (table->description().first <= version) cursors.emplace_back(*table, largest_piece_bytes_);
+  }
+  return cursors;
+}
+
 Status Stack::CheckHolds(const Hash& key_hash, Version version) const {
   if (ShardOf(key_hash) != description_.shard) {
     return Error(Code::kInvalid, "the key is not of shard {}", description_.shard);
   }
-  if (description_.Holds(version)) return {};
+  if (description_.Holds(version) && (!snapshot_ || snapshot_->description().last <= version)) {
+    return {};
+  }
   return Error(Code::kNotFound, "the tables of shard {} do not hold version {}", description_.shard,
                Number(version));
 }
@@ -56,11 +94,8 @@ Result<std::optional<FoundWrite>> Stack::Find(const Hash& key_hash, Version vers
 
 Result<std::vector<std::optional<FoundWrite>>> Stack::FindEach(std::span<const Hash> key_hashes,
                                                                Version version) const {
-  std::vector<TableCursor> cursors;
-  for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
-    if ((*table)->description().first <= version)
-      cursors.emplace_back(**table, largest_piece_bytes_);
-  }
+  std::vector<TableCursor> cursors = CursorsAt(version);
+  std::ranges::reverse(cursors);
   std::vector<std::optional<FoundWrite>> writes;
   for (const Hash& key_hash : key_hashes) {
     TF_TRY(CheckHolds(key_hash, version));
@@ -69,12 +104,32 @@ Result<std::vector<std::optional<FoundWrite>>> Stack::FindEach(std::span<const H
     for (TableCursor& cursor : cursors) {
       TF_ASSIGN(const bool found, cursor.Find(key_hash, version));
       if (!found) continue;
-      const Entry entry = cursor.entry();
-      write = {entry.position, std::string(entry.key), Value(entry.value)};
+      write = CopyOf(cursor.entry());
       break;
     }
   }
   return writes;
+}
+
+Result<std::optional<FoundWrite>> Stack::At(
+    std::uint64_t log_position, const Hash& key_hash, Version version,
+    const std::function<bool(const FoundWrite&)>& accepts) const {
+  TF_TRY(CheckHolds(key_hash, version));
+  const Table* named = snapshot_.get();
+  for (std::size_t i = 0; i < log_spans_.size(); ++i) {
+    const auto [begin, end] = log_spans_[i];
+    if (begin <= log_position && log_position < end) named = tables_[i].get();
+  }
+  std::optional<FoundWrite> write;
+  if (named != nullptr) {
+    TableCursor cursor(*named, largest_piece_bytes_);
+    TF_ASSIGN(const bool found, cursor.Find(key_hash, version));
+    if (found) write = CopyOf(cursor.entry());
+    if (write && accepts(*write)) return write;
+  }
+  TF_ASSIGN(write, Find(key_hash, version));
+  if (write && !accepts(*write)) write.reset();
+  return write;
 }
 
 Status Stack::Writes(const Position& from, const Visitor& visit) const {
@@ -94,28 +149,35 @@ Status Stack::Writes(const Position& from, const Visitor& visit) const {
 Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) const {
   if (prefix.length < kShardBits) return Error(Code::kInvalid, "the prefix spans several shards");
   TF_TRY(CheckHolds(prefix.bits, version));
-  // Oldest first. A cursor goes when it has no more.
-  std::vector<TableCursor> cursors;
-  const auto settle = [&](std::size_t i, const Position& after) {
-    const Result<bool> found =
-        SettleOnKey(cursors[i], cursors[i].SeekAfter(after), prefix, version);
-    if (found.ok() && !*found) cursors.erase(cursors.begin() + i);
-    return found.status();
+  struct Head {
+    TableCursor* cursor;
+    Hash key_hash;
   };
-  for (const auto& table : tables_) {
-    if (table->description().first > version) break;
-    cursors.emplace_back(*table, largest_piece_bytes_);
-    TF_TRY(settle(cursors.size() - 1, {prefix.bits}));
-  }
-  while (!cursors.empty()) {
-    Entry least = cursors.front().entry();
-    for (const TableCursor& cursor : cursors) {
-      if (cursor.entry().position.key_hash <= least.position.key_hash) least = cursor.entry();
+  std::vector<TableCursor> cursors = CursorsAt(version);
+  std::vector<Head> heads;  // Oldest first. One goes when its cursor has no more.
+  const auto settle = [&](std::size_t i, const Result<bool>& moved) -> Status {
+    TF_ASSIGN(const bool found, SettleOnKey(*heads[i].cursor, moved, prefix, version));
+    if (found) {
+      heads[i].key_hash = heads[i].cursor->entry().position.key_hash;
+    } else {
+      heads.erase(heads.begin() + i);
     }
-    if (!visit(least)) return {};
-    const Position done = Past(least.position.key_hash);
-    for (std::size_t i = cursors.size(); i-- > 0;) {
-      if (cursors[i].entry().position.key_hash == done.key_hash) TF_TRY(settle(i, done));
+    return {};
+  };
+  TableCursor::Preload(cursors, {prefix.bits});
+  for (TableCursor& cursor : cursors) {
+    heads.push_back({&cursor});
+    TF_TRY(settle(heads.size() - 1, cursor.SeekAfter({prefix.bits})));
+  }
+  while (!heads.empty()) {
+    Head least = heads.front();
+    for (const Head& head : heads) {
+      if (head.key_hash <= least.key_hash) least = head;
+    }
+    if (!visit(least.cursor->entry())) return {};
+    for (std::size_t i = heads.size(); i-- > 0;) {
+      if (heads[i].key_hash == least.key_hash)
+        TF_TRY(settle(i, PassKey(*heads[i].cursor, least.key_hash)));
     }
   }
   return {};

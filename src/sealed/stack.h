@@ -1,10 +1,10 @@
 #pragma once
 
-// Reads one shard's consecutive tables as one. It knows only the writes within their versions. A
-// key that it does not find has the value that it had before the first table, which the caller
-// takes from the shard's base.
+// Reads one shard's consecutive tables as one. With a snapshot below them, it knows every key.
+// Without, a key that it does not find has the value that it had before the first table, which the
+// caller takes from the shard's base.
 //
-// It never changes, and any thread may call it. It keeps its tables open.
+// Once it has been set up it never changes, and any thread may call it. It keeps its tables open.
 
 #include <cstdint>
 #include <functional>
@@ -36,7 +36,15 @@ class Stack {
   // limit.
   static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables,
                           std::size_t largest_piece_bytes = SIZE_MAX);
+  // Puts a snapshot below the tables, which must reach back to it. It then holds no earlier
+  // version.
+  Status StandOn(std::shared_ptr<const Table> snapshot);
+  // For At: one for each table.
+  void SetLogSpans(std::vector<LogSpan> spans);
+
+  // Of the tables.
   const Description& description() const { return description_; }
+  bool has_snapshot() const { return snapshot_ != nullptr; }
 
   // The key's last write at or before the version. It reads from all the tables in parallel, and
   // decodes the newest first.
@@ -44,6 +52,12 @@ class Stack {
   // The same for several keys. In order of hash, neighbours share their reads.
   Result<std::vector<std::optional<FoundWrite>>> FindEach(std::span<const Hash> key_hashes,
                                                           Version version) const;
+  // The key's last write at or before the version, for a caller that knows where the log had it,
+  // and can tell it from others. It reads the one file that the position names, and the rest only
+  // if that gives no write that is accepted. If they give none either, only the base is left.
+  Result<std::optional<FoundWrite>> At(std::uint64_t log_position, const Hash& key_hash,
+                                       Version version,
+                                       const std::function<bool(const FoundWrite&)>& accepts) const;
   // The key's writes at or before the position, newest first. A statement resumes by passing the
   // position of the first write that it did not take.
   Status Writes(const Position& from, const Visitor& visit) const;
@@ -53,8 +67,12 @@ class Stack {
 
  private:
   Status CheckHolds(const Hash& key_hash, Version version) const;
+  // For the snapshot and the tables that start by that version, oldest first.
+  std::vector<TableCursor> CursorsAt(Version version) const;
 
   std::vector<std::shared_ptr<const Table>> tables_;
+  std::shared_ptr<const Table> snapshot_;
+  std::vector<LogSpan> log_spans_;
   Description description_;
   std::size_t largest_piece_bytes_ = 0;
 };

@@ -47,6 +47,36 @@ inline Boundary BoundaryAfter(const Model& model, Version version) {
   return boundary;
 }
 
+inline std::vector<Hash> ShallowMarks(const Model& model, std::size_t shard, std::uint64_t number) {
+  constexpr auto kDepth = static_cast<std::size_t>(MarksDepth::kShallow);
+  std::vector<KeyValues> parts(MarkCount(MarksDepth::kShallow));
+  for (const auto& entry : model.StateAt(Version{number})) {
+    const Hash key_hash = ModelSha256(entry.first);
+    if (ShardOf(key_hash) == shard)
+      parts[(key_hash.top() >> (64 - kDepth)) % parts.size()].insert(entry);
+  }
+  std::vector<Hash> marks;
+  marks.reserve(parts.size());
+  for (const KeyValues& part : parts) marks.push_back(RootOf(ModelEntries(part), kDepth).hash);
+  return marks;
+}
+
+inline MarksPiece MarksIn(const Model& model, std::size_t shard, std::uint64_t first,
+                          std::uint64_t last) {
+  MarksPiece piece{.depth = MarksDepth::kShallow,
+                   .first = Version{first},
+                   .marks = ShallowMarks(model, shard, first - 1)};
+  for (std::uint64_t number = first; number <= last; ++number) {
+    const std::vector<Hash> before = std::exchange(piece.marks, ShallowMarks(model, shard, number));
+    for (std::size_t slot = 0; slot < before.size(); ++slot) {
+      if (before[slot] != piece.marks[slot])
+        piece.replaced.push_back({static_cast<std::uint16_t>(slot), before[slot]});
+    }
+    piece.ends.push_back(piece.replaced.size());
+  }
+  return piece;
+}
+
 // Every write of the model, in a table's order.
 inline std::map<Position, FoundWrite> WritesOf(const Model& model) {
   std::map<Position, FoundWrite> all;
@@ -108,11 +138,15 @@ class Rig {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   const std::unique_ptr<Disk> base_disk = NewMemoryDisk();
   std::function<void(Operations)> on_operation = [](Operations) {};
-  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(
-      *base_disk, *runtime,
-      {.seed = random(),
-       .survival = Survival::kNothing,
-       .observe = [this](Operations operation, const std::string&) { on_operation(operation); }});
+  std::function<void(const std::string&)> on_path = [](const std::string&) {};
+  const std::unique_ptr<FaultDisk> disk =
+      NewFaultDisk(*base_disk, *runtime,
+                   {.seed = random(),
+                    .survival = Survival::kNothing,
+                    .observe = [this](Operations operation, const std::string& path) {
+                      on_operation(operation);
+                      on_path(path);
+                    }});
   Compressor compressor;
   Workshop workshop{*disk, *runtime, compressor, kFolder};
   Model model{{{"m/ledger", "test"}}, ModelSha256("ledger"), ModelSha256("validators")};

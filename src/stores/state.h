@@ -81,6 +81,36 @@ class ShardHistory {
   using ChangeVisitor = std::function<void(Version, const Write&)>;
   virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                                    const ChangeVisitor& visit) const = 0;
+
+  struct BaseScan {
+    Version version{};
+    std::uint64_t base_bytes = 0;
+    // Gives the next entries in order, and none at the end. It keeps this base, even if pruning
+    // replaces it.
+    std::function<Result<EntryList>()> next;
+  };
+  virtual BaseScan ScanBase(const Prefix& prefix) const = 0;
+  // Where a version ends in the shard's log.
+  virtual Result<std::uint64_t> LogEnd(Version version) const = 0;
+
+  // A level is all the shard's nodes at one depth of the whole tree, from left to right.
+
+  // Whether it has so many keys that the second level that its log keeps is worth sealing.
+  virtual bool is_large() const = 0;
+  // Whether the log has each node of the level that is replaced after this version, or from now on.
+  // If so, the same holds of every later version.
+  virtual Result<bool> LogsLevel(std::optional<Version> version, std::size_t depth) const = 0;
+  // These two need that to hold.
+  virtual Result<std::vector<Subtree>> ReadLevel(Version version, std::size_t depth) const = 0;
+  struct ReplacedNode {
+    std::uint16_t slot = 0;
+    Subtree before;
+  };
+  // Visits what each version from `first` on replaced, in order of slot. It reads a few megabytes
+  // at most, and returns whether the visitor still wants more.
+  using ReplacedVisitor = std::function<bool(std::span<const ReplacedNode>)>;
+  virtual Result<bool> ReadReplaced(Version first, std::size_t depth,
+                                    const ReplacedVisitor& visit) const = 0;
 };
 
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.

@@ -15,12 +15,16 @@ def edit(path, pattern, replacement):
     path.write_text(text)
 
 
-def with_keepers(make_cluster, *keepers):
-    """A cluster in which all the other validators retain 20 versions."""
+def with_keepers(make_cluster, *keepers, sealing=True):
+    """A cluster in which all the other validators retain 20 versions.
+
+    A keeper that has sealed a version can mend its records with no peer.
+    """
     cluster = make_cluster("--retain", 20, "--segment-size", "64KiB")
     for name in keepers:
         cluster.stop(name)
-        edit(cluster.directory / name / "node.toml", r"^retain_versions.*", "")
+        setting = "" if sealing else 'seal_interval = "1h"'
+        edit(cluster.directory / name / "node.toml", r"^retain_versions.*", setting)
         cluster.start(name)
     cluster.wait_until_serving()
     open_accounts(cluster)
@@ -37,7 +41,7 @@ def resync(cluster, name, *options, code=0):
 
 
 def test_a_flipped_bit_costs_the_only_keeper_one_version(make_cluster):
-    cluster = with_keepers(make_cluster, "v0")
+    cluster = with_keepers(make_cluster, "v0", sealing=False)
     first = pay_bob(cluster, 150)
     cluster.converge()
     await_pruning(cluster, 100)

@@ -56,7 +56,7 @@ def test_the_only_validator_mends_from_its_follower(make_cluster):
 
 
 def test_a_file_that_is_lost_while_a_repair_is_put_off_is_fetched_at_once(make_cluster):
-    cluster = with_keepers(make_cluster, "v0")
+    cluster = with_keepers(make_cluster, "v0", sealing=False)
     pay_bob(cluster, 150)
     cluster.converge()
     await_pruning(cluster, 100)

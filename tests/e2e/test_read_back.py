@@ -25,7 +25,7 @@ def pair(make_cluster, tmp_path):
 
 
 def test_a_resync_keeps_the_only_whole_copy(make_cluster):
-    cluster = with_keepers(make_cluster, "v0", "v1")
+    cluster = with_keepers(make_cluster, "v0", "v1", sealing=False)
     pay_bob(cluster, 80)
     cluster.converge()
     cluster.stop("v1")

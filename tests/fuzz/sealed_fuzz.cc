@@ -4,6 +4,7 @@
 #include "disk/memory_disk.h"
 #include "sealed/catalog.h"
 #include "sealed/records/records.h"
+#include "sealed/state/marks_piece.h"
 #include "sealed/table/table_piece.h"
 
 namespace tallyfold::sealed {
@@ -89,6 +90,14 @@ void DecodeRecords(std::string_view input) {
   ReadRecordsFile(input, *piece);
 }
 
+void DecodeMarks(std::string_view input) {
+  const Result<MarksPiece> piece = MarksPiece::Decode(Version{1}, input);
+  if (!piece.ok()) return;
+  TF_CHECK(piece->Encode() == input &&
+           piece->MarksAt(Version{0}).size() == MarkCount(piece->depth));
+  TF_CHECK(piece->marks.empty() || piece->Roots().size() == Number(piece->last()) + 1);
+}
+
 // Any bytes at all are a transaction's records.
 void EncodeRecords(std::string_view input) {
   Reader reader(input);
@@ -109,6 +118,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   DecodeTable(input);
   DecodeRecords(input);
   EncodeRecords(input);
+  DecodeMarks(input);
   static_cast<void>(IndexList::Decode(input, 4));
   if (const auto catalog = Catalog::Decode(input); catalog.ok()) {
     TF_CHECK(catalog->Encode() == input);

@@ -19,10 +19,18 @@ using testing::HasSubstr;
 constexpr ResyncRequest kLastCopy{.last_copy = true};
 const std::string kDirectory(kDataDirectory);
 
+// Sealed files answer for a damaged log of records, and mend it.
+enum class Sealing : std::uint8_t { kAsUsual, kNever };
+
+void Apply(Sealing sealing, ReplicaOptions& options) {
+  if (sealing == Sealing::kNever) options.engine.tuning.seal_interval_ms = UINT32_MAX;
+}
+
 // Every replica but the keepers retains ten versions.
-void RunWithKeepers(const std::vector<NodeId>& keepers,
-                    const std::function<void(Scenario&)>& body) {
+void RunWithKeepers(const std::vector<NodeId>& keepers, const std::function<void(Scenario&)>& body,
+                    Sealing sealing = Sealing::kAsUsual) {
   const auto adjust = [&](ReplicaOptions& options) {
+    Apply(sealing, options);
     if (std::ranges::count(keepers, options.self) == 0) options.engine.retained_versions = 10;
   };
   Scenario::Run({.stubs = 2, .followers = 1, .adjust_replica = adjust}, [&](Scenario& s) {
@@ -122,7 +130,7 @@ std::uint64_t ReadAll(Scenario& s, NodeId node, Version last) {
 }
 
 TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
-  RunWithKeepers({kD}, [](Scenario& s) {
+  const auto body = [](Scenario& s) {
     // A version with no transactions can be rebuilt with no peer, and shows nothing about the rest.
     ASSERT_OK(s.replica(kA)->Submit({.whole_block_after = Version{0}}, kPatience));
     const Version last = s.Pay(kA, 100);
@@ -152,7 +160,8 @@ TEST(History, DamageThatNobodyCanMendCostsOnlyWhatWasDamaged) {
     EXPECT_EQ(ReadAll(s, kD, last), Number(last) - 1);
     EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
     EXPECT_EQ(s.StatusOf(kD).history.own.custody, Custody::kDamaged);
-  });
+  };
+  RunWithKeepers({kD}, body, Sealing::kNever);
 }
 
 TEST(History, AFlippedBitInAnyKindOfFileLeavesTheOnlyKeeperServing) {
@@ -179,7 +188,7 @@ TEST(History, AFlippedBitInAnyKindOfFileLeavesTheOnlyKeeperServing) {
 }
 
 TEST(History, ALostStoreThatNobodyCanReplaceLeavesTheOthersAlone) {
-  RunWithKeepers({kD}, [](Scenario& s) {
+  const auto body = [](Scenario& s) {
     const Version last = s.Pay(kA, 100);
     s.AwaitServing({kD}, last);
     s.Sleep(seconds(10));
@@ -194,6 +203,21 @@ TEST(History, ALostStoreThatNobodyCanReplaceLeavesTheOthersAlone) {
     EXPECT_EQ(kept(), before);
     ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     s.AwaitServing({kD}, last);
+  };
+  RunWithKeepers({kD}, body, Sealing::kNever);
+}
+
+TEST(History, TheOnlyKeeperMendsALostStoreFromItsSealedFiles) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    const Version last = s.Pay(kA, 100);
+    s.AwaitServing({kD}, last);
+    s.Await([&] { return s.replica(kD)->engine()->statistics().sealed.point == last; });
+    s.Stop(kD, Ending::kClean);
+    ASSERT_OK(RemoveAll(s.disk(kD), JoinPath(kDirectory, "events")));
+    s.Bring({kD});
+    s.AwaitServing({kD}, s.Pay(kA));
+    EXPECT_EQ(ReadAll(s, kD, last), Number(last));
+    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
   });
 }
 
@@ -497,8 +521,10 @@ constexpr NodeId kOtherFollower{7};
 
 // The validators retain ten versions. `window` is the other follower's.
 void RunWithTwoFollowers(std::optional<std::uint64_t> window,
-                         const std::function<void(Scenario&)>& body) {
+                         const std::function<void(Scenario&)>& body,
+                         Sealing sealing = Sealing::kAsUsual) {
   const auto adjust = [&](ReplicaOptions& options) {
+    Apply(sealing, options);
     if (options.self < kFollower) options.engine.retained_versions = 10;
     if (options.self == kOtherFollower) options.engine.retained_versions = window;
   };
@@ -526,7 +552,7 @@ CommitPoint ArchivedFrom(Scenario& s, NodeId node) {
 
 TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
   for (const auto window : {std::optional<std::uint64_t>(), std::optional<std::uint64_t>(10'000)}) {
-    RunWithTwoFollowers(window, [](Scenario& s) {
+    const auto body = [](Scenario& s) {
       s.AwaitServing({kOtherFollower}, s.Pay(kA, 300));
       s.Sleep(seconds(10));
       BeginFillingIn(s);
@@ -543,7 +569,8 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
       EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("It keeps"));
       EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
       EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
-    });
+    };
+    RunWithTwoFollowers(window, body, Sealing::kNever);
   }
 }
 

@@ -100,6 +100,15 @@ EntryList ModelEntries(const KeyValues& state, const Prefix& prefix) {
   return entries;
 }
 
+std::vector<std::string> KeysOfShard(std::size_t shard, std::size_t count) {
+  std::vector<std::string> keys;
+  for (std::size_t number = 0; keys.size() < count; ++number) {
+    std::string key = "s/" + std::to_string(number);
+    if (ShardOf(ModelSha256(key)) == shard) keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
 void TestBlock::AddTransaction(const std::vector<Write>& writes, std::string_view transaction,
                                std::string_view outcome, std::string_view events) {
   records.transactions.Add(transaction);

@@ -27,6 +27,9 @@ Hash ModelAccumulatorRoot(const std::vector<Hash>& leaf_hashes);
 // The entries in key-hash order, as a genesis or a chunk holds them.
 EntryList ModelEntries(const KeyValues& state, const Prefix& prefix = {});
 
+// The same keys each time.
+std::vector<std::string> KeysOfShard(std::size_t shard, std::size_t count);
+
 // A block that owns its bytes.
 struct TestBlock {
   Hash hash;

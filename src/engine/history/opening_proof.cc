@@ -8,6 +8,7 @@
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/accumulator_nodes.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "merkle/ledger_leaves.h"
 
 namespace tallyfold {
@@ -45,7 +46,7 @@ Result<Kept> ReadKept(const Site& site) {
 
 Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Header& anchor) {
   const Version floor = view.floor();
-  TF_ASSIGN(const VersionSummary oldest, view.StoresAt(floor).ledger().Summary(floor));
+  TF_ASSIGN(const VersionSummary oldest, SummaryAt(view, floor));
   Kept kept{oldest.header};
   if (floor > Version{0}) {
     TF_ASSIGN(kept, ReadKept(site));

@@ -16,6 +16,11 @@ bool LacksSource(const Status& status) {
          status.code() == Code::kUnavailable;
 }
 
+View ViewForRepair(StoreSet& stores) {
+  static_cast<void>(stores.sealed().Load(stores.opened_at().catalog));
+  return {.marker = std::make_shared<const OverallMarker>(stores.opened_at()), .stores = &stores};
+}
+
 Result<std::string> FrameSource::Frame(LedgerPart part, Version version) {
   const Result<VersionSummary> summary = LocalSummary(part, version);
   if (summary.ok() && part == LedgerPart::kAccumulator) {
@@ -87,6 +92,9 @@ Result<VersionRecords> FrameSource::Ask(Version version) {
 }
 
 Result<LedgerVersion> FrameSource::Fetch(LedgerPart part, Version version) {
+  if (std::optional<VersionRecords> sealed = sealed_.Records(version)) {
+    return LedgerVersion::Checked(*std::move(sealed), &ledger_.workers());
+  }
   if (peers_ == nullptr) {
     return Error(Code::kCorrupt, "the {} store has lost version {}, which only peers can replace",
                  ledger_.store(part).name(), Number(version));

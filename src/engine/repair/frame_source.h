@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "engine/store_set.h"
+#include "engine/sealing/sealed_ledger.h"
 
 namespace tallyfold {
 
@@ -11,13 +11,19 @@ Status NoPeers(Version version);
 // Whether a repair failed only because what would mend a store is not to be had now.
 bool LacksSource(const Status& status);
 
-// Encodes a ledger store's frames again, from the other stores where it can and otherwise from
-// peers. One thread at a time may use it.
+// Stores that have not been resumed, with their catalog if it can be read.
+View ViewForRepair(StoreSet& stores);
+
+// Encodes a ledger store's frames again, from the other stores or the sealed files where it can and
+// otherwise from peers. One thread at a time may use it.
 class FrameSource {
  public:
   // `peers` may be null.
   FrameSource(StoreSet& stores, RepairSource* peers)
-      : ledger_(stores.ledger()), marker_(stores.opened_at()), peers_(peers) {}
+      : view_(ViewForRepair(stores)),
+        ledger_(stores.ledger()),
+        marker_(stores.opened_at()),
+        peers_(peers) {}
 
   Result<std::string> Frame(LedgerPart part, Version version);
   // For a version whose stores disagree, so that none of them can be believed.
@@ -32,6 +38,8 @@ class FrameSource {
   Result<VersionRecords> Ask(Version version);
   Result<LedgerVersion> Fetch(LedgerPart part, Version version);
 
+  const View view_;
+  SealedLedger sealed_{view_};
   Ledger& ledger_;
   const OverallMarker& marker_;
   RepairSource* const peers_;

@@ -328,18 +328,28 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
   const OverallMarker& marker = stores.opened_at();
   Ledger& ledger = stores.ledger();
   RepairSource* const peers = job.request.peers;
+  const View view = ViewForRepair(stores);
+  SealedLedger sealed(view);
   StateRepair repair{.floor = marker.floor,
                      .version = marker.version(),
                      .marked = std::span(marker.progress).subspan(kFirstStateStore),
                      .write_sets = [&](Version version) -> Result<ByteList> {
                        TF_TRY(pace.Reach("the state", version));
+                       if (auto whole = sealed.Records(version)) {
+                         return std::move(whole->records.write_sets);
+                       }
                        return ledger.WriteSets(version);
                      },
-                     .root = std::bind_front(&Ledger::StateRoot, &ledger),
+                     .root = [&](Version version) -> Result<Hash> {
+                       if (const auto found = sealed.Summarise(version)) {
+                         return found->end.header.state_root;
+                       }
+                       return ledger.StateRoot(version);
+                     },
                      .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
                        if (peers == nullptr)
                          return Error(Code::kUnavailable, "only peers have what is lost");
-                       TF_ASSIGN(const VersionSummary summary, ledger.Summary(version));
+                       TF_ASSIGN(const VersionSummary summary, SummaryAt(view, version));
                        return peers->FetchEntries(summary.header, prefix);
                      }};
   for (const Status& met : job.known.state) repair.met_at.push_back(met.location());

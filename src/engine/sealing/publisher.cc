@@ -70,7 +70,7 @@ Status Publisher::Resume() {
                                   lost.given_up.size()));
     TF_TRY(Publish(lost));
   }
-  for (const auto& [identity, range, file_bytes] : catalog.retired()) {
+  for (const auto& [identity, range, file_bytes, log_span] : catalog.retired()) {
     const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
     if (cover != nullptr && present.contains(identity) && present.erase(cover->identity) > 0) {
       TF_TRY(Scrub(*cover).status());

@@ -28,6 +28,9 @@ sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
     workshop.table_folders[shard] =
         site_.DirectoryOf(StoreNames()[kStoreCount - kShardCount + shard]);
   }
+  // One piece is being read, while the last is held both plain and encoded.
+  workshop.marks_piece_bytes = std::clamp<std::uint64_t>(
+      SealingBytes(site_.options) / 4, sealed::kMarksPieceBytes / 8, sealed::kMarksPieceBytes);
   return workshop;
 }
 
@@ -48,8 +51,7 @@ Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile
       return std::get<Pointer>(found->second.file);
     }
   }
-  TF_ASSIGN(Opened opened, Opened::Open(workshop_.disk, workshop_.AddressOf(file), compressor_));
-  Pointer shared = std::make_shared<const Opened>(std::move(opened));
+  TF_ASSIGN(Pointer shared, workshop_.Open<Opened>(file));
   decltype(open_)::node_type evicted;  // Closed outside the lock.
   const std::lock_guard lock(mutex_);
   open_.try_emplace(file.identity, Cached{shared, ++uses_});
@@ -60,6 +62,7 @@ Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile
   return shared;
 }
 
+template Result<std::shared_ptr<const sealed::Marks>> SealedFiles::Open(const sealed::ListedFile&);
 template Result<std::shared_ptr<const sealed::Table>> SealedFiles::Open(const sealed::ListedFile&);
 template Result<std::shared_ptr<const sealed::Records>> SealedFiles::Open(
     const sealed::ListedFile&);

@@ -2,7 +2,7 @@
 
 // The sealed files of one set of stores: the catalog that reads pin, a bounded cache of open files,
 // and the files in which reads have met trouble. Records lie in the folder of the transactions, and
-// each table in its shard's.
+// every other file in its shard's.
 
 #include <atomic>
 #include <map>
@@ -11,6 +11,7 @@
 #include <set>
 #include <variant>
 
+#include "base/blocking_mutex.h"
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
 #include "sealed/sealing.h"
@@ -37,7 +38,7 @@ class SealedFiles {
   // For work that reaches the site's files through another layer of disk.
   sealed::Workshop WorkshopOn(Disk& disk);
 
-  // `Opened` is Table or Records. The caller has pinned a catalog that lists the file.
+  // `Opened` is Table, Records or Marks. The caller has pinned a catalog that lists the file.
   template <typename Opened>
   Result<std::shared_ptr<const Opened>> Open(const sealed::ListedFile& file);
   void Close(const sealed::Identity& identity);
@@ -46,6 +47,11 @@ class SealedFiles {
   void Suspect(const sealed::Identity& identity);
   std::optional<sealed::Identity> TakeSuspect();
 
+  // Reads that may take much memory or time hold one of two turns. Those that hash a whole shard
+  // then hold that one too.
+  BlockingMutex& NextTurn() { return turns_[turns_taken_++ % turns_.size()]; }
+  BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
+
   void CountReads(std::uint64_t count) { reads_ += count; }
   // Returns the count before.
   std::uint64_t SetStrays(std::uint64_t count) { return strays_.exchange(count); }
@@ -53,7 +59,9 @@ class SealedFiles {
 
  private:
   struct Cached {
-    std::variant<std::shared_ptr<const sealed::Table>, std::shared_ptr<const sealed::Records>> file;
+    std::variant<std::shared_ptr<const sealed::Table>, std::shared_ptr<const sealed::Records>,
+                 std::shared_ptr<const sealed::Marks>>
+        file;
     std::uint64_t last_use = 0;
   };
 
@@ -63,6 +71,9 @@ class SealedFiles {
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
+  std::array<BlockingMutex, 2> turns_{BlockingMutex(site_.runtime), BlockingMutex(site_.runtime)};
+  std::atomic<std::size_t> turns_taken_ = 0;
+  BlockingMutex whole_shard_turn_{site_.runtime};
 
   std::mutex mutex_;  // Guards the rest.
   std::map<sealed::Identity, Cached> open_;

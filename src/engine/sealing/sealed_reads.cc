@@ -16,42 +16,81 @@ constexpr std::size_t kLargestPieceBytes = 4 * sealed::kTablePieceBytes;
 
 }  // namespace
 
+std::vector<std::size_t> OrderOf(std::span<const Hash> key_hashes) {
+  std::vector<std::size_t> order(key_hashes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t index) { return key_hashes[index]; });
+  return order;
+}
+
 SealedReads::SealedReads(const View& view, Version version)
     : stores_(view.StoresAt(version)),
       version_(version),
       floor_(view.FloorOf(stores_)),
-      is_recent_(version >= stores_.opened_at().version() &&
-                 Number(version) + kRecentVersions > Number(view.NewestOf(stores_))) {}
+      is_recent_(!view.is_last_resort && version >= stores_.opened_at().version() &&
+                 Number(version) + kRecentVersions > Number(view.NewestOf(stores_))),
+      is_last_resort_(view.is_last_resort) {}
 
 const sealed::Catalog& SealedReads::catalog() {
   if (catalog_ == nullptr) catalog_ = stores_.sealed().catalog().Pin();
   return *catalog_;
 }
 
-bool SealedReads::ReadStack(std::size_t shard, Version version,
-                            const std::function<Status(const sealed::Stack&)>& read) {
-  const sealed::ListedFile* const newest = catalog().Find(sealed::Kind::kTable, shard, version);
-  if (newest == nullptr) return false;
-  const auto run =
-      sealed::LastRun({catalog().Series(sealed::Kind::kTable, shard).data(), newest + 1});
+Status SealedReads::ReadStack(const sealed::StackFiles& stack_files,
+                              const std::function<Status(const sealed::Stack&)>& read) {
+  if (stack_files.tables.empty()) return Error(Code::kNotFound, "no table holds the version");
   SealedFiles& files = stores_.sealed();
-  std::vector<std::shared_ptr<const sealed::Table>> tables;
-  for (const sealed::ListedFile& file : run) {
+  std::vector<std::pair<sealed::Identity, std::shared_ptr<const sealed::Table>>> opened;
+  const auto open = [&](const sealed::ListedFile& file) {
     auto table = files.Open<sealed::Table>(file);
     if (IsSealedDamage(table.status())) files.Suspect(file.identity);
-    if (!table.ok()) return false;
-    tables.push_back(*std::move(table));
-  }
-  const Result<sealed::Stack> stack = sealed::Stack::Of(tables, kLargestPieceBytes);
-  const Status status = stack.ok() ? read(*stack) : stack.status();
-  for (std::size_t i = 0; i < run.size(); ++i) {
-    const sealed::SectorReader& sectors = tables[i]->sectors();
+    if (table.ok()) opened.emplace_back(file.identity, *table);
+    return table;
+  };
+  TF_ASSIGN(const sealed::Stack stack,
+            sealed::OpenStack(stack_files, open, is_last_resort_ ? SIZE_MAX : kLargestPieceBytes));
+  Status status = read(stack);
+  for (const auto& [identity, table] : opened) {
+    const sealed::SectorReader& sectors = table->sectors();
     if (sectors.mended_count() > 0 ||
         (IsSealedDamage(status) && status.location().file == sectors.path())) {
-      files.Suspect(run[i].identity);
+      files.Suspect(identity);
     }
   }
-  return status.ok();
+  return status;
+}
+
+Result<std::vector<Hash>> SealedReads::MarksOf(std::size_t shard) {
+  const sealed::ListedFile* file = catalog().Find(sealed::Kind::kMarks, shard, version_);
+  if (file == nullptr) file = catalog().Find(sealed::Kind::kMarks, shard, Next(version_));
+  if (file == nullptr) return std::vector<Hash>();
+  const auto opened = stores_.sealed().Open<sealed::Marks>(*file);
+  Result<std::vector<Hash>> marks = opened.ok() ? (*opened)->At(version_) : opened.status();
+  const bool is_damaged = IsSealedDamage(marks.status());
+  if (is_damaged || (marks.ok() && (*opened)->sectors().mended_count() > 0)) {
+    stores_.sealed().Suspect(file->identity);
+  }
+  // Marks only save time.
+  return is_damaged ? std::vector<Hash>() : marks;
+}
+
+Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& visit) {
+  const std::size_t shard = ShardOf(prefix.bits);
+  const sealed::StackFiles files = sealed::StackAt(catalog(), shard, version_);
+  ShardHistory::BaseScan base;
+  sealed::BaseReader read_base;
+  if (files.snapshot == nullptr) {
+    base = stores_.state().HistoryOf(shard)->ScanBase(prefix);
+    read_base = [&] { return stores_.Watch(base.next()); };
+    if (base.version == version_)
+      return sealed::ScanShard(nullptr, read_base, prefix, version_, visit);
+    if (base.version > version_ || !files.Reaches(base.version)) {
+      return Error(Code::kNotFound, "no tables lead from the base to version {}", Number(version_));
+    }
+  }
+  return ReadStack(files, [&](const sealed::Stack& stack) {
+    return sealed::ScanShard(&stack, read_base, prefix, version_, visit);
+  });
 }
 
 std::optional<std::vector<Value>> SealedReads::FromBase(std::span<const Hash> key_hashes,
@@ -65,31 +104,41 @@ std::optional<std::vector<Value>> SealedReads::FromBase(std::span<const Hash> ke
 
 std::vector<std::optional<Value>> SealedReads::ValuesInShard(std::span<const Hash> key_hashes) {
   std::vector<std::optional<Value>> values(key_hashes.size());
-  ReadStack(ShardOf(key_hashes[0]), version_, [&](const sealed::Stack& stack) -> Status {
+  const std::size_t shard = ShardOf(key_hashes[0]);
+  const sealed::StackFiles files = sealed::StackAt(catalog(), shard, version_);
+  // No table holds the version that was loaded, which is the first base's.
+  if (files.tables.empty() && is_last_resort_) {
+    if (auto base = FromBase(key_hashes, Next(version_), version_)) {
+      for (std::size_t i = 0; i < values.size(); ++i) values[i].emplace(std::move((*base)[i]));
+    }
+    return values;
+  }
+  const auto find = [&](const sealed::Stack& stack) -> Status {
     TF_ASSIGN(auto writes, stack.FindEach(key_hashes, version_));
     std::vector<Hash> unwritten;
     for (std::size_t i = 0; i < writes.size(); ++i) {
-      if (!writes[i]) unwritten.push_back(key_hashes[i]);
+      if (!writes[i] && !stack.has_snapshot()) unwritten.push_back(key_hashes[i]);
     }
     auto base = FromBase(unwritten, stack.description().first, version_);
     for (std::size_t i = 0, next = 0; i < writes.size(); ++i) {
       if (writes[i]) {
         values[i].emplace(std::move(writes[i]->value));
+      } else if (stack.has_snapshot()) {
+        values[i].emplace();
       } else if (base) {
         values[i].emplace(std::move((*base)[next++]));
       }
     }
     return {};
-  });
+  };
+  static_cast<void>(ReadStack(files, find));
   return values;
 }
 
 Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
                                                const ValueSource& otherwise) {
   if (is_recent_ || catalog().listed().empty()) return otherwise(key_hashes);
-  std::vector<std::size_t> order(key_hashes.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](std::size_t index) { return key_hashes[index]; });
+  const std::vector<std::size_t> order = OrderOf(key_hashes);
 
   std::vector<Value> values(key_hashes.size());
   std::vector<Hash> rest;
@@ -121,16 +170,16 @@ Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
 std::optional<Version> SealedReads::Writes(const sealed::Position& from,
                                            const sealed::Stack::Visitor& visit) {
   Version first{};
-  const bool read =
-      ReadStack(ShardOf(from.key_hash), from.version, [&](const sealed::Stack& stack) {
-        first = stack.description().first;
-        return stack.Writes(from, visit);
-      });
-  return read ? std::optional(first) : std::nullopt;
+  const auto tables = sealed::TablesThrough(catalog(), ShardOf(from.key_hash), from.version);
+  const Status read = ReadStack({.tables = tables}, [&](const sealed::Stack& stack) {
+    first = stack.description().first;
+    return stack.Writes(from, visit);
+  });
+  return read.ok() ? std::optional(first) : std::nullopt;
 }
 
-std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(const Hash& key_hash,
-                                                                  std::size_t limit) {
+std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
+    const Hash& key_hash, std::size_t limit, std::vector<Snapshot::Place>* places) {
   std::vector<Snapshot::Change> changes;
   // A deletion is a change only if the key was present, which the write before it shows.
   std::optional<Version> deleted_at;
@@ -144,12 +193,19 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(const Hash& ke
   };
   std::optional<Version> reached;
   const auto wants_more = [&] { return changes.size() < limit && reached != floor_; };
-  const std::optional<Version> first =
+  std::optional<Version> first =
       Writes(sealed::Position::EndOf(key_hash, version_), [&](const sealed::Entry& entry) {
         const Version version = std::max(entry.position.version, floor_);
-        if (std::exchange(reached, version) != version) add(version, Value(entry.value));
-        return wants_more();
+        if (reached != entry.position.version) {
+          if (!wants_more()) return false;
+          reached = version;
+          add(version, Value(entry.value));
+        }
+        if (places == nullptr) return wants_more();
+        places->push_back({entry.position.version, entry.position.index});
+        return reached != floor_;
       });
+  if (!first && !reached && is_last_resort_) first = Next(version_);
   if (!first) return std::nullopt;
   if (wants_more()) {
     auto base = FromBase({&key_hash, 1}, *first, floor_);
@@ -159,29 +215,6 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(const Hash& ke
   if (changes.size() > limit) changes.resize(limit);
   stores_.sealed().CountReads(1);
   return changes;
-}
-
-std::optional<StoredTransaction> SealedReads::Transaction(Version version, std::uint32_t index) {
-  const sealed::ListedFile* const file = catalog().Find(sealed::Kind::kRecords, 0, version);
-  // A piece is decoded with its neighbours, for which the caller has found no memory.
-  if (file == nullptr || file->description.largest_transaction_bytes > sealed::kRecordsPieceBytes) {
-    return std::nullopt;
-  }
-  SealedFiles& files = stores_.sealed();
-  Result<StoredTransaction> found = [&]() -> Result<StoredTransaction> {
-    if (!cursor_ || !records_->description().Holds(version)) {
-      cursor_.reset();
-      TF_ASSIGN(records_, files.Open<sealed::Records>(*file));
-      cursor_.emplace(*records_);
-    }
-    return cursor_->Transaction(version, index);
-  }();
-  if (found.ok() ? records_->sectors().mended_count() > 0 : IsSealedDamage(found.status())) {
-    files.Suspect(file->identity);
-  }
-  if (!found.ok()) return std::nullopt;
-  files.CountReads(1);
-  return *std::move(found);
 }
 
 }  // namespace tallyfold

@@ -4,7 +4,8 @@
 // sealer is told of the file, and the answer is left to the logs.
 //
 // A key's value is its last write in the tables that lead up to the version with no gap. If they
-// have none, it is the value in the shard's base, provided that they reach back to the base.
+// have none, it is the value in the newest snapshot or the shard's base, provided that they reach
+// back to it.
 
 #include <functional>
 #include <memory>
@@ -16,6 +17,9 @@
 #include "sealed/stack.h"
 
 namespace tallyfold {
+
+// The indexes of the hashes, in order of hash.
+std::vector<std::size_t> OrderOf(std::span<const Hash> key_hashes);
 
 // For one call on one thread, while it holds the view's pass.
 class SealedReads {
@@ -31,16 +35,19 @@ class SealedReads {
   // Returns the oldest version that the walk can reach. With none, what was visited is true, but
   // may not be all.
   std::optional<Version> Writes(const sealed::Position& from, const sealed::Stack::Visitor& visit);
-  // As State::Changes.
-  std::optional<std::vector<Snapshot::Change>> Changes(const Hash& key_hash, std::size_t limit);
-  // The transaction must exist. Those that lie close together share their reads.
-  std::optional<StoredTransaction> Transaction(Version version, std::uint32_t index);
+  // As State::Changes. `places` is given every write of those versions, newest first.
+  std::optional<std::vector<Snapshot::Change>> Changes(
+      const Hash& key_hash, std::size_t limit, std::vector<Snapshot::Place>* places = nullptr);
+
+  // These two are as in sealed::StateSource, and fail if the files cannot answer.
+  Result<std::vector<Hash>> MarksOf(std::size_t shard);
+  Status Scan(const Prefix& prefix, const sealed::Stack::Visitor& visit);
 
  private:
   const sealed::Catalog& catalog();
-  // Says whether there is a stack, and `read` succeeded on it.
-  bool ReadStack(std::size_t shard, Version version,
-                 const std::function<Status(const sealed::Stack&)>& read);
+  // kNotFound if there are no tables.
+  Status ReadStack(const sealed::StackFiles& stack_files,
+                   const std::function<Status(const sealed::Stack&)>& read);
   // For ascending keys of one shard that were not written from `first` to `last`.
   std::optional<std::vector<Value>> FromBase(std::span<const Hash> key_hashes, Version first,
                                              Version last);
@@ -51,9 +58,8 @@ class SealedReads {
   const Version version_;
   const Version floor_;
   const bool is_recent_;
+  const bool is_last_resort_;
   std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
-  std::shared_ptr<const sealed::Records> records_;
-  std::optional<sealed::RecordsCursor> cursor_;  // In records_.
 };
 
 }  // namespace tallyfold

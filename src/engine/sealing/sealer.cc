@@ -27,10 +27,13 @@ constexpr std::uint64_t kScrubShare = 8;
 // With a backlog tables wait for company, so that each byte is merged less often.
 constexpr std::size_t kBacklogTables = 12;
 
-std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog) {
-  std::vector<std::span<const ListedFile>> all = {catalog.Series(Kind::kRecords)};
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    all.push_back(catalog.Series(Kind::kTable, shard));
+std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog,
+                                                   std::initializer_list<Kind> kinds) {
+  std::vector<std::span<const ListedFile>> all;
+  for (const Kind kind : kinds) {
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      all.push_back(catalog.Series(kind, shard));
+    }
   }
   std::erase_if(all, [](const auto& series) { return series.empty(); });
   return all;
@@ -84,10 +87,13 @@ void Sealer::Run() {
     Time retry_at{};
     Duration pause = kLookInterval;
   };
-  std::array<Step, 5> steps{{{&Sealer::CheckSuspects},
+  std::array<Step, 8> steps{{{&Sealer::CheckSuspects},
                              {&Sealer::Drop},
                              {&Sealer::Seal},
+                             {&Sealer::SealMarks},
                              {&Sealer::Merge},
+                             {&Sealer::MergeMarks},
+                             {&Sealer::TakeSnapshot},
                              {&Sealer::Scrub}}};
   while (std::exchange(has_more_, false) || pace_.Rest(std::min(interval_, kLookInterval))) {
     for (Step& step : steps) {
@@ -159,11 +165,17 @@ Status Sealer::Drop() {
   TF_ASSIGN(const bool has_room, HasRoom(0, 0.5));
   const Version floor = gate_.marker()->floor;
   sealed::CatalogChange change;
-  for (const std::span<const ListedFile> series : AllSeries(catalog)) {
+  for (const std::span<const ListedFile> series :
+       AllSeries(catalog, {Kind::kRecords, Kind::kTable, Kind::kMarks, Kind::kSnapshot})) {
     const sealed::Description& first = series.front().description;
     std::optional<Version> base;
-    if (first.kind == Kind::kTable) base = stores_.state().HistoryOf(first.shard)->base_version();
-    for (const ListedFile& file : has_room ? sealed::Expired(series, floor, base) : series) {
+    if (FormOf(first.kind) == Kind::kTable) {
+      base = stores_.state().HistoryOf(first.shard)->base_version();
+    }
+    const std::span<const ListedFile> expired = first.kind == Kind::kSnapshot
+                                                    ? sealed::ExpiredSnapshots(series, floor, *base)
+                                                    : sealed::Expired(series, floor, base);
+    for (const ListedFile& file : has_room ? expired : series) {
       change.given_up.push_back(file.identity);
     }
   }
@@ -208,6 +220,11 @@ Status Sealer::Seal() {
   std::erase_if(range.files, [&](const ListedFile& file) {
     return catalog.Find(file.description.kind, file.description.shard, gap.first) != nullptr;
   });
+  for (ListedFile& file : range.files) {
+    if (file.description.kind != Kind::kTable) continue;
+    // A span only saves reads, and the floor may have passed the range.
+    if (const auto span = LogSpanOf(file.description); span.ok()) file.log_span = *span;
+  }
   if (!range.files.empty()) TF_TRY(publisher_.Publish({.added = range.files}));
   if (range.obstacle.code() == Code::kMismatch) unsealable_ = next;
   if (range.obstacle.code() == Code::kPruned) return {};
@@ -223,18 +240,64 @@ Status Sealer::Seal() {
   return {};
 }
 
+Result<sealed::LogSpan> Sealer::LogSpanOf(const sealed::Description& table) {
+  TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(Previous(table.first)));
+  const std::unique_ptr<ShardHistory> history = stores_.state().HistoryOf(table.shard);
+  sealed::LogSpan span;
+  TF_ASSIGN(span.begin, stores_.Watch(history->LogEnd(Previous(table.first))));
+  TF_ASSIGN(span.end, stores_.Watch(history->LogEnd(table.last)));
+  return span;
+}
+
+Status Sealer::Doubt(const Status& status, std::span<const ListedFile> files) {
+  if (!IsSealedDamage(status)) return status;
+  for (const ListedFile& file : files) stores_.sealed().Suspect(file.identity);
+  const sealed::Catalog catalog = Current();
+  for (const ListedFile& file : catalog.listed()) {
+    if (workshop_.AddressOf(file).path() == status.location().file) {
+      stores_.sealed().Suspect(file.identity);
+    }
+  }
+  return status;
+}
+
+Status Sealer::SealMarks() {
+  const sealed::Catalog catalog = Current();
+  const Version floor = gate_.marker()->floor;
+  const Status status = [&]() -> Status {
+    TF_ASSIGN(const std::vector<sealed::Description> wanted, marks_.Wanted(catalog, floor));
+    if (wanted.empty()) return {};
+    // Marks are about as large as their records.
+    const ListedFile* const records = catalog.Find(Kind::kRecords, 0, wanted.front().last);
+    TF_ASSIGN(const bool has_room, HasRoom(memory_bytes_ + 2 * records->file_bytes, 1));
+    if (!has_room) return {};
+    publisher_.ExpectDrafts();
+    TF_ASSIGN(std::vector<ListedFile> files,
+              sealed::WriteMarks(workshop_, wanted, std::bind_front(&MarksSealer::Fill, &marks_),
+                                 floor, sealed::RootsIn(workshop_, catalog)));
+    has_more_ = true;
+    return publisher_.Publish({.added = std::move(files)});
+  }();
+  return status.code() == Code::kPruned ? Status() : Doubt(status, {});
+}
+
+sealed::MergeLimits Sealer::Limits() const {
+  return {gate_.marker()->floor, site_.options.retained_versions, memory_bytes_};
+}
+
 Status Sealer::Merge() {
   const sealed::Catalog catalog = Current();
-  const sealed::MergeLimits limits{gate_.marker()->floor, site_.options.retained_versions,
-                                   memory_bytes_};
+  sealed::MergeLimits limits = Limits();
   std::vector<std::span<const ListedFile>> merges;
   std::uint64_t merged_bytes = 0;
   std::uint64_t threads = workshop_.workers == nullptr ? 1 : workshop_.workers->width();
-  for (const std::span<const ListedFile> series : AllSeries(catalog)) {
+  for (const std::span<const ListedFile> series :
+       AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
+    const sealed::Description& first = series.front().description;
+    if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
     const std::span<const ListedFile> inputs = sealed::NextMerge(series, limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
-    std::uint64_t bytes = 0;
-    for (const ListedFile& input : inputs) bytes += input.file_bytes;
+    const std::uint64_t bytes = sealed::BytesOf(inputs);
     TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes, 1));
     if (!has_room) continue;
     merges.push_back(inputs);
@@ -267,12 +330,69 @@ Status Sealer::Merge() {
   for (std::size_t index = 0; index < merges.size(); ++index) {
     if (!outputs[index]) continue;
     change.added.push_back(*outputs[index]);
-    for (const ListedFile& input : merges[index]) change.retired.push_back(input.identity);
+    const std::span<const ListedFile> inputs = merges[index];
+    if (!inputs.front().log_span.empty() &&
+        inputs.front().log_span.begin < inputs.back().log_span.end) {
+      change.added.back().log_span = {inputs.front().log_span.begin, inputs.back().log_span.end};
+    }
+    for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
   }
   if (change.added.empty()) return failure;
   TF_TRY(publisher_.Publish(change));
   has_more_ = true;
   return failure;
+}
+
+Status Sealer::MergeMarks() {
+  const sealed::Catalog catalog = Current();
+  const sealed::MergeLimits limits = Limits();
+  std::vector<std::span<const ListedFile>> groups;
+  std::vector<ListedFile> inputs;
+  for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
+    const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
+    if (group.empty()) continue;
+    TF_ASSIGN(const bool has_room, HasRoom(sealed::BytesOf(inputs) + sealed::BytesOf(group), 1));
+    if (!has_room) continue;
+    groups.push_back(group);
+    inputs.insert(inputs.end(), group.begin(), group.end());
+  }
+  if (groups.empty()) return {};
+  publisher_.ExpectDrafts();
+  const auto merged =
+      sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog));
+  TF_TRY(Doubt(merged.status(), inputs));
+  sealed::CatalogChange change{.added = *merged};
+  for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
+  has_more_ = true;
+  return publisher_.Publish(change);
+}
+
+Status Sealer::TakeSnapshot() {
+  const std::size_t shard = snapshot_shard_++ % kShardCount;
+  const sealed::Catalog catalog = Current();
+  const ShardHistory::BaseScan base =
+      stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+  const std::optional<sealed::StackFiles> stack = sealed::NextSnapshot(
+      catalog, shard, {base.version, base.base_bytes, site_.options.tuning.stack_bytes});
+  if (!stack) return {};
+  const std::uint64_t last_bytes =
+      stack->snapshot != nullptr ? stack->snapshot->file_bytes : base.base_bytes;
+  TF_ASSIGN(const bool has_room, HasRoom(last_bytes + sealed::BytesOf(stack->tables), 1));
+  if (!has_room) return {};
+
+  sealed::BaseReader read_base;
+  if (stack->snapshot == nullptr) read_base = [&] { return stores_.Watch(base.next()); };
+  publisher_.ExpectDrafts();
+  const Result<ListedFile> snapshot = [&]() -> Result<ListedFile> {
+    const Version version = stack->tables.back().description.last;
+    TF_ASSIGN(const auto records,
+              workshop_.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
+    TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
+    return sealed::WriteSnapshot(workshop_, *stack, read_base, summary.end);
+  }();
+  TF_TRY(Doubt(snapshot.status(), {}));
+  has_more_ = true;
+  return publisher_.Publish({.added = {*snapshot}});
 }
 
 Status Sealer::Scrub() {

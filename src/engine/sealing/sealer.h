@@ -13,6 +13,7 @@
 #include "disk/stoppable_disk.h"
 #include "engine/sealing/pace.h"
 #include "engine/sealing/publisher.h"
+#include "engine/sealing/seal_marks.h"
 
 namespace tallyfold {
 
@@ -30,12 +31,19 @@ class Sealer {
   Status CheckSuspects();
   Status Drop();
   Status Seal();
+  Status SealMarks();
   Status Merge();
+  Status MergeMarks();
+  Status TakeSnapshot();
   Status Scrub();
 
   // A copy, since a pin would keep the files that a step retires from being deleted.
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
   std::uint64_t LoggedBytes() const;
+  sealed::MergeLimits Limits() const;
+  Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
+  // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
+  Status Doubt(const Status& status, std::span<const sealed::ListedFile> files);
   // Whether every folder of sealed files would keep this share of the space left to commits.
   Result<bool> HasRoom(std::uint64_t more_bytes, double share) const;
 
@@ -51,6 +59,8 @@ class Sealer {
   // For the thread.
   sealed::Workshop workshop_;
   Publisher publisher_;
+  MarksSealer marks_{gate_, workshop_, pace_};
+  std::size_t snapshot_shard_ = 0;  // Shards take turns.
   Time seal_at_;
   std::uint64_t logged_when_sealed_;
   std::optional<Version> goal_;        // Set while it works through what was committed by then.

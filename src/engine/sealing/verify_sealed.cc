@@ -38,6 +38,10 @@ class SealedVerifier {
     TF_TRY(workers.TryEach(
         records.size(), [&](std::size_t i) { return Check<sealed::Records>(records[i]); },
         Threads()));
+    for (const ListedFile& file : catalog_->listed()) {
+      if (file.description.kind == Kind::kSnapshot) TF_TRY(Check<sealed::Table>(file));
+    }
+    TF_TRY(CheckMarks());
     return damaged_.load();
   }
 
@@ -93,11 +97,53 @@ class SealedVerifier {
       ++damaged_;
       return {};
     }
-    const std::string& path = (*opened)->sectors().path();
+    return Differs((*opened)->sectors().path(), status);
+  }
+
+  static Status Differs(const std::string& path, const Status& status) {
     return Error(Code::kCorrupt,
                  "{} differs from the logs, so delete it and it is sealed again: {}", path,
                  status.message())
         .At({.file = path});
+  }
+
+  // Files that end together share a reading of the records.
+  Status CheckMarks() {
+    std::map<Version, std::vector<const ListedFile*>> by_end;
+    for (const ListedFile& file : catalog_->listed()) {
+      if (file.description.kind == Kind::kMarks) by_end[file.description.last].push_back(&file);
+    }
+    for (const auto& [last, files] : by_end) {
+      std::vector<std::shared_ptr<const sealed::Marks>> whole;
+      std::vector<const sealed::Marks*> provable;
+      for (const ListedFile* file : files) {
+        const auto opened = OpenWhole<sealed::Marks>(*file);
+        if (IsSealedDamage(opened.status())) {
+          ++damaged_;
+          continue;
+        }
+        TF_TRY(opened.status());
+        if (HasRecordsOf(file->description)) provable.push_back(whole.emplace_back(*opened).get());
+      }
+      const Status proved = sealed::ProveMarks(provable, floor_, roots_);
+      TF_TRY(proved.code() == Code::kCorrupt ? Differs(proved.location().file, proved)
+                                             : CountIfLost(proved));
+    }
+    return {};
+  }
+
+  // Marks and snapshots are proved by the roots in the records, once those have been.
+  bool HasRecordsOf(const sealed::Description& file) const {
+    const Version start = std::max(Previous(file.first), floor_);
+    return damaged_ == 0 && file.last > floor_ &&
+           sealed::FirstGapIn(catalog_->Series(Kind::kRecords), start).first > file.last;
+  }
+
+  // A running node may have merged the records since they were checked.
+  Status CountIfLost(const Status& status) {
+    if (status.code() != Code::kNotFound) return status;
+    ++damaged_;
+    return {};
   }
 
   // The logs say nothing of versions below the floor.
@@ -116,12 +162,21 @@ class SealedVerifier {
 
   Status Compare(const sealed::Table& table) {
     TF_TRY(CheckHeader(table.description()));
-    return sums_[table.description().shard].Prove(table, floor_);
+    const sealed::Description& file = table.description();
+    if (file.kind == Kind::kTable) return sums_[file.shard].Prove(table, floor_);
+    if (!HasRecordsOf(file)) return {};
+    Subtree root;
+    const Status found =
+        roots_(file.last, file.last,
+               [&](Version, const sealed::ShardRoots& roots) { root = roots[file.shard]; });
+    return found.ok() ? sealed::ProveSnapshot(table, root) : CountIfLost(found);
   }
 
   StoreSet& stores_;
   const Version floor_;
   const std::shared_ptr<const sealed::Catalog> catalog_;
+  const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(stores_.site().disk);
+  const sealed::RootSource roots_ = sealed::RootsIn(workshop_, *catalog_);
   std::vector<sealed::WriteSum> sums_;  // By shard, of the table that the reading is in.
   Version summed_ = floor_;
   std::atomic<std::uint64_t> damaged_ = 0;

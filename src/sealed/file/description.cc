@@ -44,8 +44,10 @@ bool Description::Extend(const Description& next) {
 }
 
 bool Description::IsValid() const {
+  const bool is_of_shard =
+      kind == Kind::kTable || kind == Kind::kMarks || (kind == Kind::kSnapshot && first == last);
   const bool placed =
-      (kind == Kind::kRecords && shard == 0) || (kind == Kind::kTable && shard < kShardCount);
+      (kind == Kind::kRecords && shard == 0) || (is_of_shard && shard < kShardCount);
   return placed && Version{0} < first && first <= last &&
          Number(last) < std::numeric_limits<std::uint64_t>::max();
 }

@@ -36,7 +36,9 @@ std::string NameOf(const Identity& identity);
 // Takes either name. There is none for a name that no sealed file has.
 std::optional<Identity> IdentityOf(std::string_view name);
 
-enum class Kind : std::uint8_t { kRecords = 1, kTable = 2 };
+enum class Kind : std::uint8_t { kRecords = 1, kTable = 2, kMarks = 3, kSnapshot = 4 };
+// A snapshot is written and read as a table.
+constexpr Kind FormOf(Kind kind) { return kind == Kind::kSnapshot ? Kind::kTable : kind; }
 
 struct Description {
   Kind kind = Kind::kRecords;
@@ -64,5 +66,14 @@ inline constexpr std::size_t kDescriptionBytes = 146;
 void PutDescription(std::string& out, const Description& description);
 // Fails the reader unless the result is valid.
 Description ReadDescription(Reader& reader);
+
+// Where a table's versions lie in this node's log of the shard. It is empty if that is not known.
+struct LogSpan {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  bool empty() const { return begin >= end; }
+  friend bool operator==(const LogSpan&, const LogSpan&) = default;
+};
 
 }  // namespace tallyfold::sealed

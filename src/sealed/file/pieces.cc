@@ -63,7 +63,7 @@ Result<PieceFile> PieceFile::Open(Disk& disk, const Address& address, Kind kind,
   PieceFile file;
   file.label_bytes_ = label_bytes;
   TF_ASSIGN(file.sectors_, SectorReader::Open(disk, address));
-  if (file.sectors_->description().kind != kind) {
+  if (FormOf(file.sectors_->description().kind) != kind) {
     return file.Blame(Error(Code::kMismatch, "the file is of another kind"));
   }
   TF_ASSIGN(const std::string bytes, file.sectors_->Read(file.sectors_->root()));
@@ -154,6 +154,12 @@ Result<std::string> PieceCursor::Read() {
     }
   }
   return Fetch(piece);
+}
+
+Result<std::string> PieceCursor::ReadAndKeep() {
+  TF_ASSIGN(ahead_, Fetch(list_.extents[piece_]));
+  ahead_offset_ = list_.extents[piece_].offset;
+  return ahead_;
 }
 
 Result<bool> PieceCursor::SeekAtOrBefore(std::string_view bound, std::size_t skip_bytes) {

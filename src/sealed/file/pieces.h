@@ -90,6 +90,8 @@ class PieceCursor {
   std::string_view label() const { return list_.labels[piece_]; }
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
   Result<std::string> Read();
+  // The same for a piece that may well be asked for again.
+  Result<std::string> ReadAndKeep();
 
   // Reads what a seek to `bound` and its piece need, for all the cursors in two rounds of parallel
   // reads. It may move them. What it cannot read is left for each cursor to read, or to report.

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -16,6 +17,8 @@ namespace tallyfold::sealed {
 
 // No hash covers a shape, so a header proves these only as far as they are inner nodes.
 using ShardRoots = std::array<Subtree, kShardCount>;
+
+using RootVisitor = std::function<void(Version, const ShardRoots&)>;
 
 // What a version adds to its header, apart from its transactions.
 struct VersionEnd {

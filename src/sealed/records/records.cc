@@ -1,5 +1,6 @@
 #include "sealed/records/records.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -11,6 +12,9 @@ namespace {
 constexpr std::size_t kPlaceBytes = sizeof(Version) + sizeof(std::uint32_t);
 constexpr std::size_t kLabelBytes = kPlaceBytes + sizeof(std::uint64_t);
 constexpr std::size_t kPiecesPerWorker = 4;
+
+// A statement's entry needs its own, that of its version's end, and often the one after each.
+constexpr std::size_t kKeptPieces = 4;
 
 std::string PlaceOf(Version version, std::uint32_t index) {
   std::string place;
@@ -91,7 +95,7 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
   std::uint64_t version_bytes = 0;
   for (std::size_t i = 0; i < records.transactions.size(); ++i) {
     if (IsFull()) {
-      boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended));
+      nodes_.Add(boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended)));
       appended = 1 + i;
       TF_TRY(NextPiece());
     }
@@ -105,7 +109,7 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
     version_bytes += bytes;
   }
   description_.largest_version_bytes = std::max(description_.largest_version_bytes, version_bytes);
-  boundary_.frontier.Append(std::span(leaves).subspan(appended));
+  nodes_.Add(boundary_.frontier.Append(std::span(leaves).subspan(appended)));
   const VersionEnd end{header.block, shard_roots};
   Boundary after = boundary_;
   after.EndVersion(end);
@@ -121,6 +125,7 @@ Result<Description> RecordsWriter::Finish() {
   description_.last_header = HeaderHash(boundary_.header);
   description_.end_leaf = boundary_.frontier.size();
   TF_TRY(NextPiece());
+  TF_TRY(nodes_.WriteTo(pieces_));
   TF_TRY(pieces_.Finish(description_));
   return description_;
 }
@@ -149,6 +154,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
     std::string bytes;
     Boundary start;
     Boundary end;
+    HighNodes nodes;
   };
   const Description& claim = description();
   if (claim.last_header != last_header) {
@@ -157,10 +163,13 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
   Status wrong = file_.Blame(Error(Code::kCorrupt, "the records do not give their header"));
   PieceCursor cursor(file_);
   std::optional<Boundary> at;
+  HighNodes nodes;
   TF_ASSIGN(bool found, cursor.Next());
-  while (found) {
+  const auto is_at_records = [&] { return found && !HighNodes::IsLabel(cursor.label()); };
+  while (is_at_records()) {
     std::vector<Part> parts;
-    while (found && parts.size() < (workers == nullptr ? 1 : kPiecesPerWorker * workers->width())) {
+    while (is_at_records() &&
+           parts.size() < (workers == nullptr ? 1 : kPiecesPerWorker * workers->width())) {
       Part& part = parts.emplace_back(Part{.label = std::string(cursor.label())});
       TF_ASSIGN(part.bytes, cursor.Read());
       TF_ASSIGN(found, cursor.Next());
@@ -170,7 +179,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
       TF_ASSIGN(const RecordsPiece piece, DecodePiece(part.label, std::exchange(part.bytes, {})));
       part.start = part.end = piece.start;
       for (const Slice& slice : piece.slices) {
-        part.end.Pass(slice);
+        part.nodes.Add(part.end.Pass(slice));
         TF_TRY(take(slice));
       }
       return {};
@@ -186,7 +195,12 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
         return wrong;
       }
       at = part.end;
+      nodes.Add(part.nodes);
     }
+  }
+  if (found) {
+    TF_ASSIGN(const bool are_stored, nodes.AreAt(cursor));
+    if (!are_stored) return wrong;
   }
   // Each header holds its parent's hash, so the last proves them all.
   if (!at || !at->is_between_versions() || HeaderHash(at->header) != last_header ||
@@ -197,34 +211,68 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
   return {};
 }
 
-Status Records::CopyPieces(PieceWriter& out) const {
+Status Records::CopyPieces(PieceWriter& out, HighNodes& nodes) const {
   PieceCursor cursor(file_);
+  TF_ASSIGN(const bool stores_nodes, HighNodes::AreIn(file_));
   TF_ASSIGN(bool found, cursor.Next());
   while (found) {
-    TF_ASSIGN(const std::string piece, cursor.Read());
-    TF_TRY(out.Add(cursor.label(), piece));
+    TF_ASSIGN(const std::string bytes, cursor.Read());
+    if (HighNodes::IsLabel(cursor.label())) {
+      nodes.AddPiece(cursor.label(), bytes);
+    } else {
+      TF_TRY(out.Add(cursor.label(), bytes));
+    }
+    if (!stores_nodes) {
+      TF_ASSIGN(RecordsPiece piece, DecodePiece(cursor.label(), bytes));
+      for (const Slice& slice : piece.slices) nodes.Add(piece.start.Pass(slice));
+    }
     TF_ASSIGN(found, cursor.Next());
   }
   return {};
 }
 
+Status Records::VisitRoots(Version first, Version last, const RootVisitor& visit) const {
+  PieceCursor cursor(file_);
+  Version next = first;
+  const auto offer = [&](Version version, const ShardRoots& roots) {
+    if (version == next && next <= last) visit(std::exchange(next, Next(next)), roots);
+  };
+  TF_ASSIGN(bool found, cursor.SeekAtOrBefore(PlaceOf(Next(first), 0)));
+  while (found && !HighNodes::IsLabel(cursor.label())) {
+    TF_ASSIGN(const std::string bytes, cursor.Read());
+    TF_ASSIGN(const RecordsPiece piece, DecodePiece(cursor.label(), bytes));
+    offer(piece.start.header.version, piece.start.shard_roots);
+    for (const Slice& slice : piece.slices) {
+      if (slice.end) offer(slice.version, slice.end->shard_roots);
+    }
+    if (next > last) return {};
+    TF_ASSIGN(found, cursor.Next());
+  }
+  return file_.Blame(Error(Code::kNotFound, "there are no roots of version {}", Number(next)));
+}
+
 Status RecordsCursor::Load() {
-  if (pieces_.label() == label_) return {};
+  if (const auto kept = std::ranges::find(kept_, pieces_.label(), &Piece::label);
+      kept != kept_.end()) {
+    kept_.splice(kept_.begin(), kept_, kept);
+    return {};
+  }
+  const bool are_large = records_->description().largest_transaction_bytes > kRecordsPieceBytes;
+  if (kept_.size() == (are_large ? 1 : kKeptPieces)) kept_.pop_back();
   TF_ASSIGN(const std::string bytes, pieces_.Read());
   TF_ASSIGN(RecordsPiece piece, records_->DecodePiece(pieces_.label(), bytes));
-  slices_ = std::move(piece.slices);
-  starts_.assign(1, piece.start);
-  label_ = pieces_.label();
+  kept_.push_front({std::string(pieces_.label()), std::move(piece.slices), {piece.start}});
   return {};
 }
 
 const Boundary& RecordsCursor::StartOf(std::size_t slice) {
-  while (starts_.size() <= slice) {
-    Boundary next = starts_.back();
-    next.Pass(slices_[starts_.size() - 1]);
-    starts_.push_back(std::move(next));
+  Piece& piece = kept_.front();
+  while (piece.starts.size() <= slice) {
+    Boundary next = piece.starts.back();
+    piece.completed.push_back(next.Pass(piece.slices[piece.starts.size() - 1]));
+    piece.starts.push_back(std::move(next));
   }
-  return starts_[slice];
+  return piece.starts[slice];
 }
 
 Result<std::size_t> RecordsCursor::Seek(Version version, std::uint32_t index) {
@@ -235,9 +283,9 @@ Result<std::size_t> RecordsCursor::Seek(Version version, std::uint32_t index) {
   TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
   if (found) {
     TF_TRY(Load());
-    const std::uint64_t number = Number(version) - Number(slices_.front().version);
-    if (number < slices_.size()) {
-      const Slice& slice = slices_[number];
+    const std::uint64_t number = Number(version) - Number(slices().front().version);
+    if (number < slices().size()) {
+      const Slice& slice = slices()[number];
       if (slice.end || index - slice.first_index < slice.size()) return number;
     }
   }
@@ -251,9 +299,13 @@ Result<Boundary> RecordsCursor::Start() {
 }
 
 Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint32_t index) {
-  if (records_->description().Holds(version)) {
+  // A caller that has had a piece hashed will want this one hashed too.
+  const bool hashes =
+      std::ranges::any_of(kept_, [](const Piece& piece) { return !piece.completed.empty(); });
+  if (!hashes && records_->description().Holds(version)) {
     TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
-    if (found && pieces_.label() != label_ && pieces_.label() != skimmed_label_) {
+    if (found && std::ranges::count(kept_, pieces_.label(), &Piece::label) == 0 &&
+        pieces_.label() != skimmed_label_) {
       skimmed_label_ = pieces_.label();
       TF_ASSIGN(const std::string piece, pieces_.Read());
       const auto one = RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_,
@@ -263,48 +315,85 @@ Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint3
     }
   }
   TF_ASSIGN(const std::size_t number, Seek(version, index));
-  const std::size_t i = index - slices_[number].first_index;
-  if (i >= slices_[number].size()) {
+  const std::size_t i = index - slices()[number].first_index;
+  if (i >= slices()[number].size()) {
     return Error(Code::kNotFound, "version {} has no transaction {}", Number(version), index);
   }
-  return TransactionOf(slices_[number].records, i);
+  return TransactionOf(slices()[number].records, i);
 }
 
 Result<RecordsCursor::Summary> RecordsCursor::Summarise(Version version) {
+  if (IsGenesis(version)) {
+    TF_ASSIGN(Boundary start, Start());
+    return Summary{.end = std::move(start)};
+  }
   TF_ASSIGN(const std::size_t number, Seek(version, std::numeric_limits<std::uint32_t>::max()));
+  const Header parent = StartOf(number).header;
   return Summary{.end = StartOf(number + 1),
-                 .transaction_count = slices_[number].first_index + slices_[number].size()};
+                 .transaction_count = slices()[number].first_index + slices()[number].size(),
+                 .parent = parent};
+}
+
+Result<std::size_t> RecordsCursor::SeekLeaf(std::uint64_t leaf_index) {
+  std::string bound;
+  PutFixed64(bound, leaf_index);
+  TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(bound, kPlaceBytes));
+  if (found) {
+    TF_TRY(Load());
+    for (std::size_t number = 0; number < slices().size(); ++number) {
+      if (leaf_index < StartOf(number).frontier.size()) break;
+      if (leaf_index < StartOf(number + 1).frontier.size()) return number;
+    }
+  }
+  return Error(Code::kNotFound, "{} does not hold leaf {}", records_->sectors().path(), leaf_index);
 }
 
 Result<Hash> RecordsCursor::Node(AccumulatorNode node) {
-  const auto missing = [&] {
-    return Error(Code::kNotFound, "{} does not complete node {} of level {}",
-                 records_->sectors().path(), node.index, node.level);
-  };
-  if (node.level >= 63 || node.index >> (63 - node.level) != 0) return missing();
-  const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
-  std::string bound;
-  PutFixed64(bound, last_leaf);
-  TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(bound, kPlaceBytes));
-  if (!found) return missing();
-  TF_TRY(Load());
-  for (std::size_t number = 0; number < slices_.size(); ++number) {
-    Boundary at = StartOf(number);
-    const std::size_t leaves = slices_[number].size() + (at.is_between_versions() ? 1 : 0);
-    if (last_leaf - at.frontier.size() >= leaves) continue;
-    const CompletedNodes completed = at.Pass(slices_[number]);
-    const CompletedNodes::Level& level = completed.levels.at(node.level);
-    return level.hashes.at(node.index - level.first_index);
+  if (node.level >= 63 || node.index >> (63 - node.level) != 0) {
+    return Error(Code::kNotFound, "no accumulator has node {} of level {}", node.index, node.level);
   }
-  return missing();
+  TF_ASSIGN(const std::optional<Hash> stored, HighNodes::Find(high_nodes_, node));
+  if (stored) return *stored;
+  TF_ASSIGN(const std::size_t number, SeekLeaf(((node.index + 1) << node.level) - 1));
+  return *FindIn(kept_.front().completed[number], node);
+}
+
+Result<Frontier> RecordsCursor::FrontierBefore(std::uint64_t leaf_index) {
+  TF_ASSIGN(const std::size_t number, SeekLeaf(leaf_index));
+  std::vector<Hash> peaks;
+  // Those that the slice did not complete are the first of the peaks that it started from.
+  for (const AccumulatorNode node : SubtreesOf(0, leaf_index)) {
+    const std::optional<Hash> completed = FindIn(kept_.front().completed[number], node);
+    peaks.push_back(completed ? *completed : StartOf(number).frontier.peaks().at(peaks.size()));
+  }
+  return Frontier::FromPeaks(leaf_index, std::move(peaks));
+}
+
+Result<std::uint64_t> RecordsCursor::MostBytes(Version version) {
+  if (IsGenesis(version)) return std::uint64_t{0};
+  TF_ASSIGN(const std::size_t number, Seek(version, 0));
+  const auto& [transactions, outcomes, events, write_sets] = slices()[number].records;
+  std::uint64_t bytes = transactions.bytes().size() + outcomes.bytes().size() +
+                        events.bytes().size() + write_sets.bytes().size();
+  const Description& file = records_->description();
+  while (true) {
+    TF_ASSIGN(const bool found, pieces_.Next());
+    if (!found || Reader(pieces_.label()).ReadFixed64() != Number(version)) break;
+    bytes += kRecordsPieceBytes + file.largest_transaction_bytes;
+  }
+  return std::min(bytes, file.largest_version_bytes);
 }
 
 Result<VersionRecords> RecordsCursor::Read(Version version) {
+  if (IsGenesis(version)) {
+    TF_ASSIGN(const Boundary start, Start());
+    return VersionRecords{.header = start.header};
+  }
   VersionRecords whole;
   BlockRecords& records = whole.records;
   while (true) {
     TF_ASSIGN(const std::size_t number, Seek(version, records.transactions.size()));
-    const Slice& slice = slices_[number];
+    const Slice& slice = slices()[number];
     if (slice.first_index != records.transactions.size()) {
       return records_->file_.Blame(
           Error(Code::kCorrupt, "the parts of version {} do not fit", Number(version)));

@@ -4,8 +4,8 @@
 // piece's label is where it starts: the version (fixed64), the transaction's index (fixed32) and
 // the accumulator's size (fixed64).
 //
-// No accumulator node is stored beyond each piece's frontier. The piece that holds a node's last
-// leaf gives that node, at any level.
+// The accumulator's high nodes follow, as in high_nodes.h, though a file is whole without them. The
+// piece that holds a node's last leaf gives that node, at any level.
 //
 // Reads trust the checksums. Records::Prove ties a file to a header, and must have passed before
 // anything that was read from it is believed.
@@ -13,12 +13,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/worker_pool.h"
 #include "sealed/file/pieces.h"
+#include "sealed/records/high_nodes.h"
 #include "sealed/records/records_piece.h"
 
 namespace tallyfold::sealed {
@@ -53,6 +55,7 @@ class RecordsWriter {
   Boundary boundary_;
   RecordsPieceEncoder encoder_;
   std::string label_;  // Of the encoder's piece.
+  HighNodes nodes_;
 };
 
 // An open file of records, which is read through cursors. It never changes, and any thread may use
@@ -69,8 +72,11 @@ class Records {
   // result is known, and its error ends the walk. Workers hold a piece each, and call it together.
   Status Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take,
                WorkerPool* workers = nullptr) const;
-  // A piece stands alone, so it can be part of a longer file as it is.
-  Status CopyPieces(PieceWriter& out) const;
+  // A piece stands alone, so it can be part of a longer file as it is. The file's high nodes are
+  // added to `nodes`.
+  Status CopyPieces(PieceWriter& out, HighNodes& nodes) const;
+  // Hashes nothing. The first version may be the one before the file's.
+  Status VisitRoots(Version first, Version last, const RootVisitor& visit) const;
 
  private:
   friend class RecordsCursor;
@@ -83,12 +89,13 @@ class Records {
   Compressor* compressor_;
 };
 
-// Reads one file, which must outlive it and stay in place. It keeps one index list and one piece,
+// Reads one file, which must outlive it and stay in place. It keeps the last four pieces,
 // so nearby reads cost nothing. What the file does not hold is kNotFound. One thread at a time may
 // call it.
 class RecordsCursor {
  public:
-  explicit RecordsCursor(const Records& records) : records_(&records), pieces_(records.file_) {}
+  explicit RecordsCursor(const Records& records)
+      : records_(&records), pieces_(records.file_), high_nodes_(records.file_) {}
 
   // Where the file starts. It has the header of the version before its first.
   Result<Boundary> Start();
@@ -98,28 +105,46 @@ class RecordsCursor {
   struct Summary {
     Boundary end;  // It has the version's header, shard roots and frontier.
     std::uint64_t transaction_count = 0;
+    Header parent;
   };
-  // One piece, hashed as far as the version's end.
+  // One piece, hashed as far as the version's end. Here and in Read and MostBytes, a file that
+  // starts with version 1 gives the genesis too.
   Result<Summary> Summarise(Version version);
   // One piece, hashed as far as the node's last leaf, which must be in this file.
   Result<Hash> Node(AccumulatorNode node);
+  // The accumulator just before a leaf of this file.
+  Result<Frontier> FrontierBefore(std::uint64_t leaf_index);
+  // A bound on the bytes of a version's records, from the index and its first piece.
+  Result<std::uint64_t> MostBytes(Version version);
   // A whole version, in the form that nodes exchange.
   Result<VersionRecords> Read(Version version);
 
  private:
+  struct Piece {
+    std::string label;
+    std::vector<Slice> slices;
+    std::vector<Boundary> starts;  // These two are of as many slices as have been needed.
+    std::vector<CompletedNodes> completed;
+  };
+
+  const std::vector<Slice>& slices() const { return kept_.front().slices; }
+  bool IsGenesis(Version version) const {
+    return version == Version{0} && records_->description().first == Version{1};
+  }
   // Loads the piece that holds this transaction, or else the version's end. Returns the slice's
   // number.
   Result<std::size_t> Seek(Version version, std::uint32_t index);
+  // The same for a leaf, whose slice it also hashes.
+  Result<std::size_t> SeekLeaf(std::uint64_t leaf_index);
   Status Load();
   // Where a slice of the piece starts. One more than the last slice gives the piece's end.
   const Boundary& StartOf(std::size_t slice);
 
   const Records* records_;
   PieceCursor pieces_;
+  PieceCursor high_nodes_;
   std::string skimmed_label_;  // Of the piece that last gave one transaction alone.
-  std::string label_;          // Of slices_.
-  std::vector<Slice> slices_;
-  std::vector<Boundary> starts_;  // Of as many of them as have been needed.
+  std::list<Piece> kept_;      // The one that was loaded last comes first.
 };
 
 }  // namespace tallyfold::sealed

@@ -32,7 +32,7 @@ TableWriter::TableWriter(SectorWriter file, const Description& description, Comp
 Result<TableWriter> TableWriter::Create(Disk& disk, const Address& address,
                                         const Description& description, Compressor& compressor,
                                         std::size_t piece_bytes) {
-  TF_CHECK(description.kind == Kind::kTable && description.IsValid());
+  TF_CHECK(FormOf(description.kind) == Kind::kTable && description.IsValid());
   TF_CHECK(piece_bytes <= kTablePieceBytes);
   TF_ASSIGN(SectorWriter file, SectorWriter::Create(disk, address));
   return TableWriter(std::move(file), description, compressor, piece_bytes);
@@ -88,6 +88,12 @@ Result<bool> TableCursor::SeekAtOrBefore(const Position& position) {
   TF_ASSIGN(const bool found, Load(pieces_.SeekAtOrBefore(LabelOf(position))));
   if (found) row_ = piece_->CountAtOrBefore(position) - 1;
   return found;
+}
+
+Result<bool> TableCursor::SkipThrough(const Position& position) {
+  // Most keys have one entry.
+  if (row_ + 1 < piece_->size() && position < (*piece_)[row_ + 1].position) return true;
+  return SeekAtOrBefore(position);
 }
 
 Result<bool> TableCursor::SeekAfter(const Position& position) {

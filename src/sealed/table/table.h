@@ -75,6 +75,8 @@ class TableCursor {
   // version 0, so SeekAfter({hash}) finds the first from that hash on.
   Result<bool> SeekAtOrBefore(const Position& position);
   Result<bool> SeekAfter(const Position& position);
+  // As SeekAtOrBefore, from an entry that is at or before the position.
+  Result<bool> SkipThrough(const Position& position);
   // To the key's last write at or before the version.
   Result<bool> Find(const Hash& key_hash, Version version);
   Result<bool> Next();

@@ -67,8 +67,13 @@ void Ledger::StagePacked(const LedgerVersion& version, RecordFrames frames) {
   cache_.Skip(version.summary);
 }
 
-Result<VersionSummary> Ledger::Summary(Version version) {
+Result<VersionSummary> Ledger::Summary(
+    Version version, const std::function<std::optional<VersionSummary>()>& proved) {
   if (std::optional<VersionSummary> cached = cache_.FindSummary(version)) return *cached;
+  if (const std::optional<VersionSummary> found = proved ? proved() : std::nullopt) {
+    cache_.AddSummary(*found);
+    return *found;
+  }
   TF_ASSIGN(const VersionSummary summary, StoredSummary(version));
   TF_ASSIGN(const AccumulatorFrame frame, Accumulator(version));
   if (summary != frame.lead().Summary() || summary.header.version != version) {

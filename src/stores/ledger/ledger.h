@@ -61,7 +61,9 @@ class Ledger {
   // The same as Stage for a version whose records are in `frames` instead.
   void StagePacked(const LedgerVersion& version, RecordFrames frames);
 
-  Result<VersionSummary> Summary(Version version);
+  // If the cache lacks it, `proved` is asked before the logs, and what that gives is cached too.
+  Result<VersionSummary> Summary(
+      Version version, const std::function<std::optional<VersionSummary>()>& proved = nullptr);
   Result<Hash> StateRoot(Version version);
   // A run of several is read from the metadata alone, so it is for use after VerifyLedger.
   Result<std::vector<Hash>> StateRoots(Version first, std::size_t count);
@@ -78,6 +80,7 @@ class Ledger {
   std::shared_ptr<const LedgerVersion> Recent(Version version) const {
     return cache_.Find(version);
   }
+  bool HasRecentLeaf(std::uint64_t leaf_index) const { return cache_.HasLeaf(leaf_index); }
 
   // These read one store, or the three of records, with no check against the others.
   Result<VersionSummary> StoredSummary(Version version);
@@ -129,6 +132,17 @@ class Ledger {
   // Of each store, when the scrub came to it, or was last told where to start.
   std::array<std::optional<std::uint64_t>, kLedgerParts.size()> scrub_ends_;
 };
+
+// The memory that it takes to read records of these sizes.
+Snapshot::ReadingBytes ReadingBytesOf(const RecordCodec::Sizes& sizes,
+                                      std::uint64_t transaction_count);
+
+// Keeps the limits of Snapshot::RecordsOnward. `read` gives nothing for a version that is too
+// large.
+using RunSource =
+    std::function<Result<std::optional<VersionRecords>>(Version, std::uint64_t most_bytes)>;
+Result<std::vector<VersionRecords>> ReadRun(Version first, Version last, std::size_t limit_bytes,
+                                            std::uint64_t most_bytes, const RunSource& read);
 
 // Reads every version from `floor` to the marker's `last`, recomputes the accumulator and checks
 // the chain of headers. Returns the number of transactions.

@@ -36,6 +36,13 @@ std::shared_ptr<const LedgerVersion> LedgerCache::Find(Version version) const {
   return newest_[Number(version) - Number(oldest)];
 }
 
+bool LedgerCache::HasLeaf(std::uint64_t leaf_index) const {
+  const std::lock_guard lock(mutex_);
+  if (newest_.empty()) return false;
+  const VersionSummary& oldest = newest_.front()->summary;
+  return leaf_index + oldest.transaction_count + 1 >= oldest.header.accumulator_size;
+}
+
 void LedgerCache::AddSummary(const VersionSummary& summary) {
   auto entry = std::make_unique<VersionSummary>(summary);
   const std::lock_guard lock(mutex_);

@@ -22,6 +22,7 @@ class LedgerCache {
   // Stands in for Add of a version that is too large to keep. The older ones go too.
   void Skip(const VersionSummary& summary);
   std::shared_ptr<const LedgerVersion> Find(Version version) const;
+  bool HasLeaf(std::uint64_t leaf_index) const;
 
   void AddSummary(const VersionSummary& summary);
   std::optional<VersionSummary> FindSummary(Version version) const;

@@ -213,43 +213,50 @@ std::size_t MemoryOf(const VersionRecords& version) {
 Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version last,
                                                          std::size_t limit_bytes,
                                                          std::uint64_t most_bytes) {
-  std::vector<VersionRecords> run;
+  std::optional<Header> previous;
   std::optional<LedgerScanner> scanner;
-  // Gives nothing for a version that is too large.
-  const auto read = [&](Version version) -> Result<std::optional<VersionRecords>> {
+  const auto read = [&](Version version,
+                        std::uint64_t room_bytes) -> Result<std::optional<VersionRecords>> {
     const std::shared_ptr<const LedgerVersion> recent = Recent(version);
-    if (recent != nullptr && RecordsBytes(recent->records) > most_bytes) return std::nullopt;
+    if (recent != nullptr && RecordsBytes(recent->records) > room_bytes) return std::nullopt;
     if (!scanner && recent == nullptr) {
       scanner.emplace(*this, version,
                       std::max(std::clamp(limit_bytes, kPageBytes, kShortRunReadBytes),
                                limit_bytes / kRunBytesPerReadByte));
     }
     if (scanner) {
-      Result<Payloads> payloads = scanner->Next(most_bytes);
-      if (payloads.ok() && PlainBytesOf(*payloads) > most_bytes) return std::nullopt;
+      Result<Payloads> payloads = scanner->Next(room_bytes);
+      if (payloads.ok() && PlainBytesOf(*payloads) > room_bytes) return std::nullopt;
       // The check takes no workers, which commits need more.
       Result<CheckedVersion> checked =
           payloads.ok() ? CheckVersion(*std::move(payloads), *this, nullptr) : payloads.status();
       if (checked.ok() && checked->summary.has_records &&
-          (run.empty() || checked->parent == run.back().header)) {
+          (!previous || checked->parent == previous)) {
+        previous = checked->summary.header;
         cache_.AddSummary(checked->summary);
         return std::optional(std::move(checked->stored));
       }
       // Reading the version by itself tells which store is at fault, and reports the damage.
       scanner.reset();
-      if (most_bytes != UINT64_MAX) {
+      if (room_bytes != UINT64_MAX) {
         TF_ASSIGN(const Snapshot::ReadingBytes reading, BytesToRead(version));
-        if (reading.version > most_bytes) return std::nullopt;
+        if (reading.version > room_bytes) return std::nullopt;
       }
     }
     TF_ASSIGN(VersionRecords alone, Records(version));
+    previous = alone.header;
     return std::optional(std::move(alone));
   };
+  return ReadRun(first, last, limit_bytes, most_bytes, read);
+}
 
+Result<std::vector<VersionRecords>> ReadRun(Version first, Version last, std::size_t limit_bytes,
+                                            std::uint64_t most_bytes, const RunSource& read) {
+  std::vector<VersionRecords> run;
   std::size_t bytes = 0;
   for (Version version = first; version <= last && (run.empty() || bytes < limit_bytes);
        version = Next(version)) {
-    Result<std::optional<VersionRecords>> records = read(version);
+    Result<std::optional<VersionRecords>> records = read(version, most_bytes);
     if (run.empty()) TF_TRY(records.status());
     if (!records.ok() || !*records) break;
     bytes += MemoryOf(run.emplace_back(**std::move(records)));
@@ -283,9 +290,14 @@ Result<Snapshot::ReadingBytes> Ledger::BytesToRead(Version version) {
     sizes.all_bytes += stored.all_bytes;
     sizes.largest_piece_bytes += stored.largest_piece_bytes;
   }
+  return ReadingBytesOf(sizes, summary.transaction_count);
+}
+
+Snapshot::ReadingBytes ReadingBytesOf(const RecordCodec::Sizes& sizes,
+                                      std::uint64_t transaction_count) {
   // Frames are held as they are stored and unpacked. A piece is also held as lists, and as items.
   return Snapshot::ReadingBytes{
-      .version = 2 * sizes.all_bytes + kCheckingBytesPerTransaction * summary.transaction_count,
+      .version = 2 * sizes.all_bytes + kCheckingBytesPerTransaction * transaction_count,
       .one_transaction = 3 * sizes.largest_piece_bytes};
 }
 

@@ -1,14 +1,108 @@
 #include "stores/paged/history/shard_history.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "stores/paged/cache/page_reader.h"
 #include "stores/paged/format/record.h"
+#include "stores/paged/history/shard_view.h"
 
 namespace tallyfold::paged {
 namespace {
 
+constexpr std::uint64_t kLargeShardBuckets = 16 << 10;  // A million keys, as buckets usually are.
+constexpr std::uint64_t kMostLogBytes = 2 << 20;
+// Reading this much log costs about as much as following one chain.
+constexpr std::uint64_t kScanBytesPerChain = 32 << 10;
+constexpr std::size_t kBaseReadBytes = 256 << 10;
+
+// The entries of a base under one prefix, some blocks at a time.
+class BaseWalk {
+ public:
+  BaseWalk(const Shard& shard, std::shared_ptr<const Base> base, const Prefix& prefix)
+      : shard_(&shard), base_(std::move(base)), prefix_(prefix) {
+    const std::span<const BaseBlock> blocks = base_->blocks();
+    const std::uint64_t first = prefix.bits.top();
+    const std::uint64_t last = first | (prefix.length < 64 ? UINT64_MAX >> prefix.length : 0);
+    const auto inside = std::ranges::lower_bound(blocks, first, {}, &BaseBlock::first_top);
+    next_ = std::max<std::size_t>(inside - blocks.begin(), 1) - 1;
+    end_ = std::ranges::upper_bound(blocks, last, {}, &BaseBlock::first_top) - blocks.begin();
+  }
+
+  Result<EntryList> operator()() {
+    EntryList inside;
+    while (next_ < end_ && inside.size() == 0) {
+      std::size_t bytes = 0;
+      for (std::size_t i = next_; i < end_ && bytes < kBaseReadBytes; ++i)
+        bytes += base_->blocks()[i].length;
+      const Result<EntryList> read = base_->Read(next_, bytes);
+      TF_TRY(shard_->Blame(read.status()));
+      for (std::size_t i = 0; i < read->size(); ++i) {
+        if (SharedBits(prefix_.bits, read->key_hashes[i]) < prefix_.length) continue;
+        inside.Add(read->key_hashes[i], read->keys[i], read->values[i]);
+      }
+    }
+    return inside;
+  }
+
+ private:
+  const Shard* shard_;
+  std::shared_ptr<const Base> base_;
+  Prefix prefix_;
+  std::size_t next_ = 0;
+  std::size_t end_ = 0;
+};
+
+// Appends the tier nodes at `depth` below a tier node or the root, from left to right. Returns
+// false if a bucket lay at or above that depth when the log ended at `bound`.
+bool CollectTiers(Tree& tree, std::uint64_t bound, const Place& top, std::size_t depth,
+                  std::vector<OldPiece>& level) {
+  // The way down one edge has the whole of the other half beside it.
+  for (const std::uint64_t edge : {top.last(), top.bits}) {
+    Tree::OldDescent descent = tree.DescendOld(bound, edge, top.depth + 1);
+    if (descent.bucket) return false;
+    for (OldPiece& piece : descent.siblings.back()) {
+      if (!piece.tier) return false;
+      if (piece.place.depth == depth) {
+        level.push_back(std::move(piece));
+      } else if (!CollectTiers(tree, bound, piece.place, depth, level)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+std::optional<ShardHistory::ReplacedNode> ReplacedAt(std::size_t depth, const Record& record) {
+  if (record.kind != Record::Kind::kTier || record.place.depth != depth) return std::nullopt;
+  const std::uint64_t slot = (record.place.bits << kShardBits) >> (64 + kShardBits - depth);
+  return {{static_cast<std::uint16_t>(slot), record.before}};
+}
+
+// Takes each node from its first record after `bound`, for as long as reading on is cheaper than
+// following their chains. Those that it settles are left with no chain.
+Status SettleByReadingOn(const Log& log, std::uint64_t bound, std::span<OldPiece> level) {
+  std::uint64_t end = bound + kMostLogBytes / 8;
+  const auto meet = [&](const Record& record) {
+    const auto node = ReplacedAt(level.front().place.depth, record);
+    if (!node || level[node->slot].tier->chain.empty()) return;
+    level[node->slot].tier = {{node->before, {}}};
+    end += kScanBytesPerChain;
+  };
+  LogScanner scanner(log, bound, kMostLogBytes / 8);
+  for (std::uint64_t position = bound; position < end;) {
+    TF_ASSIGN(const std::optional<Frame> frame, scanner.Next());
+    if (!frame) break;
+    TF_TRY(DecodeFrame(*frame, meet).status());
+    position = frame->info.progress.end_position;
+    end = std::min(end, position + kMostLogBytes);
+  }
+  return {};
+}
+
 class PagedHistory final : public ShardHistory {
  public:
-  explicit PagedHistory(const Shard& shard) : shard_(shard) {}
+  explicit PagedHistory(Shard& shard) : shard_(shard) {}
 
   Version base_version() const override { return shard_.base()->version(); }
 
@@ -40,13 +134,67 @@ class PagedHistory final : public ShardHistory {
     return roots;
   }
 
+  BaseScan ScanBase(const Prefix& prefix) const override {
+    const std::shared_ptr<const Base> base = shard_.base();
+    return {base->version(), base->data_bytes(), BaseWalk(shard_, base, prefix)};
+  }
+
+  Result<std::uint64_t> LogEnd(Version version) const override {
+    const Result<FrameInfo> frame = shard_.log().Find(version);
+    TF_TRY(shard_.Blame(frame.status()));
+    return frame->progress.end_position;
+  }
+
+  bool is_large() const override {
+    return shard_.tree().summary().key_count >
+           kLargeShardBuckets * shard_.options().tuning.bucket_keys;
+  }
+
+  Result<bool> LogsLevel(std::optional<Version> version, std::size_t depth) const override {
+    TF_ASSIGN(const std::uint64_t bound, version ? LogEnd(*version) : UINT64_MAX);
+    std::vector<OldPiece> level;
+    return CollectTiers(shard_.tree(), bound, shard_.place(), depth, level);
+  }
+
+  Result<std::vector<Subtree>> ReadLevel(Version version, std::size_t depth) const override {
+    TF_ASSIGN(const std::uint64_t bound, LogEnd(version));
+    std::vector<OldPiece> pieces;
+    if (!CollectTiers(shard_.tree(), bound, shard_.place(), depth, pieces)) {
+      return Error(Code::kInvalid, "{} did not log depth {} at version {}", shard_.name(), depth,
+                   Number(version));
+    }
+    TF_TRY(shard_.Blame(SettleByReadingOn(shard_.log(), bound, pieces)));
+    TF_TRY(shard_.Blame(ShardView(shard_, version).ResolveTiers(PointersTo(std::span(pieces)))));
+    std::vector<Subtree> level;
+    level.reserve(pieces.size());
+    for (const OldPiece& piece : pieces) level.push_back(piece.tier->subtree);
+    return level;
+  }
+
+  Result<bool> ReadReplaced(Version first, std::size_t depth,
+                            const ReplacedVisitor& visit) const override {
+    std::vector<ReplacedNode> nodes;
+    const auto take = [&](const Record& record) {
+      if (const auto node = ReplacedAt(depth, record)) nodes.push_back(*node);
+    };
+    FrameStream frames(shard_.log(), first);
+    for (std::uint64_t bytes = 0; bytes < kMostLogBytes; nodes.clear()) {
+      const Result<Frame> frame = frames.Next();
+      TF_TRY(shard_.Blame(frame.ok() ? DecodeFrame(*frame, take).status() : frame.status()));
+      std::ranges::sort(nodes, {}, &ReplacedNode::slot);
+      if (!visit(nodes)) return false;
+      bytes += frame->info.progress.end_position - frame->info.position;
+    }
+    return true;
+  }
+
  private:
-  const Shard& shard_;
+  Shard& shard_;
 };
 
 }  // namespace
 
-std::unique_ptr<ShardHistory> NewShardHistory(const Shard& shard) {
+std::unique_ptr<ShardHistory> NewShardHistory(Shard& shard) {
   return std::make_unique<PagedHistory>(shard);
 }
 

@@ -7,6 +7,6 @@
 namespace tallyfold::paged {
 
 // A shard's base and log, as sealing reads them.
-std::unique_ptr<ShardHistory> NewShardHistory(const Shard& shard);
+std::unique_ptr<ShardHistory> NewShardHistory(Shard& shard);
 
 }  // namespace tallyfold::paged

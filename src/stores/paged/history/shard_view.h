@@ -65,6 +65,9 @@ class ShardView {
   };
   Result<OldPath> DescendOld(std::uint64_t top, std::size_t depth_limit);
 
+  // Turns the subtrees of tier pieces, which are the tip's, into this version's.
+  Status ResolveTiers(std::span<OldPiece* const> pieces);
+
   // Some consecutive buckets. The Nth has entries starts[N] to starts[N + 1], all of them present.
   struct Buckets {
     std::vector<Place> places;
@@ -105,7 +108,6 @@ class ShardView {
   Status RewindKeeping(std::span<Entry* const> entries, Values values);
   void Adopt(Entry& entry, std::string_view key, std::string_view value);
   Result<Buckets> ReadBuckets(std::span<OldPiece* const> pieces, Values values);
-  Status ResolveTiers(std::span<OldPiece* const> pieces);
 
   Shard& shard_;
   const Version version_;

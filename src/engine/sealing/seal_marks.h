@@ -1,0 +1,43 @@
+#pragma once
+
+// Copies marks from the shards' logs, for versions whose records have been sealed.
+//
+// A log has the old hashes at a depth only once every bucket of the shard lies below that depth,
+// which takes some thousands of keys. Until then the shard gets no file, and is hashed whole.
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "engine/sealing/pace.h"
+
+namespace tallyfold {
+
+// For the sealer's thread.
+class MarksSealer {
+ public:
+  MarksSealer(Gate& gate, const sealed::Workshop& workshop, BackgroundPace& pace)
+      : gate_(gate), workshop_(workshop), pace_(pace) {}
+
+  // Describes the oldest files that are missing, which lie within one file of records.
+  Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog, Version floor);
+  Status Fill(const sealed::Description& file, sealed::MarksWriter& writer);
+
+ private:
+  template <typename Query>
+  std::invoke_result_t<Query, const ShardHistory&> Ask(std::size_t shard, Version oldest,
+                                                       const Query& query);
+  // The first version from the floor to `last` after which the log has every mark.
+  Result<std::optional<Version>> FindStart(std::size_t shard, Version floor, Version last);
+  // The next piece. It has no marks unless all are inner nodes throughout.
+  Result<sealed::MarksPiece> Read(std::size_t shard, Version first, Version last,
+                                  sealed::MarksDepth depth);
+
+  Gate& gate_;
+  const sealed::Workshop& workshop_;
+  BackgroundPace& pace_;
+  // What FindStart has given.
+  std::array<std::optional<Version>, kShardCount> starts_;
+};
+
+}  // namespace tallyfold

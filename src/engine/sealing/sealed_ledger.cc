@@ -1,0 +1,144 @@
+#include "engine/sealing/sealed_ledger.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "engine/sealing/last_resort.h"
+
+namespace tallyfold {
+
+using sealed::Kind;
+using sealed::ListedFile;
+
+const sealed::Catalog& SealedLedger::CatalogOf(StoreSet& stores) {
+  std::shared_ptr<const sealed::Catalog>& pinned = catalogs_[&stores];
+  if (pinned == nullptr) pinned = stores.sealed().catalog().Pin();
+  return *pinned;
+}
+
+template <typename T>
+std::optional<T> SealedLedger::Take(Result<T> result) {
+  if (result.ok() ? records_->sectors().mended_count() > 0 : IsSealedDamage(result.status())) {
+    files_->Suspect(file_->identity);
+  }
+  if (!result.ok()) return std::nullopt;
+  return *std::move(result);
+}
+
+bool SealedLedger::GoTo(StoreSet& stores, const ListedFile* file) {
+  // A piece is decoded with its neighbours, for which the caller has found no memory.
+  if (file == nullptr ||
+      (file->description.largest_transaction_bytes > sealed::kRecordsPieceBytes &&
+       !view_.is_last_resort)) {
+    return false;
+  }
+  if (std::exchange(file_, file) == file) return cursor_.has_value();
+  cursor_.reset();
+  files_ = &stores.sealed();
+  auto opened = files_->Open<sealed::Records>(*file);
+  if (IsSealedDamage(opened.status())) files_->Suspect(file->identity);
+  if (!opened.ok()) return false;
+  records_ = *std::move(opened);
+  cursor_.emplace(*records_);
+  return true;
+}
+
+bool SealedLedger::GoToVersion(Version version) {
+  StoreSet& stores = view_.StoresAt(version);
+  // The genesis has no records, and the first file starts with its header.
+  return (view_.is_last_resort || stores.ledger().Recent(version) == nullptr) &&
+         GoTo(stores, CatalogOf(stores).Find(Kind::kRecords, 0, std::max(version, Version{1})));
+}
+
+bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
+  if (view_.stores->ledger().HasRecentLeaf(leaf_index)) return false;
+  const auto go = [&](StoreSet& stores) {
+    const std::span<const ListedFile> series = CatalogOf(stores).Series(Kind::kRecords);
+    const auto file = std::ranges::partition_point(
+        series, [&](const ListedFile& one) { return one.description.end_leaf <= leaf_index; });
+    return file != series.end() && file->description.first_leaf <= leaf_index &&
+           file->description.last >= view_.floor() && GoTo(stores, &*file);
+  };
+  return go(*view_.stores) ||
+         (view_.HasArchive() &&
+          std::ranges::any_of(view_.archives->open, [&](const auto& set) { return go(*set); }));
+}
+
+std::optional<std::uint64_t> SealedLedger::RaiseToFloor(std::uint64_t leaf_index) {
+  const Version floor = view_.floor();
+  StoreSet& stores = view_.StoresAt(floor);
+  const ListedFile* const file = CatalogOf(stores).Find(Kind::kRecords, 0, floor);
+  if (file == nullptr || leaf_index >= file->description.end_leaf) return leaf_index;
+  if (!floor_leaf_) {
+    const auto summary = GoTo(stores, file) ? Take(cursor_->Summarise(floor)) : std::nullopt;
+    if (!summary) return std::nullopt;
+    floor_leaf_ = summary->parent.accumulator_size;
+  }
+  return std::max(leaf_index, *floor_leaf_);
+}
+
+std::optional<sealed::RecordsCursor::Summary> SealedLedger::Summarise(Version version) {
+  return GoToVersion(version) ? Take(cursor_->Summarise(version)) : std::nullopt;
+}
+
+std::optional<Snapshot::ReadingBytes> SealedLedger::BytesToRead(const VersionSummary& summary) {
+  const Version version = summary.header.version;
+  const auto bytes = GoToVersion(version) ? Take(cursor_->MostBytes(version)) : std::nullopt;
+  if (!bytes) return std::nullopt;
+  return ReadingBytesOf(
+      {.all_bytes = *bytes,
+       .largest_piece_bytes = std::min(*bytes, file_->description.largest_transaction_bytes)},
+      summary.transaction_count);
+}
+
+std::optional<StoredTransaction> SealedLedger::RecordsOf(Version version, std::uint32_t index) {
+  auto found = GoToVersion(version) ? Take(cursor_->Transaction(version, index)) : std::nullopt;
+  if (found) files_->CountReads(1);
+  return found;
+}
+
+std::optional<VersionRecords> SealedLedger::Records(Version version) {
+  return GoToVersion(version) ? Take(cursor_->Read(version)) : std::nullopt;
+}
+
+std::optional<std::vector<VersionRecords>> SealedLedger::RecordsOfRun(Version first, Version last,
+                                                                      std::size_t limit_bytes,
+                                                                      std::uint64_t most_bytes) {
+  const auto read = [&](Version version,
+                        std::uint64_t room_bytes) -> Result<std::optional<VersionRecords>> {
+    const auto bytes = GoToVersion(version) ? Take(cursor_->MostBytes(version)) : std::nullopt;
+    if (bytes > room_bytes) return std::nullopt;
+    std::optional<VersionRecords> records = bytes ? Records(version) : std::nullopt;
+    if (!records) return Error(Code::kNotFound, "the files lack version {}", Number(version));
+    return records;
+  };
+  Result<std::vector<VersionRecords>> run = ReadRun(first, last, limit_bytes, most_bytes, read);
+  if (!run.ok()) return std::nullopt;
+  return *std::move(run);
+}
+
+std::optional<Frontier> SealedLedger::FrontierBefore(std::uint64_t leaf_index) {
+  const std::optional<std::uint64_t> leaf = RaiseToFloor(leaf_index);
+  if (!leaf || !GoToLeaf(*leaf)) return std::nullopt;
+  return Take(cursor_->FrontierBefore(*leaf));
+}
+
+std::optional<Hash> SealedLedger::Node(AccumulatorNode node) {
+  const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
+  if (RaiseToFloor(last_leaf) != last_leaf || !GoToLeaf(last_leaf)) return std::nullopt;
+  return Take(cursor_->Node(node));
+}
+
+Result<VersionSummary> SummaryAt(const View& view, Version version) {
+  return WithLastResort(view, version, [&](const View& each) {
+    const auto from_files = [&]() -> std::optional<VersionSummary> {
+      const auto found = SealedLedger(each).Summarise(version);
+      if (!found) return std::nullopt;
+      return VersionSummary{.header = found->end.header,
+                            .transaction_count = found->transaction_count};
+    };
+    return each.StoresAt(version).ledger().Summary(version, from_files);
+  });
+}
+
+}  // namespace tallyfold

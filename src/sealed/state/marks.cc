@@ -1,0 +1,130 @@
+#include "sealed/state/marks.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+std::string LabelOf(Version first) {
+  std::string label;
+  PutFixed64(label, Number(first));
+  return label;
+}
+
+// The roots that one piece gives, and the true ones so far, each as a chain of hashes.
+struct Claim {
+  const Marks* file = nullptr;
+  Version first{};
+  Version last{};
+  Hash claimed;
+  Hash found;
+};
+
+// The claims are in order of their first versions, and leave none out up to `last`.
+Status CheckClaims(std::span<Claim> claims, Version last, const RootSource& roots) {
+  auto next = claims.begin();
+  std::vector<Claim*> open;
+  TF_TRY(roots(next->first, last, [&](Version version, const ShardRoots& truth) {
+    std::erase_if(open, [&](const Claim* claim) { return claim->last < version; });
+    while (next != claims.end() && next->first == version) open.push_back(&*next++);
+    for (Claim* claim : open) {
+      claim->found = InnerHash(claim->found, truth[claim->file->description().shard].hash);
+    }
+  }));
+  for (const Claim& claim : claims) {
+    if (claim.found == claim.claimed) continue;
+    const std::string& path = claim.file->sectors().path();
+    return Error(Code::kCorrupt, "{} does not give the roots of versions {} to {}", path,
+                 Number(claim.first), Number(claim.last))
+        .At({.file = path});
+  }
+  return {};
+}
+
+}  // namespace
+
+Status MarksWriter::Add(MarksPiece piece) {
+  if (pending_ && pending_->depth == piece.depth &&
+      pending_->plain_bytes() + piece.plain_bytes() <= piece_bytes_) {
+    pending_->Append(piece);
+    return {};
+  }
+  TF_TRY(Flush());
+  pending_ = std::move(piece);
+  return {};
+}
+
+Status MarksWriter::Flush() {
+  return pending_ ? pieces_.Add(LabelOf(pending_->first), pending_->Encode()) : Status();
+}
+
+Status MarksWriter::Finish(const Description& description) {
+  TF_TRY(Flush());
+  return pieces_.Finish(description);
+}
+
+Result<Marks> Marks::Open(Disk& disk, const Address& address, Compressor& /*compressor*/) {
+  TF_ASSIGN(PieceFile file, PieceFile::Open(disk, address, Kind::kMarks, sizeof(Version)));
+  return Marks(std::move(file));
+}
+
+Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor) const {
+  TF_ASSIGN(const std::string bytes, cursor.Read());
+  Result<MarksPiece> piece =
+      MarksPiece::Decode(Version{Reader(cursor.label()).ReadFixed64()}, bytes);
+  TF_TRY(file_.Blame(piece.status()));
+  return piece;
+}
+
+Result<std::vector<Hash>> Marks::At(Version version) const {
+  PieceCursor cursor(file_);
+  TF_ASSIGN(const bool found,
+            cursor.SeekAtOrBefore(LabelOf(std::max(version, description().first))));
+  if (found) {
+    TF_ASSIGN(const MarksPiece piece, ReadPiece(cursor));
+    if (piece.first <= Next(version) && version <= piece.last()) return piece.MarksAt(version);
+  }
+  return file_.Blame(Error(Code::kNotFound, "there are no marks of version {}", Number(version)));
+}
+
+Status Marks::ForEachPiece(const std::function<Status(MarksPiece)>& take) const {
+  PieceCursor cursor(file_);
+  Version next = description().first;
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found && cursor.label() == LabelOf(next)) {
+    TF_ASSIGN(MarksPiece piece, ReadPiece(cursor));
+    next = Next(piece.last());
+    TF_TRY(take(std::move(piece)));
+    TF_ASSIGN(found, cursor.Next());
+  }
+  if (!found && next == Next(description().last)) return {};
+  return file_.Blame(Error(Code::kCorrupt, "the pieces are not of the file's versions"));
+}
+
+Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots) {
+  std::vector<Claim> claims;
+  for (const Marks* file : files) {
+    TF_TRY(file->ForEachPiece([&](const MarksPiece& piece) {
+      if (piece.marks.empty() || piece.last() < floor) return Status();
+      Claim claim{file, std::max(Previous(piece.first), floor), piece.last()};
+      const std::vector<Hash> given = piece.Roots();
+      for (const Hash& root : std::span(given).last(Number(claim.last) - Number(claim.first) + 1)) {
+        claim.claimed = InnerHash(claim.claimed, root);
+      }
+      claims.push_back(claim);
+      return Status();
+    }));
+  }
+  std::ranges::stable_sort(claims, {}, &Claim::first);
+  for (auto begin = claims.begin(), end = begin; begin != claims.end(); begin = end) {
+    Version last = begin->last;
+    for (; end != claims.end() && end->first <= last; ++end) last = std::max(last, end->last);
+    TF_TRY(CheckClaims({begin, end}, last, roots));
+  }
+  return {};
+}
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,67 @@
+#pragma once
+
+// One shard's marks over a range of versions, as a sealed file of the pieces of marks_piece.h. A
+// piece's label is its first version (fixed64).
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sealed/file/columns.h"
+#include "sealed/file/pieces.h"
+#include "sealed/records/boundary.h"
+#include "sealed/state/marks_piece.h"
+
+namespace tallyfold::sealed {
+
+// Streams marks to a ".new" name, and joins short pieces. After an error the file can only be
+// abandoned. One thread at a time may call it.
+class MarksWriter {
+ public:
+  MarksWriter(SectorWriter file, std::size_t piece_bytes)
+      : pieces_(std::move(file)), piece_bytes_(piece_bytes) {}
+
+  // Each starts just after the last.
+  Status Add(MarksPiece piece);
+  // The last call. On success the file and its name are durable.
+  Status Finish(const Description& description);
+
+ private:
+  Status Flush();
+
+  PieceWriter pieces_;
+  std::size_t piece_bytes_;
+  std::optional<MarksPiece> pending_;
+};
+
+// An open file of marks. It never changes, and any thread may use it.
+class Marks {
+ public:
+  // Hashes do not compress. The compressor is taken so that every kind of file opens alike.
+  static Result<Marks> Open(Disk& disk, const Address& address, Compressor& compressor);
+
+  const SectorReader& sectors() const { return file_.sectors(); }
+  const Description& description() const { return sectors().description(); }
+
+  // Reads one piece, for one of its versions or the one before them. The result may be empty.
+  Result<std::vector<Hash>> At(Version version) const;
+  // Oldest first. kCorrupt unless the pieces hold exactly the file's versions.
+  Status ForEachPiece(const std::function<Status(MarksPiece)>& take) const;
+
+ private:
+  explicit Marks(PieceFile file) : file_(std::move(file)) {}
+  Result<MarksPiece> ReadPiece(PieceCursor& cursor) const;
+
+  PieceFile file_;
+};
+
+// Gives the trusted roots of each version from `first` to `last`, in order.
+using RootSource = std::function<Status(Version first, Version last, const RootVisitor&)>;
+
+// kCorrupt unless the marks give their shard's root at every version from the floor up. The files
+// share one reading of the roots.
+Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots);
+
+}  // namespace tallyfold::sealed

@@ -1,0 +1,184 @@
+#include "sealed/state/state_tree.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+#include "merkle/verify.h"
+#include "sealed/state/subtree_hasher.h"
+
+namespace tallyfold::sealed {
+namespace {
+
+// A scan keeps this many levels, so the next one reads a small share of the same entries.
+constexpr std::size_t kScannedLevels = 8;
+constexpr std::size_t kMostParts = 10;
+
+// The bits of `hash` from `begin` to `end`, as a number.
+std::size_t BitsOf(const Hash& hash, std::size_t begin, std::size_t end) {
+  std::size_t number = 0;
+  for (std::size_t bit = begin; bit < end; ++bit) number = 2 * number + (hash.Bit(bit) ? 1 : 0);
+  return number;
+}
+
+Status WrongAt(const Prefix& place) {
+  return Error(Code::kCorrupt, "the sealed files of shard {} do not give its node at depth {}",
+               ShardOf(place.bits), place.length);
+}
+
+}  // namespace
+
+StateTree::Part::Part(const Prefix& place, std::span<const Subtree> lowest)
+    : top(place), nodes(lowest.size()) {
+  nodes.insert(nodes.end(), lowest.begin(), lowest.end());
+  for (std::size_t count = lowest.size() / 2; count > 0; count /= 2) {
+    JoinPairs(std::span(nodes).subspan(2 * count, 2 * count),
+              std::span(nodes).subspan(count, count));
+  }
+}
+
+std::span<const Subtree> StateTree::Part::ChildrenOf(const Prefix& place) const {
+  const int below = place.length - top.length;
+  if (below < 0 || below >= std::countr_zero(nodes.size()) - 1 || !top.Contains(place.bits))
+    return {};
+  const std::size_t node = (std::size_t{1} << below) + BitsOf(place.bits, top.length, place.length);
+  return std::span(nodes).subspan(2 * node, 2);
+}
+
+StateTree::StateTree(const ShardRoots& roots, StateSource& source)
+    : source_(source), crown_({}, roots) {}
+
+Result<StateTree::Part> StateTree::Build(const Prefix& top) {
+  std::vector<Subtree> lowest;
+  if (top.length == kShardBits) {
+    TF_ASSIGN(const std::vector<Hash> marks, source_.MarksOf(ShardOf(top.bits)));
+    std::ranges::transform(marks, std::back_inserter(lowest), &Subtree::Inner);
+    if (!marks.empty()) return Part(top, lowest);
+  }
+  const std::size_t depth = std::min(top.length + kScannedLevels, kMaxTreeDepth);
+  lowest.resize(std::size_t{1} << (depth - top.length));
+  std::optional<Hash> last;
+  SubtreeHasher hasher(top);
+  const auto finish = [&] {
+    if (last) lowest[BitsOf(*last, top.length, depth)] = hasher.Finish();
+  };
+  TF_TRY(source_.Scan(top, [&](const Entry& entry) {
+    const Hash& key_hash = entry.position.key_hash;
+    // The hasher asserts the order, which a false file may break.
+    if (last >= key_hash || SharedBits(top.bits, key_hash) < top.length) return false;
+    if (!last || SharedBits(*last, key_hash) < depth) {
+      finish();
+      hasher = SubtreeHasher(Prefix::Of(key_hash, depth));
+    }
+    hasher.Add(key_hash, *entry.value);
+    last = key_hash;
+    return true;
+  }));
+  finish();
+  return Part(top, lowest);
+}
+
+Result<std::span<const Subtree>> StateTree::ChildrenAt(const Path& path) {
+  if (path.end.length < kShardBits) return crown_.ChildrenOf(path.end);
+  const auto kept = std::ranges::find_if(
+      parts_, [&](const Part& part) { return !part.ChildrenOf(path.end).empty(); });
+  if (kept != parts_.end()) {
+    parts_.splice(parts_.begin(), parts_, kept);
+  } else {
+    TF_ASSIGN(Part built, Build(path.end));
+    if (built.nodes[1] != path.node) return WrongAt(path.end);
+    if (parts_.size() == kMostParts) parts_.pop_back();
+    parts_.push_front(std::move(built));
+  }
+  return parts_.front().ChildrenOf(path.end);
+}
+
+Result<StateTree::Path> StateTree::Descend(const Prefix& target, std::optional<bool> then_right) {
+  Path path{.node = crown_.nodes[1]};
+  while (path.node.shape == Subtree::Shape::kInner) {
+    const bool has_arrived = path.end.length >= target.length;
+    if (has_arrived && !then_right) break;
+    TF_ASSIGN(const std::span<const Subtree> children, ChildrenAt(path));
+    bool right = has_arrived ? *then_right : target.bits.Bit(path.end.length);
+    if (has_arrived && children[right ? 1 : 0].empty()) right = !right;
+    path.end = path.end.Child(right);
+    path.node = children[right ? 1 : 0];
+    path.siblings.push_back(children[right ? 0 : 1].hash);
+  }
+  return path;
+}
+
+Status StateTree::Scan(const Prefix& prefix, const Stack::Visitor& visit) {
+  if (prefix.length >= kShardBits) return source_.Scan(prefix, visit);
+  bool wants_more = true;
+  for (std::size_t shard = 0; shard < kShardCount && wants_more; ++shard) {
+    const Prefix whole = Prefix::Nth(shard, kShardBits);
+    if (!prefix.Contains(whole.bits)) continue;
+    TF_TRY(source_.Scan(whole, [&](const Entry& entry) { return wants_more = visit(entry); }));
+  }
+  return {};
+}
+
+// A leaf is believed only once its entry has been found in its place.
+Result<LeafProof> StateTree::LeafAt(const Path& path) {
+  std::optional<LeafProof> leaf;
+  TF_TRY(Scan(path.end, [&](const Entry& entry) {
+    if (LeafHash(entry.position.key_hash, Sha256(*entry.value)) == path.node.hash) {
+      leaf = {std::string(entry.key), std::string(*entry.value), path.siblings};
+    }
+    return false;
+  }));
+  if (!leaf) return WrongAt(path.end);
+  return *std::move(leaf);
+}
+
+Result<std::optional<LeafProof>> StateTree::Beside(const Path& path, bool right) {
+  for (std::size_t depth = path.siblings.size(); depth-- > 0;) {
+    if (path.end.bits.Bit(depth) == right || path.siblings[depth] == Hash{}) continue;
+    TF_ASSIGN(const Path other, Descend(Prefix::Of(path.end.bits, depth).Child(right), !right));
+    TF_ASSIGN(LeafProof leaf, LeafAt(other));
+    return std::optional(std::move(leaf));
+  }
+  return std::nullopt;
+}
+
+Result<StateProof> StateTree::Prove(const Hash& key_hash) {
+  TF_ASSIGN(const Path path, Descend(Prefix::Of(key_hash, kMaxTreeDepth)));
+  StateProof proof;
+  if (!path.node.empty()) {
+    TF_ASSIGN(LeafProof leaf, LeafAt(path));
+    const Hash found = Sha256(leaf.key);
+    if (found == key_hash) return StateProof{.leaf = std::move(leaf)};
+    (found < key_hash ? proof.left : proof.right) = std::move(leaf);
+  }
+  for (const bool right : {false, true}) {
+    std::optional<LeafProof>& neighbour = right ? proof.right : proof.left;
+    if (neighbour) continue;
+    TF_ASSIGN(neighbour, Beside(path, right));
+  }
+  return proof;
+}
+
+Result<std::optional<Chunk>> StateTree::Export(const Prefix& prefix, std::size_t limit_bytes) {
+  Chunk chunk{.prefix = prefix};
+  std::size_t total_bytes = 0;
+  bool fits = true;
+  TF_TRY(Scan(prefix, [&](const Entry& entry) {
+    total_bytes += entry.key.size() + entry.value->size();
+    fits = total_bytes <= limit_bytes || chunk.entries.size() == 0;
+    if (fits) chunk.entries.Add(entry.position.key_hash, entry.key, *entry.value);
+    return fits;
+  }));
+  if (!fits) return std::nullopt;
+
+  TF_ASSIGN(const Path path, Descend(prefix));
+  chunk.siblings = path.siblings;
+  if (chunk.entries.size() == 0 && !path.node.empty()) {
+    TF_ASSIGN(const LeafProof leaf, LeafAt(path));
+    chunk.outside_leaf = {Sha256(leaf.key), Sha256(leaf.value)};
+  }
+  TF_TRY(VerifyChunk(crown_.nodes[1].hash, chunk).status());
+  return std::optional(std::move(chunk));
+}
+
+}  // namespace tallyfold::sealed

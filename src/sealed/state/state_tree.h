@@ -1,0 +1,75 @@
+#pragma once
+
+// The state's tree at a sealed version, rebuilt as far as it is asked for. The records give its
+// top, marks the levels below that, and the rest is hashed from the entries under one mark. Each
+// part must give the node that it hangs from, so nothing is believed that the shards' roots do not
+// prove.
+
+#include <cstddef>
+#include <list>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sealed/records/boundary.h"
+#include "sealed/stack.h"
+#include "tallyfold/proof.h"
+
+namespace tallyfold::sealed {
+
+// One version of the shards.
+class StateSource {
+ public:
+  virtual ~StateSource() = default;
+
+  // Empty if the version has none.
+  virtual Result<std::vector<Hash>> MarksOf(std::size_t shard) = 0;
+  // The entries that are present under a prefix of one shard, in order of hash.
+  virtual Status Scan(const Prefix& prefix, const Stack::Visitor& visit) = 0;
+};
+
+// It takes a few MiB, however large the state is, and neighbouring keys share their work. For one
+// thread.
+class StateTree {
+ public:
+  StateTree(const ShardRoots& roots, StateSource& source);
+
+  // These are as in Snapshot. kCorrupt if the source does not give the roots.
+  Result<StateProof> Prove(const Hash& key_hash);
+  Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
+
+ private:
+  // Some whole levels below one node.
+  struct Part {
+    Part(const Prefix& place, std::span<const Subtree> lowest);
+    // Empty unless it has them.
+    std::span<const Subtree> ChildrenOf(const Prefix& place) const;
+
+    Prefix top;
+    std::vector<Subtree> nodes;  // The children of node N are 2N and 2N + 1.
+  };
+  struct Path {
+    Prefix end;
+    Subtree node;
+    std::vector<Hash> siblings;
+  };
+
+  Result<Part> Build(const Prefix& top);
+  // The path ends at an inner node. The result lasts until the next call.
+  Result<std::span<const Subtree>> ChildrenAt(const Path& path);
+  // Goes towards the target as far as there are inner nodes. Given a side, it goes on from there to
+  // the outermost leaf.
+  Result<Path> Descend(const Prefix& target, std::optional<bool> then_right = std::nullopt);
+  // The path ends at a leaf.
+  Result<LeafProof> LeafAt(const Path& path);
+  // The nearest leaf on one side of the path's end.
+  Result<std::optional<LeafProof>> Beside(const Path& path, bool right);
+  // As the source's, for any prefix.
+  Status Scan(const Prefix& prefix, const Stack::Visitor& visit);
+
+  StateSource& source_;
+  const Part crown_;
+  std::list<Part> parts_;  // The last one used comes first.
+};
+
+}  // namespace tallyfold::sealed
