@@ -56,6 +56,9 @@ class File {
 
   // Grows an empty file to this many zeros, and takes the space for them now.
   virtual Status Allocate(std::uint64_t size_bytes) = 0;
+  // Frees the space of whole pages that will never be read again, if the file system can. The size
+  // stays, and the pages then hold either zeros or what they held.
+  virtual Status Punch(std::uint64_t /*offset*/, std::uint64_t /*length*/) { return {}; }
   // What removing the file would free: neither its holes, nor blocks that a copy shares.
   virtual Result<std::uint64_t> OwnedBytes() = 0;
 };

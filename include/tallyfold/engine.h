@@ -315,6 +315,11 @@ class Engine {
   // As Abort, but drops every version, and leaves the engine empty. Its archive stays, unattached.
   virtual Status Discard() = 0;
 
+  // Does now what the engine does by itself within minutes: seals what is committed, and deletes
+  // the logs that this replaces. It may be kNotReady while a version is prepared and not committed.
+  // Any thread may call it.
+  virtual Status Compact() = 0;
+
   // Serves the history below the floor from the engine that ArchiveOptions describes, which must
   // be closed, and must have committed exactly this engine's floor. Any thread may call it.
   virtual Status AttachArchive() = 0;

@@ -18,6 +18,8 @@ struct Tuning {
   std::uint64_t replay_reads = 100'000;
   // How long a committed version may wait to be copied into sealed files.
   std::uint32_t seal_interval_ms = 60'000;
+  // How many versions before the commit point stay in the logs, even when they have been sealed.
+  std::uint64_t logged_versions = 64;
   // The least size of a shard's sealed writes between two sealed copies of all its keys.
   std::uint64_t stack_bytes = std::uint64_t{1} << 30;
 

@@ -248,6 +248,13 @@ class FaultyDisk final : public FaultDisk {
       return disk.WhileUp(life, [&] { return tracked->cache().Allocate(size_bytes); });
     }
 
+    // It is durable at once, which is the worst case, and gives no quota back.
+    Status Punch(std::uint64_t offset, std::uint64_t length) override {
+      TF_CHECK(mode != OpenMode::kRead);
+      return disk.Atomic(Operations::kTruncate, name, life,
+                         [&] { return tracked->cache().Punch(offset, length); });
+    }
+
     Result<std::uint64_t> OwnedBytes() override {
       return disk.WhileUp(life, [&] { return tracked->cache().OwnedBytes(); });
     }

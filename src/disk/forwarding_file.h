@@ -28,6 +28,9 @@ class ForwardingFile : public File {
   Status Truncate(std::uint64_t size_bytes) override { return below_->Truncate(size_bytes); }
   Result<std::uint64_t> Size() override { return below_->Size(); }
   Status Allocate(std::uint64_t size_bytes) override { return below_->Allocate(size_bytes); }
+  Status Punch(std::uint64_t offset, std::uint64_t length) override {
+    return below_->Punch(offset, length);
+  }
   Result<std::uint64_t> OwnedBytes() override { return below_->OwnedBytes(); }
 
  private:

@@ -104,6 +104,15 @@ class MemoryFile final : public File {
     return {};
   }
 
+  Status Punch(std::uint64_t offset, std::uint64_t length) override {
+    TF_CHECK(mode_ != OpenMode::kRead && (offset | length) % kPageBytes == 0);
+    const std::lock_guard lock(inode_->mutex);
+    auto& pages = inode_->pages;
+    pages.erase(pages.lower_bound(offset / kPageBytes),
+                pages.lower_bound((offset + length) / kPageBytes));
+    return {};
+  }
+
   Result<std::uint64_t> OwnedBytes() override {
     const std::lock_guard lock(inode_->mutex);
     return inode_->allocated ? inode_->size : inode_->pages.size() * kPageBytes;

@@ -214,6 +214,12 @@ class RealFile final : public File {
     return Truncate(size_bytes);
   }
 
+  Status Punch(std::uint64_t offset, std::uint64_t length) override {
+    const int outcome = fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                  static_cast<off_t>(offset), static_cast<off_t>(length));
+    return outcome == 0 || errno == EOPNOTSUPP ? Status() : SystemError("free part of", path_);
+  }
+
   Result<std::uint64_t> OwnedBytes() override {
     struct stat facts{};
     if (fstat(descriptor(), &facts) != 0) return SystemError("measure", path_);

@@ -110,6 +110,7 @@ class LocalEngine final : public Engine {
   Status Abort() override { return lifecycle_.Abort(); }
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status Discard() override { return lifecycle_.Discard(); }
+  Status Compact() override { return lifecycle_.Compact(); }
   Status AttachArchive() override { return lifecycle_.AttachArchive(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
 

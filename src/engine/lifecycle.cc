@@ -99,6 +99,14 @@ Status Lifecycle::Discard() {
   return Restart({.discard = true});
 }
 
+Status Lifecycle::Compact() {
+  const std::lock_guard restart_lock(restart_mutex_);
+  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
+  if (session->sealer == nullptr) return {};
+  TF_TRY(session->sealer->SealAll());
+  return session->upkeep->AwaitHorizons();
+}
+
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   was_full_ = statistics().error.code() == Code::kDiskFull;
   EndSession();

@@ -39,6 +39,7 @@ class Lifecycle {
   Status Abort();
   Status Repair(RepairSource* peers);
   Status Discard();
+  Status Compact();
   Status AttachArchive();
   Status DropArchive();
 

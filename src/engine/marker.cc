@@ -130,7 +130,8 @@ Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
 }
 
 bool AreAlike(const OverallMarker& one, const OverallMarker& other) {
-  return one.catalog == other.catalog && EncodeBody(one) == EncodeBody(other);
+  return one.catalog == other.catalog && one.horizons == other.horizons &&
+         EncodeBody(one) == EncodeBody(other);
 }
 
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
@@ -151,12 +152,21 @@ Status WriteAndSync(File& file, std::string_view pages) {
 
 }  // namespace
 
+Horizon OverallMarker::HorizonOf(std::string_view store_name) const {
+  return horizons.at(std::ranges::find(StoreNames(), store_name) - StoreNames().begin());
+}
+
 std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence) {
   std::string contents;
   PutFixed64(contents, sequence);
   PutFixed64(contents, kKnownFeatures);
   PutBytes(contents, EncodeBody(marker));
   PutHash(contents, marker.catalog);
+  for (const Horizon& horizon : marker.horizons) {
+    PutVarint(contents, Number(horizon.version));
+    PutVarint(contents, horizon.position);
+    PutFixed64(contents, horizon.checksum);
+  }
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
@@ -184,6 +194,14 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
   TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
   if ((features & kCatalogFeature) != 0) copy.marker.catalog = contents.ReadHash();
+  if ((features & kHorizonFeature) != 0) {
+    for (Horizon& horizon : copy.marker.horizons) {
+      horizon = {Version{contents.ReadVarint()}, contents.ReadVarint(), contents.ReadFixed64()};
+    }
+  }
+  if (!contents.ok() || copy.marker.horizon() > copy.marker.commit_point().value_or(Version{0})) {
+    return Error(Code::kCorrupt, "the overall marker's horizons are malformed");
+  }
   return copy;
 }
 

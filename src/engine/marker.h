@@ -14,6 +14,7 @@
 //   one unreadable     the other    unknown, so the unreadable one is first replaced by a rename
 //   neither valid      nothing      (a new directory, or a halt if any store holds data)
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -39,8 +40,10 @@ inline constexpr std::uint64_t kCatalogFeature = 1;  // The hash of a catalog fo
 inline constexpr std::uint64_t kSeatsFeature = 16;
 // The catalog may list marks, snapshots and log positions, and records may end with high nodes.
 inline constexpr std::uint64_t kMarksFeature = 32;
+inline constexpr std::uint64_t kHorizonFeature =
+    2;  // The logs' horizons follow the catalog's hash.
 inline constexpr std::uint64_t kKnownFeatures =
-    kCatalogFeature | kMarksFeature | kRulesFeature | kSeatsFeature;
+    kCatalogFeature | kHorizonFeature | kMarksFeature | kRulesFeature | kSeatsFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -91,11 +94,18 @@ struct OverallMarker {
   std::map<std::size_t, RepairNote> repairs;
   std::vector<Progress> progress;  // In the order of StoreNames().
   std::vector<DamageNote> damage;
+  std::array<Horizon, kStoreCount> horizons;  // In the same order. See sealing/horizons.h.
 
   Version version() const { return committed.header.version; }
   CommitPoint commit_point() const {
     return phase == Phase::kLive ? CommitPoint(version()) : std::nullopt;
   }
+  // The highest of the horizons. Sealed files hold every retained version up to this one.
+  Version horizon() const { return std::ranges::max(horizons, {}, &Horizon::version).version; }
+  // The oldest retained version that every log holds, and that one store's does.
+  Version log_floor() const { return std::max(floor, horizon()); }
+  Version LogFloorOf(std::size_t store) const { return std::max(floor, horizons[store].version); }
+  Horizon HorizonOf(std::string_view store_name) const;
   // An archive ends with the old floor, so it goes too.
   void RaiseFloor(Version raised) {
     floor = raised;

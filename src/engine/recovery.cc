@@ -73,8 +73,9 @@ class Recovery {
     Result<OverallMarker> adopted = AdoptMarker(site_, result_.marker_files);
     const OverallMarker* const known = request_.last_durable.get();
     if (known == nullptr || known->phase != Phase::kLive) return adopted;
-    const bool went_back = adopted.ok() && adopted->identity == known->identity &&
-                           adopted->phase == Phase::kLive && adopted->version() < known->version();
+    const bool went_back =
+        adopted.ok() && adopted->identity == known->identity && adopted->phase == Phase::kLive &&
+        (adopted->version() < known->version() || adopted->horizon() < known->horizon());
     if (went_back || adopted.status().code() == Code::kCorrupt) return *known;
     return adopted;
   }

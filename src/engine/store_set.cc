@@ -36,6 +36,7 @@ StoreSet::StoreSet(const Site& site, const OverallMarker& marker)
                .directory_of = std::bind_front(&Site::DirectoryOf, &site),
                .ledger = marker.identity.ledger,
                .floor = marker.commit_point() ? CommitPoint(marker.floor) : std::nullopt,
+               .horizon_of = std::bind_front(&OverallMarker::HorizonOf, &opened_at_),
                .segment_bytes = site.options.tuning.segment_bytes,
                .cache_bytes = LedgerCacheBytes(site.options),
                .on_damage = std::bind_front(&DamageLog::AddLedger, &site.damage)}) {
@@ -55,6 +56,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .directory_of = std::bind_front(&Site::DirectoryOf, &site),
                         .ledger = marker.identity.ledger,
                         .floor = marker.commit_point() ? CommitPoint(marker.floor) : std::nullopt,
+                        .horizon_of = std::bind_front(&OverallMarker::HorizonOf, &set->opened_at_),
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
@@ -136,6 +138,15 @@ std::vector<StoreStatistics> StoreSet::Statistics() const {
                           .disk_bytes = stores_[index]->disk_bytes()});
   }
   return statistics;
+}
+
+StoreSet::LogBytes StoreSet::MeasureLogs() const {
+  LogBytes total;
+  for (Store* store : stores_) {
+    total.written_bytes += store->commit_log()->flushed_position();
+    total.kept_bytes += store->commit_log()->disk_bytes();
+  }
+  return total;
 }
 
 Status StoreSet::CheckFiles() {

@@ -69,6 +69,12 @@ class StoreSet {
   // Any thread may call these.
 
   std::vector<StoreStatistics> Statistics() const;
+  struct LogBytes {
+    std::uint64_t written_bytes = 0;  // Ever.
+    std::uint64_t kept_bytes = 0;
+  };
+  // Of all 22 logs together, in a layout that can be sealed.
+  LogBytes MeasureLogs() const;
   // Passes on the outcome of a call to the state, and notes any damage that it shows.
   template <typename T>
   Result<T> Watch(Result<T> result) const {

@@ -98,6 +98,42 @@ void Upkeep::AwaitFirstPrune() {
   woken_->WaitUntil(lock, site_.runtime.Now() + kLongestRest, [this] { return has_pruned_; });
 }
 
+Status Upkeep::AwaitHorizons() {
+  std::unique_lock lock(mutex_);
+  drop_is_awaited_ = has_news_ = true;
+  woken_->NotifyAll();
+  woken_->Wait(lock, [this] { return awaited_drop_.has_value(); });
+  return *std::exchange(awaited_drop_, std::nullopt);
+}
+
+void Upkeep::FollowHorizons() {
+  std::unique_lock lock(mutex_);
+  const bool is_awaited = std::exchange(drop_is_awaited_, false);
+  lock.unlock();
+  if (!is_awaited && (site_.runtime.Now() < drop_again_at_ || !committer_.error().ok())) return;
+  Status status = DropBelowHorizons();
+  if (!status.ok()) drop_again_at_ = site_.runtime.Now() + kLongestRest;
+  Report("deleting logs that have been sealed", status);
+  if (!is_awaited) return;
+  lock.lock();
+  awaited_drop_ = std::move(status);
+  woken_->NotifyAll();
+}
+
+// The gate shows a marker only once both its copies are durable.
+Status Upkeep::DropBelowHorizons() {
+  TF_TRY(committer_.error());
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  if (marker->horizons == dropped_below_) return {};
+  gate_.WaitForEarlierPasses();
+  for (std::size_t store = 0; store < kStoreCount; ++store) {
+    stores_.stores()[store]->commit_log()->SetHorizon(marker->horizons[store]);
+  }
+  for (Store* store : stores_.stores()) TF_TRY(store->commit_log()->DropBelowHorizon());
+  dropped_below_ = marker->horizons;
+  return {};
+}
+
 void Upkeep::Run() {
   Runtime& runtime = site_.runtime;
   Time scrub_at = kNever;
@@ -109,6 +145,7 @@ void Upkeep::Run() {
   Time watch_at = runtime.Now();
   while (true) {
     if (runtime.Now() >= watch_at) watch_at = Watch();
+    FollowHorizons();
     const Time prune_at = Prune();
     if (!reading_back_ && read_backs_.BeginPass()) {
       reading_back_ = true;

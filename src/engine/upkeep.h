@@ -43,9 +43,13 @@ class Upkeep {
   void AwaitFirstPrune();
   // Has it look for work now.
   void Wake();
+  // Waits for its next try at dropping the frames below the horizons, and gives the outcome.
+  Status AwaitHorizons();
 
  private:
   void Run();
+  void FollowHorizons();
+  Status DropBelowHorizons();
   // Each of these takes a step, and says when the next is due. Time::max() is never.
   Time Prune();
   Time Scrub();
@@ -75,6 +79,8 @@ class Upkeep {
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
   bool freeing_space_ = false;  // Lack of space has raised the floor, so files go without a rest.
   bool files_to_drop_;
+  std::array<Horizon, kStoreCount> dropped_below_;
+  Time drop_again_at_{};
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   std::optional<OpeningProof> unwritten_opening_;
   Time rest_until_{};
@@ -84,11 +90,13 @@ class Upkeep {
   bool partial_pass_ = false;
   bool reading_back_ = false;  // This pass was asked for.
 
-  std::mutex mutex_;  // Guards the next four.
+  std::mutex mutex_;  // Guards the next six.
   const std::unique_ptr<Condition> woken_;
   bool has_pruned_ = false;
   bool has_news_ = false;
   bool stopping_ = false;
+  bool drop_is_awaited_ = false;
+  std::optional<Status> awaited_drop_;
 
   std::unique_ptr<Thread> thread_;
 };

@@ -76,7 +76,9 @@ const std::shared_ptr<const Frame>* Log::Parts::InMemoryLocked(Version version) 
 }
 
 Log::Log(Disk& disk, LogOptions options)
-    : parts_(std::make_unique<Parts>(disk, std::move(options))) {}
+    : parts_(std::make_unique<Parts>(disk, std::move(options))) {
+  SetHorizon(parts_->options.horizon);
+}
 
 Log::~Log() = default;
 
@@ -162,6 +164,24 @@ std::uint64_t Log::disk_bytes() const {
 Status Log::DropBelow(std::uint64_t position) {
   TF_CHECK(position <= flushed_position());
   return parts_->segments.DropBelow(logs::SectorOf(position));
+}
+
+Horizon Log::horizon() const {
+  const std::lock_guard lock(parts_->mutex);
+  return parts_->horizon;
+}
+
+// A reader that meets a dropped sector then finds the horizon that dropped it.
+void Log::SetHorizon(const Horizon& horizon) {
+  const std::lock_guard lock(parts_->mutex);
+  parts_->horizon = horizon;
+  parts_->segments.set_horizon(logs::SectorOf(horizon.position));
+}
+
+Status Log::DropBelowHorizon() {
+  const std::uint64_t position = horizon().position;
+  TF_TRY(DropBelow(position));
+  return parts_->segments.PunchBelow(logs::SectorOf(position));
 }
 
 }  // namespace tallyfold

@@ -41,6 +41,7 @@ struct LogOptions {
   std::size_t open_files = 8;
   // How much of the newest released frames stays in memory for reads.
   std::size_t cache_bytes = 0;
+  Horizon horizon;
 };
 
 // Where a frame lies. The frame after it starts at `progress.end_position`.
@@ -102,7 +103,8 @@ class Log {
   };
   // Writes nothing, and parses nothing beyond `marked`. A log that is at or ahead of the marker,
   // or damaged, can then be read up to the marker, and one that is behind up to `whole`. A log
-  // that no longer reaches back to `floor` is damaged. A later release's log is kNewerFormat.
+  // that reaches back to neither `floor` nor its horizon is damaged. A later release's log is
+  // kNewerFormat.
   Result<Found> Examine(const std::optional<Progress>& marked,
                         std::optional<Version> floor = std::nullopt);
 
@@ -162,6 +164,12 @@ class Log {
   // Durably removes the segments that lie wholly below `position`, which is at or before the start
   // of a flushed frame. Needs no free space, and may be repeated.
   Status DropBelow(std::uint64_t position);
+
+  // Whatever lies below the horizon counts as dropped. Cutting everything clears it.
+  Horizon horizon() const;
+  void SetHorizon(const Horizon& horizon);  // Does no I/O.
+  // As DropBelow, but it also frees the start of the horizon's own segment.
+  Status DropBelowHorizon();
 
   struct Scrubbed {
     std::uint64_t next_position = 0;  // Reaches flushed_position() when a pass is complete.

@@ -103,7 +103,7 @@ Result<Log::Found> Log::Examine(const std::optional<Progress>& marked,
 
   // Without its first segment a log has been pruned, unless the floor has gone with it.
   if (floor && segments.begin() > 0 && found.standing != Standing::kBehind) {
-    const Status reached = Find(*floor).status();
+    const Status reached = Find(std::max(*floor, horizon().version)).status();
     if (!IsDamage(reached)) TF_TRY(reached);
     if (reached.code() == Code::kPruned) {
       segments.set_begin(0);
@@ -150,6 +150,7 @@ Result<std::optional<FrameInfo>> Log::FramePastEnd() {
 Status Log::Cut(const std::optional<Progress>& keep) {
   Parts& log = *parts_;
   log.Reset(keep);
+  if (!keep) SetHorizon({});
   TF_TRY(log.segments.Cut(EndSector(keep)));
   log.writer.emplace(log.segments, logs::SegmentWriter::Purpose::kAppend);
   log.first_error = {};

@@ -48,11 +48,18 @@ struct Bounds {
 Result<FrameInfo> Log::Find(Version version) const {
   Parts& log = *parts_;
   Bounds bounds{.wanted = version, .low = log.segments.begin()};
+  const auto dropped = [&] {
+    return Error(Code::kPruned, "{} starts after version {}", log.options.store, Number(version));
+  };
   std::uint64_t limit = 0;
   {
     const std::lock_guard lock(log.mutex);
     if (!log.tip || version > log.tip->version) {
       return Error(Code::kNotFound, "{} has no version {}", log.options.store, Number(version));
+    }
+    if (version < log.horizon.version) return dropped();
+    if (log.horizon.position > 0 && bounds.low == logs::SectorOf(log.horizon.position)) {
+      bounds.low_version = log.horizon.version;
     }
     if (const auto* frame = log.InMemoryLocked(version)) return (*frame)->info;
     limit = logs::EndSector(log.flushed);
@@ -99,7 +106,7 @@ Result<FrameInfo> Log::Find(Version version) const {
   if (bounds.low_version && bounds.low >= log.segments.begin()) {
     return log.segments.Unreadable(bounds.low);
   }
-  return Error(Code::kPruned, "{} starts after version {}", log.options.store, Number(version));
+  return dropped();
 }
 
 }  // namespace tallyfold

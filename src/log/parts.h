@@ -42,6 +42,7 @@ struct Log::Parts {
 
   std::mutex mutex;  // Guards all below.
   bool writable = false;
+  Horizon horizon;
   std::optional<Progress> tip;
   std::optional<Progress> flushed;
   // The newest frames, in order. The first `released_frames` are only a cache.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "tallyfold/types.h"
 
@@ -13,6 +14,20 @@ struct Progress {
   std::uint64_t checksum = 0;  // Chained over every version up to this one.
 
   friend bool operator==(const Progress&, const Progress&) = default;
+};
+
+// The oldest frame that a log must keep, since sealed files have replaced those before it. It is
+// all zeros until they have replaced any.
+struct Horizon {
+  Version version{};
+  std::uint64_t position = 0;  // Where that frame starts.
+  std::uint64_t checksum = 0;  // Chained over every version before it.
+
+  std::optional<Progress> before() const {
+    if (position == 0) return std::nullopt;
+    return Progress{Previous(version), position, checksum};
+  }
+  friend bool operator==(const Horizon&, const Horizon&) = default;
 };
 
 }  // namespace tallyfold

@@ -51,7 +51,7 @@ Location Segments::Locate(std::uint64_t sector) const {
 }
 
 Status Segments::Unreadable(std::uint64_t sector) const {
-  if (sector < begin_) {
+  if (sector < begin()) {
     return Error(Code::kPruned, "position {} of {} has been dropped", PositionOf(sector),
                  options_.store);
   }
@@ -80,6 +80,7 @@ Result<std::vector<std::uint64_t>> Segments::Load() {
     segment_sectors_ = sectors;
     indexes.push_back(IndexOf(range->first));
   }
+  std::erase_if(indexes, [this](std::uint64_t index) { return index < IndexOf(horizon_); });
   if (!indexes.empty()) begin_ = StartOf(indexes.front());
   return indexes;
 }
@@ -112,7 +113,7 @@ Status Segments::Cut(std::uint64_t end) {
 Status Segments::DropBelow(std::uint64_t sector) {
   const std::uint64_t kept = IndexOf(sector);
   TF_ASSIGN(const std::vector<std::string> names, disk_.List(options_.directory));
-  begin_ = std::max(begin(), StartOf(kept));
+  begin_ = std::max(begin_.load(), StartOf(kept));
   CloseAll();
   for (const std::string& name : names) {
     const std::optional<Range> range = ParseName(name);
@@ -121,6 +122,14 @@ Status Segments::DropBelow(std::uint64_t sector) {
     TF_TRY(disk_.SyncDirectory(options_.directory));
   }
   return {};
+}
+
+// It needs no sync, since nothing reads those sectors and the next start does it again.
+Status Segments::PunchBelow(std::uint64_t sector) {
+  const std::uint64_t end = RoundDown(OffsetOf(sector), kPageBytes);
+  if (end <= kLabelBytes || sector < begin_) return {};
+  TF_ASSIGN(const auto file, disk_.Open(PathOf(IndexOf(sector)), OpenMode::kWrite));
+  return file->Punch(kLabelBytes, end - kLabelBytes);
 }
 
 Result<std::shared_ptr<File>> Segments::OpenForReading(std::uint64_t index) {
@@ -134,7 +143,7 @@ Result<std::shared_ptr<File>> Segments::OpenForReading(std::uint64_t index) {
   TF_ASSIGN(std::shared_ptr<File> file, disk_.Open(PathOf(index), OpenMode::kRead));
   lock.lock();
   // A handle that outlived its dropped segment would keep the space in use.
-  if (StartOf(index) >= begin_) open_.emplace_back(index, file);
+  if (index >= IndexOf(begin())) open_.emplace_back(index, file);
   if (open_.size() > options_.open_files) open_.erase(open_.begin());
   return file;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -32,17 +33,21 @@ class Segments {
   std::string PathOf(std::uint64_t index) const;
 
   // The first sector that has not been dropped.
-  std::uint64_t begin() const { return begin_; }
+  std::uint64_t begin() const { return std::max<std::uint64_t>(begin_, horizon_); }
   void set_begin(std::uint64_t sector) { begin_ = sector; }
+  // The sectors below this one count as dropped, whatever files are left.
+  void set_horizon(std::uint64_t sector) { horizon_ = sector; }
   Location Locate(std::uint64_t sector) const;
   // Why a sector failed its checks: kPruned or kCorrupt.
   Status Unreadable(std::uint64_t sector) const;
 
-  // Lists the directory, and returns the indexes of the segments in order.
+  // Lists the directory, and returns the indexes of the segments from the horizon's on, in order.
   Result<std::vector<std::uint64_t>> Load();
   // Drops every sector from `end` on.
   Status Cut(std::uint64_t end);
   Status DropBelow(std::uint64_t sector);
+  // Frees what precedes the sector in its own segment, but for the label.
+  Status PunchBelow(std::uint64_t sector);
 
   Result<std::shared_ptr<File>> OpenForReading(std::uint64_t index);
   // Makes the next reads look the files up by name again.
@@ -58,6 +63,7 @@ class Segments {
   std::uint64_t segment_sectors_;
   std::uint64_t unit_sectors_ = 1;
   std::atomic<std::uint64_t> begin_ = 0;
+  std::atomic<std::uint64_t> horizon_ = 0;
 
   std::mutex mutex_;
   // Guarded by mutex_. The most recently used is last.

@@ -75,6 +75,7 @@ class MisreadingState final : public State {
   std::unique_ptr<ShardHistory> HistoryOf(std::size_t shard) override {
     return real_->HistoryOf(shard);
   }
+  Result<Version> PrepareHorizon(Version wanted) override { return real_->PrepareHorizon(wanted); }
   std::uint64_t key_count() const override { return real_->key_count(); }
   Result<Version> PrepareFloor(Version wanted) override { return real_->PrepareFloor(wanted); }
   void OnFloorRaised(Version floor) override { real_->OnFloorRaised(floor); }

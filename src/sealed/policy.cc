@@ -93,6 +93,18 @@ Gap FirstGap(const Catalog& catalog, Version floor) {
   return first;
 }
 
+Version ReplacedThrough(const Catalog& catalog, Version floor,
+                        std::span<const Version, kShardCount> bases) {
+  const Version last = Previous(FirstGap(catalog, floor).first);
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const StackFiles run{.tables = TablesThrough(catalog, shard, last)};
+    const ListedFile* const snapshot = catalog.SnapshotAt(shard, floor);
+    const bool has_snapshot = snapshot != nullptr && run.Reaches(snapshot->description.last);
+    if (!has_snapshot && !run.Reaches(bases[shard])) return floor;
+  }
+  return last;
+}
+
 Files Expired(Files series, Version floor, std::optional<Version> base) {
   const auto count_below = [&](Version version) -> std::size_t {
     return std::ranges::count_if(

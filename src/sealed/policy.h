@@ -41,6 +41,11 @@ struct Gap {
 Gap FirstGap(const Catalog& catalog, Version floor);
 Gap FirstGapIn(std::span<const ListedFile> series, Version floor);
 
+// The newest version up to which files give every record and every key above the floor, or else the
+// floor. `bases` are the versions of the shards' bases.
+Version ReplacedThrough(const Catalog& catalog, Version floor,
+                        std::span<const Version, kShardCount> bases);
+
 // The oldest files of a series, which no read from the floor up can use. Tables lead on from their
 // shard's base, so they may be needed far below the floor. Records and marks have no base.
 std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version floor,

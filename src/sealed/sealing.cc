@@ -20,13 +20,9 @@ Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
   const Address address = workshop.AddressOf(file);
   TF_ASSIGN(Opened opened, Opened::Open(workshop.disk, address, workshop.compressor));
   // A proof reads no parity, and would pass a sector that parity had to mend.
-  bool is_whole = opened.description() == file.description;
-  for (std::uint64_t group = 0; is_whole && group < opened.sectors().group_count(); ++group) {
-    TF_ASSIGN(const bool was_bad, opened.sectors().Scrub(group));
-    is_whole = !was_bad;
-  }
+  TF_TRY(CheckSectors(opened.sectors()));
   const std::string& path = opened.sectors().path();
-  if (!is_whole) {
+  if (opened.description() != file.description) {
     return Error(Code::kCorrupt, "{} does not read back as it was written", path)
         .At({.file = path});
   }
@@ -55,6 +51,16 @@ Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
 }
 
 }  // namespace
+
+Status CheckSectors(const SectorReader& sectors) {
+  for (std::uint64_t group = 0; group < sectors.group_count(); ++group) {
+    TF_ASSIGN(const bool is_bad, sectors.Scrub(group));
+    if (!is_bad) continue;
+    return Error(Code::kCorrupt, "{} does not read back as it was written", sectors.path())
+        .At({.file = sectors.path()});
+  }
+  return {};
+}
 
 Address Workshop::AddressOf(const ListedFile& file) const {
   const bool is_of_shard = file.description.kind != Kind::kRecords;
@@ -154,6 +160,23 @@ RootSource RootsIn(const Workshop& workshop, const Catalog& catalog) {
     }
     return {};
   };
+}
+
+Result<ListedFile> WriteFloor(const Workshop& workshop, const VersionRecords& version,
+                              const RootSource& roots) {
+  ShardRoots after;
+  TF_TRY(roots(version.header.version, version.header.version,
+               [&](Version, const ShardRoots& found) { after = found; }));
+  Boundary start{.header = version.parent};
+  TF_ASSIGN(start.frontier,
+            Frontier::FromPeaks(version.parent.accumulator_size, version.parent_frontier));
+  ListedFile file{Identity::Random(workshop.runtime)};
+  TF_ASSIGN(RecordsWriter writer,
+            RecordsWriter::Create(workshop.disk, workshop.AddressOf(file), start,
+                                  workshop.compressor, workshop.records_piece_bytes));
+  TF_TRY(writer.Add(version.header, after, version.records));
+  TF_ASSIGN(file.description, writer.Finish());
+  return ProveRecords(workshop, file, [](const Slice&) { return Status(); });
 }
 
 Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last) {

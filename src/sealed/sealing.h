@@ -47,6 +47,9 @@ struct Workshop {
   }
 };
 
+// Reads every sector, parity included. One that parity would have to mend is kCorrupt too.
+Status CheckSectors(const SectorReader& sectors);
+
 // Turns consecutive versions into one file of records and a table for every shard. After an error
 // it can only be abandoned. One thread at a time may call it.
 class RangeSealer {
@@ -80,6 +83,10 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* cons
 // The roots in the catalog's records, where a gap is kNotFound. The catalog must outlive the
 // result.
 RootSource RootsIn(const Workshop& workshop, const Catalog& catalog);
+
+// A file of one version, which the caller trusts, and whose parent's shard roots are not known.
+Result<ListedFile> WriteFloor(const Workshop& workshop, const VersionRecords& version,
+                              const RootSource& roots);
 
 Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last);
 // These two write several files of marks, so that one reading of the roots proves them all.

@@ -36,6 +36,8 @@ struct StateOptions {
   std::function<std::string(std::string_view store_name)> directory_of;
   Hash ledger;
   CommitPoint floor;  // The overall marker's, if it has a commit point.
+  // As the stores were opened. Each log knows its own from then on.
+  std::function<Horizon(std::string_view store_name)> horizon_of = [](auto) { return Horizon{}; };
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
   Tuning tuning;
@@ -201,6 +203,9 @@ class State {
                                               std::size_t limit_bytes) = 0;
   // It must not outlive the state. A layout that gives null is never sealed.
   virtual std::unique_ptr<ShardHistory> HistoryOf(std::size_t /*shard*/) { return nullptr; }
+  // Asks for whatever a restart needs in place of the logs below a committed version, and waits a
+  // little for it. Returns the oldest version whose frames a restart needs. For one thread.
+  virtual Result<Version> PrepareHorizon(Version /*wanted*/) { return Version{0}; }
   // An estimate of the keys at the tip.
   virtual std::uint64_t key_count() const = 0;
 

@@ -38,6 +38,9 @@ class Store {
   // Says that the overall marker for `version` is durable, so earlier progress can be forgotten.
   virtual void Release(Version version) = 0;
 
+  // Null if the store keeps no log, in which case its layout is never sealed.
+  virtual Log* commit_log() { return nullptr; }
+
   // The size of all the store's files. Any thread may call it, and it does no I/O.
   virtual std::uint64_t disk_bytes() const { return 0; }
 };

@@ -72,6 +72,11 @@ bool BackgroundPace::Rest(Duration duration) {
   return !stopping_;
 }
 
+void BackgroundPace::EndRest() {
+  const std::lock_guard lock(mutex_);
+  turn_at_ = site_.runtime.Now();
+}
+
 void BackgroundPace::AwaitTurn(std::unique_lock<std::mutex>& lock) {
   const Time due = turn_at_;
   stopped_or_lent_->WaitUntil(lock, due, [this] { return stopping() || !loan_.expired(); });

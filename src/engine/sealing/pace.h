@@ -29,6 +29,8 @@ class BackgroundPace {
   Status Yield();
   // Returns false once it has been stopped.
   bool Rest(Duration duration);
+  // Lets another thread work through what is left of that rest.
+  void EndRest();
   // Waits for the host to lend memory. Others may wait for it in turn, so Yield takes no rest until
   // the result is destroyed. Large blocks come in bursts and need the same memory, so a version
   // is kNotReady until it has been seen committed for one interval of sealing.

@@ -88,9 +88,19 @@ Status Publisher::Publish(sealed::CatalogChange change) {
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
   TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.catalog = hash; }));
   published_ = hash;
-  deleted_.clear();
+  for (const sealed::Identity& identity : std::exchange(deleted_, {})) read_back_.erase(identity);
+  read_back_.merge(IdentitiesOf(change.added));
   files_.catalog().Publish(std::move(next));
   return has_resumed_ ? Tidy() : Status();
+}
+
+Status Publisher::ReadBack(const sealed::ListedFile& file) {
+  const auto sectors = sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(file));
+  Status status = sectors.status();
+  if (status.ok() && !read_back_.contains(file.identity)) status = CheckSectors(**sectors);
+  if (status.ok()) read_back_.insert(file.identity);
+  if (IsSealedDamage(status)) files_.Suspect(file.identity);
+  return status;
 }
 
 Status Publisher::Tidy() {

@@ -15,6 +15,7 @@
 // A file with its final name that the catalog does not know is a stray. It is counted, and neither
 // read nor deleted.
 
+#include <set>
 #include <vector>
 
 #include "engine/commit.h"
@@ -32,6 +33,9 @@ class Publisher {
   // Says that ".new" files may be left that no catalog will list.
   void ExpectDrafts() { is_tidy_ = false; }
   Status Publish(sealed::CatalogChange change);
+  // Succeeds if a listed file is in its place, and has been read whole since the stores were
+  // opened. Otherwise the file becomes a suspect.
+  Status ReadBack(const sealed::ListedFile& file);
 
   // Checks and mends up to `count` groups of sectors from `first` on, and returns whether more
   // follow. A file that cannot be mended is given up, so that its versions are sealed again.
@@ -56,6 +60,7 @@ class Publisher {
   Hash published_;
   bool has_resumed_ = false;
   bool is_tidy_ = false;
+  std::set<sealed::Identity> read_back_;
   std::vector<sealed::Identity> deleted_;  // The catalog still has them as retired.
 };
 

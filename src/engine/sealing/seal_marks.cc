@@ -51,14 +51,14 @@ Result<std::optional<Version>> MarksSealer::FindStart(std::size_t shard, Version
   return Version{low} <= last ? std::optional(Version{low}) : std::nullopt;
 }
 
-Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catalog& catalog,
-                                                             Version floor) {
+Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catalog& catalog) {
   std::vector<sealed::Description> wanted;
   const std::span<const sealed::ListedFile> records = catalog.Series(Kind::kRecords);
   if (records.empty()) return wanted;
   const Version sealed_through = records.back().description.last;
   Version last = sealed_through;
   for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+    const Version floor = gate_.marker()->LogFloorOf(kStoreCount - kShardCount + shard);
     if (!starts_[shard]) {
       TF_ASSIGN(starts_[shard], FindStart(shard, floor, sealed_through));
     }

@@ -19,8 +19,8 @@ class MarksSealer {
   MarksSealer(Gate& gate, const sealed::Workshop& workshop, BackgroundPace& pace)
       : gate_(gate), workshop_(workshop), pace_(pace) {}
 
-  // Describes the oldest files that are missing, which lie within one file of records.
-  Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog, Version floor);
+  // Describes the oldest missing files that the logs can give, within one file of records.
+  Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog);
   Status Fill(const sealed::Description& file, sealed::MarksWriter& writer);
 
  private:

@@ -87,17 +87,19 @@ void Sealer::Run() {
     Time retry_at{};
     Duration pause = kLookInterval;
   };
-  std::array<Step, 8> steps{{{&Sealer::CheckSuspects},
-                             {&Sealer::Drop},
-                             {&Sealer::Seal},
-                             {&Sealer::SealMarks},
-                             {&Sealer::Merge},
-                             {&Sealer::MergeMarks},
-                             {&Sealer::TakeSnapshot},
-                             {&Sealer::Scrub}}};
-  while (std::exchange(has_more_, false) || pace_.Rest(std::min(interval_, kLookInterval))) {
+  auto steps = std::to_array<Step>({{&Sealer::CheckSuspects},
+                                    {&Sealer::Drop},
+                                    {&Sealer::Seal},
+                                    {&Sealer::SealMarks},
+                                    {&Sealer::RaiseHorizons},
+                                    {&Sealer::Merge},
+                                    {&Sealer::MergeMarks},
+                                    {&Sealer::TakeSnapshot},
+                                    {&Sealer::Scrub}});
+  while (has_more_.exchange(false) || pace_.Rest(std::min(interval_, kLookInterval))) {
     for (Step& step : steps) {
       if (site_.runtime.Now() < step.retry_at) continue;
+      const std::lock_guard lock(step_mutex_);
       Status status = publisher_.Settle();
       if (status.ok()) status = (this->*step.run)();
       if (!pace_.Yield().ok() || !committer_.error().ok()) return;
@@ -109,6 +111,20 @@ void Sealer::Run() {
       site_.runtime.Log(Severity::kWarning, status.During("sealing history").ToString());
     }
   }
+}
+
+Status Sealer::SealAll() {
+  const std::lock_guard lock(step_mutex_);
+  pace_.EndRest();
+  const Version committed = gate_.marker()->version();
+  goal_ = committed;
+  for (const auto step : {&Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}) {
+    for (has_more_ = true; has_more_.exchange(false);) {
+      TF_TRY(publisher_.Settle());
+      TF_TRY((this->*step)());
+    }
+  }
+  return horizons_.RaiseNow(committed);
 }
 
 Status Sealer::CheckSuspects() {
@@ -191,7 +207,9 @@ Status Sealer::Drop() {
 
 Status Sealer::Seal() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const std::uint64_t written_bytes = stores_.MeasureLogs().written_bytes;
   const bool is_much =
+      written_bytes - written_when_sealed_ >= kLongLogsBytes ||
       LoggedBytes() - logged_when_sealed_ >= site_.options.memory_bytes / kMemoryPerUnsealedByte;
   const bool is_due = site_.runtime.Now() >= seal_at_;
   if (is_much || goal_) {
@@ -203,11 +221,12 @@ Status Sealer::Seal() {
     goal_ = marker->version();
     seal_at_ = site_.runtime.Now() + interval_;
     logged_when_sealed_ = LoggedBytes();
+    written_when_sealed_ = written_bytes;
   }
   const std::optional<Version> goal = std::exchange(goal_, std::nullopt);
   if (!goal) return {};
   const sealed::Catalog catalog = Current();
-  const sealed::Gap gap = sealed::FirstGap(catalog, marker->floor);
+  const sealed::Gap gap = sealed::FirstGap(catalog, marker->log_floor());
   if (gap.first > *goal || gap.first == unsealable_) return {};
   TF_ASSIGN(const bool has_room, HasRoom(memory_bytes_, 1));
   if (!has_room) return {};
@@ -265,7 +284,7 @@ Status Sealer::SealMarks() {
   const sealed::Catalog catalog = Current();
   const Version floor = gate_.marker()->floor;
   const Status status = [&]() -> Status {
-    TF_ASSIGN(const std::vector<sealed::Description> wanted, marks_.Wanted(catalog, floor));
+    TF_ASSIGN(const std::vector<sealed::Description> wanted, marks_.Wanted(catalog));
     if (wanted.empty()) return {};
     // Marks are about as large as their records.
     const ListedFile* const records = catalog.Find(Kind::kRecords, 0, wanted.front().last);

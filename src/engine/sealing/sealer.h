@@ -4,16 +4,13 @@
 // first, merges files, scrubs them, and drops those that retention has passed. A commit waits for
 // it only behind its one write of the overall marker for each change (publisher.h).
 //
-// The logs hold every version that the files do. So a file that is damaged is given up and sealed
-// again, and all of them are given up when commits are about to need their space (H4).
+// It then raises the horizons, below which the files replace the logs (horizons.h).
 
 #include <memory>
 #include <optional>
 
 #include "disk/stoppable_disk.h"
-#include "engine/sealing/pace.h"
-#include "engine/sealing/publisher.h"
-#include "engine/sealing/seal_marks.h"
+#include "engine/sealing/horizons.h"
 
 namespace tallyfold {
 
@@ -24,6 +21,9 @@ class Sealer {
   // Cuts short the step that is under way, and waits for it.
   ~Sealer();
 
+  // Seals what is committed and raises the horizons, on the caller's thread.
+  Status SealAll();
+
  private:
   Sealer(StoreSet& stores, Gate& gate, Committer& committer);
 
@@ -32,6 +32,7 @@ class Sealer {
   Status Drop();
   Status Seal();
   Status SealMarks();
+  Status RaiseHorizons() { return horizons_.RaiseIfDue(); }
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
@@ -56,16 +57,18 @@ class Sealer {
   BackgroundPace pace_;
   StoppableDisk paced_disk_;
 
-  // For the thread.
+  BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
   sealed::Workshop workshop_;
   Publisher publisher_;
   MarksSealer marks_{gate_, workshop_, pace_};
+  HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.
   Time seal_at_;
   std::uint64_t logged_when_sealed_;
-  std::optional<Version> goal_;        // Set while it works through what was committed by then.
-  std::optional<Version> unsealable_;  // Sealing waits for the floor to pass it.
-  bool has_more_ = false;              // The next round need not wait.
+  std::uint64_t written_when_sealed_ = stores_.MeasureLogs().written_bytes;
+  std::optional<Version> goal_;         // Set while it works through what was committed by then.
+  std::optional<Version> unsealable_;   // Sealing waits for the floor to pass it.
+  std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Time scrub_at_;
   std::optional<sealed::Identity> scrub_file_;  // Files are scrubbed in order of identity.
   std::uint64_t scrub_group_ = 0;

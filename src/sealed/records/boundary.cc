@@ -10,8 +10,12 @@ std::uint64_t Boundary::index() const {
 }
 
 bool Boundary::MatchesHeader() const {
+  return CanStartFile() && JoinLevel(shard_roots).hash == header.state_root;
+}
+
+bool Boundary::CanStartFile() const {
   return is_between_versions() && frontier.Root() == header.accumulator_root &&
-         JoinLevel(shard_roots).hash == header.state_root;
+         (shard_roots == ShardRoots{} || JoinLevel(shard_roots).hash == header.state_root);
 }
 
 CompletedNodes Boundary::Pass(const Slice& slice) {

@@ -51,6 +51,8 @@ struct Boundary {
   bool is_between_versions() const { return frontier.size() == header.accumulator_size; }
   // Whether it is between versions, and its header commits to the roots and the frontier.
   bool MatchesHeader() const;
+  // The same, but the roots may be left empty. A node has none of the version before its floor.
+  bool CanStartFile() const;
 
   // Moves past a slice that starts here, and returns the accumulator nodes that this completed.
   CompletedNodes Pass(const Slice& slice);

@@ -67,7 +67,7 @@ Result<RecordsWriter> RecordsWriter::Create(Disk& disk, const Address& address,
                                             const Boundary& start, Compressor& compressor,
                                             std::size_t piece_bytes) {
   TF_CHECK(0 < piece_bytes && piece_bytes <= kRecordsPieceBytes);
-  if (!start.MatchesHeader()) {
+  if (!start.CanStartFile()) {
     return Error(Code::kMismatch, "the roots or the frontier of version {} do not match its header",
                  Number(start.header.version));
   }
@@ -187,7 +187,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
     TF_TRY(TryEach(workers, parts.size(), pass));
     for (const Part& part : parts) {
       const Boundary& start = part.start;
-      if (at ? start != *at : start.version() != claim.first || !start.MatchesHeader()) {
+      if (at ? start != *at : start.version() != claim.first || !start.CanStartFile()) {
         return wrong;
       }
       if (!at && (HeaderHash(start.header) != claim.parent_header ||

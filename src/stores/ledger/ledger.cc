@@ -25,7 +25,8 @@ Ledger::Ledger(LedgerOptions options)
                                       LogOptions{.directory = options_.directory_of(name),
                                                  .ledger = options_.ledger,
                                                  .store = name,
-                                                 .segment_bytes = options_.segment_bytes},
+                                                 .segment_bytes = options_.segment_bytes,
+                                                 .horizon = options_.horizon_of(name)},
                                       options_.floor);
   }
 }
@@ -258,7 +259,9 @@ Result<VersionSummary> Ledger::SummaryWithRecords(Version version) {
 
 Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {
   if (status.ok()) return status;
-  // Callers ask only for versions that the store should hold, so a missing one is damage too.
+  if (status.code() == Code::kPruned && version < store(part).log().horizon().version)
+    return status;
+  // The store should hold any other version that callers ask for, so a missing one is damage too.
   const Code code = status.code();
   const bool damaged = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound;
   if (damaged) {

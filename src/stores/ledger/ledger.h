@@ -32,6 +32,7 @@ struct LedgerOptions {
   std::function<std::string(std::string_view store_name)> directory_of;
   Hash ledger;
   CommitPoint floor;
+  std::function<Horizon(std::string_view store_name)> horizon_of = [](auto) { return Horizon{}; };
   std::uint64_t segment_bytes = kDefaultSegmentBytes;
   std::size_t cache_bytes = 0;
   // May be called from any thread, and must not block.

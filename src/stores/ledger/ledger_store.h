@@ -28,6 +28,7 @@ class LedgerStore final : public Store {
   Status Flush(Version version) override;
   Progress ProgressAt(Version version) const override { return log_.ProgressAt(version); }
   void Release(Version version) override { log_.Release(version); }
+  Log* commit_log() override { return &log_; }
   std::uint64_t disk_bytes() const override;
 
  private:

@@ -310,6 +310,19 @@ class PagedState final : public State {
     return NewShardHistory(*shards_[shard]);
   }
 
+  // One shard after another, so that these checkpoints too come as an even stream.
+  Result<Version> PrepareHorizon(Version wanted) override {
+    for (std::size_t index = 0; index < kShardCount; ++index) {
+      TF_TRY(checkpointer_->Request(index, wanted));
+      if (shards_[index]->checkpoints().durable().version < wanted) break;
+    }
+    Version oldest = committed_;
+    for (const auto& shard : shards_) {
+      oldest = std::min(oldest, shard->checkpoints().durable().version);
+    }
+    return oldest;
+  }
+
   std::uint64_t key_count() const override {
     std::uint64_t total = 0;
     for (const auto& shard : shards_) total += shard->tree().key_count();

@@ -225,7 +225,7 @@ Status Shard::Resume(Version version, Pages pages) {
     return Error(Code::kCorrupt, "its checkpoint is of version {}, outside {} to {}",
                  Number(start.version), Number(opened.base->version()), Number(version));
   }
-  if (log().begin_position() > opened.base->log_position()) {
+  if (log().begin_position() > std::max(opened.base->log_position(), log().horizon().position)) {
     return Error(Code::kCorrupt, "its log does not reach back to its base");
   }
   if (restored && pages == Pages::kMend) TF_TRY(MendPages());

@@ -34,6 +34,7 @@ class LogStore : public Store {
   Status Flush(Version version) override { return log_.Flush(version); }
   Progress ProgressAt(Version version) const override { return log_.ProgressAt(version); }
   void Release(Version version) override { log_.Release(version); }
+  Log* commit_log() override { return &log_; }
   std::uint64_t disk_bytes() const override { return log_.disk_bytes(); }
 
  private:
