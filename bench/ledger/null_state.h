@@ -45,7 +45,8 @@ class NullState final : public State {
   Result<std::vector<StateProof>> Prove(Version, std::span<const Hash>) override {
     return Unused();
   }
-  Result<std::vector<Snapshot::Change>> Changes(Version, const Hash&, std::size_t) override {
+  Result<std::vector<Snapshot::Change>> Changes(Version, const Hash&, std::size_t,
+                                                Version) override {
     return Unused();
   }
   Result<std::optional<Chunk>> Export(Version, const Prefix&, std::size_t) override {

@@ -136,7 +136,7 @@ class RocksState final : public State {
   }
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
-                                                std::size_t limit) override {
+                                                std::size_t limit, Version /*floor*/) override {
     return ReadChanges(records_.shard(ShardOf(key_hash)), version, key_hash, limit);
   }
 

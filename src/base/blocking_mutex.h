@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 #include <mutex>
 
@@ -7,27 +8,29 @@
 
 namespace tallyfold {
 
-// A lock that may be held across I/O and other waits. It works with std::lock_guard.
+// A lock that may be held across I/O and other waits, and that may be made for several holders at
+// once. It works with std::lock_guard.
 class BlockingMutex {
  public:
-  explicit BlockingMutex(Runtime& runtime) : released_(runtime.NewCondition()) {}
+  explicit BlockingMutex(Runtime& runtime, std::size_t holders = 1)
+      : released_(runtime.NewCondition()), free_(holders) {}
 
   void lock() {
     std::unique_lock lock(mutex_);
-    released_->Wait(lock, [this] { return !held_; });
-    held_ = true;
+    released_->Wait(lock, [this] { return free_ > 0; });
+    --free_;
   }
 
   void unlock() {
     const std::lock_guard lock(mutex_);
-    held_ = false;
+    ++free_;
     released_->NotifyOne();
   }
 
  private:
   std::mutex mutex_;
   const std::unique_ptr<Condition> released_;
-  bool held_ = false;  // Guarded by mutex_.
+  std::size_t free_;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold

@@ -76,7 +76,11 @@ class LocalEngine final : public Engine {
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
     TF_ASSIGN(const Gate::Pass pass, lifecycle_.EnterAtTip());
-    return pass->stores->Watch(pass->stores->state().ReadTip(key_hashes));
+    Result<std::vector<Value>> values = pass->stores->state().ReadTip(key_hashes);
+    // Execution cannot go on without its values, even those of a sealed file.
+    if (values.status().code() == Code::kCorrupt)
+      pass->stores->site().damage.AddState(values.status());
+    return values;
   }
 
   Result<Header> Prepare(const ExecutedBlock& block) override {

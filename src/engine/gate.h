@@ -29,7 +29,6 @@ struct View {
   std::shared_ptr<const Archives> archives;  // Null if none is open.
   // Counts the times that every version was discarded, after which a number may be used again.
   std::uint64_t history = 0;
-  bool is_last_resort = false;  // See sealing/last_resort.h.
 
   // The rest need a live marker.
 
@@ -48,6 +47,13 @@ struct View {
   }
   Version NewestOf(const StoreSet& set) const {
     return &set == stores ? marker->version() : set.opened_at().version();
+  }
+  // The lowest version that all its logs hold. Older ones are only in sealed files.
+  Version LogFloorOf(const StoreSet& set) const {
+    return &set == stores ? marker->log_floor() : set.opened_at().log_floor();
+  }
+  bool IsLogged(Version version) const {
+    return version == marker->version() || version >= LogFloorOf(StoresAt(version));
   }
 };
 

@@ -76,12 +76,12 @@ class Walk {
   // Takes a lot of changes from the chain.
   Status ReadLogged(Version from, Version oldest) {
     StoreSet& stores = view_.StoresAt(from);
-    const Version floor = view_.FloorOf(stores);
+    Version floor = view_.FloorOf(stores);
     // The state knows what the key held at its floor, but not whether that version wrote it.
     if (from == floor) return ReadVersion(floor, nullptr);
     const std::size_t lot =
         std::min(NextLot() + kSpareChanges, std::max<std::size_t>(query_.limit - count_, 1));
-    TF_ASSIGN(std::vector<Change> changes, ChangesFrom(stores, from, lot));
+    TF_ASSIGN(std::vector<Change> changes, ChangesFrom(stores, from, lot, floor));
     const Version lowest = std::max(Next(floor), oldest);
     std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
     for (std::span<const Change> rest = changes; !rest.empty() && !full_;) {
@@ -94,14 +94,18 @@ class Walk {
   }
 
   // Sealed tables hold a key's writes side by side, and were proved when they were written.
-  Result<std::vector<Change>> ChangesFrom(StoreSet& stores, Version from, std::size_t lot) {
+  // A chain is followed only until they take over, and `floor` is raised to that version.
+  Result<std::vector<Change>> ChangesFrom(StoreSet& stores, Version from, std::size_t lot,
+                                          Version& floor) {
     const auto places = std::make_shared<std::vector<Snapshot::Place>>();
-    if (auto sealed = SealedReads(view_, from).Changes(key_hash_, lot, places.get())) {
+    SealedReads files(view_, from);
+    if (auto sealed = files.Changes(key_hash_, lot, places.get())) {
       places_ = places;
       return *std::move(sealed);
     }
+    TF_ASSIGN(floor, files.EndOfChains(key_hash_));
     TF_ASSIGN(std::vector<Change> changes,
-              stores.Watch(stores.state().Changes(from, key_hash_, lot)));
+              stores.Watch(stores.state().Changes(from, key_hash_, lot, floor)));
     if (!std::exchange(started_, true)) TF_TRY(CheckStart(stores, from, changes));
     return changes;
   }
@@ -196,12 +200,15 @@ class Walk {
         return ReadSealed(*sealed, last_value == nullptr ? places.first(0) : places, last_value);
       }
     }
+    lacks_records_ = nodes_.sealed().LacksRecords(version);
+    if (lacks_records_) return {};
+    TF_ASSIGN(Ledger* const logs, nodes_.sealed().Logs(version));
     TF_ASSIGN(const AccumulatorLead* const lead, nodes_.Open(version));
     lacks_records_ = !lead->parent;
     if (lacks_records_) {
       return last_value == nullptr ? Status() : Disagreement(version, "a change has no records");
     }
-    TF_ASSIGN(VersionReader reader, VersionReader::Open(view_.StoresAt(version).ledger(), version));
+    TF_ASSIGN(VersionReader reader, VersionReader::Open(*logs, version));
     if (query_.make_room) TF_TRY(query_.make_room(reader.memory_bytes()));
     for (std::uint32_t index = EndIn(lead->header, *lead->parent, last_value);
          index-- > 0 && !full_;) {
@@ -224,14 +231,18 @@ class Walk {
   Status ReadSealed(const sealed::RecordsCursor::Summary& summary,
                     std::span<const Snapshot::Place> places, const Value* last_value) {
     const Header& header = summary.end.header;
-    if (query_.make_room) TF_TRY(query_.make_room(kPartReadingBytes));
+    if (query_.make_room) {
+      TF_TRY(query_.make_room(
+          std::max(kPartReadingBytes, nodes_.sealed().LargeTransactionBytes(header.version))));
+    }
     const std::uint32_t end = EndIn(header, summary.parent, last_value);
     for (std::size_t i = 0; i < (places.empty() ? end : places.size()) && !full_; ++i) {
       const std::uint32_t index = places.empty() ? end - 1 - i : places[i].index;
       if (index >= end) continue;
       std::optional<StoredTransaction> stored = nodes_.sealed().RecordsOf(header.version, index);
       if (!stored) {
-        TF_ASSIGN(stored, view_.StoresAt(header.version).ledger().RecordsOf(header.version, index));
+        TF_ASSIGN(Ledger* const logs, nodes_.sealed().Logs(header.version));
+        TF_ASSIGN(stored, logs->RecordsOf(header.version, index));
       }
       TF_ASSIGN(const std::optional<Write> write, LastWriteTo(key_, stored->write_set));
       if (!write) continue;
@@ -318,6 +329,7 @@ class Walk {
     if (VerifyLeaves(head, leaves_, page_.between).ok()) return {};
     // A repair needs to know which version is at fault, and these reads report it.
     for (const Snapshot::VersionWrites& each : page_.versions) {
+      if (!view_.IsLogged(each.header.version)) continue;
       Ledger& ledger = view_.StoresAt(each.header.version).ledger();
       for (const Snapshot::KeyWrite& write : each.writes) {
         TF_TRY(ledger.RecordsOf(each.header.version, write.index).status());
@@ -327,7 +339,7 @@ class Walk {
   }
 
   Status Disagreement(Version version, std::string_view what) const {
-    return view_.StoresAt(version).ledger().Disagreement(version, what);
+    return tallyfold::Disagreement(view_, version, what);
   }
 
   const View& view_;
@@ -356,12 +368,7 @@ class Walk {
 Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
                                            std::string_view key,
                                            const Snapshot::WritesQuery& query) {
-  if (!view.is_last_resort) return Walk(view, newest, key, query).Run();
-  // The turn bounds the memory instead, since those who wait for a turn may hold all the room.
-  Snapshot::WritesQuery alone = query;
-  alone.threads = 1;
-  alone.make_room = nullptr;
-  return Walk(view, newest, key, alone).Run();
+  return Walk(view, newest, key, query).Run();
 }
 
 }  // namespace tallyfold

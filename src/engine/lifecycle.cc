@@ -11,6 +11,7 @@
 #include "engine/history/at_stake.h"
 #include "engine/history/space_margin.h"
 #include "engine/repair/frame_source.h"
+#include "engine/sealing/sealed_ledger.h"
 
 namespace tallyfold {
 
@@ -265,8 +266,10 @@ Result<Archives> Lifecycle::WithNextArchive() {
   Archives archives = gate_->archives();
   const bool first = archives.open.empty();
   StoreSet& above = first ? *session_->stores : *archives.open.back();
-  TF_ASSIGN(const VersionSummary floor,
-            above.ledger().Summary(first ? gate_->marker()->floor : above.opened_at().floor));
+  const View alone{
+      .marker = first ? gate_->marker() : std::make_shared<const OverallMarker>(above.opened_at()),
+      .stores = &above};
+  TF_ASSIGN(const VersionSummary floor, SummaryAt(alone, alone.floor()));
   TF_ASSIGN(std::shared_ptr<StoreSet> next,
             OpenArchive(ArchiveSite(archives.open.size()), floor.header));
   archives.lacks_older = next->opened_at().archive == ArchiveState::kAttached;

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "engine/key_writes.h"
-#include "engine/sealing/last_resort.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
 #include "engine/sealing/sealed_state.h"
@@ -51,7 +50,11 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<std::vector<EntrySize>> Sizes(std::span<const std::string_view> keys) const override {
-    return ReadState([&](auto& state) { return state.Sizes(version(), HashesOf(keys)); });
+    return Read([&](const View& view) {
+      if (!view.IsLogged(version())) return SealedReads(view, version()).Sizes(keys);
+      StoreSet& stores = view.StoresAt(version());
+      return stores.Watch(stores.state().Sizes(version(), HashesOf(keys)));
+    });
   }
 
   Result<std::optional<Chunk>> Export(const Prefix& prefix,
@@ -69,14 +72,18 @@ class GatedSnapshot final : public Snapshot {
       for (Version newest = version();;) {
         StoreSet& stores = view.StoresAt(newest);
         const std::size_t wanted = limit - changes.size();
-        auto found = SealedReads(view, newest).Changes(key_hash, wanted);
+        SealedReads files(view, newest);
+        auto found = files.Changes(key_hash, wanted);
+        Version end = view.FloorOf(stores);
         if (!found) {
-          TF_ASSIGN(found, stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted)));
+          TF_ASSIGN(end, files.EndOfChains(key_hash));
+          TF_ASSIGN(found,
+                    stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted, end)));
         }
         std::ranges::move(*found, std::back_inserter(changes));
-        newest = view.FloorOf(stores);
-        if (&view.StoresAt(newest) == &stores) return changes;
-        // A change at the floor of these stores only stands for the history that their archive has.
+        newest = end;
+        if (end == view.FloorOf(stores) && &view.StoresAt(end) == &stores) return changes;
+        // A change at the end only stands for the history that sealed files or an archive have.
         if (!changes.empty() && changes.back().version == newest) changes.pop_back();
         if (changes.size() == limit) return changes;
       }
@@ -91,8 +98,11 @@ class GatedSnapshot final : public Snapshot {
 
   Result<ReadingBytes> BytesToRead() const override {
     return Read([&](const View& view) -> Result<ReadingBytes> {
-      if (const auto sealed = SealedLedger(view).BytesToRead(summary_)) return *sealed;
-      return LedgerIn(view).BytesToRead(version());
+      if (!summary_.has_records) return ReadingBytes{};
+      SealedLedger files(view);
+      if (const auto sealed = files.BytesToRead(summary_)) return *sealed;
+      TF_ASSIGN(Ledger* const logs, files.Logs(version()));
+      return logs->BytesToRead(version());
     });
   }
 
@@ -112,10 +122,11 @@ class GatedSnapshot final : public Snapshot {
 
   Result<StoredTransaction> RecordsOf(std::size_t index) const override {
     return Read([&](const View& view) -> Result<StoredTransaction> {
-      if (index < transaction_count()) {
-        if (auto found = SealedLedger(view).RecordsOf(version(), index)) return *std::move(found);
-      }
-      return LedgerIn(view).RecordsOf(version(), index);
+      TF_TRY(CheckHasTransaction(summary_, index));
+      SealedLedger files(view);
+      if (auto found = files.RecordsOf(version(), index)) return *std::move(found);
+      TF_ASSIGN(Ledger* const logs, files.Logs(version()));
+      return logs->RecordsOf(version(), index);
     });
   }
 
@@ -127,10 +138,12 @@ class GatedSnapshot final : public Snapshot {
                                                     std::uint64_t most_bytes) const override {
     return Read([&](const View& view) -> Result<std::vector<VersionRecords>> {
       last = std::clamp(last, version(), view.NewestOf(view.StoresAt(version())));
-      if (auto run = SealedLedger(view).RecordsOfRun(version(), last, limit_bytes, most_bytes)) {
+      SealedLedger files(view);
+      if (auto run = files.RecordsOfRun(version(), last, limit_bytes, most_bytes)) {
         return *std::move(run);
       }
-      return LedgerIn(view).RecordsOfRun(version(), last, limit_bytes, most_bytes);
+      TF_ASSIGN(Ledger* const logs, files.Logs(version()));
+      return logs->RecordsOfRun(version(), last, limit_bytes, most_bytes);
     });
   }
 
@@ -172,9 +185,12 @@ class GatedSnapshot final : public Snapshot {
 
   Result<std::vector<Hash>> Frontier() const override {
     return Read([&](const View& view) -> Result<std::vector<Hash>> {
-      if (const auto sealed = SealedLedger(view).Summarise(version())) {
-        return sealed->end.frontier.peaks();
+      SealedLedger files(view);
+      if (!view.IsLogged(version())) {
+        TF_ASSIGN(const sealed::Boundary end, files.EndOf(version()));
+        return end.frontier.peaks();
       }
+      if (const auto sealed = files.Summarise(version())) return sealed->end.frontier.peaks();
       TF_ASSIGN(const AccumulatorFrame frame, LedgerIn(view).Accumulator(version()));
       TF_ASSIGN(const tallyfold::Frontier end, frame.End());
       if (frame.lead().header != header()) return WrongNodes(view);
@@ -197,22 +213,31 @@ class GatedSnapshot final : public Snapshot {
   template <typename Query>
   std::invoke_result_t<Query, const View&> Read(const Query& query) const {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    return WithLastResort(*pass, version(), query);
+    return query(*pass);
   }
 
   Result<VersionRecords> RecordsIn(const View& view) const {
-    if (auto sealed = SealedLedger(view).Records(version())) return *std::move(sealed);
-    return LedgerIn(view).Records(version());
+    SealedLedger files(view);
+    if (auto sealed = files.Records(version())) return *std::move(sealed);
+    TF_ASSIGN(Ledger* const logs, files.Logs(version()));
+    return logs->Records(version());
   }
 
-  // `query` takes the state, or as a last resort the sealed files.
+  // `query` takes the state, or the sealed files if the logs lack the version or fail.
   template <typename Query>
   std::invoke_result_t<Query, State&> ReadState(const Query& query) const {
     return Read([&](const View& view) {
       StoreSet& stores = view.StoresAt(version());
-      if (!view.is_last_resort) return stores.Watch(query(stores.state()));
-      SealedState sealed(*gate_, view);
-      return query(sealed);
+      const auto from_files = [&] {
+        SealedState sealed(*gate_, view);
+        return query(sealed);
+      };
+      if (!view.IsLogged(version())) return from_files();
+      auto logged = stores.Watch(query(stores.state()));
+      const Code code = logged.status().code();
+      if (code != Code::kCorrupt && code != Code::kIo) return logged;
+      auto sealed = from_files();
+      return sealed.ok() ? std::move(sealed) : std::move(logged);
     });
   }
 
@@ -228,7 +253,7 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Status WrongNodes(const View& view) const {
-    return LedgerIn(view).Disagreement(version(), "the accumulator's nodes do not give its root");
+    return Disagreement(view, version(), "the accumulator's nodes do not give its root");
   }
 
   const std::shared_ptr<Gate> gate_;

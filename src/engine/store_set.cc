@@ -23,7 +23,8 @@ std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& mark
   const std::uint64_t archive_bytes =
       may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
                        : 0;
-  return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) - archive_bytes;
+  return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -
+         SealedTreeBytes(options) - archive_bytes;
 }
 
 }  // namespace
@@ -60,7 +61,8 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
-                        .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_)}));
+                        .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_),
+                        .find_sealed = std::bind_front(&SealedFiles::FindLogged, &set->sealed_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));
   for (Store* store : set->state_->stores()) set->stores_.push_back(store);
   TF_CHECK(std::ranges::equal(set->stores_, StoreNames(), {}, &Store::name));
@@ -160,7 +162,9 @@ Status StoreSet::CheckFiles() {
 }
 
 void StoreSet::NoteDamage(const Status& state_status) const {
-  if (state_status.code() == Code::kCorrupt) site_.damage.AddState(state_status);
+  // The sealer mends its own files, with no pause in commits.
+  if (state_status.code() == Code::kCorrupt && !IsInSealedFile(state_status))
+    site_.damage.AddState(state_status);
 }
 
 }  // namespace tallyfold

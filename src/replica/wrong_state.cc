@@ -56,16 +56,16 @@ class MisreadingState final : public State {
     return real_->Sizes(version, key_hashes);
   }
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
-                                                std::size_t limit) override {
-    return real_->Changes(version, key_hash, limit);
+                                                std::size_t limit, Version floor) override {
+    return real_->Changes(version, key_hash, limit, floor);
   }
   Result<std::vector<Value>> GetChecked(Version version,
                                         std::span<const Hash> key_hashes) override {
     return real_->GetChecked(version, key_hashes);
   }
   Result<std::vector<Snapshot::Change>> ChangesChecked(Version version, const Hash& key_hash,
-                                                       std::size_t limit) override {
-    return real_->ChangesChecked(version, key_hash, limit);
+                                                       std::size_t limit, Version floor) override {
+    return real_->ChangesChecked(version, key_hash, limit, floor);
   }
   Result<std::unique_ptr<Pin>> Lease(Version version) override { return real_->Lease(version); }
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,

@@ -137,7 +137,9 @@ Files NextMerge(Files series, const MergeLimits& limits) {
 StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version) {
   StackFiles stack{.tables = TablesThrough(catalog, shard, version)};
   const ListedFile* const snapshot = catalog.SnapshotAt(shard, version);
-  if (snapshot == nullptr || !stack.Reaches(snapshot->description.last)) return stack;
+  if (snapshot == nullptr) return stack;
+  const Version taken_at = snapshot->description.last;
+  if (taken_at < version && !stack.Reaches(taken_at)) return stack;
   stack.snapshot = snapshot;
   while (stack.tables.size() > 1 &&
          stack.tables.front().description.last <= snapshot->description.last) {

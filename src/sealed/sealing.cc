@@ -235,17 +235,14 @@ Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
   return WriteMarks(workshop, wanted, fill, floor, roots);
 }
 
-Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open,
-                        std::size_t largest_piece_bytes) {
+Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open) {
   std::vector<std::shared_ptr<const Table>> tables;
-  std::vector<LogSpan> spans;
-  for (const ListedFile& file : files.tables) {
+  const bool stands_alone = files.tables.empty() && files.snapshot != nullptr;
+  for (const ListedFile& file : stands_alone ? std::span(files.snapshot, 1) : files.tables) {
     TF_ASSIGN(tables.emplace_back(), open(file));
-    spans.push_back(file.log_span);
   }
-  TF_ASSIGN(Stack stack, Stack::Of(std::move(tables), largest_piece_bytes));
-  stack.SetLogSpans(std::move(spans));
-  if (files.snapshot != nullptr) {
+  TF_ASSIGN(Stack stack, Stack::Of(std::move(tables)));
+  if (files.snapshot != nullptr && !stands_alone) {
     TF_ASSIGN(auto snapshot, open(*files.snapshot));
     TF_TRY(stack.StandOn(std::move(snapshot)));
   }

@@ -102,8 +102,7 @@ Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
 
 // `open` gives each of the files.
 using TableOpener = std::function<Result<std::shared_ptr<const Table>>(const ListedFile&)>;
-Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open,
-                        std::size_t largest_piece_bytes = SIZE_MAX);
+Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open);
 // A snapshot at `end`, which the caller trusts and the stack holds. `base` is as for ScanShard, and
 // reads the whole shard.
 Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& files,

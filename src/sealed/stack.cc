@@ -10,12 +10,21 @@
 namespace tallyfold::sealed {
 namespace {
 
+// This bounds the memory of one round of reads.
+constexpr std::size_t kSeeksPerRound = 32;
+constexpr auto kOnDemand = TableCursor::LargeValues::kOnDemand;
+
 // Moves past all of the present key's entries, even those of a false table that lie beyond its
 // versions.
 Result<bool> PassKey(TableCursor& cursor, const Hash& key_hash) {
   const Version any{std::numeric_limits<std::uint64_t>::max()};
   TF_TRY(cursor.SkipThrough(Position::EndOf(key_hash, any)).status());
   return cursor.Next();
+}
+
+void AddSeeks(std::span<TableCursor> cursors, const Position& position,
+              std::vector<TableCursor::Seek>& seeks) {
+  for (TableCursor& cursor : cursors) seeks.push_back({&cursor, position});
 }
 
 FoundWrite CopyOf(const Entry& entry) {
@@ -27,7 +36,7 @@ FoundWrite CopyOf(const Entry& entry) {
 Result<bool> SettleOnKey(TableCursor& cursor, Result<bool> moved, const Prefix& prefix,
                          Version version) {
   while (moved.ok() && *moved) {
-    const Position first = cursor.entry().position;
+    const Position first = cursor.position();
     if (SharedBits(prefix.bits, first.key_hash) < prefix.length) return false;
     if (first.version <= version)
       return cursor.SkipThrough(Position::EndOf(first.key_hash, version));
@@ -38,15 +47,13 @@ Result<bool> SettleOnKey(TableCursor& cursor, Result<bool> moved, const Prefix& 
 
 }  // namespace
 
-Result<Stack> Stack::Of(std::vector<std::shared_ptr<const Table>> tables,
-                        std::size_t largest_piece_bytes) {
+Result<Stack> Stack::Of(std::vector<std::shared_ptr<const Table>> tables) {
   std::vector<const Table*> pointers;
   pointers.reserve(tables.size());
   for (const auto& table : tables) pointers.push_back(table.get());
   Stack stack;
   TF_ASSIGN(stack.description_, DescribeMerged(pointers));
   stack.tables_ = std::move(tables);
-  stack.largest_piece_bytes_ = largest_piece_bytes;
   return stack;
 }
 
@@ -62,16 +69,11 @@ Status Stack::StandOn(std::shared_ptr<const Table> snapshot) {
   return {};
 }
 
-void Stack::SetLogSpans(std::vector<LogSpan> spans) {
-  TF_CHECK(spans.size() == tables_.size());
-  log_spans_ = std::move(spans);
-}
-
 std::vector<TableCursor> Stack::CursorsAt(Version version) const {
   std::vector<TableCursor> cursors;
-  if (snapshot_ != nullptr) cursors.emplace_back(*snapshot_, largest_piece_bytes_);
+  if (snapshot_ != nullptr) cursors.emplace_back(*snapshot_, kOnDemand);
   for (const auto& table : tables_) {
-    if (table->description().first <= version) cursors.emplace_back(*table, largest_piece_bytes_);
+    if (table->description().first <= version) cursors.emplace_back(*table, kOnDemand);
   }
   return cursors;
 }
@@ -94,52 +96,48 @@ Result<std::optional<FoundWrite>> Stack::Find(const Hash& key_hash, Version vers
 
 Result<std::vector<std::optional<FoundWrite>>> Stack::FindEach(std::span<const Hash> key_hashes,
                                                                Version version) const {
-  std::vector<TableCursor> cursors = CursorsAt(version);
-  std::ranges::reverse(cursors);
-  std::vector<std::optional<FoundWrite>> writes;
-  for (const Hash& key_hash : key_hashes) {
-    TF_TRY(CheckHolds(key_hash, version));
-    if (cursors.size() > 1) TableCursor::Preload(cursors, Position::EndOf(key_hash, version));
-    std::optional<FoundWrite>& write = writes.emplace_back();
-    for (TableCursor& cursor : cursors) {
-      TF_ASSIGN(const bool found, cursor.Find(key_hash, version));
-      if (!found) continue;
-      write = CopyOf(cursor.entry());
-      break;
-    }
-  }
+  std::vector<std::optional<FoundWrite>> writes(key_hashes.size());
+  TF_TRY(VisitEach(key_hashes, version, [&](std::size_t index, TableCursor& cursor) -> Status {
+    TF_ASSIGN(const Entry entry, cursor.Read());
+    writes[index] = CopyOf(entry);
+    return {};
+  }));
   return writes;
 }
 
-Result<std::optional<FoundWrite>> Stack::At(
-    std::uint64_t log_position, const Hash& key_hash, Version version,
-    const std::function<bool(const FoundWrite&)>& accepts) const {
-  TF_TRY(CheckHolds(key_hash, version));
-  const Table* named = snapshot_.get();
-  for (std::size_t i = 0; i < log_spans_.size(); ++i) {
-    const auto [begin, end] = log_spans_[i];
-    if (begin <= log_position && log_position < end) named = tables_[i].get();
+Status Stack::VisitEach(std::span<const Hash> key_hashes, Version version,
+                        const std::function<Status(std::size_t, TableCursor&)>& take) const {
+  for (const Hash& key_hash : key_hashes) TF_TRY(CheckHolds(key_hash, version));
+  std::vector<TableCursor> cursors = CursorsAt(version);
+  std::ranges::reverse(cursors);
+  for (std::size_t index = 0, preloaded = 0; index < key_hashes.size(); ++index) {
+    if (index == preloaded) {
+      std::vector<TableCursor::Seek> seeks;
+      for (; preloaded < key_hashes.size() && seeks.size() < kSeeksPerRound; ++preloaded) {
+        AddSeeks(cursors, Position::EndOf(key_hashes[preloaded], version), seeks);
+      }
+      if (seeks.size() > 1) TableCursor::Preload(seeks);
+    }
+    for (TableCursor& cursor : cursors) {
+      TF_ASSIGN(const bool found, cursor.Find(key_hashes[index], version));
+      if (!found) continue;
+      TF_TRY(take(index, cursor));
+      cursor.DropLargeValue();
+      break;
+    }
   }
-  std::optional<FoundWrite> write;
-  if (named != nullptr) {
-    TableCursor cursor(*named, largest_piece_bytes_);
-    TF_ASSIGN(const bool found, cursor.Find(key_hash, version));
-    if (found) write = CopyOf(cursor.entry());
-    if (write && accepts(*write)) return write;
-  }
-  TF_ASSIGN(write, Find(key_hash, version));
-  if (write && !accepts(*write)) write.reset();
-  return write;
+  return {};
 }
 
 Status Stack::Writes(const Position& from, const Visitor& visit) const {
   TF_TRY(CheckHolds(from.key_hash, from.version));
   for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {
     if ((*table)->description().first > from.version) continue;
-    TableCursor cursor(**table, largest_piece_bytes_);
+    TableCursor cursor(**table, kOnDemand);
     TF_ASSIGN(bool found, cursor.SeekAtOrBefore(from));
-    while (found && cursor.entry().position.key_hash == from.key_hash) {
-      if (!visit(cursor.entry())) return {};
+    while (found && cursor.position().key_hash == from.key_hash) {
+      TF_ASSIGN(const Entry entry, cursor.Read());
+      if (!visit(entry)) return {};
       TF_ASSIGN(found, cursor.Previous());
     }
   }
@@ -158,13 +156,15 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
   const auto settle = [&](std::size_t i, const Result<bool>& moved) -> Status {
     TF_ASSIGN(const bool found, SettleOnKey(*heads[i].cursor, moved, prefix, version));
     if (found) {
-      heads[i].key_hash = heads[i].cursor->entry().position.key_hash;
+      heads[i].key_hash = heads[i].cursor->position().key_hash;
     } else {
       heads.erase(heads.begin() + i);
     }
     return {};
   };
-  TableCursor::Preload(cursors, {prefix.bits});
+  std::vector<TableCursor::Seek> seeks;
+  AddSeeks(cursors, {prefix.bits}, seeks);
+  TableCursor::Preload(seeks);
   for (TableCursor& cursor : cursors) {
     heads.push_back({&cursor});
     TF_TRY(settle(heads.size() - 1, cursor.SeekAfter({prefix.bits})));
@@ -174,7 +174,8 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
     for (const Head& head : heads) {
       if (head.key_hash <= least.key_hash) least = head;
     }
-    if (!visit(least.cursor->entry())) return {};
+    TF_ASSIGN(const Entry entry, least.cursor->Read());
+    if (!visit(entry)) return {};
     for (std::size_t i = heads.size(); i-- > 0;) {
       if (heads[i].key_hash == least.key_hash)
         TF_TRY(settle(i, PassKey(*heads[i].cursor, least.key_hash)));

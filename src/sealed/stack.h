@@ -5,6 +5,7 @@
 // caller takes from the shard's base.
 //
 // Once it has been set up it never changes, and any thread may call it. It keeps its tables open.
+// It reads no large value that it does not give.
 
 #include <cstdint>
 #include <functional>
@@ -31,20 +32,15 @@ class Stack {
   // The entry lasts for the call. Returning false ends the walk.
   using Visitor = std::function<bool(const Entry&)>;
 
-  // The tables are oldest first, and must join as DescribeMerged says. A read holds a piece of
-  // each, with whatever values the key's neighbours have, and is kOverloaded if one is over the
-  // limit.
-  static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables,
-                          std::size_t largest_piece_bytes = SIZE_MAX);
+  // The tables are oldest first, and must join as DescribeMerged says. A snapshot may stand alone.
+  static Result<Stack> Of(std::vector<std::shared_ptr<const Table>> tables);
   // Puts a snapshot below the tables, which must reach back to it. It then holds no earlier
   // version.
   Status StandOn(std::shared_ptr<const Table> snapshot);
-  // For At: one for each table.
-  void SetLogSpans(std::vector<LogSpan> spans);
 
   // Of the tables.
   const Description& description() const { return description_; }
-  bool has_snapshot() const { return snapshot_ != nullptr; }
+  bool has_snapshot() const { return snapshot_ != nullptr || description_.kind == Kind::kSnapshot; }
 
   // The key's last write at or before the version. It reads from all the tables in parallel, and
   // decodes the newest first.
@@ -52,12 +48,10 @@ class Stack {
   // The same for several keys. In order of hash, neighbours share their reads.
   Result<std::vector<std::optional<FoundWrite>>> FindEach(std::span<const Hash> key_hashes,
                                                           Version version) const;
-  // The key's last write at or before the version, for a caller that knows where the log had it,
-  // and can tell it from others. It reads the one file that the position names, and the rest only
-  // if that gives no write that is accepted. If they give none either, only the base is left.
-  Result<std::optional<FoundWrite>> At(std::uint64_t log_position, const Hash& key_hash,
-                                       Version version,
-                                       const std::function<bool(const FoundWrite&)>& accepts) const;
+  // The same without copies. `take` is given the index of each key that has a write, in order, and
+  // a cursor at that write.
+  Status VisitEach(std::span<const Hash> key_hashes, Version version,
+                   const std::function<Status(std::size_t, TableCursor&)>& take) const;
   // The key's writes at or before the position, newest first. A statement resumes by passing the
   // position of the first write that it did not take.
   Status Writes(const Position& from, const Visitor& visit) const;
@@ -72,9 +66,7 @@ class Stack {
 
   std::vector<std::shared_ptr<const Table>> tables_;
   std::shared_ptr<const Table> snapshot_;
-  std::vector<LogSpan> log_spans_;
   Description description_;
-  std::size_t largest_piece_bytes_ = 0;
 };
 
 }  // namespace tallyfold::sealed

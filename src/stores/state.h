@@ -28,6 +28,14 @@ inline Status CheckEntrySize(std::size_t key_and_value_bytes) {
   return Error(Code::kInvalid, "a key and its value pass {} bytes", kLargestEntryBytes);
 }
 
+// A key's write, and where its shard's log had it. The position is only a hint.
+struct LoggedWrite {
+  Hash key_hash;
+  std::uint64_t log_position = 0;
+};
+// Is given the index of a write that is sought, and says whether this is its key and value.
+using ValueOffer = std::function<bool(std::size_t, std::string_view key, std::string_view value)>;
+
 struct StateOptions {
   Disk* disk = nullptr;
   Runtime* runtime = nullptr;
@@ -44,6 +52,9 @@ struct StateOptions {
   // The state roots in the headers of some consecutive committed versions. If set, old versions
   // are checked against them.
   std::function<Result<std::vector<Hash>>(Version first, std::size_t count)> committed_roots;
+  // Offers what the sealed files have, at a version, for ascending keys of one shard. It must be
+  // set if any log has a horizon.
+  std::function<Status(Version, std::span<const LoggedWrite>, const ValueOffer&)> find_sealed;
 };
 
 // What a repair of the state may draw on.
@@ -185,9 +196,10 @@ class State {
     return std::vector<Snapshot::EntrySize>(key_hashes.size());
   }
   // Every put is a change, and so is the deletion of a key that was present. A key that is present
-  // at the floor ends with a change at the floor.
+  // at the floor ends with a change at the floor. A caller that has the older changes from sealed
+  // files names a higher floor.
   virtual Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
-                                                        std::size_t limit) = 0;
+                                                        std::size_t limit, Version floor) = 0;
   // Get and Changes may trust what was logged. These two compare each value with its version's
   // root. A layout that overrides neither must do so in the plain ones.
   virtual Result<std::vector<Value>> GetChecked(Version version, std::span<const Hash> key_hashes) {
@@ -195,8 +207,8 @@ class State {
   }
   virtual Result<std::vector<Snapshot::Change>> ChangesChecked(Version version,
                                                                const Hash& key_hash,
-                                                               std::size_t limit) {
-    return Changes(version, key_hash, limit);
+                                                               std::size_t limit, Version floor) {
+    return Changes(version, key_hash, limit, floor);
   }
   virtual Result<std::unique_ptr<Pin>> Lease(Version version) = 0;
   virtual Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,

@@ -156,7 +156,7 @@ TEST_P(AwkwardStateTest, AKeyChangedVeryManyTimes) {
 
   // A statement, page by page.
   for (std::uint64_t next = kChanges; next > 0;) {
-    const auto page = driver_.state().Changes(Version{next}, hot, 777);
+    const auto page = driver_.state().Changes(Version{next}, hot, 777, Version{0});
     ASSERT_EQ(page->size(), std::min<std::uint64_t>(next, 777));
     for (const Snapshot::Change& change : *page) {
       ASSERT_EQ(change.version, Version{next});

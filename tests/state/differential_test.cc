@@ -25,7 +25,7 @@ Answers Ask(State& state, Version version, const std::vector<Hash>& key_hashes) 
                   .proofs = *state.Prove(version, key_hashes),
                   .chunk = *state.Export(version, Prefix::Of(key_hashes[0], 7), kNoLimit)};
   for (const Hash& key_hash : key_hashes) {
-    answers.changes.push_back(*state.Changes(version, key_hash, 5));
+    answers.changes.push_back(*state.Changes(version, key_hash, 5, Version{0}));
   }
   return answers;
 }

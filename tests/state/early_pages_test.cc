@@ -92,7 +92,8 @@ TEST_F(SmallCache, ACachedCopyNeverOutlivesAChange) {
       ASSERT_OK(Commit(driver, Every(50), value));
       ExpectValues(driver, Every(50), value);
     }
-    const auto changes = driver.state().Changes(driver.tip(), HashesOf({Account(0)})[0], 10);
+    const auto changes =
+        driver.state().Changes(driver.tip(), HashesOf({Account(0)})[0], 10, Version{0});
     ASSERT_OK(changes);
     EXPECT_EQ(changes->size(), 4);  // With the value at genesis.
   });

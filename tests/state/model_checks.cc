@@ -103,7 +103,7 @@ void ExpectChanges(State& state, const Model& model, Version version, Version fl
     std::vector<Snapshot::Change> expected = ModelChanges(model, version, floor, key);
     for (const std::size_t limit : {1000, 2}) {
       expected.resize(std::min(limit, expected.size()));
-      const auto changes = state.Changes(version, ModelSha256(key), limit);
+      const auto changes = state.Changes(version, ModelSha256(key), limit, Version{0});
       ASSERT_OK(changes);
       ASSERT_TRUE(*changes == expected) << Quote(key) << " with the limit " << limit;
     }

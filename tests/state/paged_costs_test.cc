@@ -148,7 +148,8 @@ TEST_F(PagedCosts, AStatementReadsLittleMoreThanItLists) {
   }
   for (const std::size_t limit : {1, 10, 100, 700}) {
     const std::uint64_t before = reads();
-    const auto changes = driver_.state().Changes(Version{800}, HashesOf({Account(0)})[0], limit);
+    const auto changes =
+        driver_.state().Changes(Version{800}, HashesOf({Account(0)})[0], limit, Version{0});
     ASSERT_OK(changes);
     ASSERT_EQ(changes->size(), limit);
     for (std::size_t i = 0; i < limit; ++i) EXPECT_EQ((*changes)[i].value, std::to_string(800 - i));

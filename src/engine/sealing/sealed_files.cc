@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/sealing/catalog_files.h"
+#include "sealed/logged_writes.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -11,6 +12,8 @@ namespace {
 
 // Nine tables of each shard, and as many files of records as there are shards.
 constexpr std::size_t kMostOpenFiles = 10 * kShardCount;
+// A piece of marks, or else what is read ahead in each file of a stack.
+constexpr std::uint64_t kBytesPerTree = 4 << 20;
 
 }  // namespace
 
@@ -19,7 +22,16 @@ bool IsSealedDamage(const Status& status) {
   return code == Code::kCorrupt || code == Code::kNotFound || code == Code::kMismatch;
 }
 
-SealedFiles::SealedFiles(const Site& site) : site_(site), workshop_(WorkshopOn(site.disk)) {}
+bool IsInSealedFile(const Status& status) {
+  const std::string path = status.location().file;
+  return sealed::IdentityOf(path.substr(path.rfind('/') + 1)).has_value();
+}
+
+SealedFiles::SealedFiles(const Site& site)
+    : site_(site),
+      workshop_(WorkshopOn(site.disk)),
+      tree_turns_(site.runtime,
+                  std::max<std::size_t>(SealedTreeBytes(site.options) / kBytesPerTree, 2)) {}
 
 sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
   sealed::Workshop workshop{disk, site_.runtime, compressor_,
@@ -71,6 +83,38 @@ void SealedFiles::Close(const sealed::Identity& identity) {
   decltype(open_)::node_type closed;  // Outside the lock.
   const std::lock_guard lock(mutex_);
   closed = open_.extract(identity);
+}
+
+Status SealedFiles::ReadTables(const std::function<Status(const sealed::TableOpener&)>& read) {
+  std::vector<std::pair<sealed::Identity, std::shared_ptr<const sealed::Table>>> opened;
+  Status status = read([&](const sealed::ListedFile& file) {
+    auto table = Open<sealed::Table>(file);
+    if (table.ok()) opened.emplace_back(file.identity, *table);
+    if (IsSealedDamage(table.status())) {
+      Suspect(file.identity);
+      table = table.status().At({.file = workshop_.AddressOf(file).path()});
+    }
+    return table;
+  });
+  for (const auto& [identity, table] : opened) {
+    const sealed::SectorReader& sectors = table->sectors();
+    if (sectors.mended_count() > 0 ||
+        (IsSealedDamage(status) && status.location().file == sectors.path())) {
+      Suspect(identity);
+    }
+  }
+  if (!IsSealedDamage(status)) return status;
+  return Status(Code::kCorrupt, status.message()).At(status.location());
+}
+
+Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> writes,
+                               const ValueOffer& offer) {
+  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
+  const sealed::StackFiles files = sealed::StackAt(*catalog, ShardOf(writes[0].key_hash), version);
+  CountReads(writes.size());
+  return ReadTables([&](const sealed::TableOpener& open) {
+    return sealed::FindLogged(files, open, version, writes, offer);
+  });
 }
 
 void SealedFiles::Suspect(const sealed::Identity& identity) {

@@ -23,8 +23,15 @@ inline std::uint64_t SealingBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
 }
 
+// The share of the proofs and chunks that are being made from sealed files.
+inline std::uint64_t SealedTreeBytes(const EngineOptions& options) {
+  return std::min<std::uint64_t>(options.memory_bytes / 64, 64 << 20);
+}
+
 // Whether an error from a sealed file speaks of the file, and not of a passing shortage.
 bool IsSealedDamage(const Status& status);
+// Whether the error's location is a sealed file.
+bool IsInSealedFile(const Status& status);
 
 // Any thread may call it.
 class SealedFiles {
@@ -43,14 +50,21 @@ class SealedFiles {
   Result<std::shared_ptr<const Opened>> Open(const sealed::ListedFile& file);
   void Close(const sealed::Identity& identity);
 
+  // Lets `read` open tables, and tells the sealer of any damage that it meets, which is kCorrupt.
+  Status ReadTables(const std::function<Status(const sealed::TableOpener&)>& read);
+  // For StateOptions::find_sealed. Execution calls it, so it takes no turn.
+  Status FindLogged(Version version, std::span<const LoggedWrite> writes, const ValueOffer& offer);
+
   // Asks the sealer to check a file, and to mend or replace it.
   void Suspect(const sealed::Identity& identity);
   std::optional<sealed::Identity> TakeSuspect();
 
-  // Reads that may take much memory or time hold one of two turns. Those that hash a whole shard
-  // then hold that one too.
-  BlockingMutex& NextTurn() { return turns_[turns_taken_++ % turns_.size()]; }
+  // A proof or a chunk holds one of the turns that SealedTreeBytes allows. While it hashes a whole
+  // shard, it holds that turn too.
+  BlockingMutex& tree_turns() { return tree_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
+  // For sealed::RecordsCursor.
+  BlockingMutex& large_piece_turn() { return large_piece_turn_; }
 
   void CountReads(std::uint64_t count) { reads_ += count; }
   // Returns the count before.
@@ -71,8 +85,8 @@ class SealedFiles {
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
-  std::array<BlockingMutex, 2> turns_{BlockingMutex(site_.runtime), BlockingMutex(site_.runtime)};
-  std::atomic<std::size_t> turns_taken_ = 0;
+  BlockingMutex tree_turns_;
+  BlockingMutex large_piece_turn_{site_.runtime};
   BlockingMutex whole_shard_turn_{site_.runtime};
 
   std::mutex mutex_;  // Guards the rest.

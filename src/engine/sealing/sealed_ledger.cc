@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "engine/sealing/last_resort.h"
 
 namespace tallyfold {
 
@@ -16,48 +15,82 @@ const sealed::Catalog& SealedLedger::CatalogOf(StoreSet& stores) {
   return *pinned;
 }
 
+const ListedFile* SealedLedger::FileOf(StoreSet& stores, Version version) {
+  return CatalogOf(stores).Find(Kind::kRecords, 0, version);
+}
+
 template <typename T>
 std::optional<T> SealedLedger::Take(Result<T> result) {
   if (result.ok() ? records_->sectors().mended_count() > 0 : IsSealedDamage(result.status())) {
     files_->Suspect(file_->identity);
   }
-  if (!result.ok()) return std::nullopt;
-  return *std::move(result);
+  if (result.ok()) return *std::move(result);
+  trouble_ = result.status();
+  return std::nullopt;
+}
+
+Status SealedLedger::Trouble(Version version) const {
+  if (!trouble_.ok() && !IsSealedDamage(trouble_)) return trouble_;
+  return Error(Code::kCorrupt, "the sealed records of version {} cannot be read: {}",
+               Number(version), trouble_.ok() ? "no file holds them" : trouble_.message())
+      .At(trouble_.location());
+}
+
+Result<Ledger*> SealedLedger::Logs(Version version) {
+  if (view_.IsLogged(version)) return &view_.StoresAt(version).ledger();
+  return LacksRecords(version) ? NoRecordsOf(version) : Trouble(version);
+}
+
+bool SealedLedger::LacksRecords(Version version) {
+  StoreSet& stores = view_.StoresAt(version);
+  return version > Version{0} && version == view_.FloorOf(stores) && !view_.IsLogged(version) &&
+         FileOf(stores, version) == nullptr && FileOf(stores, Next(version)) != nullptr;
+}
+
+Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
+  StoreSet& stores = view_.StoresAt(version);
+  if (const ListedFile* const file = FileOf(stores, version)) {
+    const auto summary = GoTo(stores, file) ? Take(cursor_->Summarise(version)) : std::nullopt;
+    if (summary) return summary->end;
+  } else if (GoTo(stores, FileOf(stores, Next(version)))) {
+    if (const auto start = Take(cursor_->Start())) return *start;
+  }
+  return Trouble(version);
 }
 
 bool SealedLedger::GoTo(StoreSet& stores, const ListedFile* file) {
-  // A piece is decoded with its neighbours, for which the caller has found no memory.
-  if (file == nullptr ||
-      (file->description.largest_transaction_bytes > sealed::kRecordsPieceBytes &&
-       !view_.is_last_resort)) {
-    return false;
-  }
+  if (file == nullptr) return false;
   if (std::exchange(file_, file) == file) return cursor_.has_value();
   cursor_.reset();
   files_ = &stores.sealed();
   auto opened = files_->Open<sealed::Records>(*file);
   if (IsSealedDamage(opened.status())) files_->Suspect(file->identity);
-  if (!opened.ok()) return false;
+  if (!opened.ok()) {
+    trouble_ = opened.status();
+    return false;
+  }
   records_ = *std::move(opened);
-  cursor_.emplace(*records_);
+  cursor_.emplace(*records_, &view_.stores->sealed().large_piece_turn());
   return true;
 }
 
 bool SealedLedger::GoToVersion(Version version) {
   StoreSet& stores = view_.StoresAt(version);
   // The genesis has no records, and the first file starts with its header.
-  return (view_.is_last_resort || stores.ledger().Recent(version) == nullptr) &&
-         GoTo(stores, CatalogOf(stores).Find(Kind::kRecords, 0, std::max(version, Version{1})));
+  return (!view_.IsLogged(version) || stores.ledger().Recent(version) == nullptr) &&
+         GoTo(stores, FileOf(stores, std::max(version, Version{1})));
 }
 
 bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
-  if (view_.stores->ledger().HasRecentLeaf(leaf_index)) return false;
+  const bool is_recent = view_.stores->ledger().HasRecentLeaf(leaf_index);
   const auto go = [&](StoreSet& stores) {
     const std::span<const ListedFile> series = CatalogOf(stores).Series(Kind::kRecords);
     const auto file = std::ranges::partition_point(
         series, [&](const ListedFile& one) { return one.description.end_leaf <= leaf_index; });
     return file != series.end() && file->description.first_leaf <= leaf_index &&
-           file->description.last >= view_.floor() && GoTo(stores, &*file);
+           file->description.last >= view_.floor() &&
+           !(is_recent && file->description.first >= view_.LogFloorOf(stores)) &&
+           GoTo(stores, &*file);
   };
   return go(*view_.stores) ||
          (view_.HasArchive() &&
@@ -67,7 +100,9 @@ bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
 std::optional<std::uint64_t> SealedLedger::RaiseToFloor(std::uint64_t leaf_index) {
   const Version floor = view_.floor();
   StoreSet& stores = view_.StoresAt(floor);
-  const ListedFile* const file = CatalogOf(stores).Find(Kind::kRecords, 0, floor);
+  if (LacksRecords(floor))
+    return std::max(leaf_index, FileOf(stores, Next(floor))->description.first_leaf);
+  const ListedFile* const file = FileOf(stores, floor);
   if (file == nullptr || leaf_index >= file->description.end_leaf) return leaf_index;
   if (!floor_leaf_) {
     const auto summary = GoTo(stores, file) ? Take(cursor_->Summarise(floor)) : std::nullopt;
@@ -89,6 +124,15 @@ std::optional<Snapshot::ReadingBytes> SealedLedger::BytesToRead(const VersionSum
       {.all_bytes = *bytes,
        .largest_piece_bytes = std::min(*bytes, file_->description.largest_transaction_bytes)},
       summary.transaction_count);
+}
+
+std::uint64_t SealedLedger::LargeTransactionBytes(Version version) {
+  if (!GoToVersion(version) ||
+      file_->description.largest_transaction_bytes <= sealed::kRecordsPieceBytes)
+    return 0;
+  return BytesToRead({.header = {.version = version}})
+      .value_or(Snapshot::ReadingBytes{})
+      .one_transaction;
 }
 
 std::optional<StoredTransaction> SealedLedger::RecordsOf(Version version, std::uint32_t index) {
@@ -130,15 +174,25 @@ std::optional<Hash> SealedLedger::Node(AccumulatorNode node) {
 }
 
 Result<VersionSummary> SummaryAt(const View& view, Version version) {
-  return WithLastResort(view, version, [&](const View& each) {
-    const auto from_files = [&]() -> std::optional<VersionSummary> {
-      const auto found = SealedLedger(each).Summarise(version);
-      if (!found) return std::nullopt;
-      return VersionSummary{.header = found->end.header,
-                            .transaction_count = found->transaction_count};
-    };
-    return each.StoresAt(version).ledger().Summary(version, from_files);
-  });
+  SealedLedger files(view);
+  if (files.LacksRecords(version)) {
+    TF_ASSIGN(const sealed::Boundary end, files.EndOf(version));
+    return VersionSummary{.header = end.header, .has_records = false};
+  }
+  const auto from_files = [&]() -> std::optional<VersionSummary> {
+    const auto found = files.Summarise(version);
+    if (!found) return std::nullopt;
+    return VersionSummary{.header = found->end.header,
+                          .transaction_count = found->transaction_count};
+  };
+  Result<VersionSummary> summary = view.StoresAt(version).ledger().Summary(version, from_files);
+  if (!summary.ok()) TF_TRY(files.Logs(version).status());
+  return summary;
+}
+
+Status Disagreement(const View& view, Version version, std::string_view what) {
+  if (view.IsLogged(version)) return view.StoresAt(version).ledger().Disagreement(version, what);
+  return Error(Code::kCorrupt, "in the sealed files at version {} {}", Number(version), what);
 }
 
 }  // namespace tallyfold

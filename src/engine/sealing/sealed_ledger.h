@@ -1,7 +1,7 @@
 #pragma once
 
-// The ledger's reads, from the sealed files of records. Each gives nothing if its version is still
-// whole in memory, is not sealed, or meets trouble, and the caller then asks the logs.
+// The ledger's reads, from the sealed files of records. Each gives nothing if its version is both
+// logged and whole in memory, is not sealed, or meets trouble. The caller then asks for the logs.
 
 #include <map>
 #include <memory>
@@ -18,6 +18,14 @@ class SealedLedger {
  public:
   explicit SealedLedger(const View& view) : view_(view) {}
 
+  // Below the horizon this fails, with the trouble that the files met.
+  Result<Ledger*> Logs(Version version);
+  // Whether it is a floor below the horizon that was restored without them. The next file starts
+  // with all that is known of it.
+  bool LacksRecords(Version version);
+  // It never leaves the answer to the logs.
+  Result<sealed::Boundary> EndOf(Version version);
+
   std::optional<sealed::RecordsCursor::Summary> Summarise(Version version);
   // These are as in Ledger, but the transaction must exist.
   std::optional<Snapshot::ReadingBytes> BytesToRead(const VersionSummary& summary);
@@ -26,6 +34,8 @@ class SealedLedger {
   std::optional<std::vector<VersionRecords>> RecordsOfRun(Version first, Version last,
                                                           std::size_t limit_bytes,
                                                           std::uint64_t most_bytes);
+  // The memory for reading one of its transactions, or zero if none is larger than a piece.
+  std::uint64_t LargeTransactionBytes(Version version);
 
   // The accumulator just before a leaf, or before the floor's version if the leaf is older.
   std::optional<Frontier> FrontierBefore(std::uint64_t leaf_index);
@@ -36,6 +46,8 @@ class SealedLedger {
 
  private:
   const sealed::Catalog& CatalogOf(StoreSet& stores);
+  const sealed::ListedFile* FileOf(StoreSet& stores, Version version);
+  Status Trouble(Version version) const;
   // These put the cursor in a file, and say whether they could.
   bool GoTo(StoreSet& stores, const sealed::ListedFile* file);
   bool GoToVersion(Version version);
@@ -49,6 +61,7 @@ class SealedLedger {
   const View& view_;
   std::map<const StoreSet*, std::shared_ptr<const sealed::Catalog>> catalogs_;  // Never iterated.
   std::optional<std::uint64_t> floor_leaf_;
+  Status trouble_;
   SealedFiles* files_ = nullptr;  // These four are of one file.
   const sealed::ListedFile* file_ = nullptr;
   std::shared_ptr<const sealed::Records> records_;
@@ -57,5 +70,7 @@ class SealedLedger {
 
 // From memory, the sealed files or the logs, in that order.
 Result<VersionSummary> SummaryAt(const View& view, Version version);
+// As Ledger::Disagreement, but it blames no log for a version below the horizon.
+Status Disagreement(const View& view, Version version, std::string_view what);
 
 }  // namespace tallyfold

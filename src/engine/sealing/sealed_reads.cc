@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -11,8 +12,6 @@ namespace {
 
 // The state keeps up to this many of the versions that it has applied in memory.
 constexpr std::uint64_t kRecentVersions = 64;
-// A caller finds memory for the values that it asks for, and not for their neighbours in a piece.
-constexpr std::size_t kLargestPieceBytes = 4 * sealed::kTablePieceBytes;
 
 }  // namespace
 
@@ -27,9 +26,14 @@ SealedReads::SealedReads(const View& view, Version version)
     : stores_(view.StoresAt(version)),
       version_(version),
       floor_(view.FloorOf(stores_)),
-      is_recent_(!view.is_last_resort && version >= stores_.opened_at().version() &&
-                 Number(version) + kRecentVersions > Number(view.NewestOf(stores_))),
-      is_last_resort_(view.is_last_resort) {}
+      log_floor_(view.LogFloorOf(stores_)),
+      is_recent_(version >= std::max(log_floor_, stores_.opened_at().version()) &&
+                 Number(version) + kRecentVersions > Number(view.NewestOf(stores_))) {}
+
+Status SealedReads::Trouble() const {
+  if (!trouble_.ok()) return trouble_;
+  return Error(Code::kCorrupt, "the sealed files lack the state of version {}", Number(version_));
+}
 
 const sealed::Catalog& SealedReads::catalog() {
   if (catalog_ == nullptr) catalog_ = stores_.sealed().catalog().Pin();
@@ -38,25 +42,12 @@ const sealed::Catalog& SealedReads::catalog() {
 
 Status SealedReads::ReadStack(const sealed::StackFiles& stack_files,
                               const std::function<Status(const sealed::Stack&)>& read) {
-  if (stack_files.tables.empty()) return Error(Code::kNotFound, "no table holds the version");
-  SealedFiles& files = stores_.sealed();
-  std::vector<std::pair<sealed::Identity, std::shared_ptr<const sealed::Table>>> opened;
-  const auto open = [&](const sealed::ListedFile& file) {
-    auto table = files.Open<sealed::Table>(file);
-    if (IsSealedDamage(table.status())) files.Suspect(file.identity);
-    if (table.ok()) opened.emplace_back(file.identity, *table);
-    return table;
-  };
-  TF_ASSIGN(const sealed::Stack stack,
-            sealed::OpenStack(stack_files, open, is_last_resort_ ? SIZE_MAX : kLargestPieceBytes));
-  Status status = read(stack);
-  for (const auto& [identity, table] : opened) {
-    const sealed::SectorReader& sectors = table->sectors();
-    if (sectors.mended_count() > 0 ||
-        (IsSealedDamage(status) && status.location().file == sectors.path())) {
-      files.Suspect(identity);
-    }
-  }
+  if (stack_files.tables.empty() && stack_files.snapshot == nullptr) return Trouble();
+  Status status = stores_.sealed().ReadTables([&](const sealed::TableOpener& open) -> Status {
+    TF_ASSIGN(const sealed::Stack stack, sealed::OpenStack(stack_files, open));
+    return read(stack);
+  });
+  if (!status.ok()) trouble_ = status;
   return status;
 }
 
@@ -84,9 +75,7 @@ Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& vis
     read_base = [&] { return stores_.Watch(base.next()); };
     if (base.version == version_)
       return sealed::ScanShard(nullptr, read_base, prefix, version_, visit);
-    if (base.version > version_ || !files.Reaches(base.version)) {
-      return Error(Code::kNotFound, "no tables lead from the base to version {}", Number(version_));
-    }
+    if (base.version > version_ || !files.Reaches(base.version)) return Trouble();
   }
   return ReadStack(files, [&](const sealed::Stack& stack) {
     return sealed::ScanShard(&stack, read_base, prefix, version_, visit);
@@ -98,28 +87,29 @@ std::optional<std::vector<Value>> SealedReads::FromBase(std::span<const Hash> ke
   if (key_hashes.empty()) return std::nullopt;
   auto base =
       stores_.Watch(stores_.state().HistoryOf(ShardOf(key_hashes[0]))->ReadBase(key_hashes));
+  if (!base.ok()) trouble_ = base.status();
   if (!base.ok() || Next(base->version) < first || base->version > last) return std::nullopt;
   return std::move(base->values);
 }
 
-std::vector<std::optional<Value>> SealedReads::ValuesInShard(std::span<const Hash> key_hashes) {
+std::vector<std::optional<Value>> SealedReads::ValuesInShard(std::span<const Hash> key_hashes,
+                                                             Version version) {
   std::vector<std::optional<Value>> values(key_hashes.size());
-  const std::size_t shard = ShardOf(key_hashes[0]);
-  const sealed::StackFiles files = sealed::StackAt(catalog(), shard, version_);
-  // No table holds the version that was loaded, which is the first base's.
-  if (files.tables.empty() && is_last_resort_) {
-    if (auto base = FromBase(key_hashes, Next(version_), version_)) {
+  const sealed::StackFiles files = sealed::StackAt(catalog(), ShardOf(key_hashes[0]), version);
+  // No table holds the base's own version. While the logs do, its values are checked by them.
+  if (files.tables.empty() && files.snapshot == nullptr && version < log_floor_) {
+    if (auto base = FromBase(key_hashes, Next(version), version)) {
       for (std::size_t i = 0; i < values.size(); ++i) values[i].emplace(std::move((*base)[i]));
     }
     return values;
   }
   const auto find = [&](const sealed::Stack& stack) -> Status {
-    TF_ASSIGN(auto writes, stack.FindEach(key_hashes, version_));
+    TF_ASSIGN(auto writes, stack.FindEach(key_hashes, version));
     std::vector<Hash> unwritten;
     for (std::size_t i = 0; i < writes.size(); ++i) {
       if (!writes[i] && !stack.has_snapshot()) unwritten.push_back(key_hashes[i]);
     }
-    auto base = FromBase(unwritten, stack.description().first, version_);
+    auto base = FromBase(unwritten, stack.description().first, version);
     for (std::size_t i = 0, next = 0; i < writes.size(); ++i) {
       if (writes[i]) {
         values[i].emplace(std::move(writes[i]->value));
@@ -137,7 +127,8 @@ std::vector<std::optional<Value>> SealedReads::ValuesInShard(std::span<const Has
 
 Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
                                                const ValueSource& otherwise) {
-  if (is_recent_ || catalog().listed().empty()) return otherwise(key_hashes);
+  if (is_recent_ || (version_ >= log_floor_ && catalog().listed().empty()))
+    return otherwise(key_hashes);
   const std::vector<std::size_t> order = OrderOf(key_hashes);
 
   std::vector<Value> values(key_hashes.size());
@@ -149,7 +140,7 @@ Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
       if (ShardOf(key_hashes[index]) != ShardOf(key_hashes[left[0]])) break;
       part.push_back(key_hashes[index]);
     }
-    std::vector<std::optional<Value>> found = ValuesInShard(part);
+    std::vector<std::optional<Value>> found = ValuesInShard(part, version_);
     for (std::size_t i = 0; i < part.size(); ++i) {
       if (found[i]) {
         values[left[i]] = *std::move(found[i]);
@@ -162,6 +153,7 @@ Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
   }
   stores_.sealed().CountReads(key_hashes.size() - rest.size());
   if (rest.empty()) return values;
+  if (version_ < log_floor_) return Trouble();
   TF_ASSIGN(std::vector<Value> others, otherwise(rest));
   for (std::size_t i = 0; i < rest.size(); ++i) values[rest_indexes[i]] = std::move(others[i]);
   return values;
@@ -205,16 +197,54 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
         places->push_back({entry.position.version, entry.position.index});
         return reached != floor_;
       });
-  if (!first && !reached && is_last_resort_) first = Next(version_);
+  if (!first && !reached && version_ == floor_ && floor_ < log_floor_) first = Next(version_);
   if (!first) return std::nullopt;
   if (wants_more()) {
+    // The tables may lead on from a snapshot instead.
     auto base = FromBase({&key_hash, 1}, *first, floor_);
-    if (!base) return std::nullopt;
-    add(floor_, std::move(base->front()));
+    std::optional<Value> oldest =
+        base ? std::optional<Value>(std::in_place, std::move(base->front()))
+             : ValuesInShard({&key_hash, 1}, floor_).front();
+    if (!oldest) return std::nullopt;
+    add(floor_, *std::move(oldest));
   }
   if (changes.size() > limit) changes.resize(limit);
   stores_.sealed().CountReads(1);
   return changes;
+}
+
+Result<Version> SealedReads::EndOfChains(const Hash& key_hash) {
+  if (version_ <= log_floor_ && floor_ < log_floor_) return Trouble();
+  const auto tables = catalog().Series(sealed::Kind::kTable, ShardOf(key_hash));
+  const bool is_unsealed = !tables.empty() && tables.back().description.last < version_;
+  return is_unsealed ? std::max(tables.back().description.last, log_floor_) : log_floor_;
+}
+
+Result<std::vector<Snapshot::EntrySize>> SealedReads::Sizes(
+    std::span<const std::string_view> keys) {
+  std::vector<Snapshot::EntrySize> sizes(keys.size());
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    const std::array one{Sha256(keys[i])};
+    const sealed::StackFiles files = sealed::StackAt(catalog(), ShardOf(one[0]), version_);
+    bool is_known = files.snapshot != nullptr;
+    const auto take = [&](std::size_t, sealed::TableCursor& cursor) {
+      is_known = true;
+      sizes[i] = cursor.size_bytes();
+      return Status();
+    };
+    if (is_known || !files.tables.empty()) {
+      TF_TRY(ReadStack(
+          files, [&](const sealed::Stack& stack) { return stack.VisitEach(one, version_, take); }));
+    }
+    if (is_known) continue;
+    // A base can only be read with its values.
+    const std::lock_guard turn(stores_.sealed().large_piece_turn());
+    const auto base = FromBase(
+        one, files.tables.empty() ? Next(version_) : files.tables[0].description.first, version_);
+    if (!base) return Trouble();
+    if (base->front()) sizes[i] = keys[i].size() + base->front()->size();
+  }
+  return sizes;
 }
 
 }  // namespace tallyfold

@@ -1,7 +1,7 @@
 #pragma once
 
-// Reads from sealed files. The logs still hold every version, so no trouble here fails a read: the
-// sealer is told of the file, and the answer is left to the logs.
+// Reads from sealed files. The sealer is told of any trouble, and the answer is then left to the
+// logs if they still hold the version.
 //
 // A key's value is its last write in the tables that lead up to the version with no gap. If they
 // have none, it is the value in the newest snapshot or the shard's base, provided that they reach
@@ -31,34 +31,39 @@ class SealedReads {
   using ValueSource = std::function<Result<std::vector<Value>>(std::span<const Hash>)>;
   Result<std::vector<Value>> Values(std::span<const Hash> key_hashes, const ValueSource& otherwise);
 
-  // Visits the key's writes at or before a position, newest first, which may go on below the floor.
-  // Returns the oldest version that the walk can reach. With none, what was visited is true, but
-  // may not be all.
-  std::optional<Version> Writes(const sealed::Position& from, const sealed::Stack::Visitor& visit);
   // As State::Changes. `places` is given every write of those versions, newest first.
   std::optional<std::vector<Snapshot::Change>> Changes(
       const Hash& key_hash, std::size_t limit, std::vector<Snapshot::Place>* places = nullptr);
+  // If that gave nothing: the floor for State::Changes, from which the files take over again.
+  Result<Version> EndOfChains(const Hash& key_hash);
 
-  // These two are as in sealed::StateSource, and fail if the files cannot answer.
+  // The rest fail if the files cannot answer. The last two are as in sealed::StateSource.
+  Result<std::vector<Snapshot::EntrySize>> Sizes(std::span<const std::string_view> keys);
   Result<std::vector<Hash>> MarksOf(std::size_t shard);
   Status Scan(const Prefix& prefix, const sealed::Stack::Visitor& visit);
 
  private:
   const sealed::Catalog& catalog();
-  // kNotFound if there are no tables.
+  // Why the files gave no answer.
+  Status Trouble() const;
   Status ReadStack(const sealed::StackFiles& stack_files,
                    const std::function<Status(const sealed::Stack&)>& read);
+  // Visits the key's writes at or before a position, newest first, which may go on below the floor.
+  // Returns the oldest version that the walk can reach, or none after trouble.
+  std::optional<Version> Writes(const sealed::Position& from, const sealed::Stack::Visitor& visit);
   // For ascending keys of one shard that were not written from `first` to `last`.
   std::optional<std::vector<Value>> FromBase(std::span<const Hash> key_hashes, Version first,
                                              Version last);
   // For ascending keys of one shard. Each answer is empty if the files cannot give it.
-  std::vector<std::optional<Value>> ValuesInShard(std::span<const Hash> key_hashes);
+  std::vector<std::optional<Value>> ValuesInShard(std::span<const Hash> key_hashes,
+                                                  Version version);
 
   StoreSet& stores_;
   const Version version_;
   const Version floor_;
+  const Version log_floor_;
   const bool is_recent_;
-  const bool is_last_resort_;
+  Status trouble_;
   std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
 };
 

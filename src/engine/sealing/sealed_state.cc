@@ -37,17 +37,11 @@ class FileSource final : public sealed::StateSource {
 
 }  // namespace
 
-Result<sealed::ShardRoots> SealedState::RootsAt(Version version) const {
-  const auto summary = SealedLedger(view_).Summarise(version);
-  if (!summary) return Error(Code::kNotFound, "version {} is not sealed", Number(version));
-  return summary->end.shard_roots;
-}
-
 Result<std::vector<StateProof>> SealedState::ProveKnownKeys(Version version,
                                                             std::span<const Hash> key_hashes) {
-  TF_ASSIGN(const sealed::ShardRoots roots, RootsAt(version));
+  TF_ASSIGN(const sealed::Boundary end, SealedLedger(view_).EndOf(version));
   FileSource source(gate_, view_, version);
-  sealed::StateTree tree(roots, source);
+  sealed::StateTree tree(end.shard_roots, source);
   std::vector<StateProof> proofs(key_hashes.size());
   for (const std::size_t index : OrderOf(key_hashes)) {
     TF_ASSIGN(proofs[index], tree.Prove(key_hashes[index]));
@@ -57,23 +51,9 @@ Result<std::vector<StateProof>> SealedState::ProveKnownKeys(Version version,
 
 Result<std::optional<Chunk>> SealedState::Export(Version version, const Prefix& prefix,
                                                  std::size_t limit_bytes) {
-  TF_ASSIGN(const sealed::ShardRoots roots, RootsAt(version));
+  TF_ASSIGN(const sealed::Boundary end, SealedLedger(view_).EndOf(version));
   FileSource source(gate_, view_, version);
-  return sealed::StateTree(roots, source).Export(prefix, limit_bytes);
-}
-
-Result<std::vector<Snapshot::EntrySize>> SealedState::Sizes(Version version,
-                                                            std::span<const Hash> key_hashes) {
-  FileSource source(gate_, view_, version);
-  std::vector<Snapshot::EntrySize> sizes;
-  for (const Hash& key_hash : key_hashes) {
-    sizes.emplace_back();
-    TF_TRY(source.Scan(Prefix::Of(key_hash, kMaxTreeDepth), [&](const sealed::Entry& entry) {
-      sizes.back() = entry.key.size() + entry.value->size();
-      return false;
-    }));
-  }
-  return sizes;
+  return sealed::StateTree(end.shard_roots, source).Export(prefix, limit_bytes);
 }
 
 }  // namespace tallyfold

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -9,23 +10,22 @@
 namespace tallyfold {
 
 // Proofs and chunks of sealed versions, from their records, marks and stacks. For one call on one
-// thread, while it holds the view's pass and a turn (last_resort.h).
+// thread, while it holds the view's pass. It waits for a turn, and holds that.
 class SealedState {
  public:
   // Hashing a whole shard may take minutes, so it gives up when the gate is being closed.
-  SealedState(const Gate& gate, const View& view) : gate_(gate), view_(view) {}
+  SealedState(const Gate& gate, const View& view)
+      : gate_(gate), view_(view), turn_(view.stores->sealed().tree_turns()) {}
 
   // These are as in State.
   Result<std::vector<StateProof>> ProveKnownKeys(Version version, std::span<const Hash> key_hashes);
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                       std::size_t limit_bytes);
-  Result<std::vector<Snapshot::EntrySize>> Sizes(Version version, std::span<const Hash> key_hashes);
 
  private:
-  Result<sealed::ShardRoots> RootsAt(Version version) const;
-
   const Gate& gate_;
   const View& view_;
+  const std::lock_guard<BlockingMutex> turn_;
 };
 
 }  // namespace tallyfold

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -33,6 +34,8 @@ constexpr auto kDigitsOfByte = [] {
 }();
 
 std::uint8_t ValueOf(char digit) { return kValueOfDigit[static_cast<std::uint8_t>(digit)]; }
+
+std::uint64_t VarintBytes(std::uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 
 // Small differences of either sign become small numbers.
 std::uint64_t Zigzag(std::uint64_t difference) { return (difference << 1) ^ -(difference >> 63); }
@@ -84,6 +87,27 @@ std::uint64_t PlainBytesOf(std::string_view piece) {
   std::uint64_t bytes = 0;
   for (Reader reader(piece); !reader.done(); reader.ReadBytes()) bytes += reader.ReadVarint();
   return bytes;
+}
+
+std::optional<std::size_t> SizeOfOnlyValue(std::string_view start) {
+  Reader columns(start);
+  std::array<std::uint64_t, kValueTags + 1> plain_bytes{};
+  std::string_view stored;
+  for (std::uint64_t& bytes : plain_bytes) {
+    bytes = columns.ReadVarint();
+    stored = columns.ReadBytes();
+  }
+  Reader tags(stored);
+  const std::uint64_t tag = tags.ReadVarint();
+  if (!columns.ok() || stored.size() != plain_bytes[kValueTags] || !tags.done() ||
+      tag < kLiteralTag) {
+    return std::nullopt;
+  }
+  // The key's head lies between two varints: its own length, and that of the digits.
+  const std::uint64_t with_length = plain_bytes[kKeyHeads] - VarintBytes(plain_bytes[kKeyDigits]);
+  const std::uint64_t head_bytes =
+      with_length - VarintBytes(with_length - VarintBytes(with_length));
+  return head_bytes + 2 * plain_bytes[kKeyDigits] + (tag - kLiteralTag);
 }
 
 Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t count,

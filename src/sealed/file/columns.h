@@ -76,6 +76,8 @@ struct PackedKey {
 
 // The bytes that a piece says its columns have, found without unpacking any.
 std::uint64_t PlainBytesOf(std::string_view piece);
+// The bytes of a key and its value together, if the start of a piece shows that it has no others.
+std::optional<std::size_t> SizeOfOnlyValue(std::string_view start);
 
 // Like Reader, it latches failures, and is checked once at the end.
 class ColumnReader {

@@ -78,11 +78,6 @@ Status PieceFile::Blame(const Status& error) const {
   return error.During(sectors_->path()).At({.file = sectors_->path()});
 }
 
-Status PieceCursor::CheckFits(std::uint64_t piece_bytes) const {
-  if (piece_bytes <= largest_piece_bytes_) return {};
-  return Error(Code::kOverloaded, "the read has no memory for a piece of {} bytes", piece_bytes);
-}
-
 bool PieceCursor::IsAhead(Extent extent) const {
   return extent.length <= ahead_.size() && extent.offset >= ahead_offset_ &&
          extent.offset - ahead_offset_ <= ahead_.size() - extent.length;
@@ -90,32 +85,38 @@ bool PieceCursor::IsAhead(Extent extent) const {
 
 Result<std::string> PieceCursor::Fetch(Extent extent) const {
   if (IsAhead(extent)) return ahead_.substr(extent.offset - ahead_offset_, extent.length);
+  const auto found = preloaded_.find(extent.offset);
+  if (found != preloaded_.end() && found->second.size() == extent.length) return found->second;
   return file_->sectors_->Read(extent);
 }
 
-void PieceCursor::Preload(std::span<PieceCursor* const> cursors, std::string_view bound) {
+void PieceCursor::Preload(std::span<const Seek> seeks) {
+  for (const Seek& seek : seeks) seek.cursor->preloaded_.clear();
   const auto round = [&](const auto& extent_for) {
     std::vector<SectorReader::Wanted> wanted;
-    for (PieceCursor* cursor : cursors) {
-      const Extent extent = extent_for(*cursor);
-      wanted.push_back({&cursor->file_->sectors(), cursor->IsAhead(extent) ? Extent{} : extent});
+    std::vector<std::string*> places;
+    for (const auto& [cursor, bound] : seeks) {
+      const Extent extent = extent_for(*cursor, bound);
+      if (extent.length == 0 || cursor->IsAhead(extent)) continue;
+      const auto [place, is_new] = cursor->preloaded_.try_emplace(extent.offset);
+      if (!is_new) continue;
+      wanted.push_back({&cursor->file_->sectors(), extent});
+      places.push_back(&place->second);
     }
     SectorReader::ReadTogether(wanted);
-    for (std::size_t i = 0; i < wanted.size(); ++i) {
-      if (wanted[i].bytes.empty()) continue;
-      cursors[i]->ahead_ = std::move(wanted[i].bytes);
-      cursors[i]->ahead_offset_ = wanted[i].extent.offset;
-    }
+    for (std::size_t i = 0; i < wanted.size(); ++i) *places[i] = std::move(wanted[i].bytes);
   };
-  round([&](const PieceCursor& cursor) {
+  round([](const PieceCursor& cursor, std::string_view bound) {
     const IndexList& root = cursor.file_->root_;
     const std::size_t lists = CountAtOrBefore(root.labels, bound, 0);
     return lists == 0 || cursor.list_number_ == lists - 1 ? Extent{} : root.extents[lists - 1];
   });
-  round([&](PieceCursor& cursor) {
+  round([](PieceCursor& cursor, std::string_view bound) {
     const Result<bool> found = cursor.SeekAtOrBefore(bound);
     const Extent piece = found.ok() && *found ? cursor.list_.extents[cursor.piece_] : Extent{};
-    return cursor.CheckFits(piece.length).ok() ? piece : Extent{};
+    // The caller still has the piece that it read last.
+    const bool is_last_read = piece.offset + piece.length == cursor.run_end_;
+    return is_last_read || piece.length > kLargePieceBytes ? Extent{} : piece;
   });
 }
 
@@ -135,10 +136,13 @@ Status PieceCursor::Load(std::size_t list) {
   return {};
 }
 
+Result<std::string> PieceCursor::ReadStart(std::size_t length) const {
+  return Fetch({list_.extents[piece_].offset, length});
+}
+
 Result<std::string> PieceCursor::Read() {
   const SectorReader& sectors = *file_->sectors_;
   const Extent piece = list_.extents[piece_];
-  TF_TRY(CheckFits(piece.length));
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
   if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {

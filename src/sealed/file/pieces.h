@@ -12,6 +12,7 @@
 // reads one list and one piece.
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,6 +24,8 @@
 namespace tallyfold::sealed {
 
 inline constexpr std::size_t kPiecesPerList = 256;
+// A larger piece is read only once it is known to be wanted.
+inline constexpr std::size_t kLargePieceBytes = 64 << 10;
 
 struct IndexList {
   ByteList labels;
@@ -74,11 +77,7 @@ class PieceFile {
 // leaves it where it was, which at first is nowhere. One thread at a time may call it.
 class PieceCursor {
  public:
-  explicit PieceCursor(const PieceFile& file, std::size_t largest_piece_bytes = SIZE_MAX)
-      : file_(&file), largest_piece_bytes_(largest_piece_bytes) {}
-
-  // kOverloaded if a piece of this size is over the cursor's limit. It reads no such piece.
-  Status CheckFits(std::uint64_t piece_bytes) const;
+  explicit PieceCursor(const PieceFile& file) : file_(&file) {}
 
   // Goes to the last piece whose label is at most `bound`. Only as many bytes as `bound` has are
   // compared, from `skip_bytes` on, and that part of the labels must ascend too.
@@ -88,14 +87,22 @@ class PieceCursor {
   Result<bool> Previous();
 
   std::string_view label() const { return list_.labels[piece_]; }
+  std::uint64_t stored_bytes() const { return list_.extents[piece_].length; }
+  // The start of a piece that is at least this long.
+  Result<std::string> ReadStart(std::size_t length) const;
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
   Result<std::string> Read();
   // The same for a piece that may well be asked for again.
   Result<std::string> ReadAndKeep();
 
-  // Reads what a seek to `bound` and its piece need, for all the cursors in two rounds of parallel
-  // reads. It may move them. What it cannot read is left for each cursor to read, or to report.
-  static void Preload(std::span<PieceCursor* const> cursors, std::string_view bound);
+  struct Seek {
+    PieceCursor* cursor;
+    std::string bound;
+  };
+  // Reads what some seeks and their pieces need, in two rounds of parallel reads, and keeps it
+  // until the next call. It may move the cursors. What it cannot read is left for each cursor to
+  // read, or to report.
+  static void Preload(std::span<const Seek> seeks);
 
  private:
   Status Load(std::size_t list);
@@ -103,7 +110,6 @@ class PieceCursor {
   Result<std::string> Fetch(Extent extent) const;
 
   const PieceFile* file_;
-  std::size_t largest_piece_bytes_;
   std::optional<std::size_t> list_number_;
   IndexList list_;
   std::size_t piece_ = 0;
@@ -111,6 +117,7 @@ class PieceCursor {
   std::size_t run_length_ = 0;
   std::uint64_t ahead_offset_ = 0;
   std::string ahead_;
+  std::map<std::uint64_t, std::string> preloaded_;  // By offset. Empty if the read failed.
 };
 
 }  // namespace tallyfold::sealed

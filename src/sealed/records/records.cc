@@ -1,6 +1,7 @@
 #include "sealed/records/records.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <utility>
 
@@ -38,6 +39,21 @@ bool IsWellFormed(const BlockRecords& records) {
     }
   }
   return true;
+}
+
+constexpr std::array kLists{&BlockRecords::transactions, &BlockRecords::outcomes,
+                            &BlockRecords::events, &BlockRecords::write_sets};
+
+std::uint64_t BytesOf(const BlockRecords& records, std::size_t index) {
+  std::uint64_t bytes = 0;
+  for (const auto list : kLists) bytes += (records.*list)[index].size();
+  return bytes;
+}
+
+void AppendFirst(const BlockRecords& from, std::size_t count, BlockRecords& to) {
+  for (const auto list : kLists) {
+    for (std::size_t i = 0; i < count; ++i) (to.*list).Add((from.*list)[i]);
+  }
 }
 
 StoredTransaction TransactionOf(const BlockRecords& records, std::size_t index) {
@@ -89,21 +105,24 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
                  Number(header.version), Number(boundary_.header.version));
   };
   if (header.version != boundary_.version() || !IsWellFormed(records)) return differs();
-  if (IsFull()) TF_TRY(NextPiece());
+  // A large transaction begins a piece, which spares the readers of those before it.
+  const auto begins_piece = [&](std::size_t index) {
+    return IsFull() || (index < records.transactions.size() && encoder_.plain_bytes() > 0 &&
+                        BytesOf(records, index) > kRecordsPieceBytes);
+  };
+  if (begins_piece(0)) TF_TRY(NextPiece());
   const std::vector<Hash> leaves = VersionLeafHashes(boundary_.header, records);
   std::size_t appended = 0;
   std::uint64_t version_bytes = 0;
   for (std::size_t i = 0; i < records.transactions.size(); ++i) {
-    if (IsFull()) {
+    if (begins_piece(i)) {
       nodes_.Add(boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended)));
       appended = 1 + i;
       TF_TRY(NextPiece());
     }
-    const TransactionRecords one{records.transactions[i], records.outcomes[i], records.events[i],
-                                 records.write_sets[i]};
-    encoder_.Add(one);
-    const std::uint64_t bytes =
-        one.transaction.size() + one.outcome.size() + one.events.size() + one.write_set.size();
+    encoder_.Add(
+        {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]});
+    const std::uint64_t bytes = BytesOf(records, i);
     description_.largest_transaction_bytes =
         std::max(description_.largest_transaction_bytes, bytes);
     version_bytes += bytes;
@@ -257,12 +276,46 @@ Status RecordsCursor::Load() {
     kept_.splice(kept_.begin(), kept_, kept);
     return {};
   }
-  const bool are_large = records_->description().largest_transaction_bytes > kRecordsPieceBytes;
-  if (kept_.size() == (are_large ? 1 : kKeptPieces)) kept_.pop_back();
-  TF_ASSIGN(const std::string bytes, pieces_.Read());
+  if (kept_.size() == kKeptPieces) kept_.pop_back();
+  std::unique_lock<BlockingMutex> turn;
+  TF_ASSIGN(const std::string bytes, ReadPiece(turn));
   TF_ASSIGN(RecordsPiece piece, records_->DecodePiece(pieces_.label(), bytes));
   kept_.push_front({std::string(pieces_.label()), std::move(piece.slices), {piece.start}});
+  DropLargeTransaction();
   return {};
+}
+
+Result<std::string> RecordsCursor::ReadPiece(std::unique_lock<BlockingMutex>& turn) {
+  const auto expect = [&](std::uint64_t bytes) {
+    if (bytes > 2 * kRecordsPieceBytes && large_turn_ != nullptr && !turn) {
+      turn = std::unique_lock(*large_turn_);
+    }
+  };
+  expect(pieces_.stored_bytes());
+  TF_ASSIGN(std::string bytes, pieces_.Read());
+  expect(PlainBytesOf(bytes));
+  return bytes;
+}
+
+void RecordsCursor::DropLargeTransaction() {
+  Piece& piece = kept_.front();
+  Slice& last = piece.slices.back();
+  const std::uint64_t bytes = last.size() == 0 ? 0 : BytesOf(last.records, last.size() - 1);
+  if (bytes <= kRecordsPieceBytes) return;
+  StartOf(piece.slices.size());
+  BlockRecords rest;
+  AppendFirst(last.records, last.size() - 1, rest);
+  for (const auto list : kLists) (rest.*list).Add("");
+  // A string that is assigned a short one keeps its memory.
+  std::swap(last.records, rest);
+  piece.dropped_bytes = bytes;
+}
+
+Result<BlockRecords> RecordsCursor::Skim(Version version, std::uint32_t index) {
+  std::unique_lock<BlockingMutex> turn;
+  TF_ASSIGN(const std::string piece, ReadPiece(turn));
+  return RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_,
+                                 records_->PieceLimitBytes());
 }
 
 const Boundary& RecordsCursor::StartOf(std::size_t slice) {
@@ -307,9 +360,7 @@ Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint3
     if (found && std::ranges::count(kept_, pieces_.label(), &Piece::label) == 0 &&
         pieces_.label() != skimmed_label_) {
       skimmed_label_ = pieces_.label();
-      TF_ASSIGN(const std::string piece, pieces_.Read());
-      const auto one = RecordsPiece::DecodeOne(piece, version, index, *records_->compressor_,
-                                               records_->PieceLimitBytes());
+      const Result<BlockRecords> one = Skim(version, index);
       // Otherwise the whole piece tells what is wrong.
       if (one.ok()) return TransactionOf(*one, 0);
     }
@@ -319,7 +370,11 @@ Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint3
   if (i >= slices()[number].size()) {
     return Error(Code::kNotFound, "version {} has no transaction {}", Number(version), index);
   }
-  return TransactionOf(slices()[number].records, i);
+  if (i + 1 < slices()[number].size() || DroppedFrom(number) == 0) {
+    return TransactionOf(slices()[number].records, i);
+  }
+  TF_ASSIGN(const BlockRecords large, Skim(version, index));
+  return TransactionOf(large, 0);
 }
 
 Result<RecordsCursor::Summary> RecordsCursor::Summarise(Version version) {
@@ -374,7 +429,7 @@ Result<std::uint64_t> RecordsCursor::MostBytes(Version version) {
   TF_ASSIGN(const std::size_t number, Seek(version, 0));
   const auto& [transactions, outcomes, events, write_sets] = slices()[number].records;
   std::uint64_t bytes = transactions.bytes().size() + outcomes.bytes().size() +
-                        events.bytes().size() + write_sets.bytes().size();
+                        events.bytes().size() + write_sets.bytes().size() + DroppedFrom(number);
   const Description& file = records_->description();
   while (true) {
     TF_ASSIGN(const bool found, pieces_.Next());
@@ -402,10 +457,12 @@ Result<VersionRecords> RecordsCursor::Read(Version version) {
       whole.parent = StartOf(number).header;
       whole.parent_frontier = StartOf(number).frontier.peaks();
     }
-    records.transactions.Append(slice.records.transactions);
-    records.outcomes.Append(slice.records.outcomes);
-    records.events.Append(slice.records.events);
-    records.write_sets.Append(slice.records.write_sets);
+    const bool lacks_last = DroppedFrom(number) > 0;
+    AppendFirst(slice.records, slice.size() - (lacks_last ? 1 : 0), records);
+    if (lacks_last) {
+      TF_ASSIGN(const BlockRecords large, Skim(version, records.transactions.size()));
+      AppendFirst(large, 1, records);
+    }
     if (slice.end) {
       whole.header = StartOf(number + 1).header;
       return whole;

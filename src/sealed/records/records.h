@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "base/blocking_mutex.h"
 #include "base/worker_pool.h"
 #include "sealed/file/pieces.h"
 #include "sealed/records/high_nodes.h"
@@ -94,8 +95,13 @@ class Records {
 // call it.
 class RecordsCursor {
  public:
-  explicit RecordsCursor(const Records& records)
-      : records_(&records), pieces_(records.file_), high_nodes_(records.file_) {}
+  // A read may have to hash a large transaction that it does not give. It holds `large_turn`, if
+  // there is one, for as long as it has those bytes, so callers need find no memory for them.
+  explicit RecordsCursor(const Records& records, BlockingMutex* large_turn = nullptr)
+      : records_(&records),
+        large_turn_(large_turn),
+        pieces_(records.file_),
+        high_nodes_(records.file_) {}
 
   // Where the file starts. It has the header of the version before its first.
   Result<Boundary> Start();
@@ -125,6 +131,8 @@ class RecordsCursor {
     std::vector<Slice> slices;
     std::vector<Boundary> starts;  // These two are of as many slices as have been needed.
     std::vector<CompletedNodes> completed;
+    std::uint64_t dropped_bytes =
+        0;  // Of a large last transaction, which is left empty once hashed.
   };
 
   const std::vector<Slice>& slices() const { return kept_.front().slices; }
@@ -137,10 +145,18 @@ class RecordsCursor {
   // The same for a leaf, whose slice it also hashes.
   Result<std::size_t> SeekLeaf(std::uint64_t leaf_index);
   Status Load();
+  Result<std::string> ReadPiece(std::unique_lock<BlockingMutex>& turn);
+  void DropLargeTransaction();
+  std::uint64_t DroppedFrom(std::size_t slice) const {
+    return slice + 1 == slices().size() ? kept_.front().dropped_bytes : 0;
+  }
+  // Decodes one transaction of the piece that was sought last, and keeps nothing.
+  Result<BlockRecords> Skim(Version version, std::uint32_t index);
   // Where a slice of the piece starts. One more than the last slice gives the piece's end.
   const Boundary& StartOf(std::size_t slice);
 
   const Records* records_;
+  BlockingMutex* large_turn_;
   PieceCursor pieces_;
   PieceCursor high_nodes_;
   std::string skimmed_label_;  // Of the piece that last gave one transaction alone.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sealed/logged_writes.h"
 #include "sealed/state/state_tree.h"
 #include "sealed/state/subtree_hasher.h"
 #include "sealed/test_rig.h"
@@ -219,14 +220,20 @@ TEST_F(StateTest, ALogPositionNamesOneFileAndAMismatchSearchesTheRest) {
   }
   List({*Snapshot(kShard, 1)});
   ASSERT_EQ(*Catalog::Decode(catalog.Encode()), catalog);
-  const Stack stack = StackOf(StackAt(catalog, kShard, Version{4}));
-  std::set<std::string> paths;
-  on_path = [&](const std::string& path) { paths.insert(path); };
   const auto files_read = [&](std::uint64_t position, const std::string& key, const char* value) {
-    paths.clear();
-    const auto found = *stack.At(position, ModelSha256(key), Version{4},
-                                 [&](const FoundWrite& write) { return write.value == value; });
-    return found ? paths.size() : 0;
+    std::set<Identity> opened;
+    const auto open = [&](const ListedFile& file) {
+      opened.insert(file.identity);
+      return workshop.Open<Table>(file);
+    };
+    bool found = false;
+    const auto offer = [&](std::size_t, std::string_view, std::string_view offered) {
+      return found = offered == value;
+    };
+    const LoggedWrite write{ModelSha256(key), position};
+    EXPECT_OK(
+        FindLogged(StackAt(catalog, kShard, Version{4}), open, Version{4}, {&write, 1}, offer));
+    return found ? opened.size() : 0;
   };
   EXPECT_EQ(files_read(300, keys[1], "3"), 1);
   EXPECT_EQ(files_read(399, keys[1], "3"), 1);

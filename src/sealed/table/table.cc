@@ -10,6 +10,8 @@ namespace tallyfold::sealed {
 namespace {
 
 constexpr std::size_t kLabelBytes = sizeof(Hash) + sizeof(Version) + sizeof(std::uint32_t);
+// Enough for the columns that come before the values, unless the key is large too.
+constexpr std::size_t kStartBytes = 2 << 10;
 
 std::string LabelOf(const Position& position) {
   std::string label;
@@ -40,13 +42,16 @@ Result<TableWriter> TableWriter::Create(Disk& disk, const Address& address,
 
 Status TableWriter::Add(const Entry& entry) {
   const Position& position = entry.position;
+  const std::size_t size_bytes = entry.key.size() + entry.value.value_or("").size();
   if ((last_ && position <= *last_) || ShardOf(position.key_hash) != description_.shard ||
-      !description_.Holds(position.version) ||
-      entry.key.size() + entry.value.value_or("").size() > kMaxRecordBytes) {
+      !description_.Holds(position.version) || size_bytes > kMaxRecordBytes) {
     return Error(Code::kInvalid, "a write of version {} is out of place in a table of shard {}",
                  Number(position.version), description_.shard);
   }
   last_ = position;
+  if (size_bytes >= kTablePieceBytes && !encoder_.empty()) {
+    TF_TRY(pieces_.Add(label_, encoder_.Finish(*compressor_)));
+  }
   if (encoder_.empty()) label_ = LabelOf(position);
   encoder_.Add(entry);
   if (encoder_.plain_bytes() < piece_bytes_) return {};
@@ -65,8 +70,45 @@ Result<Table> Table::Open(Disk& disk, const Address& address, Compressor& compre
 
 Result<bool> TableCursor::Load(const Result<bool>& moved) {
   if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
+  piece_.reset();
+  label_.clear();
+  const bool on_demand = large_values_ == LargeValues::kOnDemand;
+  const bool is_long = on_demand && pieces_.stored_bytes() > kLargePieceBytes;
+  TF_ASSIGN(const std::string bytes, is_long ? pieces_.ReadStart(kStartBytes) : pieces_.Read());
+  unread_bytes_ = on_demand ? SizeOfOnlyValue(bytes).value_or(0) : 0;
+  if (unread_bytes_ > kLargePieceBytes) {
+    Reader label(pieces_.label());
+    unread_ = {label.ReadHash(), Version{label.ReadFixed64()}, label.ReadFixed32()};
+  } else {
+    TF_TRY(is_long ? ReadWhole() : Decode(bytes));
+  }
+  label_ = pieces_.label();
+  return true;
+}
+
+Status TableCursor::ReadWhole() {
   TF_ASSIGN(const std::string bytes, pieces_.Read());
-  TF_TRY(pieces_.CheckFits(PlainBytesOf(bytes)));
+  return Decode(bytes);
+}
+
+Result<Entry> TableCursor::Read() {
+  if (!piece_) TF_TRY(ReadWhole());
+  return entry();
+}
+
+void TableCursor::DropLargeValue() {
+  if (unread_bytes_ <= kLargePieceBytes) return;
+  piece_.reset();
+  row_ = 0;
+}
+
+std::optional<std::size_t> TableCursor::size_bytes() const {
+  if (!piece_) return unread_bytes_;
+  const Entry held = entry();
+  return held.value ? std::optional(held.key.size() + held.value->size()) : std::nullopt;
+}
+
+Status TableCursor::Decode(std::string_view bytes) {
   Result<TablePiece> piece = TablePiece::Decode(bytes, *table_->compressor_);
   TF_TRY(table_->file_.Blame(piece.status()));
   if (LabelOf((*piece)[0].position) != pieces_.label()) {
@@ -74,25 +116,26 @@ Result<bool> TableCursor::Load(const Result<bool>& moved) {
         Error(Code::kCorrupt, "a piece is not the one that the index names"));
   }
   piece_ = *std::move(piece);
-  label_ = pieces_.label();
-  return true;
+  return {};
 }
 
-void TableCursor::Preload(std::span<TableCursor> cursors, const Position& position) {
-  std::vector<PieceCursor*> pieces;
-  for (TableCursor& cursor : cursors) pieces.push_back(&cursor.pieces_);
-  PieceCursor::Preload(pieces, LabelOf(position));
+void TableCursor::Preload(std::span<const Seek> seeks) {
+  std::vector<PieceCursor::Seek> pieces;
+  pieces.reserve(seeks.size());
+  for (const auto& [cursor, position] : seeks)
+    pieces.push_back({&cursor->pieces_, LabelOf(position)});
+  PieceCursor::Preload(pieces);
 }
 
 Result<bool> TableCursor::SeekAtOrBefore(const Position& position) {
   TF_ASSIGN(const bool found, Load(pieces_.SeekAtOrBefore(LabelOf(position))));
-  if (found) row_ = piece_->CountAtOrBefore(position) - 1;
+  if (found) row_ = piece_ ? piece_->CountAtOrBefore(position) - 1 : 0;
   return found;
 }
 
 Result<bool> TableCursor::SkipThrough(const Position& position) {
   // Most keys have one entry.
-  if (row_ + 1 < piece_->size() && position < (*piece_)[row_ + 1].position) return true;
+  if (row_ + 1 < row_count() && position < (*piece_)[row_ + 1].position) return true;
   return SeekAtOrBefore(position);
 }
 
@@ -113,7 +156,7 @@ Result<bool> TableCursor::Find(const Hash& key_hash, Version version) {
 }
 
 Result<bool> TableCursor::Next() {
-  if (++row_ < piece_->size()) return true;
+  if (++row_ < row_count()) return true;
   row_ = 0;
   return Load(pieces_.Next());
 }
@@ -122,7 +165,7 @@ Result<bool> TableCursor::Previous() {
   if (row_ == 0) {
     TF_ASSIGN(const bool found, Load(pieces_.Previous()));
     if (!found) return false;
-    row_ = piece_->size();
+    row_ = row_count();
   }
   --row_;
   return true;

@@ -66,9 +66,10 @@ class Table {
 // false or an error, only a seek may follow. One thread at a time may call it.
 class TableCursor {
  public:
-  // A move to a piece that is over the limit, as it is stored or unpacked, is kOverloaded.
-  explicit TableCursor(const Table& table, std::size_t largest_piece_bytes = SIZE_MAX)
-      : table_(&table), pieces_(table.file_, largest_piece_bytes) {}
+  // On demand, a large value takes neither time nor memory until Read asks for it.
+  enum class LargeValues : std::uint8_t { kAlways, kOnDemand };
+  explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways)
+      : table_(&table), large_values_(large_values), pieces_(table.file_) {}
 
   Result<bool> SeekFirst();
   // To the last entry at or before the position, or to the first entry after it. No entry is of
@@ -82,20 +83,37 @@ class TableCursor {
   Result<bool> Next();
   Result<bool> Previous();
 
-  // Reads in parallel what each cursor needs to seek to the position, which must be its next move.
-  static void Preload(std::span<TableCursor> cursors, const Position& position);
+  struct Seek {
+    TableCursor* cursor;
+    Position position;
+  };
+  // Reads in parallel what the cursors need for their next moves. Each one's positions ascend.
+  static void Preload(std::span<const Seek> seeks);
 
-  // It lasts until the next move.
+  Position position() const { return piece_ ? (*piece_)[row_].position : unread_; }
+  // Of the key and the value together. None for a deletion.
+  std::optional<std::size_t> size_bytes() const;
+  // An entry lasts until the next move.
+  Result<Entry> Read();
+  // The same, if large values are not on demand.
   Entry entry() const { return (*piece_)[row_]; }
+  // Frees the memory of a large entry that has been read on demand.
+  void DropLargeValue();
 
  private:
-  // Decodes the piece that pieces_ has moved to, if it has moved.
+  // Takes up the piece that pieces_ has moved to, if it has moved.
   Result<bool> Load(const Result<bool>& moved);
+  Status ReadWhole();
+  Status Decode(std::string_view bytes);
+  std::size_t row_count() const { return piece_ ? piece_->size() : 1; }
 
   const Table* table_;
+  LargeValues large_values_;
   PieceCursor pieces_;
   std::string label_;  // Of piece_.
   std::optional<TablePiece> piece_;
+  Position unread_;  // These two are of the one large entry of a piece that has not been decoded.
+  std::size_t unread_bytes_ = 0;
   std::size_t row_ = 0;
 };
 

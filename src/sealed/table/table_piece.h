@@ -9,7 +9,8 @@
 //             indexes between the two
 //
 // Key hashes are not stored. The decoder computes them, so an entry cannot lie under a wrong one.
-// A piece ends with the entry that brings its columns to 16 KiB, even within a key's entries.
+// A piece ends with the entry that brings its columns to 16 KiB, even within a key's entries. An
+// entry of that size is given a piece of its own, though a reader must not rely on that.
 
 #include <cstddef>
 #include <cstdint>

@@ -16,6 +16,17 @@ constexpr std::size_t kLeastPackedBytes = 4 << 20;
 
 }  // namespace
 
+Status NoRecordsOf(Version version) {
+  return Error(Code::kPruned, "version {} was restored without its records", Number(version));
+}
+
+Status CheckHasTransaction(const VersionSummary& summary, std::size_t index) {
+  if (!summary.has_records) return NoRecordsOf(summary.header.version);
+  if (index < summary.transaction_count) return {};
+  return Error(Code::kNotFound, "version {} has {} transactions, and none at index {}",
+               Number(summary.header.version), summary.transaction_count, index);
+}
+
 Ledger::Ledger(LedgerOptions options)
     : options_(std::move(options)), codec_(*options_.workers), cache_(options_.cache_bytes) {
   for (const LedgerPart part : kLedgerParts) {
@@ -119,11 +130,8 @@ Result<VersionRecords> Ledger::Records(Version version) {
 }
 
 Result<StoredTransaction> Ledger::RecordsOf(Version version, std::size_t index) {
-  TF_ASSIGN(const VersionSummary summary, SummaryWithRecords(version));
-  if (index >= summary.transaction_count) {
-    return Error(Code::kNotFound, "version {} has {} transactions, and none at index {}",
-                 Number(version), summary.transaction_count, index);
-  }
+  TF_ASSIGN(const VersionSummary summary, Summary(version));
+  TF_TRY(CheckHasTransaction(summary, index));
   if (const std::shared_ptr<const LedgerVersion> recent = Recent(version)) {
     const BlockRecords& records = recent->records;
     return StoredTransaction{
@@ -254,7 +262,7 @@ Result<PayloadReader> Ledger::OpenFrame(LedgerPart part, Version version) {
 Result<VersionSummary> Ledger::SummaryWithRecords(Version version) {
   TF_ASSIGN(const VersionSummary summary, Summary(version));
   if (summary.has_records) return summary;
-  return Error(Code::kPruned, "version {} was restored without its records", Number(version));
+  return NoRecordsOf(version);
 }
 
 Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {

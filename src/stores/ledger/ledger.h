@@ -134,6 +134,11 @@ class Ledger {
   std::array<std::optional<std::uint64_t>, kLedgerParts.size()> scrub_ends_;
 };
 
+// The error for a version that was restored without its records.
+Status NoRecordsOf(Version version);
+// Fails unless the version has its records, and this transaction.
+Status CheckHasTransaction(const VersionSummary& summary, std::size_t index);
+
 // The memory that it takes to read records of these sizes.
 Snapshot::ReadingBytes ReadingBytesOf(const RecordCodec::Sizes& sizes,
                                       std::uint64_t transaction_count);

@@ -252,9 +252,9 @@ class PagedState final : public State {
   }
 
   Result<std::vector<Snapshot::Change>> Changes(Version version, const Hash& key_hash,
-                                                std::size_t limit) override {
+                                                std::size_t limit, Version floor) override {
     return Read(version, [&](StateView& view) {
-      return view.Changes(key_hash, std::min(floor_.load(), version), limit);
+      return view.Changes(key_hash, std::min(std::max(floor, floor_.load()), version), limit);
     });
   }
 
@@ -265,11 +265,11 @@ class PagedState final : public State {
   }
 
   Result<std::vector<Snapshot::Change>> ChangesChecked(Version version, const Hash& key_hash,
-                                                       std::size_t limit) override {
+                                                       std::size_t limit, Version floor) override {
     while (true) {
-      const Version floor = floor_;
-      TF_ASSIGN(std::vector<Snapshot::Change> changes, Changes(version, key_hash, limit));
-      const Status checked = CheckChanges(version, key_hash, limit, changes);
+      floor = std::max(floor, floor_.load());
+      TF_ASSIGN(std::vector<Snapshot::Change> changes, Changes(version, key_hash, limit, floor));
+      const Status checked = CheckChanges(version, key_hash, limit, floor, changes);
       // The list ends at the floor, which pruning may have raised meanwhile.
       if (checked.code() == Code::kPruned && floor_ > floor) continue;
       TF_TRY(checked);
@@ -434,24 +434,24 @@ class PagedState final : public State {
   }
 
   // The root would also agree with a record that names a later version than the one that it is in.
-  Status CheckChange(const Hash& key_hash, const Snapshot::Change& change) {
+  Status CheckChange(const Hash& key_hash, const Snapshot::Change& change, Version floor) {
     TF_TRY(CheckHolds(change.version, key_hash, change.value));
-    if (change.version == Version{0}) return {};
+    if (change.version <= floor) return {};
     const Result<std::vector<Snapshot::Change>> before =
-        Changes(Previous(change.version), key_hash, 1);
+        Changes(Previous(change.version), key_hash, 1, floor);
     if (before.status().code() == Code::kPruned) return {};
     TF_TRY(before.status());
     if (before->empty() || before->front().version < change.version) return {};
     return WrongHistory(key_hash, change.version);
   }
 
-  Status CheckChanges(Version version, const Hash& key_hash, std::size_t limit,
+  Status CheckChanges(Version version, const Hash& key_hash, std::size_t limit, Version floor,
                       std::span<const Snapshot::Change> changes) {
     // A list that ends short of the limit also says that the key was absent before it.
     const bool says_absent =
-        changes.size() < limit && (changes.empty() || changes.back().version > Version{0});
+        changes.size() < limit && (changes.empty() || changes.back().version > floor);
     const auto check = [&](std::size_t index) {
-      if (index < changes.size()) return CheckChange(key_hash, changes[index]);
+      if (index < changes.size()) return CheckChange(key_hash, changes[index], floor);
       return CheckHolds(changes.empty() ? version : Previous(changes.back().version), key_hash,
                         std::nullopt);
     };

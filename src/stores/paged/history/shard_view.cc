@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "merkle/sha256_lanes.h"
+#include "merkle/sha256.h"
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/history/history_reads.h"
 
@@ -136,34 +136,70 @@ Status ShardView::Seek(std::span<const std::string_view> chains, const RecordVis
   return {};
 }
 
-Status ShardView::ReadValues(std::span<Entry* const> entries, const ValueVisitor& visit) {
-  std::vector<Entry*> in_log;
-  std::vector<Entry*> in_base;
+Status ShardView::ReadValues(std::span<Entry* const> entries, const ValueOffer& offer) {
+  if (entries.empty()) return {};
+  const Horizon horizon = shard_.log().horizon();
+  std::vector<std::size_t> logged;
+  std::vector<std::size_t> unlogged;
   std::vector<Wanted> wanted;
-  for (Entry* entry : entries) {
-    if (InBase(entry->source())) {
-      in_base.push_back(entry);
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    const std::uint64_t position = entries[i]->source();
+    if (InBase(position) || position < horizon.position) {
+      unlogged.push_back(i);
     } else {
-      in_log.push_back(entry);
-      wanted.push_back({entry->source(), kRecordHeadBytes + entry->size_bytes});
+      logged.push_back(i);
+      wanted.push_back({position, kRecordHeadBytes + entries[i]->size_bytes});
     }
   }
   TF_TRY(ReadRecords(wanted, /*whole=*/true, [&](std::size_t index, const Record& record) {
-    if (record.kind != Record::Kind::kPut || Sha256(record.key) != in_log[index]->key_hash) {
-      return WrongValue(shard_);
-    }
-    visit(*in_log[index], record.key, record.value);
-    return Status();
+    const bool is_right = record.kind == Record::Kind::kPut &&
+                          Sha256(record.key) == entries[logged[index]]->key_hash &&
+                          offer(logged[index], record.key, record.value);
+    return is_right ? Status() : WrongValue(shard_);
   }));
+  return ReadUnlogged(entries, std::move(unlogged), horizon.version, offer);
+}
 
-  std::ranges::stable_sort(in_base, {}, &Entry::key_hash);
-  std::vector<Hash> hashes;
-  hashes.reserve(in_base.size());
-  for (const Entry* entry : in_base) hashes.push_back(entry->key_hash);
-  return base_->Find(hashes, [&](std::size_t index, std::string_view key, std::string_view value) {
-    visit(*in_base[index], key, value);
-    return Status();
-  });
+// A shard that was rebuilt has lost its old positions, and a base may not know its own exactly. So
+// a position says only where to look first.
+Status ShardView::ReadUnlogged(std::span<Entry* const> entries, std::vector<std::size_t> left,
+                               Version horizon, const ValueOffer& offer) {
+  std::ranges::stable_sort(left, {},
+                           [&](std::size_t i) -> const Hash& { return entries[i]->key_hash; });
+  std::vector<bool> taken(entries.size());
+  std::vector<std::size_t> asked;
+  const auto choose = [&](const auto& is_worth_asking) {
+    asked.clear();
+    for (const std::size_t i : left) {
+      if (!taken[i] && is_worth_asking(*entries[i])) asked.push_back(i);
+    }
+    return !asked.empty();
+  };
+  const auto take = [&](std::size_t index, std::string_view key, std::string_view value) -> bool {
+    return taken[asked[index]] = offer(asked[index], key, value);
+  };
+  const auto ask_base = [&] {
+    std::vector<Hash> hashes;
+    hashes.reserve(asked.size());
+    for (const std::size_t i : asked) hashes.push_back(entries[i]->key_hash);
+    return base_->FindAny(hashes,
+                          [&](std::size_t index, std::string_view key, std::string_view value) {
+                            take(index, key, value);
+                            return Status();
+                          });
+  };
+  const auto in_base = [&](const Entry& entry) { return InBase(entry.source()); };
+
+  if (choose(in_base)) TF_TRY(ask_base());
+  if (choose([&](const Entry&) { return horizon > base_->version(); })) {
+    std::vector<LoggedWrite> writes;
+    writes.reserve(asked.size());
+    for (const std::size_t i : asked)
+      writes.push_back({entries[i]->key_hash, entries[i]->source()});
+    TF_TRY(shard_.options().find_sealed(std::min(horizon, version_), writes, take));
+  }
+  if (choose(std::not_fn(in_base))) TF_TRY(ask_base());
+  return choose([](const Entry&) { return true; }) ? WrongValue(shard_) : Status();
 }
 
 void ShardView::Adopt(Entry& entry, std::string_view key, std::string_view value) {
@@ -198,17 +234,16 @@ Status ShardView::RewindKeeping(std::span<Entry* const> entries, Values values) 
     }
     return Status();
   }));
-  TF_TRY(ReadValues(replaced, [&](Entry& entry, std::string_view key, std::string_view value) {
+  return ReadValues(replaced, [&](std::size_t index, std::string_view key, std::string_view value) {
+    Entry& entry = *replaced[index];
     entry.value_hash = Sha256(value);
+    if (DigestOf(entry.value_hash) != digests[index]) return false;
     entry.size_bytes = key.size() + value.size();
     entry.form = Entry::Form::kOutside;
     if (values == Values::kKeepSmall && entry.size_bytes <= kKeptValueBytes)
       Adopt(entry, key, value);
-  }));
-  for (std::size_t i = 0; i < replaced.size(); ++i) {
-    if (DigestOf(replaced[i]->value_hash) != digests[i]) return WrongValue(shard_);
-  }
-  return {};
+    return true;
+  });
 }
 
 Status ShardView::Fetch(std::span<Entry* const> entries) {
@@ -218,19 +253,11 @@ Status ShardView::Fetch(std::span<Entry* const> entries) {
     if (entry->form == Entry::Form::kKeyless) entry->value_hash = Sha256(entry->value);
     outside.push_back(entry);
   }
-  if (outside.empty()) return {};
-  TF_TRY(ReadValues(outside, [this](Entry& entry, std::string_view key, std::string_view value) {
-    Adopt(entry, key, value);
-  }));
-  std::vector<std::string_view> values;
-  values.reserve(outside.size());
-  for (const Entry* entry : outside) values.push_back(entry->value);
-  std::vector<Hash> hashes(values.size());
-  Sha256Many(values, hashes);
-  for (std::size_t i = 0; i < outside.size(); ++i) {
-    if (hashes[i] != outside[i]->value_hash) return WrongValue(shard_);
-  }
-  return {};
+  return ReadValues(outside, [&](std::size_t index, std::string_view key, std::string_view value) {
+    if (Sha256(value) != outside[index]->value_hash) return false;
+    Adopt(*outside[index], key, value);
+    return true;
+  });
 }
 
 Status ShardView::TakeKeysFromBase(std::span<Entry> entries) {
@@ -289,7 +316,8 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
   std::uint64_t position = HeadOf(entry.chain);
   std::optional<Digest> digest;
   if (entry.present()) digest = DigestOf(entry.value_hash);
-  ChainWalk walk(shard_.log(), base_->log_position(),
+  const std::uint64_t log_start = std::max(base_->log_position(), shard_.log().horizon().position);
+  ChainWalk walk(shard_.log(), log_start,
                  kRecordHeadBytes + std::min<std::size_t>(entry.size_bytes, kPageBytes));
   walk.Learn(LinksOf(entry.chain));
   TF_TRY(Seek({&entry.chain, 1}, [&](std::size_t, const Record& later) {
@@ -317,7 +345,7 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
     digest = record.replaced;
     return Status();
   };
-  while (changes.size() < limit && !reached_floor && !InBase(position)) {
+  while (changes.size() < limit && !reached_floor && position != 0 && position >= log_start) {
     TF_ASSIGN(const std::string_view start, walk.Read(position, limit - changes.size()));
     TF_ASSIGN(const Record record, DecodeRecord(start, position));
     const Wanted whole{position, std::min(record.size_bytes, 2 * kLargestEntryBytes)};
@@ -325,9 +353,11 @@ Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version fl
                                              : ReadRecords({&whole, 1}, /*whole=*/true, take));
   }
   if (changes.size() < limit && !reached_floor && digest) {
-    TF_TRY(base_->Find(
-        {&entry.key_hash, 1},
-        [&](std::size_t, std::string_view, std::string_view value) { return add(floor, value); }));
+    Entry oldest{.key_hash = entry.key_hash, .position = position};
+    TF_TRY(
+        ReadValues(std::array{&oldest}, [&](std::size_t, std::string_view, std::string_view value) {
+          return add(floor, value).ok();
+        }));
   }
   return changes;
 }

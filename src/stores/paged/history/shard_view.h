@@ -3,6 +3,9 @@
 // One shard at one version. A bucket holds each key's newest value and the way into its history,
 // so an older value is found by rewinding: follow the key's chain to its first change after the
 // version, and take the value that this change replaced.
+//
+// The version is at or above the log's horizon, so every later record is in the log. Older ones are
+// needed only for their keys and values, which the sealed files and the base have too.
 
 #include <cstddef>
 #include <cstdint>
@@ -93,14 +96,16 @@ class ShardView {
     std::size_t length;
   };
   using RecordVisitor = std::function<Status(std::size_t, const Record&)>;
-  using ValueVisitor = std::function<void(Entry&, std::string_view, std::string_view)>;
 
   bool InBase(std::uint64_t position) const;
   Status ReadRecords(std::span<const Wanted> wanted, bool whole, const RecordVisitor& visit);
   // Visits the first record after this version of each chain that has one, without byte strings.
   Status Seek(std::span<const std::string_view> chains, const RecordVisitor& visit);
-  // Visits the key and value that each entry's position points to.
-  Status ReadValues(std::span<Entry* const> entries, const ValueVisitor& visit);
+  // Offers the key and value that each entry's position points to, which must be accepted.
+  Status ReadValues(std::span<Entry* const> entries, const ValueOffer& offer);
+  // The same for those of the entries whose records the log no longer has.
+  Status ReadUnlogged(std::span<Entry* const> entries, std::vector<std::size_t> left,
+                      Version horizon, const ValueOffer& offer);
   // Makes those ascending keyless entries inline whose keys the base has. A key never changes, and
   // the base is read in runs, where the log would take a read for each.
   Status TakeKeysFromBase(std::span<Entry> entries);
