@@ -45,8 +45,8 @@ struct Verification {
   // One copy of the overall marker is bad. A power cut can do that, and so can a bad sector.
   // Nothing is lost, and the next open rewrites it.
   bool marker_copy_lost = false;
-  // Sealed files, or their catalog, that are missing or fail their checksums. The logs hold the
-  // same versions, and a running engine mends the files or seals those versions again.
+  // Sealed files, or their catalog, that are missing or fail their checksums. No version is
+  // lost with them, and a running engine mends them or makes them again.
   std::uint64_t damaged_sealed_files = 0;
 };
 

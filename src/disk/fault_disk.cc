@@ -59,7 +59,7 @@ class FaultyDisk final : public FaultDisk {
 
   Status Remove(const std::string& path) override {
     return Atomic(Operations::kRemove, path, life_, [&]() -> Status {
-      const std::uint64_t size = SizeOf(path).value_or(0);
+      const std::uint64_t size = SizeOf(path, ChargedBytes).value_or(0);
       TF_TRY(names_.Remove(path));
       quota_.GiveBack(size, 1);
       return {};
@@ -248,11 +248,16 @@ class FaultyDisk final : public FaultDisk {
       return disk.WhileUp(life, [&] { return tracked->cache().Allocate(size_bytes); });
     }
 
-    // It is durable at once, which is the worst case, and gives no quota back.
+    // It is durable at once, which is the worst case.
     Status Punch(std::uint64_t offset, std::uint64_t length) override {
       TF_CHECK(mode != OpenMode::kRead);
-      return disk.Atomic(Operations::kTruncate, name, life,
-                         [&] { return tracked->cache().Punch(offset, length); });
+      return disk.Atomic(Operations::kTruncate, name, life, [&]() -> Status {
+        TF_ASSIGN(const std::uint64_t before, ChargedBytes(tracked->cache()));
+        TF_TRY(tracked->cache().Punch(offset, length));
+        TF_ASSIGN(const std::uint64_t after, ChargedBytes(tracked->cache()));
+        disk.quota_.GiveBack(before - std::min(before, after), 0);
+        return {};
+      });
     }
 
     Result<std::uint64_t> OwnedBytes() override {
@@ -353,10 +358,12 @@ class FaultyDisk final : public FaultDisk {
   }
 
   // Gives nothing for a directory or a missing file.
-  std::optional<std::uint64_t> SizeOf(const std::string& path) {
+  std::optional<std::uint64_t> SizeOf(
+      const std::string& path,
+      const std::function<Result<std::uint64_t>(File&)>& measure = &File::Size) {
     const auto file = base_.Open(path, OpenMode::kRead);
     if (!file.ok()) return std::nullopt;
-    const Result<std::uint64_t> size = (*file)->Size();
+    const Result<std::uint64_t> size = measure(**file);
     return size.ok() ? std::optional(*size) : std::nullopt;
   }
 

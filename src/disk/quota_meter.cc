@@ -24,12 +24,19 @@ Status AddUsage(Disk& disk, const std::string& path, Quota& usage) {
     return {};
   }
   TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
-  TF_ASSIGN(const std::uint64_t size, file->Size());
+  TF_ASSIGN(const std::uint64_t size, ChargedBytes(*file));
   *usage.bytes += size;
   return {};
 }
 
 }  // namespace
+
+Result<std::uint64_t> ChargedBytes(File& file) {
+  TF_ASSIGN(const std::uint64_t size, file.Size());
+  if (!file.path().ends_with(".log")) return size;
+  TF_ASSIGN(const std::uint64_t owned_bytes, file.OwnedBytes());
+  return std::min(size, owned_bytes);
+}
 
 QuotaMeter::QuotaMeter(Disk& base, std::string root, std::string saved_path)
     : base_(base), root_(std::move(root)), saved_path_(std::move(saved_path)) {

@@ -9,6 +9,9 @@
 
 namespace tallyfold {
 
+// A file's size, less the holes that have been punched in it if it is a segment of a log.
+Result<std::uint64_t> ChargedBytes(File& file);
+
 // Keeps what lies under a directory within a quota. A file counts at its size. Any thread may
 // call it.
 class QuotaMeter {

@@ -3,6 +3,8 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/sealing/catalog_files.h"
+#include "engine/sealing/lost_catalog.h"
 #include "stores/built_in_state.h"
 
 namespace tallyfold {
@@ -90,10 +92,30 @@ Status StoreSet::Claim() {
   return site_.disk.SyncDirectory(options.directory);
 }
 
+Status StoreSet::LoadCatalog() {
+  const Hash& hash = opened_at_.catalog;
+  if (hash == Hash{} || sealed_.catalog().Pin()->sequence() > 0) return {};
+  Result<sealed::Catalog> catalog = ReadCatalog(site_.disk, site_.options.directory, hash);
+  if (const Status lost = catalog.status(); lost.code() == Code::kCorrupt) {
+    TF_ASSIGN(catalog, RebuildCatalog(*this));
+    // It would call the files strays, if they came back.
+    const Version lacking = FirstGap(*catalog, opened_at_.floor).first;
+    if (lacking <= opened_at_.horizon()) {
+      return Error(Code::kCorrupt, "{}, and the sealed files that are left lack version {}",
+                   lost.message(), Number(lacking));
+    }
+    has_rebuilt_catalog_ = true;
+  }
+  TF_TRY(catalog.status());
+  sealed_.catalog().Publish(*std::move(catalog));
+  return {};
+}
+
 Result<Frontier> StoreSet::Resume() {
   const Header& header = opened_at_.committed.header;
-  // Without the catalog the logs answer, and the sealer tries again.
-  if (state_->HistoryOf(0) != nullptr) static_cast<void>(sealed_.Load(opened_at_.catalog));
+  // While the logs hold everything they can answer, and the sealer tries again.
+  const Status loaded = LoadCatalog();
+  if (opened_at_.horizon() > Version{0}) TF_TRY(loaded);
   TF_ASSIGN(Frontier frontier, ledger_.Resume(header));
   TF_ASSIGN(const Hash root, Watch(state_->Resume(opened_at_.floor, header.version)));
   if (root == header.state_root) return frontier;

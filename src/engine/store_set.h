@@ -52,6 +52,10 @@ class StoreSet {
   Result<std::vector<Store::Found>> Examine();
   // Makes the folders in the engine's directory.
   Status Claim();
+  // Reads the marker's catalog, unless that has been done. One that is lost in both copies is made
+  // again in memory, and is kCorrupt unless it reaches from the floor to the horizon.
+  Status LoadCatalog();
+  bool has_rebuilt_catalog() const { return has_rebuilt_catalog_; }
   // Rebuilds what is in memory at the marker, and checks both its roots (R4).
   Result<Frontier> Resume();
 
@@ -94,6 +98,7 @@ class StoreSet {
   SealedFiles sealed_{site_};
   std::vector<Store*> stores_;
   bool watching_all_ = false;
+  bool has_rebuilt_catalog_ = false;
   // For each store, one more than the version that it has synced, or zero.
   std::array<std::atomic<std::uint64_t>, kStoreCount> synced_{};
 };

@@ -339,6 +339,7 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   options.engine.scrub_bytes_per_second = 0;
   options.engine.tuning = Tuning::Tiny();
   options.engine.tuning.seal_interval_ms = 3000;
+  options.engine.tuning.logged_versions = 4;
   options.engine.tuning.stack_bytes = 16 << 10;
   options.engine.open_state = WrongState({}, members_.at(Number(id)).wrong);
   options.vote_log_bytes = 16 << 10;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "engine/marker.h"
 #include "log/log.h"
 #include "stores/paged/paged_state.h"
 #include "support/expect.h"
@@ -51,6 +52,10 @@ EngineOptions SmallEngine(const RigOptions& rig) {
   options.retained_versions = rig.retained_versions;
   options.scrub_bytes_per_second = 0;
   options.tuning = Tuning::Tiny();
+  if (rig.cuts_logs) {
+    options.tuning.seal_interval_ms = 4'000;
+    options.tuning.logged_versions = 0;
+  }
   options.open_state = OpenPagedState;
   return options;
 }
@@ -58,13 +63,16 @@ EngineOptions SmallEngine(const RigOptions& rig) {
 // Where each of the 22 logs ends. A chained checksum covers every payload before it.
 std::vector<std::optional<Progress>> ScanLogs(Disk& files, const EngineOptions& options) {
   std::vector<std::optional<Progress>> ends;
+  const OverallMarker marker = *MarkerFiles::Read(files, options.directory)->found();
   for (const std::string& store : StoreNames()) {
     const auto outside = options.store_directories.find(store);
     const std::string& parent =
         outside == options.store_directories.end() ? options.directory : outside->second;
-    Log log(files,
-            {.directory = JoinPath(parent, store), .ledger = options.ledger, .store = store});
-    const Result<std::optional<Progress>> end = log.FindEnd(std::nullopt);
+    Log log(files, {.directory = JoinPath(parent, store),
+                    .ledger = options.ledger,
+                    .store = store,
+                    .horizon = marker.HorizonOf(store)});
+    const Result<std::optional<Progress>> end = log.FindEnd(log.horizon().before());
     EXPECT_OK(end);
     ends.push_back(end.ok() ? *end : std::nullopt);
     EXPECT_EQ(log.Examine(ends.back())->excess_bytes, 0) << store;
@@ -251,8 +259,8 @@ void CrashRig::RecoverAndCheck() {
 void CrashRig::CheckRecoveringAgain() {
   const DiskImage logs = LogsOf(Image());
   CutPower();
-  // Pruning goes on by itself.
-  if (!options_.retained_versions) {
+  // Pruning goes on by itself, and so does dropping what lies below the horizons.
+  if (!options_.retained_versions && !options_.cuts_logs) {
     EXPECT_TRUE(LogsOf(Image()) == logs) << "a log changed in a power cut after recovery";
   }
   ASSERT_OK(Recover());
@@ -298,6 +306,7 @@ void CrashRig::CheckLogs() {
   if (expected.empty()) {
     CrashRig twin(runtime_, options_);
     twin.engine_options().ledger = engine_options_.ledger;
+    twin.engine_options().tuning.seal_interval_ms = UINT32_MAX;
     twin.engine_options().tuning.bucket_keys = engine_options_.tuning.bucket_keys;
     twin.SetGenesis(model_.StateAt(Version{0}));
     ASSERT_OK(twin.Boot());

@@ -38,6 +38,8 @@ struct RigOptions {
   std::optional<std::uint64_t> retained_versions;
   // Without this, a repair is a failure: it would hide a missing sync.
   bool damages_files = false;
+  // Sealed files replace all but the last frame of each log, whenever the rig settles.
+  bool cuts_logs = false;
 };
 
 // The paths and contents of a tree of files.

@@ -89,8 +89,8 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
   }
   if (verified.damaged_sealed_files > 0) {
     return Error(Code::kCorrupt,
-                 "{} of the sealed files are missing or damaged. Every version is whole in the "
-                 "logs, from which a running node makes them again",
+                 "{} of the sealed files are missing or damaged. Every version can still be "
+                 "read, and a running node mends them",
                  verified.damaged_sealed_files);
   }
   if (!verified.committed) {

@@ -13,6 +13,7 @@
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/recovery.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/verify_sealed.h"
 
 namespace tallyfold {
@@ -85,17 +86,22 @@ Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marke
   TF_TRY(survey.plan.damage);
   Ledger& ledger = survey.stores->ledger();
   TF_TRY(ledger.Resume(header).status());
+  TF_TRY(survey.stores->LoadCatalog());
   VerifiedStores verified{.marker = marker};
   // The state goes first, since a running node soon replaces its files.
-  TF_ASSIGN(const Hash root, survey.stores->state().VerifyUnresumed(marker.floor, header.version));
-  TF_ASSIGN(verified.transactions, VerifyLedger(ledger, marker.floor, header));
+  TF_ASSIGN(const Hash root,
+            survey.stores->state().VerifyUnresumed(marker.log_floor(), header.version));
+  TF_ASSIGN(verified.transactions, VerifyLedger(ledger, marker.log_floor(), header));
   if (root != header.state_root) {
     return Error(Code::kCorrupt, "the state's values give root {}, and the overall marker has {}",
                  ToHex(root), ToHex(header.state_root));
   }
-  TF_ASSIGN(verified.damaged_sealed_files, VerifySealed(*survey.stores));
+  TF_ASSIGN(const VerifiedFiles files, VerifySealed(*survey.stores));
+  verified.transactions += files.transactions;
+  verified.damaged_sealed_files = files.damaged;
   if (marker.archive == ArchiveState::kAttached) {
-    TF_ASSIGN(verified.seam, ledger.Summary(marker.floor));
+    const View view{std::make_shared<OverallMarker>(marker), survey.stores.get()};
+    TF_ASSIGN(verified.seam, SummaryAt(view, marker.floor));
   }
   return verified;
 }

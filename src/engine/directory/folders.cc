@@ -16,7 +16,6 @@ bool IsStoreFileName(std::string_view name) {
   return IsSegmentName(name) || IsBuiltInStateFileName(name);
 }
 
-// These only copy what the logs hold, so they do not count as a store's data.
 bool IsSealedFileName(std::string_view name) { return sealed::IdentityOf(name).has_value(); }
 
 bool IsStoreOrSealedFileName(std::string_view name) {
@@ -123,7 +122,8 @@ Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
 Result<bool> HoldsStoreFiles(Disk& disk, const std::string& folder) {
   TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
   if (!exists) return false;
-  TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, IsStoreFileName));
+  TF_ASSIGN(const std::vector<std::string> files,
+            ListOwnFiles(disk, folder, IsStoreOrSealedFileName));
   return !files.empty();
 }
 
@@ -194,7 +194,7 @@ Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
 
 Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
   TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-  return exists ? RemoveOwnFiles(disk, folder, IsStoreFileName) : Status();
+  return exists ? RemoveOwnFiles(disk, folder, IsStoreOrSealedFileName) : Status();
 }
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash

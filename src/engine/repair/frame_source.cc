@@ -17,7 +17,7 @@ bool LacksSource(const Status& status) {
 }
 
 View ViewForRepair(StoreSet& stores) {
-  static_cast<void>(stores.sealed().Load(stores.opened_at().catalog));
+  static_cast<void>(stores.LoadCatalog());
   return {.marker = std::make_shared<const OverallMarker>(stores.opened_at()), .stores = &stores};
 }
 

@@ -19,6 +19,7 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
 
 Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
     : site_(stores.site()),
+      stores_(stores),
       files_(stores.sealed()),
       committer_(committer),
       workshop_(workshop),
@@ -47,11 +48,10 @@ Result<std::vector<Publisher::Found>> Publisher::ListFolders() const {
 }
 
 Status Publisher::Resume() {
-  const Status loaded = files_.Load(published_);
-  if (loaded.code() != Code::kCorrupt) TF_TRY(loaded);
-  if (!loaded.ok()) {
-    site_.runtime.Log(Severity::kWarning,
-                      "history is sealed again from the logs: " + loaded.message());
+  TF_TRY(stores_.LoadCatalog());
+  if (stores_.has_rebuilt_catalog()) {
+    site_.runtime.Log(Severity::kWarning, "the catalog was lost, and is made again from the files");
+    TF_TRY(Publish({}));
   }
   // A copy, since a pin would keep retired files from being deleted.
   const sealed::Catalog catalog = *files_.catalog().Pin();

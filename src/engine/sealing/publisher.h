@@ -54,6 +54,7 @@ class Publisher {
   Status Tidy();
 
   const Site& site_;
+  StoreSet& stores_;
   SealedFiles& files_;
   Committer& committer_;
   const sealed::Workshop& workshop_;

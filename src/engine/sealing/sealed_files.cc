@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "engine/sealing/catalog_files.h"
 #include "sealed/logged_writes.h"
 #include "sealed/policy.h"
 
@@ -44,13 +43,6 @@ sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
   workshop.marks_piece_bytes = std::clamp<std::uint64_t>(
       SealingBytes(site_.options) / 4, sealed::kMarksPieceBytes / 8, sealed::kMarksPieceBytes);
   return workshop;
-}
-
-Status SealedFiles::Load(const Hash& hash) {
-  if (hash == Hash{} || catalog_.Pin()->sequence() > 0) return {};
-  TF_ASSIGN(sealed::Catalog stored, ReadCatalog(site_.disk, site_.options.directory, hash));
-  catalog_.Publish(std::move(stored));
-  return {};
 }
 
 template <typename Opened>

@@ -39,8 +39,6 @@ class SealedFiles {
   // Does no I/O, and starts with an empty catalog.
   explicit SealedFiles(const Site& site);
 
-  // Reads the catalog that a durable marker names, unless that has been done. For one thread.
-  Status Load(const Hash& hash);
   sealed::CurrentCatalog& catalog() { return catalog_; }
   // For work that reaches the site's files through another layer of disk.
   sealed::Workshop WorkshopOn(Disk& disk);

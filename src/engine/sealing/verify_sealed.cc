@@ -1,6 +1,8 @@
 #include "engine/sealing/verify_sealed.h"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "base/check.h"
 #include "sealed/table/write_sum.h"
@@ -11,38 +13,28 @@ namespace {
 using sealed::Kind;
 using sealed::ListedFile;
 
-constexpr std::size_t kRunBytes = 4 << 20;
-
 class SealedVerifier {
  public:
   explicit SealedVerifier(StoreSet& stores)
       : stores_(stores),
         floor_(stores.opened_at().floor),
-        catalog_(stores.sealed().catalog().Pin()),
-        sums_(kShardCount, sealed::WriteSum(stores.site().runtime)) {}
+        catalog_(stores.sealed().catalog().Pin()) {}
 
-  // The logs are read once. Each table is checked when that reading reaches its last version.
-  Result<std::uint64_t> Run() {
-    std::map<Version, std::vector<const ListedFile*>> tables;
-    for (const ListedFile& file : catalog_->listed()) {
-      if (file.description.kind == Kind::kTable) tables[file.description.last].push_back(&file);
-    }
-    WorkerPool& workers = stores_.ledger().workers();
-    for (const auto& ending : tables) {
-      TF_TRY(SumThrough(ending.first));
-      TF_TRY(workers.TryEach(
-          ending.second.size(),
-          [&](std::size_t i) { return Check<sealed::Table>(*ending.second[i]); }, Threads()));
-    }
+  // The records are read once, and give each table's sum on the way.
+  Result<VerifiedFiles> Run() {
+    const std::span<const ListedFile> all = catalog_->listed();
     const std::span<const ListedFile> records = catalog_->Series(Kind::kRecords);
+    WorkerPool& workers = stores_.ledger().workers();
     TF_TRY(workers.TryEach(
         records.size(), [&](std::size_t i) { return Check<sealed::Records>(records[i]); },
         Threads()));
-    for (const ListedFile& file : catalog_->listed()) {
-      if (file.description.kind == Kind::kSnapshot) TF_TRY(Check<sealed::Table>(file));
-    }
+    const auto check_table = [&](std::size_t i) {
+      const bool is_table = FormOf(all[i].description.kind) == Kind::kTable;
+      return is_table ? Check<sealed::Table>(all[i]) : Status();
+    };
+    TF_TRY(workers.TryEach(all.size(), check_table, Threads()));
     TF_TRY(CheckMarks());
-    return damaged_.load();
+    return VerifiedFiles{transactions_, damaged_};
   }
 
  private:
@@ -55,54 +47,44 @@ class SealedVerifier {
     return std::max<std::uint64_t>(stores_.site().options.memory_bytes / (16 * piece_bytes), 1);
   }
 
-  Status SumThrough(Version last) {
-    while (summed_ < last) {
-      TF_ASSIGN(const auto run, stores_.ledger().RecordsOfRun(Next(summed_), last, kRunBytes));
-      for (const VersionRecords& version : run) {
-        summed_ = version.header.version;
-        std::array<bool, kShardCount> is_sealed{};
-        for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-          is_sealed[shard] = catalog_->Find(Kind::kTable, shard, summed_) != nullptr;
-        }
-        TF_TRY(sealed::ForEachEntry(summed_, 0, version.records.write_sets,
-                                    [&](const sealed::Entry& entry) {
-                                      const std::size_t shard = ShardOf(entry.position.key_hash);
-                                      if (is_sealed[shard]) sums_[shard].Add(entry);
-                                    }));
-      }
-    }
-    return {};
-  }
-
+  // Null if it is lost and can be done without. One that parity mends is counted, and still proved.
   template <typename Opened>
-  Result<std::shared_ptr<const Opened>> OpenWhole(const ListedFile& file) {
-    TF_ASSIGN(auto opened, stores_.sealed().Open<Opened>(file));
-    stores_.sealed().Close(file.identity);
-    for (std::uint64_t group = 0; group < opened->sectors().group_count(); ++group) {
-      TF_ASSIGN(const bool is_bad, opened->sectors().Scrub(group));
-      if (is_bad) return Error(Code::kCorrupt, "a sector is bad");
+  Result<std::shared_ptr<const Opened>> OpenReadable(const ListedFile& file) {
+    const Result<std::shared_ptr<const Opened>> opened = workshop_.Open<Opened>(file);
+    Status status = opened.status();
+    bool is_bad = false;
+    for (std::uint64_t i = 0; status.ok() && i < (*opened)->sectors().group_count(); ++i) {
+      const Result<bool> was_bad = (*opened)->sectors().Scrub(i);
+      status = was_bad.status();
+      is_bad = is_bad || (status.ok() && *was_bad);
     }
-    return opened;
+    if (is_bad || !status.ok()) ++damaged_;
+    if (status.ok()) return *opened;
+    if (!IsSealedDamage(status)) return status;
+    const sealed::Description& range = file.description;
+    if (range.kind != Kind::kMarks && range.first <= log_floor_ && floor_ < log_floor_) {
+      const std::string path = workshop_.AddressOf(file).path();
+      return Error(Code::kCorrupt, "{} holds versions {} to {}, and is missing or damaged: {}",
+                   path, Number(range.first), Number(range.last), status.message())
+          .At({.file = path});
+    }
+    if (range.kind == Kind::kRecords) lacks_records_ = true;
+    return std::shared_ptr<const Opened>();
   }
 
   template <typename Opened>
   Status Check(const ListedFile& file) {
-    const auto opened = OpenWhole<Opened>(file);
-    Status status = opened.ok() ? Compare(**opened) : opened.status();
-    if (file.description.kind == Kind::kTable) {
-      sums_[file.description.shard] = sealed::WriteSum(stores_.site().runtime);
-    }
-    if (!IsSealedDamage(status)) return status;
-    if (!opened.ok()) {
-      ++damaged_;
-      return {};
-    }
-    return Differs((*opened)->sectors().path(), status);
+    TF_ASSIGN(const auto opened, OpenReadable<Opened>(file));
+    if (opened == nullptr) return {};
+    const Status status = opened->description() == file.description
+                              ? Compare(*opened, file)
+                              : Error(Code::kMismatch, "it is not what the catalog lists");
+    return IsSealedDamage(status) ? Differs(opened->sectors().path(), status) : status;
   }
 
   static Status Differs(const std::string& path, const Status& status) {
     return Error(Code::kCorrupt,
-                 "{} differs from the logs, so delete it and it is sealed again: {}", path,
+                 "{} is wrong, so move it away and a running node makes it again: {}", path,
                  status.message())
         .At({.file = path});
   }
@@ -117,13 +99,10 @@ class SealedVerifier {
       std::vector<std::shared_ptr<const sealed::Marks>> whole;
       std::vector<const sealed::Marks*> provable;
       for (const ListedFile* file : files) {
-        const auto opened = OpenWhole<sealed::Marks>(*file);
-        if (IsSealedDamage(opened.status())) {
-          ++damaged_;
-          continue;
+        TF_ASSIGN(const auto opened, OpenReadable<sealed::Marks>(*file));
+        if (opened != nullptr && HasRecordsOf(file->description)) {
+          provable.push_back(whole.emplace_back(opened).get());
         }
-        TF_TRY(opened.status());
-        if (HasRecordsOf(file->description)) provable.push_back(whole.emplace_back(*opened).get());
       }
       const Status proved = sealed::ProveMarks(provable, floor_, roots_);
       TF_TRY(proved.code() == Code::kCorrupt ? Differs(proved.location().file, proved)
@@ -132,10 +111,10 @@ class SealedVerifier {
     return {};
   }
 
-  // Marks and snapshots are proved by the roots in the records, once those have been.
+  // The other files are proved by the records, once those have been.
   bool HasRecordsOf(const sealed::Description& file) const {
     const Version start = std::max(Previous(file.first), floor_);
-    return damaged_ == 0 && file.last > floor_ &&
+    return !lacks_records_ && file.last > floor_ &&
            sealed::FirstGapIn(catalog_->Series(Kind::kRecords), start).first > file.last;
   }
 
@@ -146,25 +125,44 @@ class SealedVerifier {
     return {};
   }
 
-  // The logs say nothing of versions below the floor.
+  // Each older file ends with the header that the next starts from, by the catalog's rules.
   Status CheckHeader(const sealed::Description& file) {
-    if (file.last < floor_) return {};
+    if (file.last < log_floor_) return {};
     TF_ASSIGN(const VersionSummary summary, stores_.ledger().Summary(file.last));
     if (HeaderHash(summary.header) == file.last_header) return {};
     return Error(Code::kMismatch, "it is of another history");
   }
 
-  Status Compare(const sealed::Records& records) {
-    TF_TRY(CheckHeader(records.description()));
-    return records.Prove(records.description().last_header,
-                         [](const sealed::Slice&) { return Status(); });
+  Status AddUp(const sealed::Slice& slice) {
+    if (floor_ <= slice.version && slice.version < log_floor_) transactions_ += slice.size();
+    if (slice.version <= floor_ || slice.size() == 0) return {};
+    std::vector<sealed::WriteSum> parts(kShardCount, zero_);
+    TF_TRY(sealed::ForEachEntry(
+        slice.version, slice.first_index, slice.records.write_sets,
+        [&](const sealed::Entry& entry) { parts[ShardOf(entry.position.key_hash)].Add(entry); }));
+    for (sealed::WriteSum& part : parts) part.HashPending();
+    const std::lock_guard lock(mutex_);
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const ListedFile* const table = catalog_->Find(Kind::kTable, shard, slice.version);
+      if (table != nullptr) sums_.try_emplace(table, zero_).first->second.Add(parts[shard]);
+    }
+    return {};
   }
 
-  Status Compare(const sealed::Table& table) {
-    TF_TRY(CheckHeader(table.description()));
-    const sealed::Description& file = table.description();
-    if (file.kind == Kind::kTable) return sums_[file.shard].Prove(table, floor_);
-    if (!HasRecordsOf(file)) return {};
+  Status Compare(const sealed::Records& records, const ListedFile& listed) {
+    TF_TRY(CheckHeader(listed.description));
+    return records.Prove(listed.description.last_header,
+                         std::bind_front(&SealedVerifier::AddUp, this));
+  }
+
+  Status Compare(const sealed::Table& table, const ListedFile& listed) {
+    const sealed::Description& file = listed.description;
+    TF_TRY(CheckHeader(file));
+    if (!HasRecordsOf(file)) return sealed::WriteSum(zero_).Add(table);
+    if (file.kind == Kind::kTable) {
+      const auto sum = sums_.find(&listed);
+      return sealed::WriteSum(sum == sums_.end() ? zero_ : sum->second).Prove(table, floor_);
+    }
     Subtree root;
     const Status found =
         roots_(file.last, file.last,
@@ -177,24 +175,26 @@ class SealedVerifier {
   const std::shared_ptr<const sealed::Catalog> catalog_;
   const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(stores_.site().disk);
   const sealed::RootSource roots_ = sealed::RootsIn(workshop_, *catalog_);
-  std::vector<sealed::WriteSum> sums_;  // By shard, of the table that the reading is in.
-  Version summed_ = floor_;
+  const Version log_floor_ = stores_.opened_at().log_floor();
+  const sealed::WriteSum zero_{stores_.site().runtime};
+  std::mutex mutex_;  // Guards sums_ while the records are read.
+  std::map<const ListedFile*, sealed::WriteSum> sums_;
+  std::atomic<bool> lacks_records_ = false;
+  std::atomic<std::uint64_t> transactions_ = 0;
   std::atomic<std::uint64_t> damaged_ = 0;
 };
 
 }  // namespace
 
-Result<std::uint64_t> VerifySealed(StoreSet& stores) {
-  const Hash& hash = stores.opened_at().catalog;
-  const Status loaded = stores.sealed().Load(hash);
-  if (loaded.code() != Code::kCorrupt) TF_TRY(loaded);
-  TF_ASSIGN(std::uint64_t damaged, SealedVerifier(stores).Run());
-  if (!loaded.ok()) ++damaged;
-  if (damaged == 0) return damaged;
+Result<VerifiedFiles> VerifySealed(StoreSet& stores) {
+  TF_ASSIGN(VerifiedFiles verified, SealedVerifier(stores).Run());
+  if (stores.has_rebuilt_catalog()) ++verified.damaged;
+  if (verified.damaged == 0) return verified;
   // A running node may have replaced the files meanwhile.
   const Site& site = stores.site();
   TF_ASSIGN(const MarkerFiles now, MarkerFiles::Read(site.disk, site.options.directory));
-  return now.found() && now.found()->catalog != hash ? 0 : damaged;
+  if (now.found() && now.found()->catalog != stores.opened_at().catalog) verified.damaged = 0;
+  return verified;
 }
 
 }  // namespace tallyfold

@@ -6,9 +6,15 @@
 
 namespace tallyfold {
 
-// Compares the sealed files with the logs, which have been verified. Writes nothing. Returns how
-// many are missing or fail their checksums, which costs no read. One that is whole and yet differs
-// from the logs would give wrong answers, and is kCorrupt.
-Result<std::uint64_t> VerifySealed(StoreSet& stores);
+struct VerifiedFiles {
+  std::uint64_t transactions = 0;  // Of the retained versions that the logs no longer hold.
+  // Files that cost no version, and a catalog, that are missing or fail their checksums.
+  std::uint64_t damaged = 0;
+};
+
+// Hashes the records again, ties them to the headers in the logs, and proves every other file by
+// them. kCorrupt if a file is wrong, or if the only copy of anything is lost. The catalog has been
+// loaded, and the logs verified.
+Result<VerifiedFiles> VerifySealed(StoreSet& stores);
 
 }  // namespace tallyfold

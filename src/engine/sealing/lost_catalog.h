@@ -1,0 +1,14 @@
+#pragma once
+
+// Makes a catalog again from the files in the stores' folders. A file gets its final name only
+// after it has been proved, and names the headers at both its ends. So it is enough to show that
+// its last header is of this history: the logs hold it, or a file that has been taken does.
+
+#include "engine/store_set.h"
+
+namespace tallyfold {
+
+// Writes nothing. The stores have been examined. Files that are not needed are left as strays.
+Result<sealed::Catalog> RebuildCatalog(StoreSet& stores);
+
+}  // namespace tallyfold
